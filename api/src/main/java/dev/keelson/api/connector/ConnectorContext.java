@@ -1,0 +1,24 @@
+package dev.keelson.api.connector;
+
+import dev.keelson.storage.ObjectStore;
+import java.util.Map;
+
+/**
+ * What a node provides to connectors.
+ *
+ * @param objectStore serves every supported URI scheme
+ * @param storageUri the cluster's directory in durable storage
+ * @param environment the variables that the operator allows {@code ${env:NAME}} to read
+ */
+public record ConnectorContext(
+    ObjectStore objectStore, String storageUri, Map<String, String> environment) {
+  /** Returns the directory for a job's data, which is deleted once nothing needs the job. */
+  public String getJobDirectory(String jobId) {
+    return storageUri + "/jobs/" + jobId;
+  }
+
+  @Override
+  public String toString() {
+    return "ConnectorContext[storageUri=" + storageUri + "]";
+  }
+}

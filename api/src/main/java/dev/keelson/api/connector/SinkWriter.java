@@ -1,0 +1,20 @@
+package dev.keelson.api.connector;
+
+import com.google.protobuf.ByteString;
+import dev.keelson.columnar.BatchConsumer;
+import java.util.List;
+
+/** Stages rows where no reader of the table sees them. One thread calls it. */
+public interface SinkWriter extends BatchConsumer, AutoCloseable {
+  /**
+   * Ends the rows added since the previous call: once in a batch task, and at every barrier in a
+   * stream task.
+   *
+   * @return pending writes, opaque outside the connector: references to durable files, or up to
+   *     about 1 MiB of rows, which the leader makes durable
+   */
+  List<ByteString> prepareCommit();
+
+  @Override
+  void close();
+}

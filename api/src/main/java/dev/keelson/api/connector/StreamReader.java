@@ -1,0 +1,27 @@
+package dev.keelson.api.connector;
+
+import com.google.protobuf.ByteString;
+import dev.keelson.columnar.BatchConsumer;
+import java.time.Duration;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/** Reads some partitions of an unbounded table. One thread calls it. */
+public interface StreamReader extends AutoCloseable {
+  /**
+   * Emits available rows, waiting at most about {@code timeout} for the first. An unreachable
+   * server yields no rows and does not block.
+   *
+   * @return the number of records consumed
+   */
+  int pollRecords(Duration timeout, BatchConsumer output);
+
+  /** Returns, for each of this reader's partitions, the position after the emitted rows. */
+  Map<String, ByteString> getPositions();
+
+  /** Returns the number of records that are known to be unread, if the source can tell. */
+  OptionalLong getBacklog();
+
+  @Override
+  void close();
+}

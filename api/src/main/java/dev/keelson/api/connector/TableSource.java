@@ -1,0 +1,54 @@
+package dev.keelson.api.connector;
+
+import com.google.protobuf.ByteString;
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.Field;
+import dev.keelson.protocol.plan.Expression;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A table to read. The planner uses one instance per table and job, and the instance pins the
+ * table's version at its first I/O, so every scan in a job sees the same rows.
+ */
+public sealed interface TableSource {
+  /** Returns the declared columns, or infers them from the table. */
+  List<Field> getColumns();
+
+  /** A table with a fixed set of rows. */
+  non-sealed interface Bounded extends TableSource {
+    /**
+     * Divides the table into its smallest independently readable parts; a task reads several.
+     *
+     * @param columns indexes of the columns that will be read
+     * @param conditions conjuncts over all of the table's columns. The source may omit splits that
+     *     cannot match, and the engine still filters the rows.
+     */
+    List<Split> listSplits(int[] columns, List<Expression> conditions);
+
+    /** Reads one split on a worker. The split determines the rows, or the read fails. */
+    void readSplit(ByteString split, int[] columns, BatchConsumer output);
+  }
+
+  /** A table that grows, as a set of named partitions that each have a position. */
+  non-sealed interface Unbounded extends TableSource {
+    /** Returns the number of readers that the table can keep busy. */
+    int getMaxParallelism();
+
+    /** Returns the positions at which a new job starts. They are logged before any read. */
+    Map<String, ByteString> resolveStartPositions();
+
+    /**
+     * Opens one of {@code readerCount} readers, which divide the partitions among themselves.
+     *
+     * @param positions those of all readers at the restored checkpoint. A partition without one is
+     *     new, and is read from its beginning.
+     */
+    StreamReader openReader(
+        int[] columns,
+        int readerIndex,
+        int readerCount,
+        Map<String, ByteString> positions,
+        MalformedRecordHandler malformedRecordHandler);
+  }
+}

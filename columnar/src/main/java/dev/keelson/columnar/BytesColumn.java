@@ -1,0 +1,112 @@
+package dev.keelson.columnar;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Byte strings. Entry {@code e} is {@code data[offsets[e]..offsets[e + 1])}. Without {@code
+ * entryIndexes}, row {@code r} is entry {@code r}; with them it is entry {@code entryIndexes[r]}.
+ *
+ * <p>The indirection serves both as dictionary encoding and as a gather that copies no bytes.
+ * Entries may be repeated or unreferenced. Columns with the same {@code offsets} array have the
+ * same entries, so a result per entry can be cached by that array's identity.
+ */
+public final class BytesColumn extends Column {
+  private final byte[] data;
+  private final int[] offsets;
+  private final int entryCount;
+  private final int @Nullable [] entryIndexes;
+
+  /** Creates a column with one entry per row. */
+  public BytesColumn(int rowCount, byte[] data, int[] offsets, boolean @Nullable [] nulls) {
+    this(rowCount, data, offsets, rowCount, null, nulls);
+  }
+
+  public BytesColumn(
+      int rowCount,
+      byte[] data,
+      int[] offsets,
+      int entryCount,
+      int @Nullable [] entryIndexes,
+      boolean @Nullable [] nulls) {
+    super(rowCount, nulls);
+    this.data = data;
+    this.offsets = offsets;
+    this.entryCount = entryCount;
+    this.entryIndexes = entryIndexes;
+  }
+
+  public byte[] getData() {
+    return data;
+  }
+
+  public int[] getOffsets() {
+    return offsets;
+  }
+
+  public int getEntryCount() {
+    return entryCount;
+  }
+
+  public int @Nullable [] getEntryIndexes() {
+    return entryIndexes;
+  }
+
+  public int getEntryIndex(int rowIndex) {
+    return entryIndexes == null ? rowIndex : entryIndexes[rowIndex];
+  }
+
+  public int getStart(int rowIndex) {
+    return offsets[getEntryIndex(rowIndex)];
+  }
+
+  public int getEnd(int rowIndex) {
+    return offsets[getEntryIndex(rowIndex) + 1];
+  }
+
+  public int getLength(int rowIndex) {
+    return getEnd(rowIndex) - getStart(rowIndex);
+  }
+
+  public byte[] getBytes(int rowIndex) {
+    return Arrays.copyOfRange(data, getStart(rowIndex), getEnd(rowIndex));
+  }
+
+  public String getString(int rowIndex) {
+    return new String(data, getStart(rowIndex), getLength(rowIndex), UTF_8);
+  }
+
+  @Override
+  public ColumnLayout getLayout() {
+    return ColumnLayout.BYTES;
+  }
+
+  @Override
+  public BytesColumn gather(int[] rowIndexes, int offset, int count) {
+    int[] result = new int[count];
+    for (int index = 0; index < count; index++) {
+      result[index] = getEntryIndex(rowIndexes[offset + index]);
+    }
+    return new BytesColumn(
+        count, data, offsets, entryCount, result, gatherNulls(rowIndexes, offset, count));
+  }
+
+  @Override
+  public BytesColumn slice(int offset, int count) {
+    if (entryIndexes == null) {
+      int[] slicedOffsets = Arrays.copyOfRange(offsets, offset, offset + count + 1);
+      return new BytesColumn(count, data, slicedOffsets, sliceNulls(offset, count));
+    }
+    int[] slicedIndexes = Arrays.copyOfRange(entryIndexes, offset, offset + count);
+    return new BytesColumn(
+        count, data, offsets, entryCount, slicedIndexes, sliceNulls(offset, count));
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    long indexCount = offsets.length + (entryIndexes == null ? 0L : entryIndexes.length);
+    return data.length + Integer.BYTES * indexCount + getNullBytes();
+  }
+}

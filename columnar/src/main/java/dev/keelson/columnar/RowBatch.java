@@ -1,0 +1,79 @@
+package dev.keelson.columnar;
+
+import java.util.List;
+
+/** An immutable set of columns of equal length. A receiver may keep a batch without copying it. */
+public final class RowBatch {
+  /** The row count that producers aim for, so that a batch stays in the L2 cache. Not a limit. */
+  public static final int TARGET_ROW_COUNT = 4096;
+
+  private final int rowCount;
+  private final Column[] columns;
+
+  /** Takes ownership of {@code columns}, which may be empty. */
+  public RowBatch(int rowCount, Column... columns) {
+    this.rowCount = rowCount;
+    this.columns = columns;
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  public int getColumnCount() {
+    return columns.length;
+  }
+
+  public Column getColumn(int columnIndex) {
+    return columns[columnIndex];
+  }
+
+  public LongColumn getLongColumn(int columnIndex) {
+    return (LongColumn) columns[columnIndex];
+  }
+
+  public BytesColumn getBytesColumn(int columnIndex) {
+    return (BytesColumn) columns[columnIndex];
+  }
+
+  public List<Column> getColumns() {
+    return List.of(columns);
+  }
+
+  public RowBatch selectColumns(int[] columnIndexes) {
+    Column[] result = new Column[columnIndexes.length];
+    for (int index = 0; index < result.length; index++) {
+      result[index] = columns[columnIndexes[index]];
+    }
+    return new RowBatch(rowCount, result);
+  }
+
+  /** Returns the rows at {@code rowIndexes[offset..offset + count)}, in that order. */
+  public RowBatch gather(int[] rowIndexes, int offset, int count) {
+    Column[] result = new Column[columns.length];
+    for (int index = 0; index < result.length; index++) {
+      result[index] = columns[index].gather(rowIndexes, offset, count);
+    }
+    return new RowBatch(count, result);
+  }
+
+  /** Returns the rows {@code [offset, offset + count)}. */
+  public RowBatch slice(int offset, int count) {
+    if (count == rowCount) {
+      return this;
+    }
+    Column[] result = new Column[columns.length];
+    for (int index = 0; index < result.length; index++) {
+      result[index] = columns[index].slice(offset, count);
+    }
+    return new RowBatch(count, result);
+  }
+
+  public long getRetainedBytes() {
+    long byteCount = 0;
+    for (Column column : columns) {
+      byteCount += column.getRetainedBytes();
+    }
+    return byteCount;
+  }
+}

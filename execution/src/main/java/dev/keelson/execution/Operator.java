@@ -1,0 +1,25 @@
+package dev.keelson.execution;
+
+import dev.keelson.columnar.RowBatch;
+
+/**
+ * One node of a running fragment. It pushes its output to the {@code BatchConsumer} that it was
+ * constructed with, on the task's thread. Batches of different inputs arrive in any interleaving.
+ *
+ * <p>Invariant: the multiset of output rows depends only on the input multisets, not on their order
+ * or batching, or on spilling.
+ */
+public interface Operator extends AutoCloseable {
+  /** Receives a batch with at least one row. */
+  void addBatch(int inputIndex, RowBatch batch);
+
+  /** Ends one input. When the last input ends, the operator emits everything that it holds. */
+  default void finishInput(int inputIndex) {}
+
+  /** In a stream task, emits what the operator has deferred, before a checkpoint barrier. */
+  default void flushOutput() {}
+
+  /** Releases memory and spill files, whether or not the inputs have ended. */
+  @Override
+  default void close() {}
+}

@@ -1,0 +1,55 @@
+package dev.keelson.protocol;
+
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.TypeKind;
+import dev.keelson.protocol.plan.FieldDescriptor;
+import dev.keelson.protocol.plan.TypeDescriptor;
+import java.util.List;
+
+/** Converts types to and from their wire form. */
+public final class TypeCodec {
+  private TypeCodec() {}
+
+  public static TypeDescriptor encodeType(DataType type) {
+    return TypeDescriptor.newBuilder()
+        .setKind(type.kind().name())
+        .setPrecision(type.precision())
+        .setScale(type.scale())
+        .addAllFields(encodeFields(type.fields()))
+        .build();
+  }
+
+  public static DataType decodeType(TypeDescriptor type) {
+    return new DataType(
+        TypeKind.valueOf(type.getKind()),
+        type.getPrecision(),
+        type.getScale(),
+        decodeFields(type.getFieldsList()));
+  }
+
+  public static List<TypeDescriptor> encodeTypes(List<DataType> types) {
+    return types.stream().map(TypeCodec::encodeType).toList();
+  }
+
+  public static List<DataType> decodeTypes(List<TypeDescriptor> types) {
+    return types.stream().map(TypeCodec::decodeType).toList();
+  }
+
+  public static List<FieldDescriptor> encodeFields(List<Field> fields) {
+    return fields.stream()
+        .map(
+            field ->
+                FieldDescriptor.newBuilder()
+                    .setName(field.name())
+                    .setType(encodeType(field.type()))
+                    .build())
+        .toList();
+  }
+
+  public static List<Field> decodeFields(List<FieldDescriptor> fields) {
+    return fields.stream()
+        .map(field -> new Field(field.getName(), decodeType(field.getType())))
+        .toList();
+  }
+}

@@ -1,0 +1,43 @@
+package dev.keelson.storage;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Durable storage of immutable objects, named by absolute {@code file://} or {@code s3://} URIs
+ * that are not percent-encoded. A write is durable when its method returns, and readers never see a
+ * part of an object. Implementations are thread-safe, and throw {@code KeelsonException}s that name
+ * the URI.
+ */
+public interface ObjectStore {
+  Optional<ObjectMetadata> getMetadata(String uri);
+
+  /** Lists the objects below {@code directoryUri}, recursively, ordered by URI. */
+  List<ObjectMetadata> listObjects(String directoryUri);
+
+  /** Returns the whole object, or nothing if it does not exist. */
+  Optional<byte[]> readObject(String uri);
+
+  /**
+   * Fills the remainder of {@code destination} from {@code position}. Fails with {@code
+   * INPUT_CHANGED} if the object no longer has the length and version of {@code object}.
+   */
+  void readRange(ObjectMetadata object, long position, ByteBuffer destination);
+
+  void writeObject(String uri, byte[] content);
+
+  /** Starts an object of any size, which appears when the upload is completed. */
+  ObjectUpload createUpload(String uri);
+
+  /**
+   * Creates the object unless it exists, atomically. If this throws, the outcome is unknown, and
+   * repeating the call resolves it.
+   *
+   * @return whether the object now has {@code content}, written by this call or an earlier one
+   */
+  boolean putIfAbsent(String uri, byte[] content);
+
+  /** Deletes the object if it exists. */
+  void deleteObject(String uri);
+}
