@@ -1,0 +1,37 @@
+package dev.keelson.api.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+
+/** The JSON encoding of the REST records. Unknown properties are ignored, so records can grow. */
+public final class ApiJson {
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
+  private ApiJson() {}
+
+  public static byte[] encode(Object value) {
+    try {
+      return MAPPER.writeValueAsBytes(value);
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException("Cannot encode " + value.getClass() + " as JSON", e);
+    }
+  }
+
+  /** Returns the encoding of {@code value} as text. */
+  public static String format(Object value) {
+    return new String(encode(value), UTF_8);
+  }
+
+  public static <T> T decode(byte[] json, Class<T> type) throws IOException {
+    T value = MAPPER.readValue(json, type);
+    if (value == null) {
+      throw new IOException("The JSON value is null; expected " + type.getSimpleName());
+    }
+    return value;
+  }
+}

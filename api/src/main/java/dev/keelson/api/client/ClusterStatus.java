@@ -1,0 +1,6 @@
+package dev.keelson.api.client;
+
+import java.util.List;
+
+/** The response to {@code GET /api/v1/cluster}: the leader's view of all masters and workers. */
+public record ClusterStatus(String clusterId, long epoch, List<NodeStatus> nodes) {}

@@ -1,0 +1,29 @@
+package dev.keelson.api.client;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The response to {@code GET /api/v1/jobs/{id}}. Times are milliseconds since the Unix epoch.
+ *
+ * @param progress the estimated completed fraction of a batch job, from 0 to 1; null for a stream
+ *     job
+ * @param endTimeMillis null until {@code state} is terminal
+ * @param error the cause when {@code state} is {@code FAILED}
+ * @param waitCauses one sentence for each condition that currently delays the job
+ * @param hasResult whether the script ends in a query, whose rows are available once it succeeds
+ * @param stages empty in a job list
+ * @param stream null for a batch job
+ */
+public record JobStatus(
+    String id,
+    JobState state,
+    @Nullable Double progress,
+    long submitTimeMillis,
+    @Nullable Long endTimeMillis,
+    @Nullable ApiError error,
+    List<String> waitCauses,
+    boolean hasResult,
+    TaskTotals tasks,
+    List<StageStatus> stages,
+    @Nullable StreamStatus stream) {}

@@ -1,0 +1,180 @@
+package dev.keelson.api.client;
+
+import dev.keelson.api.client.ClientException.Kind;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends HTTP requests to whichever master is the leader, retrying through failovers. Every request
+ * of the API is idempotent, so one whose response is lost can be sent again. Thread-safe.
+ */
+final class LeaderConnection implements AutoCloseable {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+
+  private final List<URI> servers;
+  private final String token;
+  private final Duration retryTimeout;
+  private final HttpClient httpClient;
+  private volatile URI lastLeader;
+
+  LeaderConnection(
+      List<URI> servers, String token, Duration retryTimeout, @Nullable SSLContext sslContext) {
+    if (servers.isEmpty()) {
+      throw new IllegalArgumentException("servers is empty; expected at least one master URL");
+    }
+    this.servers = List.copyOf(servers);
+    this.token = token;
+    this.retryTimeout = retryTimeout;
+    this.lastLeader = servers.getFirst();
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(CONNECT_TIMEOUT);
+    if (sslContext != null) {
+      builder.sslContext(sslContext);
+    }
+    this.httpClient = builder.build();
+  }
+
+  /**
+   * Sends a GET if {@code body} is null, and otherwise a POST.
+   *
+   * @param responseTimeout how long one master may stay silent before the next one is tried
+   */
+  <T> T send(String path, @Nullable Object body, Duration responseTimeout, Class<T> responseType) {
+    long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
+    Map<URI, String> failures = new LinkedHashMap<>();
+    boolean anyMasterAnswered = false;
+    boolean mayHaveTakenEffect = false;
+    URI server = lastLeader;
+    for (int attemptCount = 1; ; attemptCount++) {
+      URI nextServer = servers.get((servers.indexOf(server) + 1) % servers.size());
+      try {
+        HttpResponse<byte[]> response =
+            httpClient.send(
+                buildRequest(server, path, body, responseTimeout),
+                HttpResponse.BodyHandlers.ofByteArray());
+        int status = response.statusCode();
+        if (status / 100 == 2) {
+          lastLeader = server;
+          return ApiJson.decode(response.body(), responseType);
+        }
+        ApiError error = decodeError(server, response);
+        switch (status) {
+          case ApiError.NOT_LEADER_STATUS -> {
+            // Every other attempt ignores the hint, which can name a leader that is unreachable.
+            if (error.leaderUrl() != null
+                && (attemptCount % 2 == 1
+                    || !failures.containsKey(URI.create(error.leaderUrl())))) {
+              nextServer = URI.create(error.leaderUrl());
+            }
+          }
+          case ApiError.NO_QUORUM_STATUS -> {}
+          case ApiError.OUTCOME_UNKNOWN_STATUS -> mayHaveTakenEffect = true;
+          default ->
+              throw new ClientException(
+                  isInvalidRequest(status) ? Kind.INVALID_REQUEST : Kind.FAILED,
+                  error.code(),
+                  error.message());
+        }
+        anyMasterAnswered = true;
+        failures.put(server, error.message());
+      } catch (ConnectException | HttpConnectTimeoutException e) {
+        failures.put(server, "cannot connect");
+      } catch (SSLHandshakeException e) {
+        throw new ClientException(
+            Kind.FAILED,
+            "TLS_HANDSHAKE_FAILED",
+            "The TLS handshake with %s failed: %s".formatted(server, e.getMessage()));
+      } catch (IOException e) {
+        mayHaveTakenEffect = true;
+        failures.put(server, "no valid response: " + e.getMessage());
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new ClientException(
+            Kind.OUTCOME_UNKNOWN, "INTERRUPTED", "Interrupted during a request to " + server);
+      }
+      if (attemptCount >= servers.size()) {
+        if (System.nanoTime() - deadlineNanos >= 0) {
+          throw createTimeoutException(
+              body != null && mayHaveTakenEffect, anyMasterAnswered, failures);
+        }
+        LockSupport.parkNanos(RETRY_DELAY.toNanos());
+      }
+      server = nextServer;
+    }
+  }
+
+  private HttpRequest buildRequest(
+      URI server, String path, @Nullable Object body, Duration responseTimeout) {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(server.resolve("/api/v1" + path))
+            .timeout(responseTimeout)
+            .header("Authorization", "Bearer " + token);
+    if (body != null) {
+      request
+          .header("Content-Type", "application/json")
+          .POST(HttpRequest.BodyPublishers.ofByteArray(ApiJson.encode(body)));
+    }
+    return request.build();
+  }
+
+  private static boolean isInvalidRequest(int status) {
+    return status == ApiError.INVALID_REQUEST_STATUS
+        || status == 401
+        || status == 403
+        || status == 404
+        || status == 413;
+  }
+
+  private static ApiError decodeError(URI server, HttpResponse<byte[]> response) {
+    try {
+      return ApiJson.decode(response.body(), ApiError.class);
+    } catch (IOException e) {
+      return new ApiError(
+          "INVALID_RESPONSE",
+          "%s answered with HTTP status %d and no Keelson error"
+              .formatted(server, response.statusCode()));
+    }
+  }
+
+  private static ClientException createTimeoutException(
+      boolean mayHaveTakenEffect, boolean anyMasterAnswered, Map<URI, String> failures) {
+    String detail =
+        failures.entrySet().stream()
+            .map(failure -> failure.getKey() + ": " + failure.getValue())
+            .collect(Collectors.joining("; ", " (", ")"));
+    if (mayHaveTakenEffect) {
+      return new ClientException(
+          Kind.OUTCOME_UNKNOWN,
+          "OUTCOME_UNKNOWN",
+          "The outcome of the request is unknown" + detail);
+    }
+    return anyMasterAnswered
+        ? new ClientException(
+            Kind.NO_QUORUM,
+            "NO_QUORUM",
+            "The masters have no quorum; the request is safe to retry" + detail)
+        : new ClientException(Kind.FAILED, "SERVER_UNREACHABLE", "No master is reachable" + detail);
+  }
+
+  @Override
+  public void close() {
+    httpClient.shutdownNow();
+  }
+}

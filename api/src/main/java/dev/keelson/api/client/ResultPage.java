@@ -1,0 +1,16 @@
+package dev.keelson.api.client;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The response to {@code GET /api/v1/jobs/{id}/result}: consecutive rows of a query result.
+ *
+ * @param rows each value as {@code CAST(value AS VARCHAR)} formats it, or null
+ * @param nextPageToken the {@code pageToken} parameter of the next request; null on the last page
+ */
+public record ResultPage(
+    List<ResultColumn> columns, List<List<@Nullable String>> rows, @Nullable String nextPageToken) {
+  /** A result column; {@code type} is a SQL type name such as {@code DECIMAL(12, 2)}. */
+  public record ResultColumn(String name, String type) {}
+}

@@ -1,0 +1,24 @@
+package dev.keelson.api.client;
+
+import java.util.List;
+
+/**
+ * The progress of a stream job.
+ *
+ * @param checkpointId the last checkpoint published to the sinks; 0 before the first
+ * @param checkpointTimeMillis when that checkpoint was published
+ * @param checkpointDurationMillis the time from its barrier to its publication
+ * @param eventCount the input events that it covers
+ * @param lagMillis the time since its barrier: the age of the committed view
+ * @param restartCount how often the tasks were restored from a checkpoint
+ * @param workerIds the workers that run the tasks
+ */
+public record StreamStatus(
+    long checkpointId,
+    long checkpointTimeMillis,
+    long checkpointDurationMillis,
+    long eventCount,
+    double eventsPerSecond,
+    long lagMillis,
+    int restartCount,
+    List<String> workerIds) {}
