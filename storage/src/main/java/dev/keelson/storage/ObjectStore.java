@@ -3,6 +3,7 @@ package dev.keelson.storage;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Durable storage of immutable objects, named by absolute {@code file://} or {@code s3://} URIs
@@ -40,4 +41,15 @@ public interface ObjectStore {
 
   /** Deletes the object if it exists. */
   void deleteObject(String uri);
+
+  /**
+   * Deletes the objects below {@code directoryUri}, except {@code retainedUris}, and what
+   * unfinished uploads left there.
+   */
+  default void deleteDirectory(String directoryUri, Set<String> retainedUris) {
+    listObjects(directoryUri).stream()
+        .map(ObjectMetadata::uri)
+        .filter(uri -> !retainedUris.contains(uri))
+        .forEach(this::deleteObject);
+  }
 }

@@ -1,0 +1,52 @@
+package dev.keelson.connectors.range;
+
+import dev.keelson.api.connector.Connector;
+import dev.keelson.api.connector.ConnectorContext;
+import dev.keelson.api.connector.TableSink;
+import dev.keelson.api.connector.TableSource;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.TableOptions;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.SinkDefinition;
+import dev.keelson.protocol.plan.TableDefinition;
+import java.util.List;
+
+/** The integers from {@code start}, inclusive, to {@code end}, exclusive, as one BIGINT column. */
+public final class RangeConnector implements Connector {
+  private static final long MAX_ROW_COUNT = 1L << 44;
+
+  @Override
+  public String getName() {
+    return "range";
+  }
+
+  @Override
+  public TableSource createSource(TableDefinition table, ConnectorContext context) {
+    TableOptions options = new TableOptions(table, context);
+    long start = options.findLong("start").orElse(0L);
+    long end = options.getLong("end");
+    options.rejectUnknownOptions();
+    if (end < start || Long.compareUnsigned(end - start, MAX_ROW_COUNT) > 0) {
+      throw options.createValueError("end", "'start' plus at most " + MAX_ROW_COUNT);
+    }
+    List<Field> columns = TypeCodec.decodeFields(table.getColumnsList());
+    if (columns.isEmpty()) {
+      return new RangeSource(new Field("id", DataType.BIGINT), start, end);
+    }
+    if (columns.size() > 1 || !columns.getFirst().type().equals(DataType.BIGINT)) {
+      throw new KeelsonException(
+          ErrorCode.SCHEMA_MISMATCH,
+          "Range table %s must have exactly one column, of type BIGINT".formatted(table.getName()));
+    }
+    return new RangeSource(columns.getFirst(), start, end);
+  }
+
+  @Override
+  public TableSink createSink(SinkDefinition sink, ConnectorContext context) {
+    throw new KeelsonException(
+        ErrorCode.UNSUPPORTED, "Range table %s is read-only".formatted(sink.getTable().getName()));
+  }
+}

@@ -1,0 +1,216 @@
+package dev.keelson.storage;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Objects as files of a local or shared POSIX file system. The version is the modification time.
+ */
+final class FileObjectStore implements ObjectStore {
+  /** The JDK keeps a direct buffer per thread as large as that thread's largest heap transfer. */
+  static final int MAX_TRANSFER_BYTES = 256 * 1024;
+
+  @Override
+  public Optional<ObjectMetadata> getMetadata(String uri) {
+    try {
+      BasicFileAttributes attributes =
+          Files.readAttributes(ObjectUris.toPath(uri), BasicFileAttributes.class);
+      return attributes.isRegularFile()
+          ? Optional.of(toMetadata(uri, attributes))
+          : Optional.empty();
+    } catch (IOException e) {
+      return getEmptyIfAbsent(uri, e);
+    }
+  }
+
+  @Override
+  public List<ObjectMetadata> listObjects(String directoryUri) {
+    List<ObjectMetadata> objects = new ArrayList<>();
+    Path root = ObjectUris.toPath(directoryUri);
+    walkDirectory(
+        directoryUri,
+        Set.of(FileVisitOption.FOLLOW_LINKS),
+        new ConcurrentVisitor() {
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            if (attributes.isRegularFile()
+                && !file.equals(root)
+                && !String.valueOf(file.getFileName()).startsWith(FileUpload.TEMPORARY_PREFIX)) {
+              objects.add(toMetadata(ObjectUris.FILE_PREFIX + file, attributes));
+            }
+            return FileVisitResult.CONTINUE;
+          }
+        });
+    objects.sort(Comparator.comparing(ObjectMetadata::uri));
+    return objects;
+  }
+
+  @Override
+  public Optional<byte[]> readObject(String uri) {
+    try (FileChannel channel = FileChannel.open(ObjectUris.toPath(uri))) {
+      ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(channel.size()));
+      if (!readFully(channel, 0, content)) {
+        throw new KeelsonException(
+            ErrorCode.INPUT_CHANGED, uri + " was truncated while being read");
+      }
+      return Optional.of(content.array());
+    } catch (IOException e) {
+      return getEmptyIfAbsent(uri, e);
+    }
+  }
+
+  @Override
+  public void readRange(ObjectMetadata object, long position, ByteBuffer destination) {
+    ObjectRanges.checkRange(object, position, destination.remaining());
+    try (FileChannel channel = FileChannel.open(ObjectUris.toPath(object.uri()))) {
+      // The version is read last, so that it also covers a change during the read.
+      if (!readFully(channel, position, destination)
+          || !getMetadata(object.uri()).equals(Optional.of(object))) {
+        throw ObjectRanges.createChangedError(object);
+      }
+    } catch (NoSuchFileException e) {
+      throw ObjectRanges.createChangedError(object);
+    } catch (IOException e) {
+      throw LocalFiles.translateFailure("read", object.uri(), e);
+    }
+  }
+
+  @Override
+  public void writeObject(String uri, byte[] content) {
+    try (FileUpload upload = new FileUpload(uri)) {
+      upload.write(content, 0, content.length);
+      upload.complete();
+    }
+  }
+
+  @Override
+  public ObjectUpload createUpload(String uri) {
+    return new FileUpload(uri);
+  }
+
+  @Override
+  public boolean putIfAbsent(String uri, byte[] content) {
+    try (FileUpload upload = new FileUpload(uri)) {
+      upload.write(content, 0, content.length);
+      return upload.completeIfAbsent() || Arrays.equals(readObject(uri).orElse(null), content);
+    }
+  }
+
+  @Override
+  public void deleteObject(String uri) {
+    try {
+      Files.deleteIfExists(ObjectUris.toPath(uri));
+    } catch (IOException e) {
+      throw LocalFiles.translateFailure("delete", uri, e);
+    }
+  }
+
+  @Override
+  public void deleteDirectory(String directoryUri, Set<String> retainedUris) {
+    walkDirectory(
+        directoryUri,
+        Set.of(),
+        new ConcurrentVisitor() {
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
+              throws IOException {
+            if (!retainedUris.contains(ObjectUris.FILE_PREFIX + file)) {
+              Files.deleteIfExists(file);
+            }
+            return FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult postVisitDirectory(Path directory, @Nullable IOException failure)
+              throws IOException {
+            try {
+              Files.deleteIfExists(directory);
+            } catch (DirectoryNotEmptyException e) {
+              // It holds a retained file, or a file of a writer that is still running.
+            }
+            return super.postVisitDirectory(directory, failure);
+          }
+        });
+  }
+
+  static ObjectMetadata toMetadata(String uri, BasicFileAttributes attributes) {
+    return new ObjectMetadata(
+        uri,
+        attributes.size(),
+        Long.toString(attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS)));
+  }
+
+  /** Returns false if the file ends before {@code destination} is full. */
+  private static boolean readFully(FileChannel channel, long position, ByteBuffer destination)
+      throws IOException {
+    long fileOffset = position - destination.position();
+    while (destination.hasRemaining()) {
+      int start = destination.position();
+      ByteBuffer slice =
+          destination.slice(start, Math.min(destination.remaining(), MAX_TRANSFER_BYTES));
+      int count = channel.read(slice, fileOffset + start);
+      if (count < 0) {
+        return false;
+      }
+      destination.position(start + count);
+    }
+    return true;
+  }
+
+  private static <T> Optional<T> getEmptyIfAbsent(String uri, IOException failure) {
+    if (isAbsent(ObjectUris.toPath(uri), failure)) {
+      return Optional.empty();
+    }
+    throw LocalFiles.translateFailure("read", uri, failure);
+  }
+
+  /** Returns whether {@code failure} means that {@code path} does not exist. */
+  private static boolean isAbsent(Path path, IOException failure) {
+    // The JDK has no exception type for an ancestor that is a regular file (ENOTDIR).
+    for (Path ancestor = path.getParent(); ancestor != null; ancestor = ancestor.getParent()) {
+      if (failure instanceof NoSuchFileException || Files.isRegularFile(ancestor)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static void walkDirectory(
+      String directoryUri, Set<FileVisitOption> options, ConcurrentVisitor visitor) {
+    try {
+      Files.walkFileTree(ObjectUris.toPath(directoryUri), options, Integer.MAX_VALUE, visitor);
+    } catch (IOException e) {
+      throw LocalFiles.translateFailure("traverse", directoryUri, e);
+    }
+  }
+
+  /** Skips the entries that do not exist, or that another process deletes during the traversal. */
+  private static class ConcurrentVisitor extends SimpleFileVisitor<Path> {
+    @Override
+    public FileVisitResult visitFileFailed(Path file, IOException failure) throws IOException {
+      if (isAbsent(file, failure)) {
+        return FileVisitResult.CONTINUE;
+      }
+      throw failure;
+    }
+  }
+}

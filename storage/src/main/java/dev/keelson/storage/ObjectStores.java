@@ -1,0 +1,99 @@
+package dev.keelson.storage;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Serves every supported URI scheme. The S3 client is created by the first {@code s3://} call. */
+public final class ObjectStores implements ObjectStore, AutoCloseable {
+  private final Map<String, String> environment;
+  private final ObjectStore fileStore = new FileObjectStore();
+  private @Nullable S3ObjectStore s3Store;
+
+  /** Configures S3 from the {@code AWS_*} variables of this process. */
+  public ObjectStores() {
+    this(System.getenv());
+  }
+
+  /** Configures S3 from the {@code AWS_*} variables in {@code environment}. */
+  public ObjectStores(Map<String, String> environment) {
+    this.environment = Map.copyOf(environment);
+  }
+
+  @Override
+  public Optional<ObjectMetadata> getMetadata(String uri) {
+    return selectStore(uri).getMetadata(uri);
+  }
+
+  @Override
+  public List<ObjectMetadata> listObjects(String directoryUri) {
+    return selectStore(directoryUri).listObjects(directoryUri);
+  }
+
+  @Override
+  public Optional<byte[]> readObject(String uri) {
+    return selectStore(uri).readObject(uri);
+  }
+
+  @Override
+  public void readRange(ObjectMetadata object, long position, ByteBuffer destination) {
+    selectStore(object.uri()).readRange(object, position, destination);
+  }
+
+  @Override
+  public void writeObject(String uri, byte[] content) {
+    selectStore(uri).writeObject(uri, content);
+  }
+
+  @Override
+  public ObjectUpload createUpload(String uri) {
+    return selectStore(uri).createUpload(uri);
+  }
+
+  @Override
+  public boolean putIfAbsent(String uri, byte[] content) {
+    return selectStore(uri).putIfAbsent(uri, content);
+  }
+
+  @Override
+  public void deleteObject(String uri) {
+    selectStore(uri).deleteObject(uri);
+  }
+
+  @Override
+  public void deleteDirectory(String directoryUri, Set<String> retainedUris) {
+    selectStore(directoryUri).deleteDirectory(directoryUri, retainedUris);
+  }
+
+  @Override
+  public synchronized void close() {
+    if (s3Store != null) {
+      s3Store.close();
+      s3Store = null;
+    }
+  }
+
+  private ObjectStore selectStore(String uri) {
+    if (uri.startsWith(ObjectUris.FILE_PREFIX)) {
+      return fileStore;
+    }
+    if (uri.startsWith(ObjectUris.S3_PREFIX)) {
+      return getS3Store();
+    }
+    throw new KeelsonException(
+        ErrorCode.INVALID_OPTION,
+        "URI '%s' has an unsupported scheme; expected file:// or s3://".formatted(uri));
+  }
+
+  private synchronized ObjectStore getS3Store() {
+    if (s3Store == null) {
+      s3Store = new S3ObjectStore(S3Clients.createClient(environment));
+    }
+    return s3Store;
+  }
+}

@@ -1,0 +1,96 @@
+package dev.keelson.storage;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+
+/**
+ * Configures S3 clients from the standard {@code AWS_*} variables. Region and defaults mode are
+ * always explicit, because the SDK would otherwise ask the instance metadata service for them.
+ */
+final class S3Clients {
+  private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(30);
+  private static final int MAX_ATTEMPT_COUNT = 6;
+
+  private S3Clients() {}
+
+  static S3Client createClient(Map<String, String> environment) {
+    String region =
+        findVariable(environment, "AWS_REGION", "AWS_DEFAULT_REGION").orElse("us-east-1");
+    S3ClientBuilder builder =
+        S3Client.builder()
+            .region(Region.of(region))
+            .defaultsMode(DefaultsMode.STANDARD)
+            .credentialsProvider(selectCredentials(environment))
+            .httpClientBuilder(
+                UrlConnectionHttpClient.builder()
+                    .connectionTimeout(CONNECTION_TIMEOUT)
+                    .socketTimeout(SOCKET_TIMEOUT))
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .overrideConfiguration(
+                configuration ->
+                    configuration.retryStrategy(
+                        AwsRetryStrategy.standardRetryStrategy().toBuilder()
+                            .maxAttempts(MAX_ATTEMPT_COUNT)
+                            .build()));
+    findVariable(environment, "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL")
+        .ifPresentOrElse(
+            endpoint -> builder.endpointOverride(URI.create(endpoint)).forcePathStyle(true),
+            () -> builder.crossRegionAccessEnabled(true));
+    return builder.build();
+  }
+
+  private static AwsCredentialsProvider selectCredentials(Map<String, String> environment) {
+    Optional<String> keyId = findVariable(environment, "AWS_ACCESS_KEY_ID");
+    Optional<String> secretKey = findVariable(environment, "AWS_SECRET_ACCESS_KEY");
+    if (keyId.isPresent() && secretKey.isPresent()) {
+      return StaticCredentialsProvider.create(
+          findVariable(environment, "AWS_SESSION_TOKEN")
+              .<AwsCredentials>map(
+                  token -> AwsSessionCredentials.create(keyId.get(), secretKey.get(), token))
+              .orElseGet(() -> AwsBasicCredentials.create(keyId.get(), secretKey.get())));
+    }
+    if ("false".equalsIgnoreCase(environment.get("AWS_EC2_METADATA_DISABLED"))) {
+      return DefaultCredentialsProvider.builder().build();
+    }
+    return findVariable(environment, "AWS_PROFILE")
+        .map(ProfileCredentialsProvider::create)
+        .orElseThrow(
+            () ->
+                new KeelsonException(
+                    ErrorCode.ACCESS_DENIED,
+                    "No S3 credentials on this node; set AWS_ACCESS_KEY_ID and"
+                        + " AWS_SECRET_ACCESS_KEY, or AWS_PROFILE, or"
+                        + " AWS_EC2_METADATA_DISABLED=false to use the instance role"));
+  }
+
+  private static Optional<String> findVariable(Map<String, String> environment, String... names) {
+    return Arrays.stream(names)
+        .map(environment::get)
+        .filter(Objects::nonNull)
+        .filter(value -> !value.isBlank())
+        .findFirst();
+  }
+}

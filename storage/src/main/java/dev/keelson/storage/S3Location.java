@@ -1,0 +1,57 @@
+package dev.keelson.storage;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import java.util.function.Supplier;
+import software.amazon.awssdk.core.exception.AbortedException;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** The bucket and key of an {@code s3://} URI. */
+record S3Location(String bucket, String key) {
+  static S3Location parseUri(String uri) {
+    String[] parts = uri.substring(ObjectUris.S3_PREFIX.length()).split("/", 2);
+    if (parts[0].isEmpty()) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_OPTION,
+          "URI '%s' has no bucket; expected s3://bucket/key".formatted(uri));
+    }
+    return new S3Location(parts[0], parts.length == 2 ? parts[1] : "");
+  }
+
+  String getUri() {
+    return ObjectUris.S3_PREFIX + bucket + "/" + key;
+  }
+
+  /** Returns the prefix of the keys below this location. */
+  String getDirectoryPrefix() {
+    return key.isEmpty() || key.endsWith("/") ? key : key + "/";
+  }
+
+  /** Runs {@code request} and translates its failure into an error that names this location. */
+  <T> T executeRequest(String operation, Supplier<T> request) {
+    try {
+      return request.get();
+    } catch (SdkException e) {
+      throw new KeelsonException(
+          classifyFailure(e), "Cannot %s %s: %s".formatted(operation, getUri(), e.getMessage()), e);
+    }
+  }
+
+  private static ErrorCode classifyFailure(SdkException failure) {
+    if (failure instanceof S3Exception response) {
+      return switch (response.statusCode()) {
+        case 401, 403 -> ErrorCode.ACCESS_DENIED;
+        case 404 -> ErrorCode.PATH_NOT_FOUND;
+        case 400 ->
+            response.isRetryableException()
+                ? ErrorCode.SERVICE_UNAVAILABLE
+                : ErrorCode.INVALID_ARGUMENT;
+        default -> ErrorCode.SERVICE_UNAVAILABLE;
+      };
+    }
+    return failure instanceof AbortedException
+        ? ErrorCode.CANCELLED
+        : ErrorCode.SERVICE_UNAVAILABLE;
+  }
+}

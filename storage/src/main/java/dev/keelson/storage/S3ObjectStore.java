@@ -1,0 +1,218 @@
+package dev.keelson.storage;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.ReadableByteChannel;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import software.amazon.awssdk.core.exception.RetryableException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** Objects in S3 or a compatible server. The version is the entity tag. */
+final class S3ObjectStore implements ObjectStore, AutoCloseable {
+  private static final int NOT_FOUND = 404;
+  private static final int PRECONDITION_FAILED = 412;
+
+  private final S3Client client;
+  private final Set<String> probedBuckets = ConcurrentHashMap.newKeySet();
+
+  S3ObjectStore(S3Client client) {
+    this.client = client;
+  }
+
+  @Override
+  public Optional<ObjectMetadata> getMetadata(String uri) {
+    S3Location location = S3Location.parseUri(uri);
+    if (location.key().isEmpty()) {
+      return Optional.empty();
+    }
+    return readIfPresent(
+            location,
+            () ->
+                client.headObject(request -> request.bucket(location.bucket()).key(location.key())))
+        .map(response -> new ObjectMetadata(uri, response.contentLength(), response.eTag()));
+  }
+
+  @Override
+  public List<ObjectMetadata> listObjects(String directoryUri) {
+    S3Location location = S3Location.parseUri(directoryUri);
+    return location.executeRequest(
+        "list",
+        () ->
+            client
+                .listObjectsV2Paginator(
+                    request ->
+                        request.bucket(location.bucket()).prefix(location.getDirectoryPrefix()))
+                .contents()
+                .stream()
+                .filter(object -> !object.key().endsWith("/"))
+                .map(
+                    object ->
+                        new ObjectMetadata(
+                            new S3Location(location.bucket(), object.key()).getUri(),
+                            object.size(),
+                            object.eTag()))
+                .sorted(Comparator.comparing(ObjectMetadata::uri))
+                .toList());
+  }
+
+  @Override
+  public Optional<byte[]> readObject(String uri) {
+    S3Location location = S3Location.parseUri(uri);
+    return readIfPresent(
+        location,
+        () ->
+            client.getObject(
+                request -> request.bucket(location.bucket()).key(location.key()),
+                (response, body) -> {
+                  byte[] content = new byte[Math.toIntExact(response.contentLength())];
+                  return readBody(body, ByteBuffer.wrap(content)).array();
+                }));
+  }
+
+  @Override
+  public void readRange(ObjectMetadata object, long position, ByteBuffer destination) {
+    ObjectRanges.checkRange(object, position, destination.remaining());
+    if (!destination.hasRemaining()) {
+      return;
+    }
+    S3Location location = S3Location.parseUri(object.uri());
+    GetObjectRequest request =
+        GetObjectRequest.builder()
+            .bucket(location.bucket())
+            .key(location.key())
+            .ifMatch(object.version())
+            .range("bytes=" + position + "-" + (position + destination.remaining() - 1))
+            .build();
+    location.executeRequest(
+        "read",
+        () -> {
+          try {
+            // Each attempt writes to a duplicate, so a retry starts at the same position.
+            return client.getObject(request, (_, body) -> readBody(body, destination.duplicate()));
+          } catch (S3Exception e) {
+            boolean isChanged =
+                e.statusCode() == PRECONDITION_FAILED || e.statusCode() == NOT_FOUND;
+            throw isChanged ? ObjectRanges.createChangedError(object) : e;
+          }
+        });
+    destination.position(destination.limit());
+  }
+
+  @Override
+  public void writeObject(String uri, byte[] content) {
+    try (ObjectUpload upload = createUpload(uri)) {
+      upload.write(content, 0, content.length);
+      upload.complete();
+    }
+  }
+
+  @Override
+  public ObjectUpload createUpload(String uri) {
+    return new S3Upload(client, S3Location.parseUri(uri));
+  }
+
+  @Override
+  public boolean putIfAbsent(String uri, byte[] content) {
+    probeConditionalWrite(uri);
+    // A retried request is refused because of its own first attempt, so compare the content.
+    return putConditionally(uri, content) || Arrays.equals(readObject(uri).orElse(null), content);
+  }
+
+  @Override
+  public void deleteObject(String uri) {
+    S3Location location = S3Location.parseUri(uri);
+    location.executeRequest(
+        "delete",
+        () ->
+            client.deleteObject(request -> request.bucket(location.bucket()).key(location.key())));
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  /**
+   * Refuses a server that ignores If-None-Match, before the first conditional write to a bucket.
+   */
+  private void probeConditionalWrite(String uri) {
+    String bucket = S3Location.parseUri(uri).bucket();
+    if (probedBuckets.contains(bucket)) {
+      return;
+    }
+    String probeUri = ObjectUris.getParentUri(uri) + "/.keelson-probe-" + UUID.randomUUID();
+    writeObject(probeUri, new byte[] {1});
+    boolean isReplaced = putConditionally(probeUri, new byte[] {2});
+    deleteObject(probeUri);
+    if (isReplaced) {
+      throw new KeelsonException(
+          ErrorCode.UNSUPPORTED,
+          "Cannot create %s atomically: the server ignores If-None-Match".formatted(uri));
+    }
+    probedBuckets.add(bucket);
+  }
+
+  /**
+   * Status 409 does not mean that the object exists, so it is an unknown outcome like a timeout.
+   */
+  private boolean putConditionally(String uri, byte[] content) {
+    S3Location location = S3Location.parseUri(uri);
+    return location.executeRequest(
+        "create",
+        () -> {
+          try {
+            client.putObject(
+                request -> request.bucket(location.bucket()).key(location.key()).ifNoneMatch("*"),
+                RequestBody.fromBytes(content));
+            return true;
+          } catch (S3Exception e) {
+            if (e.statusCode() == PRECONDITION_FAILED) {
+              return false;
+            }
+            throw e;
+          }
+        });
+  }
+
+  private static <T> Optional<T> readIfPresent(S3Location location, Supplier<T> request) {
+    return location.executeRequest(
+        "read",
+        () -> {
+          try {
+            return Optional.of(request.get());
+          } catch (NoSuchKeyException e) {
+            return Optional.empty();
+          }
+        });
+  }
+
+  private static ByteBuffer readBody(InputStream body, ByteBuffer destination) {
+    try {
+      ReadableByteChannel channel = Channels.newChannel(body);
+      while (destination.hasRemaining()) {
+        if (channel.read(destination) < 0) {
+          throw new EOFException("the response lacks " + destination.remaining() + " bytes");
+        }
+      }
+      return destination;
+    } catch (IOException e) {
+      throw RetryableException.create("Cannot read the response: " + e, e);
+    }
+  }
+}

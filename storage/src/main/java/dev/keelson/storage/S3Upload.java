@@ -1,0 +1,147 @@
+package dev.keelson.storage;
+
+import dev.keelson.columnar.KeelsonException;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+
+/** Sends a small object with one request and a large one in parts, buffering one part. */
+final class S3Upload extends ObjectUpload {
+  private static final Logger LOGGER = LoggerFactory.getLogger(S3Upload.class);
+
+  /** Small enough that a block is never a humongous allocation in the G1 collector. */
+  private static final int BLOCK_BYTES = 128 * 1024;
+
+  /** S3 requires at least 5 MiB per part, and allows 10,000 parts. */
+  private static final int PART_BYTES = 48 * BLOCK_BYTES;
+
+  private final S3Client client;
+  private final S3Location location;
+  private final List<byte[]> blocks = new ArrayList<>();
+  private final List<CompletedPart> parts = new ArrayList<>();
+  private int bufferedByteCount;
+  private long objectLength;
+  private @Nullable String uploadId;
+
+  S3Upload(S3Client client, S3Location location) {
+    this.client = client;
+    this.location = location;
+  }
+
+  @Override
+  public void write(byte[] bytes, int offset, int length) {
+    for (int copiedCount = 0; copiedCount < length; ) {
+      if (bufferedByteCount == PART_BYTES) {
+        uploadPart();
+      }
+      int blockIndex = bufferedByteCount / BLOCK_BYTES;
+      if (blockIndex == blocks.size()) {
+        blocks.add(new byte[BLOCK_BYTES]);
+      }
+      int blockOffset = bufferedByteCount % BLOCK_BYTES;
+      int count = Math.min(length - copiedCount, BLOCK_BYTES - blockOffset);
+      System.arraycopy(bytes, offset + copiedCount, blocks.get(blockIndex), blockOffset, count);
+      copiedCount += count;
+      bufferedByteCount += count;
+    }
+    objectLength += length;
+  }
+
+  @Override
+  public ObjectMetadata complete() {
+    String entityTag =
+        location.executeRequest("write", uploadId == null ? this::putObject : this::completeParts);
+    return new ObjectMetadata(location.getUri(), objectLength, entityTag);
+  }
+
+  @Override
+  public void close() {
+    if (uploadId == null) {
+      return;
+    }
+    try {
+      location.executeRequest(
+          "abort the upload of",
+          () ->
+              client.abortMultipartUpload(
+                  request ->
+                      request.bucket(location.bucket()).key(location.key()).uploadId(uploadId)));
+    } catch (KeelsonException e) {
+      LOGGER.warn(e.getMessage());
+    }
+    uploadId = null;
+  }
+
+  private String putObject() {
+    return client
+        .putObject(request -> request.bucket(location.bucket()).key(location.key()), createBody())
+        .eTag();
+  }
+
+  private String completeParts() {
+    uploadPart();
+    String entityTag =
+        client
+            .completeMultipartUpload(
+                request ->
+                    request
+                        .bucket(location.bucket())
+                        .key(location.key())
+                        .uploadId(uploadId)
+                        .multipartUpload(upload -> upload.parts(parts)))
+            .eTag();
+    uploadId = null;
+    return entityTag;
+  }
+
+  private void uploadPart() {
+    parts.add(location.executeRequest("write", this::sendPart));
+    bufferedByteCount = 0;
+  }
+
+  private CompletedPart sendPart() {
+    if (uploadId == null) {
+      uploadId =
+          client
+              .createMultipartUpload(
+                  request -> request.bucket(location.bucket()).key(location.key()))
+              .uploadId();
+    }
+    int partNumber = parts.size() + 1;
+    String entityTag =
+        client
+            .uploadPart(
+                request ->
+                    request
+                        .bucket(location.bucket())
+                        .key(location.key())
+                        .uploadId(uploadId)
+                        .partNumber(partNumber),
+                createBody())
+            .eTag();
+    return CompletedPart.builder().partNumber(partNumber).eTag(entityTag).build();
+  }
+
+  private RequestBody createBody() {
+    return RequestBody.fromContentProvider(
+        this::openBuffer, bufferedByteCount, "application/octet-stream");
+  }
+
+  private InputStream openBuffer() {
+    List<InputStream> streams = new ArrayList<>();
+    for (int start = 0; start < bufferedByteCount; start += BLOCK_BYTES) {
+      int length = Math.min(BLOCK_BYTES, bufferedByteCount - start);
+      streams.add(new ByteArrayInputStream(blocks.get(start / BLOCK_BYTES), 0, length));
+    }
+    return new SequenceInputStream(Collections.enumeration(streams));
+  }
+}
