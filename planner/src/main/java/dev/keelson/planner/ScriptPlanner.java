@@ -1,0 +1,22 @@
+package dev.keelson.planner;
+
+import dev.keelson.api.connector.ConnectorContext;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.protocol.plan.JobPlan;
+
+/** Compiles a script into a job. */
+public final class ScriptPlanner {
+  private ScriptPlanner() {}
+
+  /**
+   * Plans a script and pins its input files. Blocks on storage; thread-safe.
+   *
+   * @throws SqlException if a statement is invalid
+   * @throws KeelsonException if a definition is invalid or an input is unreadable
+   */
+  public static JobPlan planScript(
+      ScriptRequest request, ConnectorContext context, ClusterShape cluster) {
+    throw new KeelsonException(ErrorCode.UNSUPPORTED, "This build has no SQL front end");
+  }
+}

@@ -1,0 +1,25 @@
+package dev.keelson.planner;
+
+import java.util.Map;
+
+/**
+ * A script as a client submits it.
+ *
+ * @param definitions the client's {@code -D} arguments: job options and values of {@code ${key}}
+ * @param baseDirectory the absolute path or URI against which relative paths are resolved
+ */
+public record ScriptRequest(
+    String script,
+    Map<String, String> definitions,
+    String baseDirectory,
+    long submissionTimeMicros) {
+  public ScriptRequest {
+    definitions = Map.copyOf(definitions);
+  }
+
+  /** Omits the script and the definitions, which may contain secrets. */
+  @Override
+  public String toString() {
+    return "ScriptRequest[baseDirectory=" + baseDirectory + "]";
+  }
+}

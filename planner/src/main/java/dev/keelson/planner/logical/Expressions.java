@@ -1,0 +1,179 @@
+package dev.keelson.planner.logical;
+
+import com.google.protobuf.ByteString;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.TypeKind;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.Call;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.Literal;
+import dev.keelson.protocol.plan.TypeDescriptor;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
+
+/** Builds, inspects and rewrites expressions. */
+public final class Expressions {
+  public static final TypeDescriptor BOOLEAN = TypeCodec.encodeType(DataType.BOOLEAN);
+  public static final TypeDescriptor INTEGER = TypeCodec.encodeType(DataType.INTEGER);
+  public static final TypeDescriptor BIGINT = TypeCodec.encodeType(DataType.BIGINT);
+  public static final TypeDescriptor DOUBLE = TypeCodec.encodeType(DataType.DOUBLE);
+  public static final TypeDescriptor VARCHAR = TypeCodec.encodeType(DataType.VARCHAR);
+  public static final Expression TRUE = createLiteral(1, BOOLEAN);
+  public static final Expression FALSE = createLiteral(0, BOOLEAN);
+
+  private static final Set<String> NONDETERMINISTIC_FUNCTIONS =
+      Set.of("rand", "random", "rand_integer", "uuid");
+
+  private Expressions() {}
+
+  public static Expression createColumn(int columnIndex, TypeDescriptor type) {
+    return Expression.newBuilder().setType(type).setColumnIndex(columnIndex).build();
+  }
+
+  public static Expression createLiteral(long value, TypeDescriptor type) {
+    return createLiteral(Literal.newBuilder().setLongValue(value).build(), type);
+  }
+
+  public static Expression createLiteral(Literal value, TypeDescriptor type) {
+    return Expression.newBuilder().setType(type).setLiteral(value).build();
+  }
+
+  public static Expression createString(String value) {
+    return createLiteral(
+        Literal.newBuilder().setBytesValue(ByteString.copyFromUtf8(value)).build(), VARCHAR);
+  }
+
+  public static Expression createNull(TypeDescriptor type) {
+    return createLiteral(Literal.getDefaultInstance(), type);
+  }
+
+  public static Expression createCall(String name, TypeDescriptor type, Expression... arguments) {
+    return createCall(name, type, List.of(arguments));
+  }
+
+  public static Expression createCall(
+      String name, TypeDescriptor type, List<Expression> arguments) {
+    return Expression.newBuilder()
+        .setType(type)
+        .setCall(Call.newBuilder().setFunctionName(name).addAllArguments(arguments))
+        .build();
+  }
+
+  /** Returns {@code value} as {@code type}, without a cast if it needs none. */
+  public static Expression createCast(Expression value, TypeDescriptor type) {
+    if (value.getType().equals(type)) {
+      return value;
+    }
+    return isNull(value) ? createNull(type) : createCall("cast", type, value);
+  }
+
+  public static TypeKind getTypeKind(TypeDescriptor type) {
+    return TypeKind.valueOf(type.getKind());
+  }
+
+  public static List<TypeDescriptor> getTypes(List<Expression> expressions) {
+    return expressions.stream().map(Expression::getType).toList();
+  }
+
+  public static boolean isNull(Expression expression) {
+    return expression.hasLiteral()
+        && expression.getLiteral().getValueCase() == Literal.ValueCase.VALUE_NOT_SET;
+  }
+
+  public static boolean isCall(Expression expression, String functionName) {
+    return expression.getCall().getFunctionName().equals(functionName)
+        && expression.getCall().getClassName().isEmpty();
+  }
+
+  /** Returns the arguments of a call, and an empty list for any other expression. */
+  public static List<Expression> getArguments(Expression expression) {
+    return expression.getCall().getArgumentsList();
+  }
+
+  /** Returns whether every evaluation on the same row gives the same value. */
+  public static boolean isDeterministic(Expression expression) {
+    Call call = expression.getCall();
+    return call.getClassName().isEmpty()
+        && !NONDETERMINISTIC_FUNCTIONS.contains(call.getFunctionName())
+        && call.getArgumentsList().stream().allMatch(Expressions::isDeterministic);
+  }
+
+  /** Returns the operands of nested ANDs in order, without those that are the literal TRUE. */
+  public static List<Expression> splitConjuncts(Expression condition) {
+    return splitOperands(condition, "and").stream().filter(term -> !term.equals(TRUE)).toList();
+  }
+
+  /** Returns the operands of nested calls of the associative function {@code functionName}. */
+  public static List<Expression> splitOperands(Expression expression, String functionName) {
+    if (!isCall(expression, functionName)) {
+      return List.of(expression);
+    }
+    List<Expression> operands = new ArrayList<>();
+    getArguments(expression).forEach(term -> operands.addAll(splitOperands(term, functionName)));
+    return operands;
+  }
+
+  public static Expression combineConjuncts(List<Expression> conjuncts) {
+    return combineTerms("and", conjuncts, TRUE);
+  }
+
+  public static Expression combineDisjuncts(List<Expression> disjuncts) {
+    return combineTerms("or", disjuncts, FALSE);
+  }
+
+  private static Expression combineTerms(String name, List<Expression> terms, Expression identity) {
+    return switch (terms.size()) {
+      case 0 -> identity;
+      case 1 -> terms.getFirst();
+      default -> createCall(name, BOOLEAN, terms);
+    };
+  }
+
+  /** Returns the indexes of the columns that {@code expression} reads. */
+  public static BitSet findColumns(Expression expression) {
+    return findColumns(List.of(expression));
+  }
+
+  public static BitSet findColumns(List<Expression> expressions) {
+    BitSet columns = new BitSet();
+    expressions.forEach(expression -> addColumns(expression, columns));
+    return columns;
+  }
+
+  private static void addColumns(Expression expression, BitSet columns) {
+    if (expression.hasColumnIndex()) {
+      columns.set(expression.getColumnIndex());
+    }
+    getArguments(expression).forEach(argument -> addColumns(argument, columns));
+  }
+
+  /** Replaces each column reference by the expression that {@code replacements} gives for it. */
+  public static Expression substituteColumns(
+      Expression expression, IntFunction<Expression> replacements) {
+    return expression.hasColumnIndex()
+        ? replacements.apply(expression.getColumnIndex())
+        : mapArguments(expression, argument -> substituteColumns(argument, replacements));
+  }
+
+  /** Replaces each column index by the one that {@code mapping} gives for it. */
+  public static Expression remapColumns(Expression expression, IntUnaryOperator mapping) {
+    return expression.hasColumnIndex()
+        ? createColumn(mapping.applyAsInt(expression.getColumnIndex()), expression.getType())
+        : mapArguments(expression, argument -> remapColumns(argument, mapping));
+  }
+
+  /** Applies {@code mapping} to the direct arguments of a call. */
+  public static Expression mapArguments(Expression expression, UnaryOperator<Expression> mapping) {
+    if (!expression.hasCall()) {
+      return expression;
+    }
+    Call.Builder call = expression.getCall().toBuilder().clearArguments();
+    getArguments(expression).forEach(argument -> call.addArguments(mapping.apply(argument)));
+    return expression.toBuilder().setCall(call).build();
+  }
+}
