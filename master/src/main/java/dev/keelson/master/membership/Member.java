@@ -1,0 +1,31 @@
+package dev.keelson.master.membership;
+
+import dev.keelson.protocol.control.DirectoryUpdate;
+import dev.keelson.protocol.control.WorkerDescriptor;
+import dev.keelson.protocol.control.WorkerState;
+
+/**
+ * What the leader knows about a worker at one moment.
+ *
+ * @param index the worker's number in this epoch; consecutive from 0 and never reused
+ * @param hasExited whether this incarnation's process is known to have ended
+ * @param stateSinceMillis when the worker entered {@code state}
+ */
+public record Member(
+    int index,
+    WorkerDescriptor descriptor,
+    WorkerState state,
+    boolean hasExited,
+    long stateSinceMillis) {
+  public String getWorkerId() {
+    return descriptor.getWorkerId();
+  }
+
+  public DirectoryUpdate.Entry toDirectoryEntry() {
+    return DirectoryUpdate.Entry.newBuilder()
+        .setWorkerIndex(index)
+        .setWorker(descriptor)
+        .setState(state)
+        .build();
+  }
+}
