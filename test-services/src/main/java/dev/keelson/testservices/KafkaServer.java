@@ -1,0 +1,123 @@
+package dev.keelson.testservices;
+
+import java.io.File;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+
+/** A single Kafka broker in its own JVM, on a loopback port. It supports transactions. */
+public final class KafkaServer implements AutoCloseable {
+  private static final String CLUSTER_ID = "a2VlbHNvbi10ZXN0LWthZg";
+
+  private final ServiceProcess process = new ServiceProcess("kafka");
+  private final int port = LoopbackPorts.findFreePort();
+
+  private KafkaServer() throws IOException {}
+
+  public static KafkaServer start() throws IOException {
+    KafkaServer server = new KafkaServer();
+    Files.writeString(
+        server.process.getDirectory().resolve("server.properties"),
+        """
+        process.roles=broker,controller
+        node.id=1
+        controller.quorum.voters=1@127.0.0.1:%2$d
+        listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d
+        controller.listener.names=CONTROLLER
+        log.dirs=data
+        auto.create.topics.enable=false
+        group.initial.rebalance.delay.ms=0
+        offsets.topic.replication.factor=1
+        offsets.topic.num.partitions=1
+        transaction.state.log.replication.factor=1
+        transaction.state.log.min.isr=1
+        transaction.state.log.num.partitions=1
+        """
+            .formatted(server.port, LoopbackPorts.findFreePort()));
+    Files.writeString(
+        server.process.getDirectory().resolve("logback.xml"),
+        """
+        <configuration>
+          <appender name="console" class="ch.qos.logback.core.ConsoleAppender">
+            <encoder><pattern>%d %level %logger: %msg%n</pattern></encoder>
+          </appender>
+          <root level="WARN"><appender-ref ref="console"/></root>
+        </configuration>
+        """);
+    server.process.runCommand(
+        buildCommand(
+            "kafka.tools.StorageTool", "format", "-t", CLUSTER_ID, "-c", "server.properties"));
+    server.restart();
+    return server;
+  }
+
+  public String getBootstrapServers() {
+    return "127.0.0.1:" + port;
+  }
+
+  public Admin createAdmin() {
+    return Admin.create(Map.of("bootstrap.servers", getBootstrapServers()));
+  }
+
+  public void createTopic(String topic, int partitionCount) {
+    try (Admin admin = createAdmin()) {
+      admin
+          .createTopics(List.of(new NewTopic(topic, partitionCount, (short) 1)))
+          .all()
+          .toCompletionStage()
+          .toCompletableFuture()
+          .join();
+    }
+  }
+
+  /** Kills the broker and keeps its data. */
+  public void kill() {
+    process.kill();
+  }
+
+  /** Starts the broker after {@link #kill}, with the same port and data. */
+  public void restart() throws IOException {
+    process.start(
+        buildCommand("kafka.Kafka", "server.properties"),
+        Map.of(),
+        () -> {
+          new Socket(InetAddress.getLoopbackAddress(), port).close();
+          try (Admin admin = createAdmin()) {
+            admin.describeCluster().nodes().get();
+          }
+        });
+  }
+
+  /** The broker's classes are dependencies of this module, so they are on this JVM's class path. */
+  private static List<String> buildCommand(String... mainClassAndArguments) {
+    String classPath =
+        Pattern.compile(File.pathSeparator)
+            .splitAsStream(System.getProperty("java.class.path"))
+            .map(entry -> Path.of(entry).toAbsolutePath().toString())
+            .collect(Collectors.joining(File.pathSeparator));
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx1g",
+                "-Dlogback.configurationFile=logback.xml",
+                "-cp",
+                classPath));
+    command.addAll(List.of(mainClassAndArguments));
+    return command;
+  }
+
+  @Override
+  public void close() {
+    process.close();
+  }
+}

@@ -1,0 +1,44 @@
+package dev.keelson.testservices;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Locates the server programs that {@code scripts/install-test-services} installs. */
+final class Programs {
+  private Programs() {}
+
+  /** Searches the install cache, {@code PATH}, and the directories of Debian's PostgreSQL. */
+  static Path findProgram(String name) throws IOException {
+    List<Path> directories = new ArrayList<>();
+    String cacheHome =
+        System.getenv().getOrDefault("XDG_CACHE_HOME", System.getProperty("user.home") + "/.cache");
+    directories.add(Path.of(cacheHome, "keelson/test-services/bin"));
+    Pattern.compile(":")
+        .splitAsStream(System.getenv().getOrDefault("PATH", ""))
+        .map(Path::of)
+        .forEach(directories::add);
+    Path debianRoot = Path.of("/usr/lib/postgresql");
+    if (Files.isDirectory(debianRoot)) {
+      try (Stream<Path> versions = Files.list(debianRoot)) {
+        versions
+            .sorted(Comparator.reverseOrder())
+            .forEach(version -> directories.add(version.resolve("bin")));
+      }
+    }
+    return directories.stream()
+        .map(directory -> directory.resolve(name))
+        .filter(Files::isExecutable)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IOException(
+                    "The program %s is not installed; run scripts/install-test-services"
+                        .formatted(name)));
+  }
+}
