@@ -1,0 +1,99 @@
+package dev.keelson.master.stream;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Decides when the next barrier starts. An event that just misses a barrier becomes visible one
+ * barrier period plus one checkpoint duration later, so the period is the checkpoint interval minus
+ * the longest recent duration and a margin.
+ */
+final class BarrierSchedule {
+  private static final int DURATION_SAMPLE_COUNT = 30;
+
+  /** The part of the interval that is left for the delay from an append to the source's read. */
+  private static final double READ_DELAY_FRACTION = 0.1;
+
+  private static final double DURATION_SAFETY_FACTOR = 1.5;
+
+  /** Bounds the checkpoint rate when checkpoints take most of the interval. */
+  private static final double MIN_PERIOD_FRACTION = 0.25;
+
+  /** The delay of an execution's first barrier, which lets the sources connect and read. */
+  private static final long FIRST_BARRIER_DELAY_MILLIS = 100;
+
+  private record Barrier(long checkpointId, long startTimeMillis) {}
+
+  private final long intervalMillis;
+  private final Deque<Barrier> unpublishedBarriers = new ArrayDeque<>();
+  private final Deque<Long> durationsMillis = new ArrayDeque<>();
+  private long lastStartTimeMillis;
+  private long publishedStartTimeMillis;
+
+  /** How many more barriers start after the shortest period. */
+  private int earlyBarrierCount;
+
+  BarrierSchedule(long intervalMillis, long nowMillis) {
+    this.intervalMillis = intervalMillis;
+    this.publishedStartTimeMillis = nowMillis;
+  }
+
+  /** Checkpoints early, so that a job makes progress even if its executions keep failing. */
+  void handleExecutionStart(long nowMillis) {
+    lastStartTimeMillis = nowMillis + FIRST_BARRIER_DELAY_MILLIS - getMinPeriodMillis();
+    earlyBarrierCount = 3;
+  }
+
+  boolean isBarrierDue(long nowMillis) {
+    return nowMillis - lastStartTimeMillis >= getPeriodMillis();
+  }
+
+  void recordBarrier(long checkpointId, long nowMillis) {
+    unpublishedBarriers.removeIf(barrier -> barrier.checkpointId() >= checkpointId);
+    unpublishedBarriers.addLast(new Barrier(checkpointId, nowMillis));
+    lastStartTimeMillis = nowMillis;
+    earlyBarrierCount = Math.max(0, earlyBarrierCount - 1);
+  }
+
+  void recordPublication(long checkpointId, long nowMillis) {
+    while (!unpublishedBarriers.isEmpty()
+        && unpublishedBarriers.getFirst().checkpointId() <= checkpointId) {
+      publishedStartTimeMillis = unpublishedBarriers.removeFirst().startTimeMillis();
+      durationsMillis.addLast(nowMillis - publishedStartTimeMillis);
+      if (durationsMillis.size() > DURATION_SAMPLE_COUNT) {
+        durationsMillis.removeFirst();
+      }
+    }
+  }
+
+  long getTimeSinceBarrierMillis(long nowMillis) {
+    return nowMillis - lastStartTimeMillis;
+  }
+
+  long getLastDurationMillis() {
+    return durationsMillis.isEmpty() ? 0 : durationsMillis.getLast();
+  }
+
+  long getLagMillis(long nowMillis) {
+    return nowMillis - publishedStartTimeMillis;
+  }
+
+  private long getPeriodMillis() {
+    if (earlyBarrierCount > 0) {
+      return getMinPeriodMillis();
+    }
+    long durationMillis = 0;
+    for (long sample : durationsMillis) {
+      durationMillis = Math.max(durationMillis, sample);
+    }
+    double periodMillis =
+        intervalMillis * (1 - READ_DELAY_FRACTION)
+            - durationMillis * DURATION_SAFETY_FACTOR
+            - StreamCoordinator.TICK_MILLIS;
+    return Math.max(getMinPeriodMillis(), (long) periodMillis);
+  }
+
+  private long getMinPeriodMillis() {
+    return (long) (intervalMillis * MIN_PERIOD_FRACTION);
+  }
+}

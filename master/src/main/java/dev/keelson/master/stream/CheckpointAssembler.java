@@ -1,0 +1,150 @@
+package dev.keelson.master.stream;
+
+import dev.keelson.master.stream.StreamAction.DecideCheckpoint;
+import dev.keelson.protocol.control.ExecutionId;
+import dev.keelson.protocol.control.OperatorSnapshot;
+import dev.keelson.protocol.control.SinkWrites;
+import dev.keelson.protocol.control.StateFile;
+import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.control.TaskSnapshot;
+import dev.keelson.protocol.plan.SourcePositions;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Combines task snapshots into a checkpoint, and determines what that makes garbage. */
+public final class CheckpointAssembler {
+  /** Bounds a log entry. The directories beyond it are deleted with the job's directory. */
+  private static final int MAX_GARBAGE_DIRECTORY_COUNT = 1000;
+
+  private final StreamJobDefinition job;
+
+  CheckpointAssembler(StreamJobDefinition job) {
+    this.job = job;
+  }
+
+  /** Returns the size of each state file that {@code checkpoint} refers to, by URI. */
+  public static Map<String, Long> listStateFiles(StreamCheckpoint checkpoint) {
+    Map<String, Long> byteCounts = new TreeMap<>();
+    for (OperatorSnapshot operator : checkpoint.getOperatorsList()) {
+      for (StateFile file : operator.getFilesList()) {
+        byteCounts.put(file.getUri(), file.getByteCount());
+      }
+    }
+    return byteCounts;
+  }
+
+  String getStateDirectory(long epoch, long sequenceNumber) {
+    return getEpochDirectory(epoch) + "/" + sequenceNumber;
+  }
+
+  DecideCheckpoint assembleCheckpoint(
+      StreamCheckpoint previous, Execution execution, List<TaskSnapshot> snapshots) {
+    StreamCheckpoint checkpoint =
+        StreamCheckpoint.newBuilder()
+            .setCheckpointId(previous.getCheckpointId() + 1)
+            .setExecution(execution.getId())
+            .setOwnerId(previous.getOwnerId().isEmpty() ? job.jobId() : previous.getOwnerId())
+            .setParallelism(execution.getPlacement().getSlotsCount())
+            .addAllSources(mergeSources(previous, snapshots))
+            .addAllOperators(mergeOperators(snapshots))
+            .addAllSinks(mergeSinks(previous, snapshots))
+            .setRecordCount(
+                previous.getRecordCount()
+                    + snapshots.stream().mapToLong(TaskSnapshot::getRecordCount).sum())
+            .setDeadLetterCount(
+                previous.getDeadLetterCount()
+                    + snapshots.stream().mapToLong(TaskSnapshot::getDeadLetterCount).sum())
+            .build();
+    Map<String, Long> garbageFiles = listStateFiles(previous);
+    garbageFiles.keySet().removeAll(listStateFiles(checkpoint).keySet());
+    return new DecideCheckpoint(
+        job.jobId(),
+        checkpoint,
+        List.copyOf(garbageFiles.keySet()),
+        listEndedDirectories(previous.getExecution(), execution.getId()));
+  }
+
+  /** A partition that no reader reports, as while its server is down, keeps its position. */
+  private List<SourcePositions> mergeSources(
+      StreamCheckpoint previous, List<TaskSnapshot> snapshots) {
+    List<SourcePositions> parts = new ArrayList<>(previous.getSourcesList());
+    if (previous.getCheckpointId() == 0) {
+      parts.addAll(job.plan().getStream().getSettings().getStartPositionsList());
+    }
+    snapshots.forEach(snapshot -> parts.addAll(snapshot.getSourcesList()));
+    Map<String, SourcePositions.Builder> sources = new LinkedHashMap<>();
+    for (SourcePositions part : parts) {
+      sources
+          .computeIfAbsent(part.getSourceId(), _ -> SourcePositions.newBuilder())
+          .mergeFrom(part);
+    }
+    return sources.values().stream().map(SourcePositions.Builder::build).toList();
+  }
+
+  private static List<OperatorSnapshot> mergeOperators(List<TaskSnapshot> snapshots) {
+    Map<String, OperatorSnapshot.Builder> operators = new LinkedHashMap<>();
+    for (TaskSnapshot snapshot : snapshots) {
+      for (OperatorSnapshot part : snapshot.getOperatorsList()) {
+        operators
+            .computeIfAbsent(part.getOperatorId(), _ -> OperatorSnapshot.newBuilder())
+            .mergeFrom(part);
+      }
+    }
+    return operators.values().stream().map(OperatorSnapshot.Builder::build).toList();
+  }
+
+  private List<SinkWrites> mergeSinks(StreamCheckpoint previous, List<TaskSnapshot> snapshots) {
+    List<SinkWrites> sinks = new ArrayList<>();
+    for (int sinkIndex = 0; sinkIndex < job.plan().getSinksCount(); sinkIndex++) {
+      SinkWrites.Builder sink = SinkWrites.newBuilder().setSinkIndex(sinkIndex);
+      for (TaskSnapshot snapshot : snapshots) {
+        for (SinkWrites part : snapshot.getSinksList()) {
+          if (part.getSinkIndex() == sinkIndex) {
+            sink.addAllPendingWrites(part.getPendingWritesList());
+          }
+        }
+      }
+      long commitCount =
+          sinkIndex < previous.getSinksCount()
+              ? previous.getSinks(sinkIndex).getSequenceNumber()
+              : 0;
+      boolean hasCommit = commitCount == 0 || sink.getPendingWritesCount() > 0;
+      sinks.add(
+          sink.setHasCommit(hasCommit)
+              .setSequenceNumber(commitCount + (hasCommit ? 1 : 0))
+              .build());
+    }
+    return sinks;
+  }
+
+  /**
+   * Lists the directories of the executions from {@code previous} up to {@code current}, exclusive.
+   * No leader can adopt those executions once a checkpoint of {@code current} is decided.
+   */
+  private List<String> listEndedDirectories(ExecutionId previous, ExecutionId current) {
+    boolean isSameJob = previous.getJobId().equals(current.getJobId());
+    long firstEpoch = isSameJob ? previous.getEpoch() : 1;
+    long firstNumber =
+        isSameJob && firstEpoch == current.getEpoch() ? previous.getSequenceNumber() : 1;
+    List<String> directories = new ArrayList<>();
+    for (long epoch = Math.max(firstEpoch, current.getEpoch() - MAX_GARBAGE_DIRECTORY_COUNT);
+        epoch < current.getEpoch();
+        epoch++) {
+      directories.add(getEpochDirectory(epoch));
+    }
+    long endNumber = current.getSequenceNumber();
+    for (long number = Math.max(firstNumber, endNumber - MAX_GARBAGE_DIRECTORY_COUNT);
+        number < endNumber;
+        number++) {
+      directories.add(getStateDirectory(current.getEpoch(), number));
+    }
+    return directories;
+  }
+
+  private String getEpochDirectory(long epoch) {
+    return job.jobDirectory() + "/state/" + epoch;
+  }
+}

@@ -1,0 +1,113 @@
+package dev.keelson.master.stream;
+
+import dev.keelson.master.stream.StreamAction.SendCommand;
+import dev.keelson.protocol.StreamTopology;
+import dev.keelson.protocol.control.ExecutionId;
+import dev.keelson.protocol.control.StreamCommand;
+import dev.keelson.protocol.control.StreamPlacement;
+import dev.keelson.protocol.control.StreamReport;
+import dev.keelson.protocol.control.StreamTaskId;
+import dev.keelson.protocol.control.StreamTaskStatus;
+import dev.keelson.protocol.control.TaskSnapshot;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * What the leader knows about the tasks of one execution.
+ *
+ * <p>Invariant: an execution never abandons a checkpoint, and starts one only after its predecessor
+ * is decided. The latest snapshot of each task is therefore all that a new leader needs to
+ * continue.
+ */
+final class Execution {
+  private final ExecutionId id;
+  private final StreamTopology topology;
+  private final List<StreamTaskId> tasks;
+  private final List<String> workerIds;
+  private final Map<StreamTaskId, StreamTaskStatus> statuses = new HashMap<>();
+  private final Map<StreamTaskId, TaskSnapshot> snapshots = new HashMap<>();
+
+  Execution(ExecutionId id, StreamTopology topology) {
+    this.id = id;
+    this.topology = topology;
+    this.tasks = topology.listTasks();
+    this.workerIds =
+        getPlacement().getSlotsList().stream()
+            .map(StreamPlacement.Slot::getWorkerId)
+            .distinct()
+            .toList();
+  }
+
+  static SendCommand createCancellation(String workerId, ExecutionId id) {
+    return new SendCommand(
+        workerId, StreamCommand.newBuilder().setExecution(id).setIsCancelled(true).build());
+  }
+
+  ExecutionId getId() {
+    return id;
+  }
+
+  StreamPlacement getPlacement() {
+    return topology.placement();
+  }
+
+  List<String> getWorkerIds() {
+    return workerIds;
+  }
+
+  Collection<StreamTaskStatus> getStatuses() {
+    return statuses.values();
+  }
+
+  void addReport(StreamReport report) {
+    report.getStatusesList().forEach(status -> statuses.put(status.getTask(), status));
+    report.getSnapshotsList().forEach(snapshot -> snapshots.put(snapshot.getTask(), snapshot));
+  }
+
+  /** Returns whether every task has restored its state. */
+  boolean isRunning() {
+    return statuses.size() == tasks.size();
+  }
+
+  /** Returns the snapshots of all tasks, in task order, once the checkpoint is complete. */
+  Optional<List<TaskSnapshot>> getSnapshots(long checkpointId) {
+    return tasks.stream().allMatch(task -> hasSnapshot(task, checkpointId))
+        ? Optional.of(tasks.stream().map(snapshots::get).toList())
+        : Optional.empty();
+  }
+
+  /** Names a task that has not restored its state. */
+  Optional<String> describeRestoringTask() {
+    return tasks.stream()
+        .filter(task -> !statuses.containsKey(task))
+        .findFirst()
+        .map(topology::describeTask);
+  }
+
+  /** Names what the checkpoint waits for: the most upstream task that has no snapshot of it. */
+  String describeSlowestTask(long checkpointId) {
+    for (StreamTaskId task : tasks) {
+      if (hasSnapshot(task, checkpointId)) {
+        continue;
+      }
+      StreamTaskStatus status = statuses.getOrDefault(task, StreamTaskStatus.getDefaultInstance());
+      if (status.getBarrierCheckpointId() >= checkpointId) {
+        return "the upload of the snapshot of " + topology.describeTask(task);
+      }
+      return status.hasAwaitedProducer()
+          ? "the channel from %s to %s"
+              .formatted(
+                  topology.describeTask(status.getAwaitedProducer()), topology.describeTask(task))
+          : topology.describeTask(task);
+    }
+    return "the master log";
+  }
+
+  private boolean hasSnapshot(StreamTaskId task, long checkpointId) {
+    TaskSnapshot snapshot = snapshots.get(task);
+    return snapshot != null && snapshot.getCheckpointId() == checkpointId;
+  }
+}

@@ -1,0 +1,33 @@
+package dev.keelson.master.stream;
+
+import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.control.StreamCommand;
+import dev.keelson.protocol.plan.Failure;
+import java.util.List;
+
+/** What the host of a {@link StreamCoordinator} must do, in the order of the actions. */
+public sealed interface StreamAction {
+  /** Sends {@code command} on the worker's control connection, or drops it if there is none. */
+  record SendCommand(String workerId, StreamCommand command) implements StreamAction {}
+
+  /**
+   * Appends the checkpoint to the log and calls {@link StreamCoordinator#handleDecision}; then
+   * publishes each sink that has a commit and calls {@link StreamCoordinator#handlePublication}.
+   *
+   * @param garbageFiles state files that only earlier checkpoints refer to
+   * @param garbageDirectories the state directories of ended executions. They are garbage except
+   *     for the files that {@code checkpoint} refers to.
+   */
+  record DecideCheckpoint(
+      String jobId,
+      StreamCheckpoint checkpoint,
+      List<String> garbageFiles,
+      List<String> garbageDirectories)
+      implements StreamAction {}
+
+  /** Ends the job as FAILED. The coordinator has cancelled its tasks and removed it. */
+  record FailJob(String jobId, Failure failure) implements StreamAction {}
+
+  /** Ends the job as STOPPED. The coordinator has cancelled its tasks and removed it. */
+  record StopJob(String jobId) implements StreamAction {}
+}

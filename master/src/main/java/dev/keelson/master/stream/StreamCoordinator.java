@@ -1,0 +1,125 @@
+package dev.keelson.master.stream;
+
+import dev.keelson.protocol.control.StreamReport;
+import dev.keelson.protocol.control.WorkerDescriptor;
+import dev.keelson.protocol.control.WorkerState;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Runs the stream jobs of one leader: places their tasks, starts and decides their checkpoints, and
+ * restarts them after failures.
+ *
+ * <p>This is a state machine without a clock, a socket or a disk, and one thread calls it. The host
+ * passes in events, calls {@link #advanceTime} after each group of events and at least every {@link
+ * #TICK_MILLIS}, and performs the actions that it returns. Times come from a monotonic clock.
+ * Events for an unknown job are ignored.
+ */
+public final class StreamCoordinator {
+  /** The longest interval between two calls of {@link #advanceTime} that keeps the lag bound. */
+  public static final long TICK_MILLIS = 10;
+
+  private final long epoch;
+  private final WorkerPool workers = new WorkerPool();
+  private final Map<String, StreamJob> jobs = new LinkedHashMap<>();
+  private final List<StreamAction> actions = new ArrayList<>();
+
+  public StreamCoordinator(long epoch) {
+    this.epoch = epoch;
+  }
+
+  /** Adds a job. A new leader adds the jobs in the log before it accepts any registration. */
+  public void addJob(StreamJobDefinition definition, long nowMillis) {
+    jobs.put(
+        definition.jobId(), new StreamJob(definition, epoch, workers, actions::add, nowMillis));
+  }
+
+  /** Cancels the job's tasks and forgets the job. */
+  public void removeJob(String jobId) {
+    StreamJob job = jobs.remove(jobId);
+    if (job != null) {
+      job.cancelExecution();
+    }
+  }
+
+  /**
+   * Takes a last checkpoint if the job is running, and then returns {@link StreamAction.StopJob}.
+   */
+  public void requestStop(String jobId, long nowMillis) {
+    updateJob(jobId, job -> job.requestStop(nowMillis));
+  }
+
+  /** Handles the first message of a control connection. The worker is then {@code ALIVE}. */
+  public void handleRegistration(
+      WorkerDescriptor worker, List<StreamReport> streamState, long nowMillis) {
+    workers.registerWorker(worker);
+    for (StreamReport report : streamState) {
+      if (!jobs.containsKey(report.getExecution().getJobId())) {
+        actions.add(Execution.createCancellation(worker.getWorkerId(), report.getExecution()));
+      }
+    }
+    for (StreamJob job : jobs.values()) {
+      job.handleRegistration(worker, streamState, nowMillis);
+    }
+  }
+
+  /** Handles the end of a worker's current control connection. */
+  public void handleDisconnection(String workerId, long nowMillis) {
+    workers.disconnectWorker(workerId, nowMillis);
+  }
+
+  public void handleWorkerState(String workerId, WorkerState state, long nowMillis) {
+    workers.setWorkerState(workerId, state, nowMillis);
+  }
+
+  /** Moves stream tasks off a worker and places no more there, or ends that. */
+  public void setWorkerDraining(String workerId, boolean isDraining) {
+    workers.setDraining(workerId, isDraining);
+  }
+
+  public void handleReport(String workerId, StreamReport report, long nowMillis) {
+    updateJob(
+        report.getExecution().getJobId(), job -> job.handleReport(workerId, report, nowMillis));
+  }
+
+  /** Handles the commit of the log entry of a {@link StreamAction.DecideCheckpoint}. */
+  public void handleDecision(String jobId, long checkpointId) {
+    updateJob(jobId, job -> job.handleDecision(checkpointId));
+  }
+
+  /** Handles that all sinks hold the checkpoints up to {@code checkpointId}. */
+  public void handlePublication(String jobId, long checkpointId, long nowMillis) {
+    updateJob(jobId, job -> job.handlePublication(checkpointId, nowMillis));
+  }
+
+  /** Handles timeouts, and returns the actions that arose since the previous call. */
+  public List<StreamAction> advanceTime(long nowMillis) {
+    for (StreamJob job : jobs.values()) {
+      job.advanceTime(nowMillis);
+    }
+    jobs.values().removeIf(StreamJob::hasEnded);
+    List<StreamAction> result = List.copyOf(actions);
+    actions.clear();
+    return result;
+  }
+
+  public Optional<StreamJobStatus> getStatus(String jobId, long nowMillis) {
+    return Optional.ofNullable(jobs.get(jobId)).map(job -> job.getStatus(nowMillis));
+  }
+
+  /** Returns how many of the worker's slots hold stream tasks. */
+  public int getReservedSlotCount(String workerId) {
+    return workers.getReservedSlotCount(workerId);
+  }
+
+  private void updateJob(String jobId, Consumer<StreamJob> update) {
+    StreamJob job = jobs.get(jobId);
+    if (job != null && !job.hasEnded()) {
+      update.accept(job);
+    }
+  }
+}

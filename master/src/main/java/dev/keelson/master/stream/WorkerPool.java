@@ -1,0 +1,167 @@
+package dev.keelson.master.stream;
+
+import dev.keelson.protocol.control.StreamPlacement;
+import dev.keelson.protocol.control.StreamPlacement.Slot;
+import dev.keelson.protocol.control.WorkerDescriptor;
+import dev.keelson.protocol.control.WorkerState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The workers as the stream coordinator sees them, and the slots that executions reserve. */
+final class WorkerPool {
+  /** The condition of the worker process that a slot names. */
+  enum Health {
+    HEALTHY,
+    /** The worker has not registered with this leader. */
+    UNREGISTERED,
+    SUSPECT,
+    DISCONNECTED,
+    RESTARTED,
+    DRAINING
+  }
+
+  private static final class Worker {
+    private final WorkerDescriptor descriptor;
+    private Health health = Health.HEALTHY;
+    private long unhealthySinceMillis;
+
+    Worker(WorkerDescriptor descriptor) {
+      this.descriptor = descriptor;
+    }
+  }
+
+  private final Map<String, Worker> workers = new TreeMap<>();
+  private final Map<String, Integer> reservedSlotCounts = new HashMap<>();
+  private final Set<String> drainingWorkerIds = new HashSet<>();
+
+  void registerWorker(WorkerDescriptor descriptor) {
+    workers.put(descriptor.getWorkerId(), new Worker(descriptor));
+  }
+
+  void disconnectWorker(String workerId, long nowMillis) {
+    setHealth(workerId, Health.DISCONNECTED, nowMillis);
+  }
+
+  void setWorkerState(String workerId, WorkerState state, long nowMillis) {
+    setHealth(workerId, state == WorkerState.ALIVE ? Health.HEALTHY : Health.SUSPECT, nowMillis);
+  }
+
+  void setDraining(String workerId, boolean isDraining) {
+    if (isDraining) {
+      drainingWorkerIds.add(workerId);
+    } else {
+      drainingWorkerIds.remove(workerId);
+    }
+  }
+
+  private void setHealth(String workerId, Health health, long nowMillis) {
+    Worker worker = workers.get(workerId);
+    // Only a registration ends DISCONNECTED.
+    if (worker != null && worker.health != Health.DISCONNECTED && worker.health != health) {
+      worker.health = health;
+      worker.unhealthySinceMillis = nowMillis;
+    }
+  }
+
+  Health getHealth(Slot slot) {
+    Worker worker = workers.get(slot.getWorkerId());
+    if (worker == null) {
+      return Health.UNREGISTERED;
+    }
+    if (worker.descriptor.getIncarnation() != slot.getIncarnation()) {
+      return Health.RESTARTED;
+    }
+    boolean isDraining = drainingWorkerIds.contains(slot.getWorkerId());
+    return worker.health == Health.HEALTHY && isDraining ? Health.DRAINING : worker.health;
+  }
+
+  /** Returns when the slot's worker became {@code SUSPECT} or {@code DISCONNECTED}. */
+  long getUnhealthySinceMillis(Slot slot) {
+    Worker worker = workers.get(slot.getWorkerId());
+    return worker == null ? 0 : worker.unhealthySinceMillis;
+  }
+
+  /** Returns the slot count of the workers that can take tasks, including reserved slots. */
+  int getUsableSlotCount() {
+    return listUsableWorkers().stream().mapToInt(WorkerDescriptor::getSlotCount).sum();
+  }
+
+  int getReservedSlotCount(String workerId) {
+    return reservedSlotCounts.getOrDefault(workerId, 0);
+  }
+
+  /**
+   * Chooses {@code slotCount} slots, without reserving them. A slot stays on its worker in {@code
+   * previous} if it can, because that worker has local copies of its state. The others go to the
+   * least reserved workers, beyond their slot counts if necessary. Requires a usable worker.
+   */
+  StreamPlacement choosePlacement(int slotCount, StreamPlacement previous) {
+    List<WorkerDescriptor> candidates = listUsableWorkers();
+    Map<String, Integer> slotCounts = new HashMap<>(reservedSlotCounts);
+    Comparator<WorkerDescriptor> byLoad =
+        Comparator.comparingDouble(
+            worker ->
+                (double) slotCounts.getOrDefault(worker.getWorkerId(), 0) / worker.getSlotCount());
+    Map<Integer, WorkerDescriptor> choices = new TreeMap<>();
+    for (int index = 0; index < Math.min(slotCount, previous.getSlotsCount()); index++) {
+      Worker worker = workers.get(previous.getSlots(index).getWorkerId());
+      if (worker != null
+          && isUsable(worker)
+          && slotCounts.getOrDefault(worker.descriptor.getWorkerId(), 0)
+              < worker.descriptor.getSlotCount()) {
+        choices.put(index, worker.descriptor);
+        slotCounts.merge(worker.descriptor.getWorkerId(), 1, Integer::sum);
+      }
+    }
+    for (int index = 0; index < slotCount; index++) {
+      if (!choices.containsKey(index)) {
+        WorkerDescriptor worker = candidates.stream().min(byLoad).orElseThrow();
+        choices.put(index, worker);
+        slotCounts.merge(worker.getWorkerId(), 1, Integer::sum);
+      }
+    }
+    StreamPlacement.Builder placement = StreamPlacement.newBuilder();
+    for (WorkerDescriptor worker : choices.values()) {
+      placement
+          .addSlotsBuilder()
+          .setWorkerId(worker.getWorkerId())
+          .setIncarnation(worker.getIncarnation())
+          .setDataAddress(worker.getDataAddress());
+    }
+    return placement.build();
+  }
+
+  void reserveSlots(StreamPlacement placement) {
+    for (Slot slot : placement.getSlotsList()) {
+      reservedSlotCounts.merge(slot.getWorkerId(), 1, Integer::sum);
+    }
+  }
+
+  void releaseSlots(StreamPlacement placement) {
+    for (Slot slot : placement.getSlotsList()) {
+      reservedSlotCounts.computeIfPresent(
+          slot.getWorkerId(), (_, count) -> count == 1 ? null : count - 1);
+    }
+  }
+
+  private List<WorkerDescriptor> listUsableWorkers() {
+    List<WorkerDescriptor> result = new ArrayList<>();
+    for (Worker worker : workers.values()) {
+      if (isUsable(worker)) {
+        result.add(worker.descriptor);
+      }
+    }
+    return result;
+  }
+
+  private boolean isUsable(Worker worker) {
+    return worker.health == Health.HEALTHY
+        && !drainingWorkerIds.contains(worker.descriptor.getWorkerId());
+  }
+}
