@@ -1,0 +1,61 @@
+package dev.keelson.columnar;
+
+import java.util.zip.CRC32C;
+
+/**
+ * The encoding of rows on disk and on the network. {@link BatchEncoder} and {@link BatchDecoder}
+ * reuse their buffers; the methods here are for single batches.
+ *
+ * <pre>
+ * block   = payloadLength:int32 payload crc32c(payload):int32
+ * payload = rowCount:varint columnCount:varint columnHeader:byte* column*
+ * column  = [nullBitmap] (integers | highWords lowWords | strings | entryCount:varint strings indexes)
+ * strings = lengths bytes
+ * </pre>
+ *
+ * Integers, words, lengths and indexes use {@link BitPacking}. Blocks can be concatenated. The
+ * container of the blocks carries the format version.
+ */
+public final class BatchCodec {
+  /** The size of a block's length and checksum. */
+  public static final int FRAMING_BYTES = 2 * Integer.BYTES;
+
+  public static final int MAX_BLOCK_ROW_COUNT = 1 << 24;
+
+  // A column header is one of these encodings, plus HAS_NULLS if a bitmap follows.
+  static final int LONG_ENCODING = 0;
+  static final int INT128_ENCODING = 1;
+  static final int PLAIN_BYTES_ENCODING = 2;
+  static final int DICTIONARY_ENCODING = 3;
+  static final int HAS_NULLS = 0x80;
+
+  private BatchCodec() {}
+
+  /** Returns {@code batch} as one block. */
+  public static byte[] encode(RowBatch batch) {
+    ByteWriter output = new ByteWriter(64 + 2 * batch.getRowCount() * batch.getColumnCount());
+    new BatchEncoder().writeBlock(batch, output);
+    return output.toByteArray();
+  }
+
+  /**
+   * Returns the rows of the one or more blocks in {@code bytes}.
+   *
+   * @throws KeelsonException with {@code CORRUPT_DATA} if a checksum or a length is wrong
+   */
+  public static RowBatch decode(byte[] bytes) {
+    ByteReader input = new ByteReader(bytes);
+    BatchDecoder decoder = new BatchDecoder(0);
+    do {
+      decoder.readBlock(input);
+    } while (input.hasRemaining());
+    return decoder.buildBatch();
+  }
+
+  /** Returns the CRC32C of {@code bytes[offset..offset + length)}. */
+  public static int computeChecksum(byte[] bytes, int offset, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, offset, length);
+    return (int) checksum.getValue();
+  }
+}

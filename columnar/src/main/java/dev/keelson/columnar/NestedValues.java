@@ -1,0 +1,110 @@
+package dev.keelson.columnar;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The canonical bytes of ARRAY, ROW and MAP values: their components, one after another.
+ *
+ * <p>A component is the byte 0 for NULL, or the byte 1 followed by 8 bytes, 16 bytes or a varint
+ * length and the bytes, according to its layout. A MAP alternates keys and values, ordered by the
+ * unsigned bytes of the encoded keys.
+ */
+public final class NestedValues {
+  private NestedValues() {}
+
+  /** Writes row {@code rowIndex} of {@code column} as one component. */
+  public static void writeComponent(Column column, int rowIndex, ByteWriter output) {
+    output.writeByte(column.isNull(rowIndex) ? 0 : 1);
+    if (column.isNull(rowIndex)) {
+      return;
+    }
+    switch (column) {
+      case LongColumn longs -> output.writeLong(longs.getLong(rowIndex));
+      case Int128Column decimals -> {
+        output.writeLong(decimals.getHighWords()[rowIndex]);
+        output.writeLong(decimals.getLowWords()[rowIndex]);
+      }
+      case BytesColumn strings -> {
+        int length = strings.getLength(rowIndex);
+        output.writeVarint(length);
+        output.writeBytes(strings.getData(), strings.getStart(rowIndex), length);
+      }
+    }
+  }
+
+  /** Reads one component and appends it to {@code builder}. */
+  public static void readComponent(ByteReader input, ColumnBuilder builder) {
+    if (input.readUnsignedByte() == 0) {
+      builder.appendNull();
+      return;
+    }
+    switch (builder) {
+      case LongColumnBuilder longs -> longs.appendLong(input.readLong());
+      case Int128ColumnBuilder decimals ->
+          decimals.appendInt128(input.readLong(), input.readLong());
+      case BytesColumnBuilder strings -> {
+        int start = input.skipBytes(input.readVarint());
+        strings.appendBytes(input.getArray(), start, input.getPosition());
+      }
+    }
+  }
+
+  /** Encodes a {@link List} as an ARRAY or a ROW, or a {@link Map} as a MAP. */
+  static byte[] encodeObject(DataType type, Object value) {
+    ByteWriter output = new ByteWriter(64);
+    if (value instanceof Map<?, ?> map) {
+      Map<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
+      map.forEach(
+          (key, mapped) ->
+              entries.put(encodeComponent(type, 0, key), encodeComponent(type, 1, mapped)));
+      entries.forEach(
+          (key, mapped) -> {
+            output.writeBytes(key, 0, key.length);
+            output.writeBytes(mapped, 0, mapped.length);
+          });
+    } else {
+      List<?> components = (List<?>) value;
+      for (int index = 0; index < components.size(); index++) {
+        byte[] component = encodeComponent(type, index, components.get(index));
+        output.writeBytes(component, 0, component.length);
+      }
+    }
+    return output.toByteArray();
+  }
+
+  static Object decodeObject(DataType type, byte[] bytes) {
+    List<@Nullable Object> components = new ArrayList<>();
+    for (ByteReader input = new ByteReader(bytes); input.hasRemaining(); ) {
+      DataType componentType = getComponentType(type, components.size());
+      ColumnBuilder builder = ColumnBuilder.create(componentType.getLayout(), 1);
+      readComponent(input, builder);
+      components.add(ColumnValues.getObject(componentType, builder.build(), 0));
+    }
+    if (type.kind() != TypeKind.MAP) {
+      return Collections.unmodifiableList(components);
+    }
+    Map<@Nullable Object, @Nullable Object> map = new LinkedHashMap<>();
+    for (int index = 0; index < components.size(); index += 2) {
+      map.put(components.get(index), components.get(index + 1));
+    }
+    return map;
+  }
+
+  /** Returns the type of the component at {@code componentIndex} of a value of {@code type}. */
+  public static DataType getComponentType(DataType type, int componentIndex) {
+    return type.fields().get(componentIndex % type.fields().size()).type();
+  }
+
+  private static byte[] encodeComponent(DataType type, int index, @Nullable Object value) {
+    ByteWriter output = new ByteWriter(32);
+    writeComponent(ColumnValues.createConstant(getComponentType(type, index), value, 1), 0, output);
+    return output.toByteArray();
+  }
+}

@@ -1,0 +1,98 @@
+package dev.keelson.columnar;
+
+import java.util.Arrays;
+
+/**
+ * A 64-bit hash of key columns. NULL hashes like zero or the empty string.
+ *
+ * <p>Invariant: the function never changes, because it assigns rows to shuffle partitions and to
+ * the key groups in savepoints. Partitions use the high bits, so hash tables use the low bits.
+ */
+public final class RowHasher {
+  private static final long SEED = 0x9E3779B97F4A7C15L;
+
+  private RowHasher() {}
+
+  /** Returns the hash of the columns {@code keyColumnIndexes} of each row. */
+  public static long[] hashRows(RowBatch batch, int[] keyColumnIndexes) {
+    long[] hashes = new long[batch.getRowCount()];
+    hashRows(batch, keyColumnIndexes, hashes);
+    return hashes;
+  }
+
+  /** Stores the hash of the columns {@code keyColumnIndexes} of row r in {@code hashes[r]}. */
+  public static void hashRows(RowBatch batch, int[] keyColumnIndexes, long[] hashes) {
+    Arrays.fill(hashes, 0, batch.getRowCount(), SEED);
+    for (int columnIndex : keyColumnIndexes) {
+      combineColumn(batch.getColumn(columnIndex), hashes);
+    }
+  }
+
+  /** Returns the hash of a row whose only key is the 64-bit {@code value}. */
+  public static long hashLong(long value) {
+    return combine(SEED, value);
+  }
+
+  /** Returns the value that stands for {@code data[start..end)} in {@link #combine}. */
+  public static long hashBytes(byte[] data, int start, int end) {
+    long hash = SEED * (end - start + 1);
+    int position = start;
+    for (; end - position > Long.BYTES; position += Long.BYTES) {
+      hash = combine(hash, LittleEndian.getLong(data, position));
+    }
+    return combine(hash, LittleEndian.getPaddedLong(data, position, end));
+  }
+
+  /** Adds one key value to {@code hash}, using the SplitMix64 finalizer. */
+  public static long combine(long hash, long value) {
+    long mixed = hash + value;
+    mixed = (mixed ^ (mixed >>> 30)) * 0xBF58476D1CE4E5B9L;
+    mixed = (mixed ^ (mixed >>> 27)) * 0x94D049BB133111EBL;
+    return mixed ^ (mixed >>> 31);
+  }
+
+  /** Returns a partition in {@code [0, partitionCount)}; it increases with the unsigned hash. */
+  public static int getPartition(long hash, int partitionCount) {
+    return (int) (((hash >>> Integer.SIZE) * partitionCount) >>> Integer.SIZE);
+  }
+
+  /** Adds the value of row r of {@code column} to {@code hashes[r]}. */
+  public static void combineColumn(Column column, long[] hashes) {
+    int rowCount = column.getRowCount();
+    switch (column) {
+      case LongColumn longs -> combineLongs(longs.getValues(), rowCount, hashes);
+      case Int128Column decimals -> {
+        combineLongs(decimals.getHighWords(), rowCount, hashes);
+        combineLongs(decimals.getLowWords(), rowCount, hashes);
+      }
+      case BytesColumn strings -> combineBytes(strings, hashes);
+    }
+  }
+
+  private static void combineLongs(long[] values, int rowCount, long[] hashes) {
+    for (int row = 0; row < rowCount; row++) {
+      hashes[row] = combine(hashes[row], values[row]);
+    }
+  }
+
+  private static void combineBytes(BytesColumn column, long[] hashes) {
+    int rowCount = column.getRowCount();
+    byte[] data = column.getData();
+    int[] entryIndexes = column.getEntryIndexes();
+    if (entryIndexes == null || column.getEntryCount() > rowCount) {
+      for (int row = 0; row < rowCount; row++) {
+        hashes[row] =
+            combine(hashes[row], hashBytes(data, column.getStart(row), column.getEnd(row)));
+      }
+      return;
+    }
+    int[] offsets = column.getOffsets();
+    long[] entryHashes = new long[column.getEntryCount()];
+    for (int entry = 0; entry < entryHashes.length; entry++) {
+      entryHashes[entry] = hashBytes(data, offsets[entry], offsets[entry + 1]);
+    }
+    for (int row = 0; row < rowCount; row++) {
+      hashes[row] = combine(hashes[row], entryHashes[entryIndexes[row]]);
+    }
+  }
+}

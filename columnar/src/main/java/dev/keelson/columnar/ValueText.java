@@ -1,0 +1,110 @@
+package dev.keelson.columnar;
+
+import static java.time.temporal.ChronoField.NANO_OF_SECOND;
+
+import java.math.BigDecimal;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.time.Period;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.time.temporal.TemporalAccessor;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The SQL text of the Java objects of {@link ColumnValues}. Intervals use ISO 8601. */
+public final class ValueText {
+  private static final int MAX_QUOTED_LENGTH = 100;
+  private static final DateTimeFormatter TIME_FORMAT =
+      new DateTimeFormatterBuilder()
+          .appendPattern("HH:mm:ss")
+          .appendFraction(NANO_OF_SECOND, 0, 6, true)
+          .toFormatter(Locale.ROOT);
+  private static final DateTimeFormatter TIMESTAMP_PARSER =
+      new DateTimeFormatterBuilder()
+          .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
+          .optionalStart()
+          .parseLenient()
+          .appendOffset("+HH:mm", "Z")
+          .toFormatter(Locale.ROOT)
+          .withResolverStyle(ResolverStyle.STRICT);
+
+  private ValueText() {}
+
+  public static String formatValue(@Nullable Object value) {
+    return switch (value) {
+      case null -> "NULL";
+      case BigDecimal decimal -> decimal.toPlainString();
+      case byte[] bytes -> HexFormat.of().formatHex(bytes);
+      case LocalTime time -> TIME_FORMAT.format(time);
+      case LocalDateTime timestamp -> timestamp.toLocalDate() + " " + TIME_FORMAT.format(timestamp);
+      case Instant instant -> formatValue(LocalDateTime.ofInstant(instant, ZoneOffset.UTC)) + "Z";
+      case List<?> list ->
+          list.stream().map(ValueText::formatValue).collect(Collectors.joining(", ", "[", "]"));
+      case Map<?, ?> map ->
+          map.entrySet().stream()
+              .map(entry -> formatValue(entry.getKey()) + "=" + formatValue(entry.getValue()))
+              .collect(Collectors.joining(", ", "{", "}"));
+      default -> value.toString();
+    };
+  }
+
+  /**
+   * Parses a scalar. A timestamp with an offset is converted to UTC; one without is taken as UTC.
+   *
+   * @throws KeelsonException with {@code INVALID_CAST} if {@code text} is not of {@code type}
+   */
+  public static Object parseValue(DataType type, String text) {
+    String stripped = text.strip();
+    try {
+      return switch (type.kind()) {
+        case VARCHAR -> text;
+        case VARBINARY -> HexFormat.of().parseHex(stripped);
+        case BOOLEAN -> parseBoolean(stripped);
+        case TINYINT, SMALLINT, INTEGER, BIGINT -> Long.parseLong(stripped);
+        case REAL, DOUBLE -> Double.parseDouble(stripped);
+        case DECIMAL -> new BigDecimal(stripped);
+        case DATE -> LocalDate.parse(stripped);
+        case TIME -> LocalTime.parse(stripped);
+        case TIMESTAMP -> LocalDateTime.ofInstant(parseInstant(stripped), ZoneOffset.UTC);
+        case TIMESTAMP_TZ -> parseInstant(stripped);
+        case INTERVAL_DAY -> Duration.parse(stripped);
+        case INTERVAL_MONTH -> Period.parse(stripped);
+        case ARRAY, MAP, ROW -> throw new IllegalArgumentException(type + " has no text input");
+      };
+    } catch (IllegalArgumentException | DateTimeException e) {
+      String excerpt = text.substring(0, Math.min(text.length(), MAX_QUOTED_LENGTH));
+      throw new KeelsonException(
+          ErrorCode.INVALID_CAST, "'%s' is not a valid %s".formatted(excerpt, type), e);
+    }
+  }
+
+  private static boolean parseBoolean(String text) {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "true", "t", "1" -> true;
+      case "false", "f", "0" -> false;
+      default -> throw new IllegalArgumentException("Expected true or false");
+    };
+  }
+
+  private static Instant parseInstant(String text) {
+    String isoText = text.indexOf(':') < 0 ? text + "T00:00" : text.replaceFirst(" ", "T");
+    TemporalAccessor parsed =
+        TIMESTAMP_PARSER.parseBest(
+            isoText.replace(" ", ""), OffsetDateTime::from, LocalDateTime::from);
+    return parsed instanceof LocalDateTime local
+        ? local.toInstant(ZoneOffset.UTC)
+        : Instant.from(parsed);
+  }
+}
