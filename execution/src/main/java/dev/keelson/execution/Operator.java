@@ -13,6 +13,11 @@ public interface Operator extends AutoCloseable {
   /** Receives a batch with at least one row. */
   void addBatch(int inputIndex, RowBatch batch);
 
+  /** Returns false for an input that is never read or ended, such as a join build that exists. */
+  default boolean isInputNeeded(int inputIndex) {
+    return true;
+  }
+
   /** Ends one input. When the last input ends, the operator emits everything that it holds. */
   default void finishInput(int inputIndex) {}
 

@@ -1,0 +1,40 @@
+package dev.keelson.execution;
+
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.execution.join.SharedJoinBuilds;
+import dev.keelson.protocol.plan.PlanNode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Instantiates the relational operators of {@code operator.proto}. */
+final class BuiltInOperators {
+  private BuiltInOperators() {}
+
+  /** Returns whether {@code node} is instantiated here, and not by the task's own factory. */
+  static boolean isBuiltIn(PlanNode node) {
+    return switch (node.getKindCase()) {
+      case SCAN, EXCHANGE_READ, EXCHANGE_WRITE, SINK, RESULT, STREAM -> false;
+      default -> true;
+    };
+  }
+
+  static Operator createOperator(
+      OperatorSpecification specification, @Nullable SharedJoinBuilds sharedBuilds) {
+    PlanNode node = specification.node();
+    List<List<DataType>> inputTypes = specification.inputTypes();
+    OperatorContext context = specification.context();
+    BatchConsumer output = specification.output();
+    return switch (node.getKindCase()) {
+      case UNION -> (_, batch) -> output.addBatch(batch);
+
+      default ->
+          throw new KeelsonException(
+              ErrorCode.UNSUPPORTED,
+              "Node %d has the unknown kind %s"
+                  .formatted(specification.nodeIndex(), node.getKindCase()));
+    };
+  }
+}

@@ -1,0 +1,202 @@
+package dev.keelson.execution;
+
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.join.SharedJoinBuilds;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.Fragment;
+import dev.keelson.protocol.plan.PlanNode;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Instantiates a fragment's operator DAG for one task and pushes batches through it, on the calling
+ * thread. A leaf is a node without inputs; the caller supplies the rows of every leaf but VALUES.
+ *
+ * <p>A batch task calls {@link #runToCompletion} once. A stream task calls {@link #addBatch},
+ * {@link #flushOutput} and {@link #finishLeaf}. Both close the runner, also after a failure.
+ */
+public final class FragmentRunner implements AutoCloseable {
+  private final Fragment fragment;
+  private final int taskIndex;
+  private final OperatorContext context;
+  private final List<RunningNode> nodes = new ArrayList<>();
+  private final BitSet activeLeaves = new BitSet();
+
+  /**
+   * Creates the operators. It may wait for another task to finish a shared join build.
+   *
+   * @param externalOperators creates the exchange-write, sink, result and stream nodes that have
+   *     inputs; these operators stay open until the runner is closed
+   * @param sharedBuilds the stage's join tables on this worker, or null to share none
+   */
+  public FragmentRunner(
+      Fragment fragment,
+      int taskIndex,
+      OperatorContext context,
+      OperatorFactory externalOperators,
+      @Nullable SharedJoinBuilds sharedBuilds) {
+    this.fragment = fragment;
+    this.taskIndex = taskIndex;
+    this.context = context;
+    for (PlanNode node : fragment.getNodesList()) {
+      node.getInputNodesList().forEach(inputNode -> nodes.get(inputNode).isTerminal = false);
+      nodes.add(new RunningNode(nodes.size(), node));
+    }
+    try {
+      // Consumers come first, so a node whose output nobody needs is never created.
+      for (RunningNode node : nodes.reversed()) {
+        if (node.isTerminal || !node.consumers.isEmpty()) {
+          activateNode(node, externalOperators, sharedBuilds);
+        }
+      }
+    } catch (RuntimeException | Error e) {
+      close();
+      throw e;
+    }
+  }
+
+  private void activateNode(
+      RunningNode node,
+      OperatorFactory externalOperators,
+      @Nullable SharedJoinBuilds sharedBuilds) {
+    List<Integer> inputNodes = node.plan.getInputNodesList();
+    activeLeaves.set(node.index, inputNodes.isEmpty());
+    if (inputNodes.isEmpty() && !node.plan.hasValues()) {
+      return;
+    }
+    List<List<DataType>> inputTypes = new ArrayList<>();
+    for (int inputNode : inputNodes) {
+      inputTypes.add(nodes.get(inputNode).outputTypes);
+    }
+    OperatorSpecification specification =
+        new OperatorSpecification(
+            node.index, node.plan, inputTypes, node.outputTypes, context, node);
+    Operator operator =
+        BuiltInOperators.isBuiltIn(node.plan)
+            ? BuiltInOperators.createOperator(specification, sharedBuilds)
+            : externalOperators.createOperator(specification);
+    node.operator = operator;
+    for (int inputIndex = 0; inputIndex < inputNodes.size(); inputIndex++) {
+      if (operator.isInputNeeded(inputIndex)) {
+        nodes.get(inputNodes.get(inputIndex)).consumers.add(new Edge(node, operator, inputIndex));
+        node.openInputCount++;
+      }
+    }
+  }
+
+  /** Reads the leaves that the task needs, join builds first, and finishes every operator. */
+  public void runToCompletion(LeafReader leafReader) {
+    for (int leafIndex : LeafOrder.sortLeaves(fragment, activeLeaves)) {
+      if (!nodes.get(leafIndex).plan.hasValues()) {
+        leafReader.readLeaf(leafIndex, nodes.get(leafIndex));
+      }
+      finishLeaf(leafIndex);
+    }
+  }
+
+  /** Pushes a batch of leaf {@code leafIndex} through the operators. */
+  public void addBatch(int leafIndex, RowBatch batch) {
+    nodes.get(leafIndex).addBatch(batch);
+  }
+
+  /** Ends a leaf, and every operator whose inputs have then ended. A VALUES leaf emits its rows. */
+  public void finishLeaf(int leafIndex) {
+    RunningNode leaf = nodes.get(leafIndex);
+    if (leaf.operator != null && taskIndex == 0) {
+      leaf.operator.finishInput(0);
+    }
+    leaf.finishOutput();
+  }
+
+  /** Calls {@link Operator#flushOutput} on the open operators, inputs before their consumers. */
+  public void flushOutput() {
+    for (RunningNode node : nodes) {
+      if (node.operator != null) {
+        node.operator.flushOutput();
+      }
+    }
+  }
+
+  /** Returns the count of rows that node {@code nodeIndex} has emitted. */
+  public long getOutputRowCount(int nodeIndex) {
+    return nodes.get(nodeIndex).outputRowCount;
+  }
+
+  @Override
+  public void close() {
+    closeOperators(0);
+  }
+
+  /** Closes the operators from {@code startIndex} on, even if one of them throws. */
+  private void closeOperators(int startIndex) {
+    int index = startIndex;
+    try {
+      while (index < nodes.size()) {
+        nodes.get(index++).closeOperator();
+      }
+    } finally {
+      if (index < nodes.size()) {
+        closeOperators(index);
+      }
+    }
+  }
+
+  private record Edge(RunningNode consumer, Operator operator, int inputIndex) {}
+
+  /** A plan node with its operator. As a consumer it receives that operator's output. */
+  private final class RunningNode implements BatchConsumer {
+    final int index;
+    final PlanNode plan;
+    final List<DataType> outputTypes;
+    final List<Edge> consumers = new ArrayList<>();
+    boolean isTerminal = true;
+    @Nullable Operator operator;
+    int openInputCount;
+    long outputRowCount;
+
+    RunningNode(int index, PlanNode plan) {
+      this.index = index;
+      this.plan = plan;
+      this.outputTypes = TypeCodec.decodeTypes(plan.getOutputTypesList());
+    }
+
+    @Override
+    public void addBatch(RowBatch batch) {
+      context.checkCancellation();
+      if (batch.getRowCount() == 0) {
+        return;
+      }
+      outputRowCount += batch.getRowCount();
+      for (Edge edge : consumers) {
+        edge.operator().addBatch(edge.inputIndex(), batch);
+      }
+    }
+
+    void finishOutput() {
+      if (BuiltInOperators.isBuiltIn(plan)) {
+        // The consumers finish next, and may need this operator's memory.
+        closeOperator();
+      }
+      List<Edge> edges = List.copyOf(consumers);
+      consumers.clear();
+      for (Edge edge : edges) {
+        edge.operator().finishInput(edge.inputIndex());
+        if (--edge.consumer().openInputCount == 0) {
+          edge.consumer().finishOutput();
+        }
+      }
+    }
+
+    void closeOperator() {
+      Operator openOperator = operator;
+      operator = null;
+      if (openOperator != null) {
+        openOperator.close();
+      }
+    }
+  }
+}

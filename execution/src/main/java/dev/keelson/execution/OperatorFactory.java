@@ -1,0 +1,7 @@
+package dev.keelson.execution;
+
+/** Instantiates plan nodes. */
+@FunctionalInterface
+public interface OperatorFactory {
+  Operator createOperator(OperatorSpecification specification);
+}

@@ -1,0 +1,116 @@
+package dev.keelson.execution;
+
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.execution.memory.LocalSpillFile;
+import dev.keelson.execution.memory.MemoryManager;
+import dev.keelson.execution.memory.MemoryManager.TaskKind;
+import dev.keelson.execution.memory.MemoryManager.TaskMemory;
+import dev.keelson.protocol.plan.JobSettings;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The {@link OperatorContext} of one task attempt. Only the task's thread calls it, except for
+ * {@link #cancel}. Closing it releases the task's memory and deletes its spill files.
+ */
+public final class TaskContext implements OperatorContext, AutoCloseable {
+  private final JobSettings jobSettings;
+  private final ClassLoader userClassLoader;
+  private final TaskMemory memory;
+  private final Path spillDirectory;
+  private final Set<LocalSpillFile> openSpillFiles = new HashSet<>();
+  private long deletedSpillBytes;
+  private volatile boolean isCancelled;
+
+  /**
+   * Takes ownership of {@code memory}.
+   *
+   * @param spillDirectory is created at the first spill, and may be shared with other tasks
+   */
+  public TaskContext(
+      JobSettings jobSettings,
+      ClassLoader userClassLoader,
+      TaskMemory memory,
+      Path spillDirectory) {
+    this.jobSettings = jobSettings;
+    this.userClassLoader = userClassLoader;
+    this.memory = memory;
+    this.spillDirectory = spillDirectory;
+  }
+
+  /**
+   * Creates a context outside a worker, with default settings. Its operators spill beyond {@code
+   * spillLimitBytes} and never run out of memory.
+   */
+  public static TaskContext createStandalone(long spillLimitBytes, Path spillDirectory) {
+    return new TaskContext(
+        JobSettings.getDefaultInstance(),
+        TaskContext.class.getClassLoader(),
+        new MemoryManager(Long.MAX_VALUE, spillLimitBytes, 1).createTaskMemory(TaskKind.BATCH),
+        spillDirectory);
+  }
+
+  @Override
+  public JobSettings getJobSettings() {
+    return jobSettings;
+  }
+
+  @Override
+  public ClassLoader getUserClassLoader() {
+    return userClassLoader;
+  }
+
+  @Override
+  public MemoryReservation createReservation(String ownerName) {
+    return memory.createReservation(ownerName);
+  }
+
+  @Override
+  public SpillFile createSpillFile(List<DataType> types) {
+    LocalSpillFile file = new LocalSpillFile(spillDirectory, this::recordDeletion);
+    openSpillFiles.add(file);
+    return file;
+  }
+
+  private void recordDeletion(LocalSpillFile file) {
+    if (openSpillFiles.remove(file)) {
+      deletedSpillBytes += file.getByteCount();
+    }
+  }
+
+  @Override
+  public void checkCancellation() {
+    if (isCancelled) {
+      throw new KeelsonException(ErrorCode.CANCELLED, "The task was cancelled");
+    }
+  }
+
+  /** Makes the task's next {@link #checkCancellation} throw. Any thread may call it. */
+  public void cancel() {
+    isCancelled = true;
+  }
+
+  public long getSpilledBytes() {
+    long byteCount = deletedSpillBytes;
+    for (LocalSpillFile file : openSpillFiles) {
+      byteCount += file.getByteCount();
+    }
+    return byteCount;
+  }
+
+  public long getPeakMemoryBytes() {
+    return memory.getPeakBytes();
+  }
+
+  @Override
+  public void close() {
+    try (memory) {
+      List.copyOf(openSpillFiles).forEach(LocalSpillFile::close);
+    }
+  }
+}

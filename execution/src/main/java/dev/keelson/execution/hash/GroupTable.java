@@ -1,0 +1,170 @@
+package dev.keelson.execution.hash;
+
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.RowBatch;
+import java.util.List;
+
+/**
+ * Assigns consecutive indexes to distinct keys, in the order of their first occurrence. A key is
+ * any number of columns of any types, and NULL equals NULL.
+ *
+ * <p>Keys are packed by their observed value ranges ({@link KeyLayout}), and indexed by an array if
+ * they are dense and by a hash table otherwise. A key outside the ranges makes the table repack its
+ * keys, which leaves the group indexes as they are.
+ *
+ * <p>One thread uses a table. Once nobody adds keys, any number of threads can look them up, each
+ * through its own {@link #createFinder finder}.
+ */
+public final class GroupTable implements GroupFinder {
+  /** Owners spill a table before it has this size, which keeps its arrays within Java's limit. */
+  public static final long MAX_RETAINED_BYTES = 1L << 30;
+
+  private static final int MAX_DIRECT_BIT_COUNT = 28;
+  private static final int DIRECT_SLOTS_PER_KEY = 16;
+
+  /** Below this size a hash table quadruples, which saves rehashing and costs little memory. */
+  private static final int FAST_GROWTH_KEY_COUNT = 1 << 16;
+
+  private final List<DataType> keyTypes;
+  private final int expectedGroupCount;
+  private final KeyBatch keyBatch = new KeyBatch();
+  private KeySchema schema;
+  private KeySchema.Encoder encoder;
+  private KeyLayout layout;
+  private PackedKeys packedKeys = new PackedKeys(1);
+  private KeyIndex index = new DirectKeyIndex(0, packedKeys);
+
+  public GroupTable(List<DataType> keyTypes) {
+    this(keyTypes, 0);
+  }
+
+  /** Creates a table that does not grow until it has {@code expectedGroupCount} groups. */
+  public GroupTable(List<DataType> keyTypes, int expectedGroupCount) {
+    this.keyTypes = List.copyOf(keyTypes);
+    this.expectedGroupCount = expectedGroupCount;
+    this.schema = new KeySchema(keyTypes);
+    this.encoder = schema.createEncoder();
+    this.layout = schema.createInitialLayout();
+  }
+
+  public int getGroupCount() {
+    return packedKeys.getKeyCount();
+  }
+
+  /** Sets {@code groupIndexes[r]} to the group of row {@code r} of {@code keys}. */
+  public void findOrAddGroups(RowBatch keys, int[] groupIndexes) {
+    int rowCount = keys.getRowCount();
+    KeyComponent[] components = encoder.encodeKeys(keys, true);
+    if (layout.hasUnsetRange() || !keyBatch.packKeys(layout, components, rowCount)) {
+      changeLayout(layout.widenLayout(components, rowCount), rowCount);
+      keyBatch.packKeys(layout, components, rowCount);
+    }
+    for (int start = 0; start < rowCount; start += KeyBatch.CHUNK_ROW_COUNT) {
+      int end = Math.min(rowCount, start + KeyBatch.CHUNK_ROW_COUNT);
+      ensureCapacity(getGroupCount() + end - start);
+      index.findOrAddKeys(keyBatch, start, end, packedKeys, groupIndexes);
+    }
+  }
+
+  @Override
+  public void findGroups(RowBatch keys, int[] groupIndexes) {
+    findGroups(encoder, keyBatch, keys, groupIndexes);
+  }
+
+  private void findGroups(
+      KeySchema.Encoder keyEncoder, KeyBatch batch, RowBatch keys, int[] groupIndexes) {
+    int rowCount = keys.getRowCount();
+    KeyComponent[] components = keyEncoder.encodeKeys(keys, false);
+    boolean isPacked = batch.packKeys(layout, components, rowCount);
+    for (int start = 0; start < rowCount; start += KeyBatch.CHUNK_ROW_COUNT) {
+      int end = Math.min(rowCount, start + KeyBatch.CHUNK_ROW_COUNT);
+      index.findKeys(batch, start, end, packedKeys, groupIndexes);
+    }
+    if (!isPacked) {
+      layout.rejectUnpackableRows(components, rowCount, groupIndexes);
+    }
+  }
+
+  /** Returns a finder with its own scratch space, valid until the table is cleared. */
+  public GroupFinder createFinder() {
+    KeySchema.Encoder keyEncoder = schema.createEncoder();
+    KeyBatch batch = new KeyBatch();
+    return (keys, groupIndexes) -> findGroups(keyEncoder, batch, keys, groupIndexes);
+  }
+
+  /** Returns a copy of the keys of the groups {@code [offset, offset + count)}. */
+  public RowBatch getKeys(int offset, int count) {
+    return gatherKeys(createSequence(offset, count), count);
+  }
+
+  /** Returns a copy of the keys of {@code groupIndexes[0..count)}. */
+  public RowBatch gatherKeys(int[] groupIndexes, int count) {
+    return schema.createKeyColumns(
+        schema.unpackKeys(layout, packedKeys, groupIndexes, count), count);
+  }
+
+  /** Returns the integers {@code [start, start + count)}. */
+  public static int[] createSequence(int start, int count) {
+    int[] sequence = new int[count];
+    for (int index = 0; index < count; index++) {
+      sequence[index] = start + index;
+    }
+    return sequence;
+  }
+
+  /** Removes all groups, and keeps the value ranges and most of the memory for the next ones. */
+  public void clear() {
+    packedKeys.clear();
+    index.clear();
+    if (schema.hasDictionary()) {
+      schema = new KeySchema(keyTypes);
+      encoder = schema.createEncoder();
+    }
+  }
+
+  public long getRetainedBytes() {
+    return schema.getRetainedBytes() + packedKeys.getRetainedBytes() + index.getRetainedBytes();
+  }
+
+  private void ensureCapacity(int keyCount) {
+    packedKeys.ensureCapacity(Math.max(keyCount, expectedGroupCount));
+    if (!index.hasCapacity(keyCount) && index instanceof HashKeyIndex hashIndex) {
+      int capacity = keyCount < FAST_GROWTH_KEY_COUNT ? 2 * keyCount : keyCount;
+      if (isDense(layout, capacity)) {
+        index = new DirectKeyIndex(layout.getBitCount(), packedKeys);
+      } else {
+        hashIndex.growIndex(capacity);
+      }
+    }
+  }
+
+  private static boolean isDense(KeyLayout keyLayout, int keyCount) {
+    return keyLayout.getBitCount() <= MAX_DIRECT_BIT_COUNT
+        && 1L << keyLayout.getBitCount() <= (long) DIRECT_SLOTS_PER_KEY * Math.max(keyCount, 64);
+  }
+
+  /** Repacks and reindexes the keys, with capacity for {@code newKeyCount} more. */
+  private void changeLayout(KeyLayout newLayout, int newKeyCount) {
+    if (newLayout.equals(layout)) {
+      return;
+    }
+    int groupCount = getGroupCount();
+    int capacity = Math.max(groupCount + newKeyCount, expectedGroupCount);
+    PackedKeys newKeys = new PackedKeys(newLayout.getWordCount());
+    newKeys.ensureCapacity(capacity);
+    KeyIndex newIndex =
+        isDense(newLayout, capacity)
+            ? new DirectKeyIndex(newLayout.getBitCount(), newKeys)
+            : new HashKeyIndex(newLayout, capacity);
+    for (int start = 0; start < groupCount; start += KeyBatch.CHUNK_ROW_COUNT) {
+      int count = Math.min(groupCount - start, KeyBatch.CHUNK_ROW_COUNT);
+      int[] groupIndexes = createSequence(start, count);
+      keyBatch.packKeys(
+          newLayout, schema.unpackKeys(layout, packedKeys, groupIndexes, count), count);
+      newIndex.findOrAddKeys(keyBatch, 0, count, newKeys, groupIndexes);
+    }
+    layout = newLayout;
+    packedKeys = newKeys;
+    index = newIndex;
+  }
+}

@@ -1,0 +1,145 @@
+package dev.keelson.execution.hash;
+
+import java.util.Arrays;
+
+/**
+ * A hash table of packed keys in {@link HashSlots}.
+ *
+ * <p>The hash of a key of {@code b <= 64} bits is a permutation that occupies the top {@code b}
+ * bits. While these fit a slot beside the group index, equal slot bits prove that keys are equal,
+ * and a lookup costs one cache miss. The hash is unrelated to the one that partitions exchanges.
+ */
+final class HashKeyIndex implements KeyIndex {
+  private static final long FIRST_MULTIPLIER = 0xd6e8feb86659fd93L;
+  private static final long SECOND_MULTIPLIER = 0xa0761d6478bd642fL;
+
+  private final int wordCount;
+  private final int bitCount;
+  private long[] slots;
+
+  HashKeyIndex(KeyLayout layout, int keyCapacity) {
+    this.wordCount = layout.getWordCount();
+    this.bitCount = layout.getBitCount();
+    this.slots = new long[HashSlots.computeSlotCount(keyCapacity)];
+  }
+
+  @Override
+  public boolean hasCapacity(int keyCount) {
+    return keyCount <= slots.length / 2;
+  }
+
+  void growIndex(int keyCapacity) {
+    slots = HashSlots.growSlots(slots, HashSlots.computeSlotCount(keyCapacity));
+  }
+
+  @Override
+  public void findOrAddKeys(
+      KeyBatch batch, int start, int end, PackedKeys keys, int[] groupIndexes) {
+    loadCandidates(batch, start, end, keys, groupIndexes);
+    int pendingCount = batch.selectRowsBelow(groupIndexes, start, end, 0);
+    probeRows(batch, start, pendingCount, keys, groupIndexes, true);
+  }
+
+  @Override
+  public void findKeys(KeyBatch batch, int start, int end, PackedKeys keys, int[] groupIndexes) {
+    loadCandidates(batch, start, end, keys, groupIndexes);
+    int pendingCount = batch.selectRowsBelow(groupIndexes, start, end, -1);
+    probeRows(batch, start, pendingCount, keys, groupIndexes, false);
+  }
+
+  private boolean isHashExact() {
+    return bitCount <= HashSlots.getShift(slots);
+  }
+
+  private void loadCandidates(
+      KeyBatch batch, int start, int end, PackedKeys keys, int[] groupIndexes) {
+    long[][] words = batch.getWords();
+    long[] hashes = batch.getHashes();
+    hashFirstWords(words[0], start, end - start, Math.min(bitCount, Long.SIZE), hashes);
+    for (int wordIndex = 1; wordIndex < wordCount; wordIndex++) {
+      combineHashes(words[wordIndex], start, end - start, hashes);
+    }
+    HashSlots.loadFirstSlots(slots, hashes, start, end, groupIndexes);
+    if (!isHashExact()) {
+      verifyCandidates(words, start, end, keys, groupIndexes);
+    }
+  }
+
+  private static void hashFirstWords(
+      long[] words, int start, int count, int keyBitCount, long[] hashes) {
+    int unusedBitCount = Long.SIZE - keyBitCount;
+    long firstMultiplier = ((FIRST_MULTIPLIER >>> unusedBitCount) | 1) << unusedBitCount;
+    long hashMask = -1L << unusedBitCount;
+    int shift = (keyBitCount + 1) / 2;
+    for (int index = 0; index < count; index++) {
+      long hash = words[start + index] * firstMultiplier;
+      hashes[index] = ((hash ^ (hash >>> shift)) & hashMask) * SECOND_MULTIPLIER;
+    }
+  }
+
+  private static void combineHashes(long[] words, int start, int count, long[] hashes) {
+    for (int index = 0; index < count; index++) {
+      long hash = (hashes[index] + words[start + index]) * FIRST_MULTIPLIER;
+      hashes[index] = (hash ^ (hash >>> 32)) * SECOND_MULTIPLIER;
+    }
+  }
+
+  private static void verifyCandidates(
+      long[][] words, int start, int end, PackedKeys keys, int[] groupIndexes) {
+    for (int row = start; row < end; row++) {
+      if (groupIndexes[row] >= 0 && !keys.isEqual(groupIndexes[row], words, row)) {
+        groupIndexes[row] = HashSlots.COLLISION;
+      }
+    }
+  }
+
+  /** Resolves the pending rows, whose first slots are now in the cache. */
+  private void probeRows(
+      KeyBatch batch,
+      int start,
+      int pendingCount,
+      PackedKeys keys,
+      int[] groupIndexes,
+      boolean addsKeys) {
+    long[] table = slots;
+    long[][] words = batch.getWords();
+    long[] hashes = batch.getHashes();
+    int[] pendingRows = batch.getPendingRows();
+    int shift = HashSlots.getShift(table);
+    int mask = table.length - 1;
+    boolean isHashExact = isHashExact();
+    for (int index = 0; index < pendingCount; index++) {
+      int row = pendingRows[index];
+      long hashBits = hashes[row - start] & ~(long) mask;
+      int slotIndex = (int) (hashBits >>> shift);
+      int groupIndex;
+      while (true) {
+        long slot = table[slotIndex & mask];
+        groupIndex = ((int) slot & mask) - 1;
+        if (slot == 0) {
+          if (addsKeys) {
+            groupIndex = keys.addKey(words, row);
+            table[slotIndex & mask] = hashBits | (groupIndex + 1);
+          }
+          break;
+        }
+        if ((slot & ~(long) mask) == hashBits
+            && (isHashExact || keys.isEqual(groupIndex, words, row))) {
+          break;
+        }
+        slotIndex++;
+      }
+      groupIndexes[row] = groupIndex;
+    }
+  }
+
+  @Override
+  public void clear() {
+    Arrays.fill(slots, 0);
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return (long) Long.BYTES * slots.length;
+  }
+}

@@ -1,0 +1,120 @@
+package dev.keelson.execution.hash;
+
+import dev.keelson.columnar.BytesColumn;
+import dev.keelson.columnar.RowHasher;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Assigns consecutive indexes to distinct byte strings. Index 0 is the empty string. */
+final class KeyDictionary {
+  private byte[] data = new byte[0];
+  private int[] offsets = new int[2];
+  private int valueCount = 1;
+  private long[] slots = new long[HashSlots.computeSlotCount(0)];
+
+  int getValueCount() {
+    return valueCount;
+  }
+
+  /**
+   * Sets {@code valueIndexes[0..count)} for the entries {@code entryIndexes[0..count)} of {@code
+   * column}. An absent value is added if {@code addsValues}, and otherwise gets -1.
+   *
+   * @param hashes scratch space for {@code count} elements
+   */
+  void findValues(
+      BytesColumn column,
+      int[] entryIndexes,
+      int count,
+      boolean addsValues,
+      long[] hashes,
+      int[] valueIndexes) {
+    if (addsValues && valueCount + count > slots.length / 2) {
+      slots = HashSlots.growSlots(slots, HashSlots.computeSlotCount(valueCount + count));
+    }
+    byte[] source = column.getData();
+    int[] sourceOffsets = column.getOffsets();
+    for (int index = 0; index < count; index++) {
+      int entry = entryIndexes[index];
+      hashes[index] = hashValue(source, sourceOffsets[entry], sourceOffsets[entry + 1]);
+    }
+    HashSlots.loadFirstSlots(slots, hashes, 0, count, valueIndexes);
+    for (int index = 0; index < count; index++) {
+      int start = sourceOffsets[entryIndexes[index]];
+      int end = sourceOffsets[entryIndexes[index] + 1];
+      int candidate = valueIndexes[index];
+      if (candidate < 0 || !isEqual(candidate, source, start, end)) {
+        valueIndexes[index] =
+            start == end ? 0 : probeValue(hashes[index], source, start, end, addsValues);
+      }
+    }
+  }
+
+  private static long hashValue(byte[] source, int start, int end) {
+    // Remixed, because the rows of one exchange partition agree in some bits of this hash.
+    long hash = RowHasher.hashBytes(source, start, end);
+    return (hash ^ (hash >>> 29)) * 0xd6e8feb86659fd93L;
+  }
+
+  private int probeValue(long hash, byte[] source, int start, int end, boolean addsValue) {
+    int mask = slots.length - 1;
+    long hashBits = hash & ~(long) mask;
+    int slotIndex = (int) (hash >>> HashSlots.getShift(slots));
+    for (; slots[slotIndex] != 0; slotIndex = (slotIndex + 1) & mask) {
+      int valueIndex = ((int) slots[slotIndex] & mask) - 1;
+      if ((slots[slotIndex] & ~(long) mask) == hashBits
+          && isEqual(valueIndex, source, start, end)) {
+        return valueIndex;
+      }
+    }
+    if (!addsValue) {
+      return -1;
+    }
+    int dataLength = offsets[valueCount];
+    data = ArrayGrowth.ensureLength(data, (long) dataLength + end - start);
+    offsets = ArrayGrowth.ensureLength(offsets, valueCount + 2L);
+    System.arraycopy(source, start, data, dataLength, end - start);
+    offsets[++valueCount] = dataLength + end - start;
+    slots[slotIndex] = hashBits | valueCount;
+    return valueCount - 1;
+  }
+
+  private boolean isEqual(int valueIndex, byte[] source, int start, int end) {
+    return Arrays.equals(data, offsets[valueIndex], offsets[valueIndex + 1], source, start, end);
+  }
+
+  /**
+   * Returns a copy of the values at {@code valueIndexes}, dictionary-encoded if that is smaller.
+   */
+  BytesColumn createColumn(long[] valueIndexes, boolean @Nullable [] nulls) {
+    int rowCount = valueIndexes.length;
+    int[] entryIndexes = new int[rowCount];
+    long byteCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      entryIndexes[row] = (int) valueIndexes[row];
+      byteCount += offsets[entryIndexes[row] + 1] - offsets[entryIndexes[row]];
+    }
+    if (offsets[valueCount] < byteCount) {
+      return new BytesColumn(
+          rowCount,
+          Arrays.copyOf(data, offsets[valueCount]),
+          Arrays.copyOf(offsets, valueCount + 1),
+          valueCount,
+          entryIndexes,
+          nulls);
+    }
+    byte[] resultData = new byte[(int) byteCount];
+    int[] resultOffsets = new int[rowCount + 1];
+    for (int row = 0; row < rowCount; row++) {
+      int start = offsets[entryIndexes[row]];
+      int length = offsets[entryIndexes[row] + 1] - start;
+      System.arraycopy(data, start, resultData, resultOffsets[row], length);
+      resultOffsets[row + 1] = resultOffsets[row] + length;
+    }
+    return new BytesColumn(rowCount, resultData, resultOffsets, nulls);
+  }
+
+  long getRetainedBytes() {
+    return data.length + (long) Integer.BYTES * offsets.length + (long) Long.BYTES * slots.length;
+  }
+}

@@ -1,0 +1,172 @@
+package dev.keelson.execution.hash;
+
+import java.util.Arrays;
+
+/**
+ * Packs the components of a key into as few 64-bit words as their value ranges allow. Immutable.
+ * The ignored value of a NULL row packs to zero.
+ */
+final class KeyLayout {
+  private final ValueRange[] ranges;
+  private final int[] wordIndexes;
+  private final int[] shifts;
+  private final int wordCount;
+  private final int bitCount;
+
+  KeyLayout(ValueRange[] ranges) {
+    this.ranges = ranges;
+    this.wordIndexes = new int[ranges.length];
+    this.shifts = new int[ranges.length];
+    int[] usedBitCounts = new int[ranges.length + 1];
+    int lastWordIndex = 0;
+    for (int index = 0; index < ranges.length; index++) {
+      int wordIndex = 0;
+      while (usedBitCounts[wordIndex] + ranges[index].bitCount() > Long.SIZE) {
+        wordIndex++;
+      }
+      wordIndexes[index] = wordIndex;
+      shifts[index] = usedBitCounts[wordIndex];
+      usedBitCounts[wordIndex] += ranges[index].bitCount();
+      lastWordIndex = Math.max(lastWordIndex, wordIndex);
+    }
+    this.wordCount = lastWordIndex + 1;
+    this.bitCount = Long.SIZE * lastWordIndex + usedBitCounts[lastWordIndex];
+  }
+
+  int getWordCount() {
+    return wordCount;
+  }
+
+  /** Returns the width of a packed key. It exceeds 64 exactly when the key has several words. */
+  int getBitCount() {
+    return bitCount;
+  }
+
+  boolean hasUnsetRange() {
+    for (ValueRange range : ranges) {
+      if (range.isUnset()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether {@code componentIndex} is zero in every key that this layout can pack. */
+  boolean isAlwaysZero(int componentIndex) {
+    return ranges[componentIndex].equals(ValueRange.ZERO);
+  }
+
+  /** Returns a layout that can also pack {@code components}, or this one if it already can. */
+  KeyLayout widenLayout(KeyComponent[] components, int rowCount) {
+    ValueRange[] widened = ranges.clone();
+    for (int index = 0; index < ranges.length; index++) {
+      long[] values = components[index].values();
+      if (values != null) {
+        widened[index] = widenRange(ranges[index], values, components[index], rowCount);
+      }
+    }
+    return Arrays.equals(widened, ranges) ? this : new KeyLayout(widened);
+  }
+
+  private static ValueRange widenRange(
+      ValueRange range, long[] values, KeyComponent component, int rowCount) {
+    boolean[] nulls = component.nulls();
+    long min = Long.MAX_VALUE;
+    long max = Long.MIN_VALUE;
+    for (int row = 0; row < rowCount; row++) {
+      if (nulls == null || !nulls[row]) {
+        min = Math.min(min, values[row]);
+        max = Math.max(max, values[row]);
+      }
+    }
+    return min > max ? range : range.widenRange(min, max);
+  }
+
+  /**
+   * Packs row {@code r} into {@code words[0..wordCount)[r]}.
+   *
+   * @return false if a value is outside its range; that row then packs to an arbitrary valid key
+   */
+  boolean packKeys(KeyComponent[] components, int rowCount, long[][] words) {
+    for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
+      Arrays.fill(words[wordIndex], 0, rowCount, 0);
+    }
+    long excessBits = 0;
+    for (int index = 0; index < ranges.length; index++) {
+      long[] values = components[index].values();
+      boolean[] nulls = components[index].nulls();
+      if (values == null) {
+        continue;
+      }
+      long base = ranges[index].base();
+      long mask = ranges[index].getMask();
+      long[] target = words[wordIndexes[index]];
+      long usedBits =
+          nulls == null
+              ? packValues(values, rowCount, base, mask, shifts[index], target)
+              : packNullableValues(values, nulls, rowCount, base, mask, shifts[index], target);
+      excessBits |= usedBits & ~mask;
+    }
+    return excessBits == 0;
+  }
+
+  private static long packValues(
+      long[] values, int rowCount, long base, long mask, int shift, long[] target) {
+    long usedBits = 0;
+    for (int row = 0; row < rowCount; row++) {
+      long code = values[row] - base;
+      usedBits |= code;
+      target[row] |= (code & mask) << shift;
+    }
+    return usedBits;
+  }
+
+  private static long packNullableValues(
+      long[] values,
+      boolean[] nulls,
+      int rowCount,
+      long base,
+      long mask,
+      int shift,
+      long[] target) {
+    long usedBits = 0;
+    for (int row = 0; row < rowCount; row++) {
+      long code = (values[row] - base) & ((nulls[row] ? 1L : 0L) - 1);
+      usedBits |= code;
+      target[row] |= (code & mask) << shift;
+    }
+    return usedBits;
+  }
+
+  /** Sets {@code groupIndexes} to -1 for the rows that have a value outside its range. */
+  void rejectUnpackableRows(KeyComponent[] components, int rowCount, int[] groupIndexes) {
+    for (int index = 0; index < ranges.length; index++) {
+      long[] values = components[index].values();
+      boolean[] nulls = components[index].nulls();
+      if (values == null) {
+        continue;
+      }
+      long base = ranges[index].base();
+      long excessMask = ~ranges[index].getMask();
+      for (int row = 0; row < rowCount; row++) {
+        long excessBits = nulls != null && nulls[row] ? 0 : (values[row] - base) & excessMask;
+        groupIndexes[row] |= (int) ((excessBits | -excessBits) >> 63);
+      }
+    }
+  }
+
+  /** Returns one component of the keys of {@code groupIndexes[0..count)}. */
+  long[] unpackComponent(int componentIndex, PackedKeys keys, int[] groupIndexes, int count) {
+    long[] words = keys.getWords();
+    long base = ranges[componentIndex].base();
+    long mask = ranges[componentIndex].getMask();
+    int wordIndex = wordIndexes[componentIndex];
+    int shift = shifts[componentIndex];
+    long[] values = new long[count];
+    for (int index = 0; index < count; index++) {
+      values[index] =
+          base + ((words[groupIndexes[index] * wordCount + wordIndex] >>> shift) & mask);
+    }
+    return values;
+  }
+}

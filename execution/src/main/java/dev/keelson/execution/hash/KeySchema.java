@@ -1,0 +1,168 @@
+package dev.keelson.execution.hash;
+
+import dev.keelson.columnar.BytesColumn;
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnLayout;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.Int128Column;
+import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.RowBatch;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts between key columns and {@link KeyComponent}s. Each column has a NULL flag component,
+ * followed by one value component, or two for a 128-bit column.
+ */
+final class KeySchema {
+  private final ColumnLayout[] layouts;
+  private final KeyDictionary[] dictionaries;
+  private final int[] flagIndexes;
+  private final int componentCount;
+
+  KeySchema(List<DataType> keyTypes) {
+    layouts = new ColumnLayout[keyTypes.size()];
+    dictionaries = new KeyDictionary[layouts.length];
+    flagIndexes = new int[layouts.length];
+    int count = 0;
+    for (int column = 0; column < layouts.length; column++) {
+      layouts[column] = keyTypes.get(column).getLayout();
+      dictionaries[column] = new KeyDictionary();
+      flagIndexes[column] = count;
+      count += layouts[column] == ColumnLayout.INT128 ? 3 : 2;
+    }
+    componentCount = count;
+  }
+
+  KeyLayout createInitialLayout() {
+    ValueRange[] ranges = new ValueRange[componentCount];
+    Arrays.fill(ranges, ValueRange.UNSET);
+    for (int flagIndex : flagIndexes) {
+      ranges[flagIndex] = ValueRange.ZERO;
+    }
+    return new KeyLayout(ranges);
+  }
+
+  Encoder createEncoder() {
+    return new Encoder();
+  }
+
+  /** Returns the components of stored keys. The values of a NULL row are zero. */
+  KeyComponent[] unpackKeys(KeyLayout layout, PackedKeys keys, int[] groupIndexes, int count) {
+    KeyComponent[] components = new KeyComponent[componentCount];
+    for (int column = 0; column < layouts.length; column++) {
+      int flagIndex = flagIndexes[column];
+      boolean[] nulls = null;
+      components[flagIndex] = KeyComponent.ZEROS;
+      if (!layout.isAlwaysZero(flagIndex)) {
+        long[] flags = layout.unpackComponent(flagIndex, keys, groupIndexes, count);
+        components[flagIndex] = new KeyComponent(flags, null);
+        nulls = convertFlagsToNulls(flags);
+      }
+      int end = column + 1 < layouts.length ? flagIndexes[column + 1] : componentCount;
+      for (int index = flagIndex + 1; index < end; index++) {
+        long[] values = layout.unpackComponent(index, keys, groupIndexes, count);
+        for (int row = 0; nulls != null && row < count; row++) {
+          values[row] = nulls[row] ? 0 : values[row];
+        }
+        components[index] = new KeyComponent(values, nulls);
+      }
+    }
+    return components;
+  }
+
+  private static boolean @Nullable [] convertFlagsToNulls(long[] flags) {
+    boolean[] nulls = new boolean[flags.length];
+    boolean hasNull = false;
+    for (int row = 0; row < flags.length; row++) {
+      nulls[row] = flags[row] != 0;
+      hasNull |= nulls[row];
+    }
+    return hasNull ? nulls : null;
+  }
+
+  /** Converts the result of {@link #unpackKeys} to columns. */
+  RowBatch createKeyColumns(KeyComponent[] components, int rowCount) {
+    Column[] columns = new Column[layouts.length];
+    for (int column = 0; column < layouts.length; column++) {
+      int index = flagIndexes[column] + 1;
+      long[] values = components[index].getValues();
+      boolean[] nulls = components[index].nulls();
+      columns[column] =
+          switch (layouts[column]) {
+            case LONG -> new LongColumn(rowCount, values, nulls);
+            case INT128 ->
+                new Int128Column(rowCount, values, components[index + 1].getValues(), nulls);
+            case BYTES -> dictionaries[column].createColumn(values, nulls);
+          };
+    }
+    return new RowBatch(rowCount, columns);
+  }
+
+  boolean hasDictionary() {
+    return Arrays.asList(layouts).contains(ColumnLayout.BYTES);
+  }
+
+  long getRetainedBytes() {
+    long byteCount = 0;
+    for (KeyDictionary dictionary : dictionaries) {
+      byteCount += dictionary.getRetainedBytes();
+    }
+    return byteCount;
+  }
+
+  /** One thread's converter from key columns to components. */
+  final class Encoder {
+    private final KeyComponent[] components = new KeyComponent[componentCount];
+    private final long[][] buffers = new long[componentCount][0];
+    private final BytesEncoder[] bytesEncoders = new BytesEncoder[layouts.length];
+
+    private Encoder() {
+      Arrays.setAll(bytesEncoders, column -> new BytesEncoder(dictionaries[column]));
+    }
+
+    /**
+     * Returns the components of {@code keys}, which are valid until the next call.
+     *
+     * @param addsValues whether to add new byte strings to the dictionaries
+     */
+    KeyComponent[] encodeKeys(RowBatch keys, boolean addsValues) {
+      int rowCount = keys.getRowCount();
+      for (int columnIndex = 0; columnIndex < layouts.length; columnIndex++) {
+        Column column = keys.getColumn(columnIndex);
+        boolean[] nulls = column.getNulls();
+        int index = flagIndexes[columnIndex];
+        components[index] =
+            nulls == null ? KeyComponent.ZEROS : encodeFlags(index, nulls, rowCount);
+        switch (column) {
+          case LongColumn longs ->
+              components[index + 1] = new KeyComponent(longs.getValues(), nulls);
+          case Int128Column decimals -> {
+            components[index + 1] = new KeyComponent(decimals.getHighWords(), nulls);
+            components[index + 2] = new KeyComponent(decimals.getLowWords(), nulls);
+          }
+          case BytesColumn bytes -> {
+            long[] valueIndexes = getBuffer(index + 1, rowCount);
+            bytesEncoders[columnIndex].encodeColumn(bytes, addsValues, valueIndexes);
+            components[index + 1] = new KeyComponent(valueIndexes, nulls);
+          }
+        }
+      }
+      return components;
+    }
+
+    private KeyComponent encodeFlags(int componentIndex, boolean[] nulls, int rowCount) {
+      long[] flags = getBuffer(componentIndex, rowCount);
+      for (int row = 0; row < rowCount; row++) {
+        flags[row] = nulls[row] ? 1 : 0;
+      }
+      return new KeyComponent(flags, null);
+    }
+
+    private long[] getBuffer(int componentIndex, int rowCount) {
+      buffers[componentIndex] = ArrayGrowth.ensureLength(buffers[componentIndex], rowCount);
+      return buffers[componentIndex];
+    }
+  }
+}
