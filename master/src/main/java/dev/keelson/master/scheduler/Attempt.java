@@ -1,0 +1,56 @@
+package dev.keelson.master.scheduler;
+
+import dev.keelson.protocol.control.Assignment;
+import dev.keelson.protocol.control.AttemptId;
+import dev.keelson.protocol.control.AttemptStatus;
+import org.jspecify.annotations.Nullable;
+
+/** An unfinished assignment of a task to a worker. */
+final class Attempt {
+  static final long NEVER = -1;
+
+  final AttemptId id;
+  final Assignment.Kind kind;
+  final ScheduledTask task;
+  final ScheduledWorker worker;
+  final Urgency urgency;
+  final int priority;
+  // When the attempt reached the head of its worker's queue. The worker does not report starts.
+  long startMillis = NEVER;
+  // The worker's report while the attempt is blocked, otherwise null.
+  @Nullable AttemptStatus blockedStatus;
+  // Since when the attempt has been blocked although all its inputs are available.
+  long stuckSinceMillis = NEVER;
+  // Stays set, so that a reader that retries does not make the scheduler abandon its inputs.
+  boolean hasBeenBlocked;
+  // Whether a loss that the scheduler knew of may explain `blockedStatus`.
+  boolean isBlockExplained;
+  // Whether the worker must be told to ask again once all inputs are available.
+  boolean needsAnnouncement;
+  boolean isSlow;
+
+  Attempt(
+      AttemptId id,
+      Assignment.Kind kind,
+      ScheduledTask task,
+      ScheduledWorker worker,
+      Urgency urgency,
+      int priority) {
+    this.id = id;
+    this.kind = kind;
+    this.task = task;
+    this.worker = worker;
+    this.urgency = urgency;
+    this.priority = priority;
+  }
+
+  /** Returns whether the attempt produces the task's output, as opposed to copying it. */
+  boolean isProducer() {
+    return kind == Assignment.Kind.COMPUTE || kind == Assignment.Kind.DOWNLOAD;
+  }
+
+  /** Returns whether the scheduler counts on this attempt, so that the task needs no other. */
+  boolean isReliable() {
+    return isProducer() && worker.canServeOutputs() && !isSlow;
+  }
+}

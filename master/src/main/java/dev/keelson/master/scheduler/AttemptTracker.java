@@ -1,0 +1,158 @@
+package dev.keelson.master.scheduler;
+
+import dev.keelson.protocol.control.Assignment;
+import dev.keelson.protocol.control.AttemptId;
+import dev.keelson.protocol.control.AttemptStatus;
+import dev.keelson.protocol.control.BatchCommand;
+import dev.keelson.protocol.control.SliceHint;
+import dev.keelson.protocol.plan.ExchangeSlice;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Starts and ends attempts, and keeps the counts that depend on them. */
+final class AttemptTracker {
+  private final long epoch;
+  private final WorkerPool workers;
+  private final Outbox outbox;
+  private final Set<Attempt> blockedAttempts = new LinkedHashSet<>();
+  private long nextSequenceNumber;
+  private int recoveryAttemptCount;
+
+  AttemptTracker(long epoch, WorkerPool workers, Outbox outbox) {
+    this.epoch = epoch;
+    this.workers = workers;
+    this.outbox = outbox;
+  }
+
+  /** Returns the number of attempts that run or queue for a slot and are not first runs. */
+  int getRecoveryAttemptCount() {
+    return recoveryAttemptCount;
+  }
+
+  List<Attempt> listBlockedAttempts() {
+    return List.copyOf(blockedAttempts);
+  }
+
+  /** Completes {@code assignment}, which has its kind and options, and sends it. */
+  void startAttempt(
+      ScheduledTask task,
+      ScheduledWorker worker,
+      Urgency urgency,
+      Assignment.Builder assignment,
+      long nowMillis) {
+    ScheduledStage stage = task.stage;
+    AttemptId id =
+        AttemptId.newBuilder()
+            .setStage(stage.key)
+            .setTaskIndex(task.index)
+            .setEpoch(epoch)
+            .setSequenceNumber(nextSequenceNumber++)
+            .build();
+    outbox.sendDefinition(stage, worker);
+    if (assignment.getKind() == Assignment.Kind.COMPUTE) {
+      outbox.sendInputSources(stage, worker);
+      assignment.setTask(task.getDefinition()).setSkipsSinks(stage.hasSinks && !task.needsSinks());
+      addSliceHints(task, assignment);
+      stage.statistics.recordAssignment(nowMillis);
+    }
+    outbox.getWorkerCommand(worker).addAssignments(assignment.setAttempt(id));
+    trackAttempt(
+        new Attempt(id, assignment.getKind(), task, worker, urgency, assignment.getPriority()),
+        nowMillis);
+  }
+
+  /** Records an attempt that its worker already has. */
+  void trackAttempt(Attempt attempt, long nowMillis) {
+    ScheduledTask task = attempt.task;
+    task.attempts = ScheduledTask.appendElement(task.attempts, attempt);
+    task.stage.attemptCount++;
+    task.stage.involvedWorkers.set(attempt.worker.index);
+    attempt.worker.attempts.put(attempt.id, attempt);
+    setNeedsSlot(attempt, attempt.isProducer());
+    if (attempt.worker.slotAttempts.size() <= attempt.worker.getSlotCount()) {
+      attempt.startMillis = nowMillis;
+    }
+  }
+
+  void updateStatus(Attempt attempt, AttemptStatus status) {
+    boolean isBlocked = status.getState() == AttemptStatus.State.BLOCKED;
+    attempt.blockedStatus = isBlocked ? status : null;
+    attempt.startMillis = Attempt.NEVER;
+    setNeedsSlot(attempt, attempt.isProducer() && !isBlocked);
+    if (!isBlocked) {
+      blockedAttempts.remove(attempt);
+      attempt.stuckSinceMillis = Attempt.NEVER;
+      return;
+    }
+    blockedAttempts.add(attempt);
+    attempt.needsAnnouncement |= !attempt.hasBeenBlocked;
+    if (!attempt.hasBeenBlocked) {
+      attempt.hasBeenBlocked = true;
+      attempt.task.stage.job.isLineageStale = true;
+    }
+  }
+
+  /** Forgets an attempt that has ended on its worker. */
+  void removeAttempt(Attempt attempt) {
+    ScheduledTask task = attempt.task;
+    ScheduledWorker worker = attempt.worker;
+    task.attempts = ScheduledTask.removeElements(task.attempts, attempt::equals);
+    task.stage.attemptCount--;
+    worker.attempts.remove(attempt.id);
+    blockedAttempts.remove(attempt);
+    setNeedsSlot(attempt, false);
+    if (task.equals(worker.isolatedTask)) {
+      worker.isolatedTask = null;
+    }
+  }
+
+  void cancelAttempt(Attempt attempt) {
+    BatchCommand.Builder command = outbox.getWorkerCommand(attempt.worker);
+    if (command.getAssignmentsCount() > 0) {
+      // A worker applies cancellations before assignments, and this attempt may be among them.
+      outbox.closeWorkerCommand(attempt.worker.index);
+    }
+    outbox.getWorkerCommand(attempt.worker).addCancellations(attempt.id);
+    removeAttempt(attempt);
+  }
+
+  void cancelProducers(ScheduledTask task) {
+    for (Attempt attempt : task.attempts) {
+      if (attempt.isProducer()) {
+        cancelAttempt(attempt);
+      }
+    }
+  }
+
+  private void setNeedsSlot(Attempt attempt, boolean needsSlot) {
+    Set<Attempt> slotAttempts = attempt.worker.slotAttempts;
+    if (needsSlot ? slotAttempts.add(attempt) : slotAttempts.remove(attempt)) {
+      int change = needsSlot ? 1 : -1;
+      attempt.task.stage.job.slotAttemptCount += change;
+      recoveryAttemptCount += attempt.urgency == Urgency.REGULAR ? 0 : change;
+      workers.recordLoadChange(attempt.worker);
+    }
+  }
+
+  private static void addSliceHints(ScheduledTask task, Assignment.Builder assignment) {
+    for (ExchangeSlice slice : task.getDefinition().getSlicesList()) {
+      if (slice.getMapEnd() - slice.getMapStart() > StageStatistics.MAX_NARROW_MAP_COUNT) {
+        continue;
+      }
+      Set<Integer> workerIndexes = new TreeSet<>();
+      ScheduledTask[] maps = task.stage.getProducer(slice).tasks;
+      for (int map = slice.getMapStart(); map < slice.getMapEnd(); map++) {
+        OutputCopy copy = maps[map].findReachableCopy();
+        if (copy != null) {
+          workerIndexes.add(copy.worker().index);
+        }
+      }
+      assignment.addSliceHints(
+          SliceHint.newBuilder()
+              .setNodeIndex(slice.getNodeIndex())
+              .addAllWorkerIndexes(workerIndexes));
+    }
+  }
+}

@@ -1,0 +1,300 @@
+package dev.keelson.master.scheduler;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.master.membership.Member;
+import dev.keelson.protocol.FailureCodec;
+import dev.keelson.protocol.control.BatchReport;
+import dev.keelson.protocol.control.ChosenOutputs;
+import dev.keelson.protocol.control.Registration;
+import dev.keelson.protocol.control.ResultOutput;
+import dev.keelson.protocol.control.SchedulerDecision;
+import dev.keelson.protocol.control.SinkOutput;
+import dev.keelson.protocol.control.WorkerState;
+import dev.keelson.protocol.plan.ExchangeStatistics;
+import dev.keelson.protocol.plan.Failure;
+import dev.keelson.protocol.plan.JobSettings;
+import dev.keelson.protocol.plan.PlanStep;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Schedules the batch jobs of one leader epoch: a single-threaded state machine without a clock,
+ * socket or disk. The host passes it events, and then calls {@link #schedule} for the commands.
+ *
+ * <p>Its state is soft. A new leader starts every live job from the log, and the workers'
+ * registrations then restore the finished and running tasks. Times come from one monotonic clock.
+ */
+public final class BatchScheduler {
+  // How long a new leader waits for the workers of its predecessor before it reruns their tasks.
+  private static final long REGISTRATION_TIMEOUT_MILLIS = 3_000;
+  private static final long MAINTENANCE_INTERVAL_MILLIS = 200;
+  private static final long REBALANCE_INTERVAL_MILLIS = 5;
+
+  private final Map<String, ScheduledJob> jobs = new LinkedHashMap<>();
+  private final WorkerPool workers = new WorkerPool();
+  private final Outbox outbox = new Outbox();
+  private final AttemptTracker attempts;
+  private final Lineage lineage;
+  private final ResultRecorder results;
+  private final ReportHandler reports;
+  private final Dispatcher dispatcher;
+  private final AttemptMonitor monitor;
+  private final OutputCopier copier;
+  private final ProgressReporter progressReporter;
+  private final long registrationDeadlineMillis;
+  private final BitSet drainedWorkers = new BitSet();
+  // The largest cluster size that a registering worker remembers.
+  private int expectedWorkerCount = 1;
+  private boolean isAwaitingRegistrations = true;
+  private long analyzedWorkerVersion;
+  private long nowMillis;
+  private long nextMaintenanceMillis;
+  private long nextRebalanceMillis;
+
+  public BatchScheduler(long epoch, long nowMillis) {
+    this.nowMillis = nowMillis;
+    registrationDeadlineMillis = nowMillis + REGISTRATION_TIMEOUT_MILLIS;
+    attempts = new AttemptTracker(epoch, workers, outbox);
+    lineage = new Lineage(attempts, outbox);
+    FailurePolicy failurePolicy = new FailurePolicy(workers, epoch);
+    results = new ResultRecorder(attempts, failurePolicy, lineage, outbox);
+    reports = new ReportHandler(jobs, workers, attempts, results, failurePolicy, outbox);
+    dispatcher = new Dispatcher(workers, attempts);
+    monitor = new AttemptMonitor(workers, attempts, failurePolicy, outbox);
+    copier = new OutputCopier(workers, attempts, outbox);
+    progressReporter = new ProgressReporter(workers, dispatcher);
+  }
+
+  /**
+   * Starts a job with its logged steps and decisions, each in log order. A new leader does this for
+   * all live jobs before the first registration.
+   */
+  public void startJob(
+      String jobId, JobSettings settings, List<PlanStep> steps, List<SchedulerDecision> decisions) {
+    ScheduledJob job = new ScheduledJob(jobId, settings);
+    job.isRecovered = !steps.isEmpty();
+    steps.forEach(job::addPlanStep);
+    decisions.forEach(decision -> results.applyDecision(job, decision, nowMillis));
+    jobs.put(jobId, job);
+  }
+
+  /** Forgets a job. The host tells the workers, once the job's end is in the log. */
+  public void removeJob(String jobId) {
+    ScheduledJob job = jobs.remove(jobId);
+    if (job != null) {
+      job.isRemoved = true;
+      for (ScheduledStage stage : job.stages) {
+        for (int index = 0; stage.attemptCount > 0 && index < stage.tasks.length; index++) {
+          stage.tasks[index].attempts.forEach(attempts::cancelAttempt);
+        }
+      }
+    }
+  }
+
+  /** Adds a step that is in the log. */
+  public void addPlanStep(String jobId, PlanStep step) {
+    ScheduledJob job = jobs.get(jobId);
+    if (job != null) {
+      job.isPlanning = false;
+      job.addPlanStep(step);
+      job.needsPlanning |= job.areRetainedStagesFinished();
+    }
+  }
+
+  /** Records that the planner waits for more stages to finish. */
+  public void skipPlanStep(String jobId) {
+    ScheduledJob job = jobs.get(jobId);
+    if (job == null) {
+      return;
+    }
+    job.isPlanning = false;
+    if (!job.needsPlanning && job.areRetainedStagesFinished()) {
+      job.failJob(
+          FailureCodec.createFailure(
+              ErrorCode.INTERNAL_ERROR, "The planner added no stage although all have finished"));
+    }
+  }
+
+  /** Applies a decision that is in the log. */
+  public void applyDecision(String jobId, SchedulerDecision decision) {
+    ScheduledJob job = jobs.get(jobId);
+    if (job != null) {
+      results.applyDecision(job, decision, nowMillis);
+    }
+  }
+
+  public void registerWorker(Member member, Registration registration) {
+    expectedWorkerCount = Math.max(expectedWorkerCount, registration.getKnownWorkerCount());
+    drainedWorkers.clear(member.index());
+    reports.registerWorker(member, registration.getBatchState(), nowMillis);
+  }
+
+  /** Applies a change of state that the failure detector returned. */
+  public void updateWorker(Member member) {
+    reports.updateWorker(member);
+  }
+
+  /** Applies a report from the connection of the worker's latest registration. */
+  public void applyReport(int workerIndex, BatchReport report) {
+    ScheduledWorker worker = workers.findWorker(workerIndex);
+    if (worker != null && worker.member.state() != WorkerState.LOST) {
+      reports.applyReport(worker, report, false, nowMillis);
+    }
+  }
+
+  /** Gives the worker no more tasks and copies its outputs elsewhere, until it restarts. */
+  public void drainWorker(int workerIndex) {
+    ScheduledWorker worker = workers.findWorker(workerIndex);
+    if (worker != null) {
+      worker.isDraining = true;
+      workers.recordChange();
+    }
+  }
+
+  /** Returns whether a draining worker can stop without causing a recomputation. */
+  public boolean isWorkerDrained(int workerIndex) {
+    return drainedWorkers.get(workerIndex);
+  }
+
+  public Optional<JobProgress> getProgress(String jobId) {
+    return Optional.ofNullable(jobs.get(jobId)).map(progressReporter::createProgress);
+  }
+
+  /** Returns whether workers of the previous epoch may still be about to register. */
+  public boolean isAwaitingRegistrations() {
+    return isAwaitingRegistrations;
+  }
+
+  /** Acts on the events since the previous call. The host calls it at least every 100 ms. */
+  public List<SchedulerCommand> schedule(long nowMillis) {
+    this.nowMillis = nowMillis;
+    isAwaitingRegistrations &=
+        workers.getWorkers().size() < expectedWorkerCount && nowMillis < registrationDeadlineMillis;
+    boolean isMaintenanceDue = nowMillis >= nextMaintenanceMillis && !isAwaitingRegistrations;
+    if (isMaintenanceDue) {
+      nextMaintenanceMillis = nowMillis + MAINTENANCE_INTERVAL_MILLIS;
+      workers.expireExclusions(nowMillis);
+      monitor.resolveStuckAttempts(nowMillis);
+      monitor.markStragglers(nowMillis);
+    }
+    boolean haveWorkersChanged = analyzedWorkerVersion != workers.getVersion();
+    analyzedWorkerVersion = workers.getVersion();
+    boolean hasAnalyzed = false;
+    for (ScheduledJob job : List.copyOf(jobs.values())) {
+      job.isLineageStale |= haveWorkersChanged;
+      if (!isAwaitingRegistrations) {
+        FailurePolicy.releaseDelayedTasks(job, nowMillis);
+        hasAnalyzed |= job.isLineageStale;
+        advanceJob(job);
+      }
+    }
+    if (isAwaitingRegistrations) {
+      return outbox.drainCommands();
+    }
+    if (hasAnalyzed || isMaintenanceDue) {
+      monitor.announceOutputs();
+    }
+    dispatcher.dispatchTasks(jobs.values(), nowMillis);
+    if (nowMillis >= nextRebalanceMillis && !jobs.isEmpty()) {
+      nextRebalanceMillis = nowMillis + REBALANCE_INTERVAL_MILLIS;
+      dispatcher.rebalanceQueues(nowMillis);
+    }
+    if (isMaintenanceDue) {
+      jobs.values().forEach(job -> copier.advanceCheckpoints(job, nowMillis));
+      advanceDrains();
+    }
+    return outbox.drainCommands();
+  }
+
+  private void advanceJob(ScheduledJob job) {
+    job.isRecovered = false;
+    Failure failure = job.failure;
+    if (failure != null) {
+      removeJob(job.id);
+      outbox.addCommand(
+          new SchedulerCommand.FailJob(job.id, failure, progressReporter.createProgress(job)));
+      return;
+    }
+    if (!job.proposedOutputs.isEmpty()) {
+      ChosenOutputs.Builder outputs = ChosenOutputs.newBuilder().addAllEntries(job.proposedOutputs);
+      job.proposedOutputs.clear();
+      outbox.addCommand(
+          new SchedulerCommand.LogDecision(
+              job.id, SchedulerDecision.newBuilder().setChosenOutputs(outputs).build()));
+    }
+    if (job.isLineageStale && job.isComplete()) {
+      completeJob(job);
+      return;
+    }
+    if (job.isLineageStale) {
+      lineage.analyzeJob(job);
+    }
+    if (job.needsPlanning && job.canPlan() && workers.getSlotCount() > 0) {
+      requestPlanStep(job);
+    }
+  }
+
+  private void requestPlanStep(ScheduledJob job) {
+    job.needsPlanning = false;
+    job.isPlanning = true;
+    List<ExchangeStatistics> statistics = new ArrayList<>();
+    for (ScheduledStage stage : job.stages) {
+      if (job.isRetained(stage) && stage.isFinished()) {
+        statistics.addAll(stage.statistics.listExchangeStatistics(stage.tasks));
+      }
+    }
+    // Suspect workers count, so that a pause does not shrink the plan.
+    int workerCount = 0;
+    int slotCount = 0;
+    long memoryBytesPerSlot = Long.MAX_VALUE;
+    for (ScheduledWorker worker : workers.getWorkers()) {
+      if (worker.member.state() != WorkerState.LOST && !worker.isDraining) {
+        workerCount++;
+        slotCount += worker.getSlotCount();
+        long memoryBytes = worker.member.descriptor().getTaskMemoryBytes();
+        memoryBytesPerSlot =
+            Math.min(memoryBytesPerSlot, memoryBytes / Math.max(1, worker.getSlotCount()));
+      }
+    }
+    outbox.addCommand(
+        new SchedulerCommand.RequestPlanStep(
+            job.id, statistics, workerCount, slotCount, memoryBytesPerSlot));
+  }
+
+  private void completeJob(ScheduledJob job) {
+    List<SinkOutput> sinkOutputs = new ArrayList<>();
+    List<ResultOutput> resultOutputs = new ArrayList<>();
+    for (ScheduledStage stage : job.stages) {
+      for (ScheduledTask task : stage.tasks) {
+        if (task.sinkResult != null) {
+          sinkOutputs.addAll(task.sinkResult.getSinkOutputsList());
+          resultOutputs.addAll(task.sinkResult.getResultOutputsList());
+        }
+      }
+    }
+    removeJob(job.id);
+    outbox.addCommand(
+        new SchedulerCommand.CompleteJob(
+            job.id, sinkOutputs, resultOutputs, progressReporter.createProgress(job)));
+  }
+
+  private void advanceDrains() {
+    List<ScheduledWorker> drainingWorkers =
+        workers.getWorkers().stream()
+            .filter(worker -> worker.isDraining && worker.isAlive())
+            .toList();
+    if (drainingWorkers.isEmpty()) {
+      return;
+    }
+    BitSet undrainedWorkers = new BitSet();
+    jobs.values().forEach(job -> copier.evacuateOutputs(job, undrainedWorkers, nowMillis));
+    for (ScheduledWorker worker : drainingWorkers) {
+      drainedWorkers.set(
+          worker.index, worker.attempts.isEmpty() && !undrainedWorkers.get(worker.index));
+    }
+  }
+}

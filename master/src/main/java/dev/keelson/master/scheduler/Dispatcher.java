@@ -1,0 +1,299 @@
+package dev.keelson.master.scheduler;
+
+import dev.keelson.protocol.control.Assignment;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Assigns ready tasks to workers. Jobs share slots by weight, and recovery has a budget. Tasks are
+ * assigned ahead of need, so that a worker fetches for several at once and never waits for the
+ * leader; a worker that runs dry takes over tasks that are still queued elsewhere.
+ */
+final class Dispatcher {
+  // The share of all slots that reruns and backups may use while another job has ready tasks.
+  private static final double RECOVERY_SLOT_SHARE = 0.25;
+  // Bounds on the work that one slot has queued.
+  private static final double MAX_QUEUED_SECONDS = 4;
+  private static final int MAX_QUEUED_TASK_COUNT = 32;
+  // A stage of at most this estimated cost does not wait behind other tasks.
+  private static final double TINY_STAGE_SECONDS = 0.1;
+  // Moving a shorter queued task costs more than waiting for it.
+  private static final double MIN_MOVED_QUEUE_SECONDS = 0.02;
+  private static final int ISOLATION_CRASH_COUNT = 2;
+
+  private static final int TINY_PRIORITY = 0;
+  private static final int FAIR_SHARE_PRIORITY = 1;
+  private static final int NORMAL_PRIORITY = 2;
+  private static final int BACKUP_PRIORITY = 3;
+
+  private static final Comparator<ScheduledJob> USAGE_ORDER =
+      Comparator.comparingDouble(job -> (double) job.slotAttemptCount / job.options.weight());
+
+  private final WorkerPool workers;
+  private final AttemptTracker attempts;
+  // The workers that finish their queue to run a task alone.
+  private final Set<ScheduledWorker> isolatingWorkers = new LinkedHashSet<>();
+  // The state of one call of dispatchTasks.
+  private final List<ScheduledJob> readyJobs = new ArrayList<>();
+  private final Map<TaskQueue, Integer> queueDepths = new HashMap<>();
+  private long nowMillis;
+
+  Dispatcher(WorkerPool workers, AttemptTracker attempts) {
+    this.workers = workers;
+    this.attempts = attempts;
+  }
+
+  void dispatchTasks(Collection<ScheduledJob> jobs, long nowMillis) {
+    this.nowMillis = nowMillis;
+    readyJobs.clear();
+    queueDepths.clear();
+    int totalWeight = 0;
+    for (ScheduledJob job : jobs) {
+      if (!job.readyTasks.isEmpty()) {
+        readyJobs.add(job);
+      }
+      if (!job.readyTasks.isEmpty() || job.slotAttemptCount > 0) {
+        totalWeight += job.options.weight();
+      }
+    }
+    if (!readyJobs.isEmpty() && workers.getSlotCount() > 0) {
+      List<ScheduledWorker> candidates = workers.listShortQueueWorkers();
+      candidates.sort(Comparator.comparingInt(worker -> worker.slotAttempts.size()));
+      fillIdleSlots(candidates, false);
+      fillIdleSlots(candidates, true);
+      for (ScheduledJob job : List.copyOf(readyJobs)) {
+        overtakeQueues(job, totalWeight);
+      }
+      candidates.forEach(this::fillQueue);
+    }
+    isolatingWorkers.removeIf(this::tryStartIsolatedTask);
+  }
+
+  /** Returns whether reruns of {@code job} wait for the recovery budget. */
+  boolean isRecoveryThrottled(ScheduledJob job) {
+    if (attempts.getRecoveryAttemptCount()
+        < Math.max(1, RECOVERY_SLOT_SHARE * workers.getSlotCount())) {
+      return false;
+    }
+    for (ScheduledJob other : readyJobs) {
+      if (!other.equals(job) && other.readyTasks.hasRegularTasks()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Moves attempts that wait in a long queue to workers with idle slots. */
+  void rebalanceQueues(long nowMillis) {
+    this.nowMillis = nowMillis;
+    Deque<ScheduledWorker> idleWorkers = new ArrayDeque<>(workers.listShortQueueWorkers());
+    idleWorkers.removeIf(worker -> !worker.hasIdleSlot() || !worker.acceptsTasks());
+    if (idleWorkers.isEmpty()) {
+      return;
+    }
+    PriorityQueue<ScheduledWorker> busyWorkers =
+        new PriorityQueue<>(
+            Comparator.comparingInt(worker -> worker.getSlotCount() - worker.slotAttempts.size()));
+    for (ScheduledWorker worker : workers.getUsableWorkers()) {
+      if (worker.slotAttempts.size() > worker.getSlotCount()) {
+        busyWorkers.add(worker);
+      }
+    }
+    while (!idleWorkers.isEmpty() && !busyWorkers.isEmpty()) {
+      ScheduledWorker source = busyWorkers.remove();
+      Attempt attempt = source.slotAttempts.getLast();
+      if (!isWorthMoving(attempt) || attempt.task.hasFailedOn(idleWorkers.getFirst())) {
+        continue;
+      }
+      ScheduledWorker target = idleWorkers.removeFirst();
+      attempts.cancelAttempt(attempt);
+      startTask(attempt.task, target, attempt.urgency, NORMAL_PRIORITY);
+      if (target.hasIdleSlot()) {
+        idleWorkers.addLast(target);
+      }
+      if (source.slotAttempts.size() > source.getSlotCount()) {
+        busyWorkers.add(source);
+      }
+    }
+  }
+
+  private boolean isWorthMoving(Attempt attempt) {
+    ScheduledTask task = attempt.task;
+    ScheduledWorker worker = attempt.worker;
+    Attempt head = worker.slotAttempts.getFirst();
+    double headSeconds =
+        head.startMillis == Attempt.NEVER ? 0 : (nowMillis - head.startMillis) / 1e3;
+    int queuedCount = worker.slotAttempts.size() - worker.getSlotCount();
+    double waitSeconds =
+        Math.max(
+            headSeconds, task.stage.getMeanTaskSeconds() * queuedCount / worker.getSlotCount());
+    // Attempts that overtook the queue or were blocked have probably started or fetched.
+    return attempt.priority >= NORMAL_PRIORITY
+        && !attempt.hasBeenBlocked
+        && waitSeconds >= MIN_MOVED_QUEUE_SECONDS
+        && task.getCrashCount() < ISOLATION_CRASH_COUNT
+        && task.isOutstanding()
+        && (task.canDownload() || task.findUnavailableInput() == null);
+  }
+
+  /** Gives each worker with an idle slot one task in turn, until no slot or no task is left. */
+  private void fillIdleSlots(List<ScheduledWorker> candidates, boolean allowsRemoteInput) {
+    Deque<ScheduledWorker> remaining = new ArrayDeque<>(candidates);
+    while (!remaining.isEmpty() && !readyJobs.isEmpty()) {
+      ScheduledWorker worker = remaining.removeFirst();
+      if (worker.hasIdleSlot() && assignNextTask(worker, allowsRemoteInput) != null) {
+        remaining.addLast(worker);
+      }
+    }
+  }
+
+  private void fillQueue(ScheduledWorker worker) {
+    int depth = 1;
+    while (worker.slotAttempts.size() < (1 + depth) * worker.getSlotCount()) {
+      TaskQueue queue = assignNextTask(worker, false);
+      if (queue == null) {
+        return;
+      }
+      depth = queueDepths.computeIfAbsent(queue, this::computeQueueDepth);
+    }
+  }
+
+  /** Returns how many of the queue's tasks one slot should have waiting. */
+  private int computeQueueDepth(TaskQueue queue) {
+    double evenShare = (double) (queue.getSize() + 1) / workers.getSlotCount();
+    double timeLimit = MAX_QUEUED_SECONDS / Math.max(1e-3, queue.stage.getMeanTaskSeconds());
+    return (int) Math.clamp(Math.min(evenShare, timeLimit), 1, MAX_QUEUED_TASK_COUNT);
+  }
+
+  /** Assigns a task of the job with the lowest weighted usage, and returns the task's queue. */
+  private @Nullable TaskQueue assignNextTask(ScheduledWorker worker, boolean allowsRemoteInput) {
+    readyJobs.removeIf(job -> job.readyTasks.isEmpty());
+    if (!worker.acceptsTasks()) {
+      return null;
+    }
+    readyJobs.sort(USAGE_ORDER);
+    for (ScheduledJob job : readyJobs) {
+      for (TaskQueue queue : job.readyTasks.listQueues()) {
+        boolean isBackup = queue.urgency == Urgency.BACKUP;
+        if ((worker.hasIdleSlot() || !isBackup)
+            && tryAssignTask(
+                queue, worker, allowsRemoteInput, isBackup ? BACKUP_PRIORITY : NORMAL_PRIORITY)) {
+          return queue;
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Puts tiny stages, and the tasks of a job below its fair share, ahead of the queued tasks. */
+  private void overtakeQueues(ScheduledJob job, int totalWeight) {
+    boolean hasCompetition = totalWeight > job.options.weight();
+    double fairShare = (double) workers.getSlotCount() * job.options.weight() / totalWeight;
+    for (TaskQueue queue : job.readyTasks.listQueues()) {
+      boolean isTiny = isTiny(queue.stage);
+      while (queue.urgency != Urgency.BACKUP
+          && queue.getSize() > 0
+          && (isTiny || (hasCompetition && job.slotAttemptCount < fairShare))) {
+        ScheduledWorker worker = queue.findInputHolder();
+        if (worker == null || !worker.acceptsTasks()) {
+          worker = workers.findNextWorker(ScheduledWorker::acceptsTasks);
+        }
+        if (worker == null || !tryAssignTask(queue, worker, true, FAIR_SHARE_PRIORITY)) {
+          break;
+        }
+      }
+    }
+  }
+
+  private boolean isTiny(ScheduledStage stage) {
+    return stage.tasks.length <= workers.getSlotCount()
+        && stage.definition.getEstimatedCost() <= TINY_STAGE_SECONDS;
+  }
+
+  private boolean tryAssignTask(
+      TaskQueue queue, ScheduledWorker worker, boolean allowsRemoteInput, int priority) {
+    ScheduledJob job = queue.stage.job;
+    if (queue.urgency != Urgency.REGULAR && isRecoveryThrottled(job)) {
+      return false;
+    }
+    ScheduledTask task = job.readyTasks.pollTask(queue, worker, allowsRemoteInput);
+    if (task == null) {
+      return false;
+    }
+    ScheduledWorker target = isSuitable(worker, task) ? worker : findSuitableWorker(task, worker);
+    if (task.getCrashCount() >= ISOLATION_CRASH_COUNT) {
+      reserveWorker(task, target);
+    } else if (task.attempts.stream()
+        .noneMatch(other -> other.isProducer() && other.worker.equals(target))) {
+      startTask(task, target, queue.urgency, isTiny(queue.stage) ? TINY_PRIORITY : priority);
+    }
+    return true;
+  }
+
+  private ScheduledWorker findSuitableWorker(ScheduledTask task, ScheduledWorker fallback) {
+    ScheduledWorker worker = workers.findNextWorker(other -> isSuitable(other, task));
+    return worker == null ? fallback : worker;
+  }
+
+  private static boolean isSuitable(ScheduledWorker worker, ScheduledTask task) {
+    for (Attempt attempt : task.attempts) {
+      if (attempt.worker.equals(worker)) {
+        return false;
+      }
+    }
+    return worker.acceptsTasks() && !task.hasFailedOn(worker);
+  }
+
+  private void startTask(
+      ScheduledTask task, ScheduledWorker worker, Urgency urgency, int priority) {
+    Assignment.Builder assignment =
+        Assignment.newBuilder()
+            .setKind(task.canDownload() ? Assignment.Kind.DOWNLOAD : Assignment.Kind.COMPUTE)
+            .setPriority(priority)
+            .setIsIsolated(task.equals(worker.isolatedTask));
+    if (urgency == Urgency.BACKUP) {
+      task.stage.job.backupAttemptCount++;
+    }
+    attempts.startAttempt(task, worker, urgency, assignment, nowMillis);
+  }
+
+  private void reserveWorker(ScheduledTask task, ScheduledWorker worker) {
+    if (isolatingWorkers.stream().noneMatch(other -> task.equals(other.isolatedTask))) {
+      worker.isolatedTask = task;
+      isolatingWorkers.add(worker);
+    }
+  }
+
+  /** Returns whether {@code worker} no longer waits to start its isolated task. */
+  private boolean tryStartIsolatedTask(ScheduledWorker worker) {
+    ScheduledTask task = worker.isolatedTask;
+    if (task == null) {
+      return true;
+    }
+    ScheduledJob job = task.stage.job;
+    if (!worker.canRunTasks()
+        || job.isRemoved
+        || job.findStage(task.stage.key) == null
+        || !task.needsAttempt()
+        || (!task.canDownload() && task.findUnavailableInput() != null)) {
+      worker.isolatedTask = null;
+      job.isLineageStale = true;
+      return true;
+    }
+    if (!worker.slotAttempts.isEmpty()) {
+      return false;
+    }
+    startTask(task, worker, task.getUrgency(), FAIR_SHARE_PRIORITY);
+    return true;
+  }
+}

@@ -1,0 +1,43 @@
+package dev.keelson.master.scheduler;
+
+import java.util.List;
+
+/**
+ * The status of a batch job. Counters cover the current leader's epoch, plus the tasks whose
+ * results the workers still held when it began.
+ *
+ * @param fraction the estimated share of the work that is done; it never decreases
+ * @param recomputedTaskSeconds the part of {@code taskSeconds} spent on tasks that had finished
+ * @param waitCauses why the job is not using the cluster, in words for the operator
+ */
+public record JobProgress(
+    double fraction,
+    double taskSeconds,
+    double recomputedTaskSeconds,
+    int recomputedTaskCount,
+    int failedAttemptCount,
+    int backupAttemptCount,
+    List<String> waitCauses,
+    List<StageProgress> stages) {
+  /**
+   * The status of one stage.
+   *
+   * @param maxTaskSeconds the longest run time of a task, which shows skew
+   */
+  public record StageProgress(
+      int stageId,
+      String name,
+      List<Integer> inputStageIds,
+      int taskCount,
+      int finishedTaskCount,
+      int activeAttemptCount,
+      int recomputedTaskCount,
+      double taskSeconds,
+      double maxTaskSeconds,
+      long outputRowCount,
+      long outputBytes,
+      long spilledBytes,
+      boolean isCheckpointed,
+      long startTimeMillis,
+      long endTimeMillis) {}
+}

@@ -1,0 +1,128 @@
+package dev.keelson.master.scheduler;
+
+import dev.keelson.protocol.plan.ExchangeSlice;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Derives, from the outputs that exist, which tasks of a job must run and which outputs nobody can
+ * need again. One pass takes time linear in the tasks, and runs only after a plan step, the end of
+ * a stage or a loss.
+ *
+ * <p>Invariant: an output is recomputed only if it is unavailable and a later plan step, or a task
+ * that has yet to fetch its inputs, reads it.
+ */
+final class Lineage {
+  private final AttemptTracker attempts;
+  private final Outbox outbox;
+
+  Lineage(AttemptTracker attempts, Outbox outbox) {
+    this.attempts = attempts;
+    this.outbox = outbox;
+  }
+
+  void analyzeJob(ScheduledJob job) {
+    job.readyTasks.clear();
+    Demand[] demands = new Demand[job.stages.size()];
+    Arrays.setAll(demands, _ -> new Demand());
+    for (ScheduledStage stage : job.stages.reversed()) {
+      analyzeStage(stage, demands);
+    }
+    for (ScheduledStage stage : job.stages) {
+      if (stage.outstandingTaskCount > 0) {
+        for (ScheduledTask task : stage.tasks) {
+          job.readyTasks.addTask(task);
+        }
+      }
+    }
+    job.isLineageStale = false;
+  }
+
+  /** What a stage's consumers need from it. */
+  private static final class Demand {
+    final BitSet outputs = new BitSet();
+    boolean coversAllOutputs;
+    // Whether some consumer may have to run, now or after a further loss.
+    boolean isPossible;
+  }
+
+  private void analyzeStage(ScheduledStage stage, Demand[] demands) {
+    Demand demand = demands[stage.id];
+    boolean isRetained = stage.job.isRetained(stage);
+    stage.mayBeNeeded = isRetained || demand.isPossible;
+    if (!stage.mayBeNeeded && stage.missingSinkResultCount == 0) {
+      releaseStage(stage);
+      return;
+    }
+    refreshCopies(stage);
+    stage.outstandingTaskCount = 0;
+    boolean isDownloadable = stage.checkpointState == ScheduledStage.CheckpointState.LOGGED;
+    for (ScheduledTask task : stage.tasks) {
+      task.isQueued = false;
+      task.isOutputNeeded = isRetained || demand.coversAllOutputs || demand.outputs.get(task.index);
+      isDownloadable &= task.canDownload();
+      if (task.isOutstanding()) {
+        stage.outstandingTaskCount++;
+        if (task.needsInputs()) {
+          demandInputs(task, demands);
+        }
+      } else if (task.isOutputAvailable()) {
+        attempts.cancelProducers(task);
+      }
+    }
+    if (!isDownloadable) {
+      stage.producerIds.forEach(producerId -> demands[producerId].isPossible = true);
+    }
+  }
+
+  private static void demandInputs(ScheduledTask task, Demand[] demands) {
+    for (ScheduledStage producer : task.stage.broadcastProducers) {
+      demands[producer.id].coversAllOutputs = true;
+    }
+    for (ExchangeSlice slice : task.getDefinition().getSlicesList()) {
+      ScheduledStage producer = task.stage.getProducer(slice);
+      if (slice.getMapEnd() - slice.getMapStart() == producer.tasks.length) {
+        demands[producer.id].coversAllOutputs = true;
+      } else {
+        demands[producer.id].outputs.set(slice.getMapStart(), slice.getMapEnd());
+      }
+    }
+  }
+
+  private static void refreshCopies(ScheduledStage stage) {
+    BitSet sourceWorkers = new BitSet();
+    for (ScheduledTask task : stage.tasks) {
+      task.copies = ScheduledTask.removeElements(task.copies, copy -> !copy.isRegistered());
+      for (OutputCopy copy : task.copies) {
+        sourceWorkers.set(copy.worker().index);
+      }
+      stage.unavailableOutputs.set(task.index, task.findReachableCopy() == null);
+    }
+    if (!sourceWorkers.equals(stage.sourceWorkers)) {
+      stage.sourceWorkers.clear();
+      stage.sourceWorkers.or(sourceWorkers);
+      stage.sourceRecipients.clear();
+    }
+  }
+
+  /** Stops the stage's attempts and deletes its outputs on all workers. */
+  void releaseStage(ScheduledStage stage) {
+    if (stage.involvedWorkers.isEmpty() && stage.outstandingTaskCount == 0) {
+      return;
+    }
+    for (ScheduledTask task : stage.tasks) {
+      task.attempts.forEach(attempts::cancelAttempt);
+      task.copies = List.of();
+      task.isOutputNeeded = false;
+      task.isQueued = false;
+    }
+    stage.outstandingTaskCount = 0;
+    stage.unavailableOutputs.set(0, stage.tasks.length);
+    stage.involvedWorkers.stream().forEach(index -> outbox.releaseStage(index, stage.key));
+    stage.involvedWorkers.clear();
+    stage.sourceWorkers.clear();
+    stage.sourceRecipients.clear();
+    stage.definitionRecipients.clear();
+  }
+}

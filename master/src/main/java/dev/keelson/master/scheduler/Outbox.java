@@ -1,0 +1,94 @@
+package dev.keelson.master.scheduler;
+
+import dev.keelson.protocol.control.BatchCommand;
+import dev.keelson.protocol.control.InputStage;
+import dev.keelson.protocol.control.OutputSources;
+import dev.keelson.protocol.control.StageDefinition;
+import dev.keelson.protocol.control.StageKey;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Collects commands, merging those for one worker into one message. */
+final class Outbox {
+  private final Map<Integer, BatchCommand.Builder> openCommands = new LinkedHashMap<>();
+  private final List<SchedulerCommand> commands = new ArrayList<>();
+
+  void addCommand(SchedulerCommand command) {
+    commands.add(command);
+  }
+
+  BatchCommand.Builder getWorkerCommand(ScheduledWorker worker) {
+    return getWorkerCommand(worker.index);
+  }
+
+  BatchCommand.Builder getWorkerCommand(int workerIndex) {
+    return openCommands.computeIfAbsent(workerIndex, _ -> BatchCommand.newBuilder());
+  }
+
+  void releaseStage(int workerIndex, StageKey stage) {
+    getWorkerCommand(workerIndex).addReleases(stage);
+    // A worker applies definitions before releases, so a new definition needs a later message.
+    closeWorkerCommand(workerIndex);
+  }
+
+  /** Ends the worker's current message, so that whatever is added next is applied after it. */
+  void closeWorkerCommand(int workerIndex) {
+    BatchCommand.Builder builder = openCommands.remove(workerIndex);
+    if (builder != null) {
+      commands.add(new SchedulerCommand.SendCommand(workerIndex, builder.build()));
+    }
+  }
+
+  /** Drops the messages that were meant for the worker's previous connection. */
+  void discardWorkerCommands(int workerIndex) {
+    openCommands.remove(workerIndex);
+    commands.removeIf(
+        command ->
+            command instanceof SchedulerCommand.SendCommand send
+                && send.workerIndex() == workerIndex);
+  }
+
+  /** Tells {@code worker} where the inputs of {@code stage} are, unless it knows. */
+  void sendInputSources(ScheduledStage stage, ScheduledWorker worker) {
+    for (int producerId : stage.producerIds) {
+      ScheduledStage producer = stage.job.stages.get(producerId);
+      if (!producer.sourceRecipients.get(worker.index)) {
+        producer.sourceRecipients.set(worker.index);
+        producer.involvedWorkers.set(worker.index);
+        OutputSources.Builder sources = OutputSources.newBuilder().setStage(producer.key);
+        producer.sourceWorkers.stream().forEach(sources::addWorkerIndexes);
+        getWorkerCommand(worker).addSources(sources);
+      }
+    }
+  }
+
+  /** Sends the definition of {@code stage} to {@code worker}, unless it has it. */
+  void sendDefinition(ScheduledStage stage, ScheduledWorker worker) {
+    if (stage.definitionRecipients.get(worker.index)) {
+      return;
+    }
+    stage.definitionRecipients.set(worker.index);
+    stage.involvedWorkers.set(worker.index);
+    StageDefinition.Builder definition =
+        StageDefinition.newBuilder()
+            .setStage(stage.key)
+            .setSettings(stage.job.settings)
+            .setFragment(stage.definition.getFragment())
+            .setTaskCount(stage.tasks.length)
+            .setIsNondeterministic(stage.definition.getIsNondeterministic());
+    for (ScheduledStage producer : stage.getProducers()) {
+      definition.addInputStages(
+          InputStage.newBuilder().setStage(producer.key).setTaskCount(producer.tasks.length));
+    }
+    getWorkerCommand(worker).addStages(definition);
+  }
+
+  List<SchedulerCommand> drainCommands() {
+    List.copyOf(openCommands.keySet()).forEach(this::closeWorkerCommand);
+    List<SchedulerCommand> result = List.copyOf(commands);
+    commands.clear();
+    return result;
+  }
+}

@@ -1,0 +1,100 @@
+package dev.keelson.master.scheduler;
+
+import dev.keelson.protocol.control.WorkerState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** Summarizes a job's state for its status. */
+final class ProgressReporter {
+  private static final int MAX_LISTED_WORKER_COUNT = 5;
+
+  private final WorkerPool workers;
+  private final Dispatcher dispatcher;
+
+  ProgressReporter(WorkerPool workers, Dispatcher dispatcher) {
+    this.workers = workers;
+    this.dispatcher = dispatcher;
+  }
+
+  JobProgress createProgress(ScheduledJob job) {
+    List<JobProgress.StageProgress> stages =
+        job.stages.stream().map(stage -> stage.statistics.createProgress(stage)).toList();
+    return new JobProgress(
+        updateFraction(job),
+        stages.stream().mapToDouble(JobProgress.StageProgress::taskSeconds).sum(),
+        job.stages.stream().mapToDouble(stage -> stage.statistics.getRecomputationSeconds()).sum(),
+        stages.stream().mapToInt(JobProgress.StageProgress::recomputedTaskCount).sum(),
+        job.failedAttemptCount,
+        job.backupAttemptCount,
+        job.isRemoved ? List.of() : listWaitCauses(job),
+        stages);
+  }
+
+  private static double updateFraction(ScheduledJob job) {
+    double finishedCost = 0;
+    double totalCost = job.remainingCost;
+    for (ScheduledStage stage : job.stages) {
+      double cost = stage.definition.getEstimatedCost();
+      // After a failover, the tasks of a released stage are not known to have finished.
+      boolean isReleased = !stage.mayBeNeeded && stage.missingSinkResultCount == 0;
+      totalCost += cost;
+      finishedCost +=
+          isReleased
+              ? cost
+              : cost * stage.statistics.getFinishedTaskCount() / Math.max(1, stage.tasks.length);
+    }
+    double fraction = job.isComplete() ? 1 : totalCost == 0 ? 0 : finishedCost / totalCost;
+    job.reportedFraction = Math.max(job.reportedFraction, fraction);
+    return job.reportedFraction;
+  }
+
+  private List<String> listWaitCauses(ScheduledJob job) {
+    List<String> causes = new ArrayList<>();
+    if (job.isRecovered) {
+      causes.add("Waiting for the workers to report their tasks to the new leader");
+    }
+    if (workers.getSlotCount() == 0) {
+      causes.add("No worker is available");
+    }
+    Set<String> suspectIds = new TreeSet<>();
+    for (ScheduledWorker worker : workers.getWorkers()) {
+      if (worker.member.state() == WorkerState.SUSPECT && hasDataOn(job, worker)) {
+        suspectIds.add(worker.member.getWorkerId());
+      } else if (worker.isAlive() && worker.exclusionReason != null) {
+        causes.add(
+            "Worker %s is excluded: %s"
+                .formatted(worker.member.getWorkerId(), worker.exclusionReason));
+      }
+    }
+    if (!suspectIds.isEmpty()) {
+      causes.add(
+          "%d suspect workers hold tasks or outputs of the job: %s"
+              .formatted(
+                  suspectIds.size(),
+                  suspectIds.stream()
+                      .limit(MAX_LISTED_WORKER_COUNT)
+                      .collect(Collectors.joining(", "))));
+    }
+    for (ScheduledStage stage : job.stages) {
+      if (stage.isFinished() && stage.outstandingTaskCount > 0) {
+        causes.add(
+            "Recovering %d outputs of stage %d%s"
+                .formatted(
+                    stage.outstandingTaskCount,
+                    stage.id,
+                    dispatcher.isRecoveryThrottled(job) ? "; the recovery budget is in use" : ""));
+      }
+    }
+    job.delayedTasks.stream()
+        .findFirst()
+        .ifPresent(task -> causes.add("Retrying: " + task.getOrCreateFailures().lastMessage));
+    return causes;
+  }
+
+  private static boolean hasDataOn(ScheduledJob job, ScheduledWorker worker) {
+    return job.stages.stream().anyMatch(stage -> stage.involvedWorkers.get(worker.index));
+  }
+}

@@ -1,0 +1,111 @@
+package dev.keelson.master.scheduler;
+
+import dev.keelson.protocol.plan.ExchangeSlice;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tasks of one job that need an attempt. Each is either in a {@link TaskQueue} or watches one
+ * unavailable input, so a finished task costs time only for the tasks that watch it. An entry may
+ * be outdated; the dispatcher checks each task again.
+ */
+final class ReadyTasks {
+  // A task with this many times the mean input starts first, so that it does not end the stage.
+  private static final int LARGE_TASK_FACTOR = 2;
+
+  private final TreeMap<TaskQueue, TaskQueue> queues = new TreeMap<>(TaskQueue.DISPATCH_ORDER);
+  private final Map<ScheduledTask, List<ScheduledTask>> watchersByInput = new HashMap<>();
+
+  /** Forgets all tasks. The caller resets their {@code isQueued} flags. */
+  void clear() {
+    queues.clear();
+    watchersByInput.clear();
+  }
+
+  boolean isEmpty() {
+    return queues.isEmpty();
+  }
+
+  boolean hasRegularTasks() {
+    return queues.keySet().stream().anyMatch(queue -> queue.urgency == Urgency.REGULAR);
+  }
+
+  /** Returns a copy of the queues that have tasks, in dispatch order. */
+  List<TaskQueue> listQueues() {
+    return new ArrayList<>(queues.keySet());
+  }
+
+  void addTask(ScheduledTask task) {
+    if (task.isQueued || !task.needsAttempt() || task.stage.job.delayedTasks.contains(task)) {
+      return;
+    }
+    task.isQueued = true;
+    boolean isDownload = task.canDownload();
+    ScheduledTask input = isDownload ? null : task.findUnavailableInput();
+    if (input != null) {
+      watchersByInput.computeIfAbsent(input, _ -> new ArrayList<>(1)).add(task);
+      return;
+    }
+    queues
+        .computeIfAbsent(new TaskQueue(task.stage, task.getUrgency()), queue -> queue)
+        .addTask(
+            task,
+            isDownload ? null : findInputHolder(task),
+            task.stage.estimateRelativeSize(task) > LARGE_TASK_FACTOR);
+  }
+
+  /** Reconsiders the tasks that watched {@code input}, whose output is now available. */
+  void wakeWatchers(ScheduledTask input) {
+    List<ScheduledTask> watchers = watchersByInput.remove(input);
+    if (watchers != null) {
+      for (ScheduledTask watcher : watchers) {
+        watcher.isQueued = false;
+        addTask(watcher);
+      }
+    }
+  }
+
+  /** Removes a task that can start now on {@code worker}; see {@link TaskQueue#pollTask}. */
+  @Nullable ScheduledTask pollTask(
+      TaskQueue queue, ScheduledWorker worker, boolean allowsRemoteInput) {
+    while (queue.getSize() > 0) {
+      ScheduledTask task = queue.pollTask(worker, allowsRemoteInput);
+      if (task == null) {
+        return null;
+      }
+      if (queue.getSize() == 0) {
+        queues.remove(queue);
+      }
+      task.isQueued = false;
+      if (task.needsAttempt() && (task.canDownload() || task.findUnavailableInput() == null)) {
+        return task;
+      }
+      addTask(task);
+    }
+    return null;
+  }
+
+  /** Returns the worker that holds the largest output that only few tasks read, if it is usable. */
+  private static @Nullable ScheduledWorker findInputHolder(ScheduledTask task) {
+    ScheduledWorker holder = null;
+    long largestByteCount = -1;
+    for (ExchangeSlice slice : task.getDefinition().getSlicesList()) {
+      ScheduledStage producer = task.stage.getProducer(slice);
+      if (slice.getMapEnd() - slice.getMapStart() != 1
+          || task.stage.tasks.length > 2 * producer.tasks.length) {
+        continue;
+      }
+      OutputCopy copy = producer.tasks[slice.getMapStart()].findReachableCopy();
+      long byteCount = producer.statistics.getByteCount();
+      if (copy != null && copy.worker().canRunTasks() && byteCount > largestByteCount) {
+        holder = copy.worker();
+        largestByteCount = byteCount;
+      }
+    }
+    return holder;
+  }
+}

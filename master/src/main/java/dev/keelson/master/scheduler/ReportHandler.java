@@ -1,0 +1,163 @@
+package dev.keelson.master.scheduler;
+
+import dev.keelson.master.membership.Member;
+import dev.keelson.protocol.control.AttemptFailure;
+import dev.keelson.protocol.control.AttemptId;
+import dev.keelson.protocol.control.AttemptResult;
+import dev.keelson.protocol.control.AttemptStatus;
+import dev.keelson.protocol.control.BatchReport;
+import dev.keelson.protocol.control.PartitionHistogram;
+import dev.keelson.protocol.control.WorkerState;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Applies what workers report, and what the failure detector concludes about them. */
+final class ReportHandler {
+  private final Map<String, ScheduledJob> jobs;
+  private final WorkerPool workers;
+  private final AttemptTracker attempts;
+  private final ResultRecorder results;
+  private final FailurePolicy failurePolicy;
+  private final Outbox outbox;
+
+  ReportHandler(
+      Map<String, ScheduledJob> jobs,
+      WorkerPool workers,
+      AttemptTracker attempts,
+      ResultRecorder results,
+      FailurePolicy failurePolicy,
+      Outbox outbox) {
+    this.jobs = jobs;
+    this.workers = workers;
+    this.attempts = attempts;
+    this.results = results;
+    this.failurePolicy = failurePolicy;
+    this.outbox = outbox;
+  }
+
+  /** Replaces everything that is known about the worker with {@code state}. */
+  void registerWorker(Member member, BatchReport state, long nowMillis) {
+    ScheduledWorker worker = workers.getOrAddWorker(member);
+    boolean hasRestarted =
+        worker.member.descriptor().getIncarnation() != member.descriptor().getIncarnation();
+    if (hasRestarted) {
+      endAttempts(worker, failurePolicy::recordCrash);
+      worker.isDraining = false;
+      workers.readmitWorker(worker);
+    }
+    worker.member = member;
+    worker.registrationNumber++;
+    workers.recordChange();
+    outbox.discardWorkerCommands(worker.index);
+    for (ScheduledJob job : jobs.values()) {
+      for (ScheduledStage stage : job.stages) {
+        stage.definitionRecipients.clear(worker.index);
+        stage.sourceRecipients.clear(worker.index);
+      }
+    }
+    Set<Attempt> unreportedAttempts = new LinkedHashSet<>(worker.attempts.values());
+    for (AttemptStatus status : state.getStatusesList()) {
+      AttemptId id = status.getAttempt();
+      ScheduledTask task = findTask(worker, id);
+      Attempt attempt = worker.attempts.get(id);
+      if (attempt != null) {
+        unreportedAttempts.remove(attempt);
+      } else if (task != null) {
+        attempt = new Attempt(id, status.getKind(), task, worker, task.getUrgency(), 0);
+        attempts.trackAttempt(attempt, nowMillis);
+      }
+    }
+    applyReport(worker, state, true, nowMillis);
+    // Their assignments, or their failures, were lost with the previous connection.
+    unreportedAttempts.stream()
+        .filter(attempt -> worker.attempts.containsKey(attempt.id))
+        .forEach(attempts::removeAttempt);
+  }
+
+  void updateWorker(Member member) {
+    ScheduledWorker worker = workers.getOrAddWorker(member);
+    if (member.hasExited()) {
+      endAttempts(worker, failurePolicy::recordCrash);
+    }
+    if (member.state() == WorkerState.LOST) {
+      endAttempts(worker, failurePolicy::recordLoss);
+      worker.registrationNumber++;
+    }
+    worker.member = member;
+    workers.recordChange();
+  }
+
+  void applyReport(
+      ScheduledWorker worker, BatchReport report, boolean isRegistration, long nowMillis) {
+    for (AttemptStatus status : report.getStatusesList()) {
+      Attempt attempt = worker.attempts.get(status.getAttempt());
+      if (attempt != null) {
+        attempts.updateStatus(attempt, status);
+      }
+    }
+    for (PartitionHistogram histogram : report.getHistogramsList()) {
+      ScheduledJob job = jobs.get(histogram.getStage().getJobId());
+      ScheduledStage stage = job == null ? null : job.findStage(histogram.getStage());
+      if (stage != null) {
+        stage.statistics.addHistogram(histogram);
+      }
+    }
+    for (AttemptResult result : report.getResultsList()) {
+      Attempt attempt = worker.attempts.get(result.getAttempt());
+      if (attempt != null) {
+        attempts.removeAttempt(attempt);
+      }
+      ScheduledTask task = findTask(worker, result.getAttempt());
+      if (task != null) {
+        results.recordResult(task, worker, result, attempt != null || !isRegistration, nowMillis);
+      }
+    }
+    for (AttemptFailure failure : report.getFailuresList()) {
+      Attempt attempt = worker.attempts.get(failure.getAttempt());
+      if (attempt != null) {
+        attempts.removeAttempt(attempt);
+        failurePolicy.recordFailure(attempt, failure.getFailure(), nowMillis);
+      }
+    }
+    for (AttemptId id : report.getLostOutputsList()) {
+      ScheduledTask task = findTask(worker, id);
+      if (task != null) {
+        Predicate<OutputCopy> isLost =
+            copy -> copy.worker().equals(worker) && copy.attemptId().equals(id);
+        task.copies = ScheduledTask.removeElements(task.copies, isLost);
+        task.stage
+            .undecidedResults
+            .getOrDefault(task, new ArrayList<>())
+            .removeIf(reported -> isLost.test(reported.copy()));
+        task.stage.job.isLineageStale = true;
+      }
+    }
+  }
+
+  /** Returns the task of {@code id}. If its generation is outdated, the worker deletes the data. */
+  private @Nullable ScheduledTask findTask(ScheduledWorker worker, AttemptId id) {
+    ScheduledJob job = jobs.get(id.getStage().getJobId());
+    if (job == null) {
+      return null;
+    }
+    ScheduledStage stage = job.findStage(id.getStage());
+    if (stage == null) {
+      outbox.getWorkerCommand(worker).addCancellations(id).addReleases(id.getStage());
+      return null;
+    }
+    return stage.tasks[id.getTaskIndex()];
+  }
+
+  private void endAttempts(ScheduledWorker worker, Consumer<Attempt> policy) {
+    for (Attempt attempt : List.copyOf(worker.attempts.values())) {
+      policy.accept(attempt);
+      attempts.removeAttempt(attempt);
+    }
+  }
+}

@@ -1,0 +1,213 @@
+package dev.keelson.master.scheduler;
+
+import dev.keelson.protocol.control.Assignment;
+import dev.keelson.protocol.control.AttemptResult;
+import dev.keelson.protocol.control.ChosenOutputs;
+import dev.keelson.protocol.control.LineageCheckpoint;
+import dev.keelson.protocol.control.NewGenerations;
+import dev.keelson.protocol.control.SchedulerDecision;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Accepts the results of attempts. For a deterministic task any attempt is as good as another. For
+ * a nondeterministic task only those with the logged digest are.
+ */
+final class ResultRecorder {
+  private final AttemptTracker attempts;
+  private final FailurePolicy failurePolicy;
+  private final Lineage lineage;
+  private final Outbox outbox;
+
+  ResultRecorder(
+      AttemptTracker attempts, FailurePolicy failurePolicy, Lineage lineage, Outbox outbox) {
+    this.attempts = attempts;
+    this.failurePolicy = failurePolicy;
+    this.lineage = lineage;
+    this.outbox = outbox;
+  }
+
+  /**
+   * Records a result, whether or not its attempt was known.
+   *
+   * @param isNew false if the result is part of a registration and no attempt of it was tracked
+   */
+  void recordResult(
+      ScheduledTask task,
+      ScheduledWorker worker,
+      AttemptResult result,
+      boolean isNew,
+      long nowMillis) {
+    ScheduledStage stage = task.stage;
+    if (result.getKind() == Assignment.Kind.UPLOAD) {
+      task.isUploaded = true;
+      return;
+    }
+    stage.involvedWorkers.set(worker.index);
+    if (isNew && result.getKind() == Assignment.Kind.COMPUTE && task.exchangeRowCounts != null) {
+      stage.statistics.recordRecomputation(result);
+    }
+    ScheduledStage.ReportedResult reported =
+        new ScheduledStage.ReportedResult(
+            new OutputCopy(worker, worker.registrationNumber, result.getAttempt()), result);
+    if (!stage.needsChosenOutputs()) {
+      acceptResult(task, reported, nowMillis);
+    } else if (task.chosenDigest != null) {
+      checkResult(task, reported, isNew, nowMillis);
+    } else {
+      if (!stage.undecidedResults.containsKey(task)) {
+        stage.job.proposedOutputs.add(
+            ChosenOutputs.Entry.newBuilder()
+                .setStageId(stage.id)
+                .setGeneration(stage.key.getGeneration())
+                .setTaskIndex(task.index)
+                .setDigest(result.getDigest())
+                .build());
+      }
+      stage.undecidedResults.computeIfAbsent(task, _ -> new ArrayList<>()).add(reported);
+    }
+  }
+
+  void applyDecision(ScheduledJob job, SchedulerDecision decision, long nowMillis) {
+    switch (decision.getKindCase()) {
+      case CHOSEN_OUTPUTS ->
+          decision
+              .getChosenOutputs()
+              .getEntriesList()
+              .forEach(entry -> chooseOutput(job, entry, nowMillis));
+      case NEW_GENERATIONS -> startGenerations(job, decision.getNewGenerations());
+      case LINEAGE_CHECKPOINT -> markCheckpointed(job, decision.getLineageCheckpoint());
+      case KIND_NOT_SET -> throw new IllegalArgumentException("Unknown decision: " + decision);
+    }
+  }
+
+  private void chooseOutput(ScheduledJob job, ChosenOutputs.Entry entry, long nowMillis) {
+    ScheduledStage stage = job.findStage(entry.getStageId(), entry.getGeneration());
+    if (stage == null) {
+      return;
+    }
+    ScheduledTask task = stage.tasks[entry.getTaskIndex()];
+    if (task.chosenDigest == null) {
+      task.chosenDigest = entry.getDigest();
+    }
+    List<ScheduledStage.ReportedResult> results = stage.undecidedResults.remove(task);
+    if (results != null) {
+      results.forEach(reported -> checkResult(task, reported, false, nowMillis));
+    }
+    job.isLineageStale |= task.isOutstanding();
+  }
+
+  private void checkResult(
+      ScheduledTask task, ScheduledStage.ReportedResult reported, boolean isNew, long nowMillis) {
+    OutputCopy copy = reported.copy();
+    boolean isChosen = Objects.equals(task.chosenDigest, reported.result().getDigest());
+    if (!copy.isRegistered()) {
+      // The worker's next registration reports the result again, if it still has it.
+      return;
+    }
+    if (isChosen) {
+      outbox.getWorkerCommand(copy.worker()).addApprovals(copy.attemptId());
+      acceptResult(task, reported, nowMillis);
+      return;
+    }
+    outbox.getWorkerCommand(copy.worker()).addRejections(copy.attemptId());
+    task.stage.job.isLineageStale = true;
+    if (isNew && task.needsAttempt() && !task.canDownload()) {
+      proposeGenerations(task.stage);
+    }
+  }
+
+  private void acceptResult(
+      ScheduledTask task, ScheduledStage.ReportedResult reported, long nowMillis) {
+    ScheduledStage stage = task.stage;
+    AttemptResult result = reported.result();
+    boolean wasOutstanding = task.isOutstanding();
+    if (task.needsSinks() && result.getHasRunSinks()) {
+      task.sinkResult = result;
+      stage.missingSinkResultCount--;
+    }
+    boolean holdsOutput = result.getExchangesCount() > 0;
+    if (task.exchangeRowCounts == null && (holdsOutput || !stage.hasExchanges())) {
+      task.exchangeRowCounts = stage.statistics.recordFirstResult(result, nowMillis);
+      stage.job.needsPlanning |= stage.isFinished();
+    }
+    if (holdsOutput) {
+      addCopy(task, reported.copy());
+    }
+    failurePolicy.recordSuccess(task, reported.copy().worker(), nowMillis);
+    if (task.isOutstanding()) {
+      stage.job.isLineageStale = true;
+    } else if (wasOutstanding) {
+      attempts.cancelProducers(task);
+      if (--stage.outstandingTaskCount == 0) {
+        stage.job.isLineageStale = true;
+        stage.definitionRecipients.stream()
+            .forEach(index -> outbox.getWorkerCommand(index).addCompletions(stage.key));
+      }
+    }
+  }
+
+  private static void addCopy(ScheduledTask task, OutputCopy copy) {
+    ScheduledStage stage = task.stage;
+    task.copies = ScheduledTask.appendElement(task.copies, copy);
+    // A late result of a released stage must be released too.
+    stage.job.isLineageStale |= !stage.mayBeNeeded;
+    if (!stage.sourceWorkers.get(copy.worker().index)) {
+      stage.sourceWorkers.set(copy.worker().index);
+      stage.sourceRecipients.clear();
+    }
+    if (copy.isReachable()) {
+      stage.unavailableOutputs.clear(task.index);
+      stage.job.readyTasks.wakeWatchers(task);
+    }
+  }
+
+  /**
+   * Restarts {@code root} and its descendants. The root's other tasks restart too, because a worker
+   * that the leader cannot reach may still serve the old rows under the old generation.
+   */
+  private void proposeGenerations(ScheduledStage root) {
+    ScheduledJob job = root.job;
+    if (job.isChangingGenerations) {
+      return;
+    }
+    job.isChangingGenerations = true;
+    NewGenerations generations =
+        NewGenerations.newBuilder()
+            .setRootStageId(root.id)
+            .setGeneration(++job.lastGeneration)
+            .build();
+    outbox.addCommand(
+        new SchedulerCommand.LogDecision(
+            job.id, SchedulerDecision.newBuilder().setNewGenerations(generations).build()));
+  }
+
+  private void startGenerations(ScheduledJob job, NewGenerations generations) {
+    BitSet replacedIds = new BitSet();
+    for (ScheduledStage stage : List.copyOf(job.stages)) {
+      if (stage.id == generations.getRootStageId()
+          || stage.producerIds.stream().anyMatch(replacedIds::get)) {
+        replacedIds.set(stage.id);
+        lineage.releaseStage(stage);
+        job.stages.set(
+            stage.id, new ScheduledStage(job, stage.definition, generations.getGeneration()));
+      }
+    }
+    job.lastGeneration = generations.getGeneration();
+    job.isChangingGenerations = false;
+    job.isLineageStale = true;
+  }
+
+  private static void markCheckpointed(ScheduledJob job, LineageCheckpoint checkpoint) {
+    ScheduledStage stage = job.findStage(checkpoint.getStageId(), checkpoint.getGeneration());
+    if (stage != null) {
+      stage.checkpointState = ScheduledStage.CheckpointState.LOGGED;
+      for (ScheduledTask task : stage.tasks) {
+        task.isUploaded = true;
+      }
+      job.isLineageStale = true;
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package dev.keelson.master.scheduler;
+
+import dev.keelson.protocol.control.ChosenOutputs;
+import dev.keelson.protocol.control.StageKey;
+import dev.keelson.protocol.plan.Failure;
+import dev.keelson.protocol.plan.JobSettings;
+import dev.keelson.protocol.plan.PlanStep;
+import dev.keelson.protocol.plan.Stage;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The scheduler's state of one batch job. */
+final class ScheduledJob {
+  final String id;
+  final JobSettings settings;
+  final SchedulingOptions options;
+  // Indexed by stage id, which is a topological order.
+  final List<ScheduledStage> stages = new ArrayList<>();
+  final ReadyTasks readyTasks = new ReadyTasks();
+  // Tasks that wait for the end of a retry delay.
+  final Set<ScheduledTask> delayedTasks = new LinkedHashSet<>();
+  // Digests that the next decision logs.
+  final List<ChosenOutputs.Entry> proposedOutputs = new ArrayList<>();
+  Set<Integer> retainedStageIds = Set.of();
+  boolean isFullyPlanned;
+  double remainingCost;
+  // Whether the planner has something new to look at, and whether it is doing so.
+  boolean needsPlanning = true;
+  boolean isPlanning;
+  boolean isChangingGenerations;
+  int lastGeneration;
+  boolean isRemoved;
+  // Whether an event may have changed which tasks are outstanding, other than by finishing one.
+  boolean isLineageStale = true;
+  // Whether the job has tasks from an earlier epoch, which workers have yet to report.
+  boolean isRecovered;
+  int slotAttemptCount;
+  int lostAttemptCount;
+  int failedAttemptCount;
+  int backupAttemptCount;
+  double reportedFraction;
+  @Nullable Failure failure;
+
+  ScheduledJob(String id, JobSettings settings) {
+    this.id = id;
+    this.settings = settings;
+    this.options = SchedulingOptions.parseOptions(settings.getOptionsMap());
+  }
+
+  void addPlanStep(PlanStep step) {
+    for (Stage stage : step.getStagesList()) {
+      stages.add(new ScheduledStage(this, stage, 0));
+    }
+    retainedStageIds = new TreeSet<>(step.getRetainedStageIdsList());
+    isFullyPlanned = step.getIsLast();
+    remainingCost = step.getRemainingCost();
+    isLineageStale = true;
+  }
+
+  /** Returns the stage of {@code key}, unless a later generation has replaced it. */
+  @Nullable ScheduledStage findStage(StageKey key) {
+    return findStage(key.getStageId(), key.getGeneration());
+  }
+
+  @Nullable ScheduledStage findStage(int stageId, int generation) {
+    ScheduledStage stage = stageId < stages.size() ? stages.get(stageId) : null;
+    return stage != null && stage.key.getGeneration() == generation ? stage : null;
+  }
+
+  boolean isRetained(ScheduledStage stage) {
+    return !isFullyPlanned && retainedStageIds.contains(stage.id);
+  }
+
+  boolean areRetainedStagesFinished() {
+    return retainedStageIds.stream().allMatch(stageId -> stages.get(stageId).isFinished());
+  }
+
+  boolean canPlan() {
+    return !isPlanning && !isFullyPlanned;
+  }
+
+  boolean isComplete() {
+    return isFullyPlanned
+        && !isChangingGenerations
+        && stages.stream().allMatch(stage -> stage.missingSinkResultCount == 0);
+  }
+
+  /** Marks the job as failed. The first cause is the one reported. */
+  void failJob(Failure cause) {
+    if (failure == null) {
+      failure = cause;
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package dev.keelson.master.scheduler;
+
+import dev.keelson.protocol.control.AttemptResult;
+import dev.keelson.protocol.control.StageKey;
+import dev.keelson.protocol.plan.ExchangeId;
+import dev.keelson.protocol.plan.ExchangeSlice;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.Stage;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The scheduler's state of one generation of a stage. */
+final class ScheduledStage {
+  final ScheduledJob job;
+  final Stage definition;
+  final int id;
+  final StageKey key;
+  final ScheduledTask[] tasks;
+  final boolean hasSinks;
+  final StageStatistics statistics;
+  final List<Integer> producerIds;
+  final List<ScheduledStage> broadcastProducers = new ArrayList<>();
+  // The tasks without a reachable copy of their output.
+  final BitSet unavailableOutputs = new BitSet();
+  // The workers that hold a copy of some output.
+  final BitSet sourceWorkers = new BitSet();
+  // The workers that know the current value of `sourceWorkers`.
+  final BitSet sourceRecipients = new BitSet();
+  // The workers that know the stage's definition.
+  final BitSet definitionRecipients = new BitSet();
+  // The workers that may have data of the stage, which a release must reach.
+  final BitSet involvedWorkers = new BitSet();
+  // Results of nondeterministic tasks that wait for a decision in the log.
+  final Map<ScheduledTask, List<ReportedResult>> undecidedResults = new LinkedHashMap<>();
+  // Whether any output may ever be read again, also by a recomputation.
+  boolean mayBeNeeded = true;
+  int outstandingTaskCount;
+  int missingSinkResultCount;
+  int attemptCount;
+  CheckpointState checkpointState = CheckpointState.NONE;
+
+  enum CheckpointState {
+    NONE,
+    COPYING,
+    /** All uploads have finished, and the decision is not yet in the log. */
+    LOGGING,
+    LOGGED,
+    REPLICATED
+  }
+
+  /** A result and the copy that it describes. */
+  record ReportedResult(OutputCopy copy, AttemptResult result) {}
+
+  /**
+   * Creates a stage whose generation is the highest of {@code minGeneration} and its producers'. It
+   * therefore does not matter whether a stage was planned before or after an ancestor restarted.
+   */
+  ScheduledStage(ScheduledJob job, Stage definition, int minGeneration) {
+    this.job = job;
+    this.definition = definition;
+    this.id = definition.getStageId();
+    this.tasks = new ScheduledTask[definition.getTasksCount()];
+    Arrays.setAll(tasks, index -> new ScheduledTask(this, index));
+    List<PlanNode> nodes = definition.getFragment().getNodesList();
+    this.hasSinks = nodes.stream().anyMatch(node -> node.hasSink() || node.hasResult());
+    this.statistics = new StageStatistics(definition);
+    Set<Integer> producers = new TreeSet<>();
+    int generation = minGeneration;
+    for (PlanNode node : nodes) {
+      if (node.hasExchangeRead()) {
+        int producerId = node.getExchangeRead().getExchange().getStageId();
+        producers.add(producerId);
+        generation = Math.max(generation, job.stages.get(producerId).key.getGeneration());
+        if (node.getExchangeRead().getIsBroadcast()) {
+          broadcastProducers.add(job.stages.get(producerId));
+        }
+      }
+    }
+    this.key =
+        StageKey.newBuilder().setJobId(job.id).setStageId(id).setGeneration(generation).build();
+    this.producerIds = List.copyOf(producers);
+    this.missingSinkResultCount = hasSinks ? tasks.length : 0;
+    unavailableOutputs.set(0, tasks.length);
+  }
+
+  boolean hasExchanges() {
+    return statistics.getExchangeCount() > 0;
+  }
+
+  /** Returns whether the log must fix each task's rows before another task reads them. */
+  boolean needsChosenOutputs() {
+    return definition.getIsNondeterministic() && hasExchanges();
+  }
+
+  boolean isFinished() {
+    return statistics.getFinishedTaskCount() == tasks.length;
+  }
+
+  List<ScheduledStage> getProducers() {
+    return producerIds.stream().map(job.stages::get).toList();
+  }
+
+  ScheduledStage getProducer(ExchangeSlice slice) {
+    return job.stages.get(getExchange(slice).getStageId());
+  }
+
+  ExchangeId getExchange(ExchangeSlice slice) {
+    return definition.getFragment().getNodes(slice.getNodeIndex()).getExchangeRead().getExchange();
+  }
+
+  /**
+   * Returns the last task in {@code [start, end)} with an unavailable output. Tasks finish roughly
+   * in order, so a reader that waits for the last one is rarely woken too early.
+   */
+  @Nullable ScheduledTask findUnavailableOutput(int start, int end) {
+    if (end - start == 1) {
+      return unavailableOutputs.get(start) ? tasks[start] : null;
+    }
+    int index = unavailableOutputs.previousSetBit(end - 1);
+    return index >= start ? tasks[index] : null;
+  }
+
+  /** Returns the measured mean run time of a task or, before any has finished, the estimate. */
+  double getMeanTaskSeconds() {
+    int finishedCount = statistics.getFinishedTaskCount();
+    return finishedCount > 0 && statistics.getFirstRunSeconds() > 0
+        ? statistics.getFirstRunSeconds() / finishedCount
+        : definition.getEstimatedCost() / Math.max(1, tasks.length);
+  }
+
+  /** Estimates the rows that {@code task} reads from slices, as a multiple of the stage's mean. */
+  double estimateRelativeSize(ScheduledTask task) {
+    long rowCount = 0;
+    long stageRowCount = 0;
+    for (ExchangeSlice slice : task.getDefinition().getSlicesList()) {
+      ScheduledStage producer = getProducer(slice);
+      int nodeIndex = getExchange(slice).getNodeIndex();
+      rowCount += producer.statistics.estimateRowCount(nodeIndex, slice, producer.tasks);
+      stageRowCount += producer.statistics.getRowCount(nodeIndex);
+    }
+    return stageRowCount == 0 ? 1 : (double) rowCount * tasks.length / stageRowCount;
+  }
+}

@@ -1,0 +1,158 @@
+package dev.keelson.master.scheduler;
+
+import dev.keelson.protocol.control.Assignment;
+import dev.keelson.protocol.control.AttemptResult;
+import dev.keelson.protocol.plan.ExchangeSlice;
+import dev.keelson.protocol.plan.Task;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The scheduler's state of one task. A stage may have 300,000, so the lists are immutable. */
+final class ScheduledTask {
+  final ScheduledStage stage;
+  final int index;
+  List<Attempt> attempts = List.of();
+  // Each copy has the same rows. Lineage removes those that are no longer registered.
+  List<OutputCopy> copies = List.of();
+  // The sizes from the first accepted result; null if the task is not known to have finished.
+  long @Nullable [] exchangeRowCounts;
+  // The result whose sink and result outputs the job commits.
+  @Nullable AttemptResult sinkResult;
+  // Whether an unfinished task or a later plan step reads the output.
+  boolean isOutputNeeded;
+  // Whether the task is in its job's ready tasks, runnable or watching an input.
+  boolean isQueued;
+  boolean hasHadStraggler;
+  boolean isUploaded;
+  boolean isUploadCorrupt;
+  // The logged digest of a nondeterministic task.
+  @Nullable Long chosenDigest;
+  @Nullable FailureHistory failures;
+
+  ScheduledTask(ScheduledStage stage, int index) {
+    this.stage = stage;
+    this.index = index;
+  }
+
+  Task getDefinition() {
+    return stage.definition.getTasks(index);
+  }
+
+  FailureHistory getOrCreateFailures() {
+    if (failures == null) {
+      failures = new FailureHistory();
+    }
+    return failures;
+  }
+
+  int getCrashCount() {
+    return failures == null ? 0 : failures.crashCount;
+  }
+
+  boolean hasFailedOn(ScheduledWorker worker) {
+    return failures != null && failures.failedWorkers.contains(worker);
+  }
+
+  boolean isOutputAvailable() {
+    return !stage.unavailableOutputs.get(index);
+  }
+
+  boolean needsSinks() {
+    return stage.hasSinks && sinkResult == null;
+  }
+
+  /** Returns whether the job cannot finish unless an attempt of this task finishes. */
+  boolean isOutstanding() {
+    return needsSinks() || (isOutputNeeded && !isOutputAvailable());
+  }
+
+  /** Returns whether the task needs a new attempt. */
+  boolean needsAttempt() {
+    if (!isOutstanding() || stage.undecidedResults.containsKey(this)) {
+      return false;
+    }
+    for (Attempt attempt : attempts) {
+      if (attempt.isReliable()) {
+        return false;
+      }
+    }
+    // A rerun might differ and discard the descendants, so a suspect worker's copy is worth a wait.
+    return chosenDigest == null || canDownload() || needsSinks() || !hasCopyOnSuspectWorker();
+  }
+
+  /** Returns whether an attempt that computes this task will still have to fetch inputs. */
+  boolean needsInputs() {
+    for (Attempt attempt : attempts) {
+      if (attempt.isReliable() && attempt.kind == Assignment.Kind.COMPUTE) {
+        return attempt.hasBeenBlocked && isOutstanding();
+      }
+    }
+    return needsAttempt() && !canDownload();
+  }
+
+  boolean canDownload() {
+    return isUploaded && !isUploadCorrupt && !needsSinks();
+  }
+
+  Urgency getUrgency() {
+    if (hasCopyOnSuspectWorker() || attempts.stream().anyMatch(Attempt::isProducer)) {
+      return Urgency.BACKUP;
+    }
+    return exchangeRowCounts == null && !isUploaded ? Urgency.REGULAR : Urgency.RECOVERY;
+  }
+
+  @Nullable OutputCopy findReachableCopy() {
+    for (OutputCopy copy : copies) {
+      if (copy.isReachable()) {
+        return copy;
+      }
+    }
+    return null;
+  }
+
+  /** Returns an input task whose output this task reads and that is unavailable, if any. */
+  @Nullable ScheduledTask findUnavailableInput() {
+    for (ScheduledStage producer : stage.broadcastProducers) {
+      ScheduledTask input = producer.findUnavailableOutput(0, producer.tasks.length);
+      if (input != null) {
+        return input;
+      }
+    }
+    for (ExchangeSlice slice : getDefinition().getSlicesList()) {
+      ScheduledTask input =
+          stage.getProducer(slice).findUnavailableOutput(slice.getMapStart(), slice.getMapEnd());
+      if (input != null) {
+        return input;
+      }
+    }
+    return null;
+  }
+
+  String describeTask() {
+    return "task %d of stage %d (%s)".formatted(index, stage.id, stage.definition.getName());
+  }
+
+  private boolean hasCopyOnSuspectWorker() {
+    for (OutputCopy copy : copies) {
+      if (copy.isRegistered() && !copy.worker().isAlive()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  static <T> List<T> appendElement(List<T> list, T element) {
+    return list.isEmpty()
+        ? List.of(element)
+        : Stream.concat(list.stream(), Stream.of(element)).toList();
+  }
+
+  static <T> List<T> removeElements(List<T> list, Predicate<T> condition) {
+    if (list.size() <= 1) {
+      return list.isEmpty() || condition.test(list.getFirst()) ? List.of() : list;
+    }
+    return list.stream().filter(condition.negate()).toList();
+  }
+}

@@ -1,0 +1,72 @@
+package dev.keelson.master.scheduler;
+
+import dev.keelson.master.membership.Member;
+import dev.keelson.protocol.control.AttemptId;
+import dev.keelson.protocol.control.WorkerState;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The scheduler's view of one worker. */
+final class ScheduledWorker {
+  final int index;
+  Member member;
+  // Increases whenever the worker's reported state is discarded, which invalidates its copies.
+  int registrationNumber;
+  // All unfinished attempts.
+  final Map<AttemptId, Attempt> attempts = new LinkedHashMap<>();
+  // The attempts that run or queue for a slot, in the order of their assignment.
+  final LinkedHashSet<Attempt> slotAttempts = new LinkedHashSet<>();
+  // A task that must run alone. The worker gets no other task until that attempt has ended.
+  @Nullable ScheduledTask isolatedTask;
+  boolean isDraining;
+  // Why the worker gets no tasks until `exclusionEndMillis`, or null.
+  @Nullable String exclusionReason;
+  long exclusionEndMillis;
+  // Set during an exclusion if other workers cannot fetch from this one.
+  boolean isUnreachable;
+  // The number of tasks that failed here and then succeeded elsewhere, since the last exclusion.
+  int blamedFailureCount;
+  // The workers that could not fetch from this one while both were ALIVE.
+  final BitSet disconnectedReaders = new BitSet();
+
+  ScheduledWorker(Member member) {
+    this.index = member.index();
+    this.member = member;
+  }
+
+  int getSlotCount() {
+    return member.descriptor().getSlotCount();
+  }
+
+  String getRack() {
+    return member.descriptor().getRack();
+  }
+
+  boolean isAlive() {
+    return member.state() == WorkerState.ALIVE;
+  }
+
+  boolean canServeOutputs() {
+    return isAlive() && !isUnreachable;
+  }
+
+  boolean canRunTasks() {
+    return isAlive() && !isDraining && exclusionReason == null;
+  }
+
+  boolean acceptsTasks() {
+    return canRunTasks() && isolatedTask == null;
+  }
+
+  boolean hasIdleSlot() {
+    return slotAttempts.size() < getSlotCount();
+  }
+
+  /** Returns whether fewer attempts are queued than one more round of the slots would start. */
+  boolean hasShortQueue() {
+    return slotAttempts.size() < 2 * getSlotCount();
+  }
+}

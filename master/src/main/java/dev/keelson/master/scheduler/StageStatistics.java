@@ -1,0 +1,195 @@
+package dev.keelson.master.scheduler;
+
+import dev.keelson.protocol.control.AttemptResult;
+import dev.keelson.protocol.control.ExchangeSize;
+import dev.keelson.protocol.control.PartitionHistogram;
+import dev.keelson.protocol.plan.ExchangeId;
+import dev.keelson.protocol.plan.ExchangeSlice;
+import dev.keelson.protocol.plan.ExchangeStatistics;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.Stage;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** The sizes and run times of one stage, in memory proportional to maps plus partitions. */
+final class StageStatistics {
+  /** A slice of at most this many maps is located map by map. */
+  static final int MAX_NARROW_MAP_COUNT = 16;
+
+  private static final class Exchange {
+    final int position;
+    final int partitionCount;
+    long rowCount;
+    long byteCount;
+    // Approximate: reruns count twice, and the histograms of lost workers are missing.
+    long[] histogram = new long[0];
+    long histogramRowCount;
+
+    Exchange(int position, int partitionCount) {
+      this.position = position;
+      this.partitionCount = partitionCount;
+    }
+
+    long estimateRowCount(int partition) {
+      return histogramRowCount == 0
+          ? rowCount / partitionCount
+          : Math.round(histogram[partition] * ((double) rowCount / histogramRowCount));
+    }
+  }
+
+  private final int stageId;
+  private final Map<Integer, Exchange> exchangesByNodeIndex = new LinkedHashMap<>();
+  private int finishedTaskCount;
+  private int recomputedTaskCount;
+  private long firstRunMicros;
+  private long recomputationMicros;
+  private long maxRunMicros;
+  private long spilledBytes;
+  private long startMillis;
+  private long endMillis;
+
+  StageStatistics(Stage stage) {
+    stageId = stage.getStageId();
+    List<PlanNode> nodes = stage.getFragment().getNodesList();
+    for (int index = 0; index < nodes.size(); index++) {
+      if (nodes.get(index).hasExchangeWrite()) {
+        int partitionCount = nodes.get(index).getExchangeWrite().getPartitionCount();
+        exchangesByNodeIndex.put(index, new Exchange(exchangesByNodeIndex.size(), partitionCount));
+      }
+    }
+  }
+
+  void recordAssignment(long nowMillis) {
+    if (startMillis == 0) {
+      startMillis = nowMillis;
+    }
+  }
+
+  /** Records a task's first result, and returns its row count per exchange. */
+  long[] recordFirstResult(AttemptResult result, long nowMillis) {
+    long[] rowCounts = new long[exchangesByNodeIndex.size()];
+    for (ExchangeSize size : result.getExchangesList()) {
+      Exchange exchange = getExchange(size.getNodeIndex());
+      exchange.rowCount += size.getRowCount();
+      exchange.byteCount += size.getByteCount();
+      rowCounts[exchange.position] = size.getRowCount();
+    }
+    finishedTaskCount++;
+    firstRunMicros += result.getRunTimeMicros();
+    maxRunMicros = Math.max(maxRunMicros, result.getRunTimeMicros());
+    spilledBytes += result.getSpilledBytes();
+    endMillis = nowMillis;
+    return rowCounts;
+  }
+
+  void recordRecomputation(AttemptResult result) {
+    recomputedTaskCount++;
+    recomputationMicros += result.getRunTimeMicros();
+  }
+
+  void addHistogram(PartitionHistogram histogram) {
+    Exchange exchange = getExchange(histogram.getNodeIndex());
+    if (exchange.histogram.length == 0) {
+      exchange.histogram = new long[exchange.partitionCount];
+    }
+    for (int partition = 0; partition < histogram.getRowCountsCount(); partition++) {
+      exchange.histogram[partition] += histogram.getRowCounts(partition);
+      exchange.histogramRowCount += histogram.getRowCounts(partition);
+    }
+  }
+
+  long estimateRowCount(int nodeIndex, ExchangeSlice slice, ScheduledTask[] tasks) {
+    Exchange exchange = getExchange(nodeIndex);
+    int mapCount = slice.getMapEnd() - slice.getMapStart();
+    long rowCount = 0;
+    if (exchange.partitionCount == 1 && mapCount <= MAX_NARROW_MAP_COUNT) {
+      for (int map = slice.getMapStart(); map < slice.getMapEnd(); map++) {
+        rowCount += getRowCount(tasks[map], exchange);
+      }
+      return rowCount;
+    }
+    for (int index = slice.getPartitionStart(); index < slice.getPartitionEnd(); index++) {
+      rowCount += exchange.estimateRowCount(index);
+    }
+    return (long) (rowCount * ((double) mapCount / Math.max(1, tasks.length)));
+  }
+
+  List<ExchangeStatistics> listExchangeStatistics(ScheduledTask[] tasks) {
+    List<ExchangeStatistics> result = new ArrayList<>();
+    exchangesByNodeIndex.forEach(
+        (nodeIndex, exchange) -> {
+          ExchangeStatistics.Builder builder =
+              ExchangeStatistics.newBuilder()
+                  .setExchange(ExchangeId.newBuilder().setStageId(stageId).setNodeIndex(nodeIndex))
+                  .setRowCount(exchange.rowCount)
+                  .setByteCount(exchange.byteCount);
+          if (exchange.partitionCount == 1) {
+            for (ScheduledTask task : tasks) {
+              builder.addMapRowCounts(getRowCount(task, exchange));
+            }
+          }
+          if (exchange.histogramRowCount > 0) {
+            for (int partition = 0; partition < exchange.partitionCount; partition++) {
+              builder.addPartitionRowCounts(exchange.estimateRowCount(partition));
+            }
+          }
+          result.add(builder.build());
+        });
+    return result;
+  }
+
+  int getExchangeCount() {
+    return exchangesByNodeIndex.size();
+  }
+
+  int getFinishedTaskCount() {
+    return finishedTaskCount;
+  }
+
+  double getFirstRunSeconds() {
+    return firstRunMicros / 1e6;
+  }
+
+  double getRecomputationSeconds() {
+    return recomputationMicros / 1e6;
+  }
+
+  long getRowCount(int nodeIndex) {
+    return getExchange(nodeIndex).rowCount;
+  }
+
+  long getByteCount() {
+    return exchangesByNodeIndex.values().stream().mapToLong(exchange -> exchange.byteCount).sum();
+  }
+
+  JobProgress.StageProgress createProgress(ScheduledStage stage) {
+    return new JobProgress.StageProgress(
+        stageId,
+        stage.definition.getName(),
+        stage.producerIds,
+        stage.tasks.length,
+        finishedTaskCount,
+        stage.attemptCount,
+        recomputedTaskCount,
+        getFirstRunSeconds() + getRecomputationSeconds(),
+        maxRunMicros / 1e6,
+        exchangesByNodeIndex.values().stream().mapToLong(exchange -> exchange.rowCount).sum(),
+        getByteCount(),
+        spilledBytes,
+        stage.checkpointState == ScheduledStage.CheckpointState.LOGGED
+            || stage.checkpointState == ScheduledStage.CheckpointState.REPLICATED,
+        startMillis,
+        stage.isFinished() ? endMillis : 0);
+  }
+
+  private static long getRowCount(ScheduledTask task, Exchange exchange) {
+    return task.exchangeRowCounts == null ? 0 : task.exchangeRowCounts[exchange.position];
+  }
+
+  private Exchange getExchange(int nodeIndex) {
+    return Objects.requireNonNull(exchangesByNodeIndex.get(nodeIndex));
+  }
+}

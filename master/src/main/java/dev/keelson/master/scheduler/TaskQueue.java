@@ -1,0 +1,85 @@
+package dev.keelson.master.scheduler;
+
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The runnable tasks of one stage that have one urgency. */
+final class TaskQueue {
+  // Cheap stages go first: they finish quickly, and their descendants can then run beside the rest.
+  static final Comparator<TaskQueue> DISPATCH_ORDER =
+      Comparator.<TaskQueue, Urgency>comparing(queue -> queue.urgency)
+          .thenComparingDouble(queue -> queue.stage.definition.getEstimatedCost())
+          .thenComparingInt(queue -> queue.stage.id);
+
+  final ScheduledStage stage;
+  final Urgency urgency;
+  private final Deque<ScheduledTask> unplacedTasks = new ArrayDeque<>();
+  // Tasks by the worker that holds their input. No deque in it is empty.
+  private final LinkedHashMap<ScheduledWorker, Deque<ScheduledTask>> localTasks =
+      new LinkedHashMap<>();
+  private int size;
+
+  TaskQueue(ScheduledStage stage, Urgency urgency) {
+    this.stage = stage;
+    this.urgency = urgency;
+  }
+
+  int getSize() {
+    return size;
+  }
+
+  void addTask(ScheduledTask task, @Nullable ScheduledWorker inputHolder, boolean isLarge) {
+    Deque<ScheduledTask> tasks =
+        inputHolder == null
+            ? unplacedTasks
+            : localTasks.computeIfAbsent(inputHolder, _ -> new ArrayDeque<>());
+    if (isLarge) {
+      tasks.addFirst(task);
+    } else {
+      tasks.addLast(task);
+    }
+    size++;
+  }
+
+  /** Returns a worker that holds the input of a task, unless some task can run anywhere. */
+  @Nullable ScheduledWorker findInputHolder() {
+    return unplacedTasks.isEmpty() && !localTasks.isEmpty()
+        ? localTasks.firstEntry().getKey()
+        : null;
+  }
+
+  /**
+   * Removes a task for {@code worker}.
+   *
+   * @param allowsRemoteInput whether to take, if there is no other, a task that would read its
+   *     input locally on another worker
+   */
+  @Nullable ScheduledTask pollTask(ScheduledWorker worker, boolean allowsRemoteInput) {
+    ScheduledTask task;
+    if (localTasks.containsKey(worker)) {
+      task = pollLocalTask(worker, true);
+    } else if (!unplacedTasks.isEmpty()) {
+      task = unplacedTasks.removeFirst();
+    } else if (allowsRemoteInput && !localTasks.isEmpty()) {
+      task = pollLocalTask(localTasks.firstEntry().getKey(), false);
+    } else {
+      return null;
+    }
+    size--;
+    return task;
+  }
+
+  private ScheduledTask pollLocalTask(ScheduledWorker holder, boolean isForHolder) {
+    // Reinserting the holder rotates the workers that tasks are taken from.
+    Deque<ScheduledTask> tasks = Objects.requireNonNull(localTasks.remove(holder));
+    ScheduledTask task = isForHolder ? tasks.removeFirst() : tasks.removeLast();
+    if (!tasks.isEmpty()) {
+      localTasks.put(holder, tasks);
+    }
+    return task;
+  }
+}

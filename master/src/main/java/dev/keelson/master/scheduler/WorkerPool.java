@@ -1,0 +1,130 @@
+package dev.keelson.master.scheduler;
+
+import dev.keelson.master.membership.Member;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** All workers of the epoch, with the indexes that dispatching needs. */
+final class WorkerPool {
+  private static final long EXCLUSION_MILLIS = 60_000;
+
+  private final Map<Integer, ScheduledWorker> workers = new LinkedHashMap<>();
+  private final List<ScheduledWorker> usableWorkers = new ArrayList<>();
+  private final Set<ScheduledWorker> shortQueueWorkers = new LinkedHashSet<>();
+  private int slotCount;
+  private int cursor;
+  // Increases with every change of which workers run tasks or serve outputs.
+  private long version;
+  private long indexedVersion;
+
+  ScheduledWorker getOrAddWorker(Member member) {
+    return workers.computeIfAbsent(member.index(), _ -> new ScheduledWorker(member));
+  }
+
+  @Nullable ScheduledWorker findWorker(int workerIndex) {
+    return workers.get(workerIndex);
+  }
+
+  Collection<ScheduledWorker> getWorkers() {
+    return workers.values();
+  }
+
+  long getVersion() {
+    return version;
+  }
+
+  void recordChange() {
+    version++;
+  }
+
+  /** Returns the workers that can run tasks. */
+  List<ScheduledWorker> getUsableWorkers() {
+    refreshIndexes();
+    return usableWorkers;
+  }
+
+  int getSlotCount() {
+    refreshIndexes();
+    return slotCount;
+  }
+
+  /** Returns a copy of the workers that can run tasks and have a short queue or an idle slot. */
+  List<ScheduledWorker> listShortQueueWorkers() {
+    refreshIndexes();
+    return new ArrayList<>(shortQueueWorkers);
+  }
+
+  /** Must follow every change of {@code worker.slotAttempts}. */
+  void recordLoadChange(ScheduledWorker worker) {
+    if (worker.canRunTasks() && worker.hasShortQueue()) {
+      shortQueueWorkers.add(worker);
+    } else {
+      shortQueueWorkers.remove(worker);
+    }
+  }
+
+  /** Returns the next usable worker in round-robin order that satisfies {@code condition}. */
+  @Nullable ScheduledWorker findNextWorker(Predicate<ScheduledWorker> condition) {
+    List<ScheduledWorker> candidates = getUsableWorkers();
+    for (int count = 0; count < candidates.size(); count++) {
+      cursor = (cursor + 1) % candidates.size();
+      if (condition.test(candidates.get(cursor))) {
+        return candidates.get(cursor);
+      }
+    }
+    return null;
+  }
+
+  /** Stops giving tasks to {@code worker} for a while, unless that would idle half the cluster. */
+  boolean tryExcludeWorker(ScheduledWorker worker, String reason, long nowMillis) {
+    long aliveCount = workers.values().stream().filter(ScheduledWorker::isAlive).count();
+    if (worker.canRunTasks() && 2L * (getUsableWorkers().size() - 1) < aliveCount) {
+      return false;
+    }
+    worker.exclusionReason = reason;
+    worker.exclusionEndMillis = nowMillis + EXCLUSION_MILLIS;
+    worker.blamedFailureCount = 0;
+    recordChange();
+    return true;
+  }
+
+  /** Ends the exclusions that have expired, and all of them if no other worker is left. */
+  void expireExclusions(long nowMillis) {
+    boolean isEmpty = getUsableWorkers().isEmpty();
+    for (ScheduledWorker worker : workers.values()) {
+      if (worker.exclusionReason != null && (isEmpty || nowMillis >= worker.exclusionEndMillis)) {
+        readmitWorker(worker);
+      }
+    }
+  }
+
+  void readmitWorker(ScheduledWorker worker) {
+    worker.exclusionReason = null;
+    worker.isUnreachable = false;
+    worker.disconnectedReaders.clear();
+    recordChange();
+  }
+
+  private void refreshIndexes() {
+    if (indexedVersion == version) {
+      return;
+    }
+    indexedVersion = version;
+    usableWorkers.clear();
+    slotCount = 0;
+    for (ScheduledWorker worker : workers.values()) {
+      if (worker.canRunTasks()) {
+        usableWorkers.add(worker);
+        slotCount += worker.getSlotCount();
+      }
+      recordLoadChange(worker);
+    }
+  }
+}
