@@ -1,0 +1,161 @@
+package dev.keelson.protocol.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MessageSizeEstimator;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * A pool of I/O threads that opens and accepts authenticated connections between nodes. Traffic
+ * that must not wait behind bulk data, such as heartbeats, uses a second instance. Thread-safe.
+ */
+public final class Transport implements AutoCloseable {
+  /** Nodes with different versions refuse each other's connections. */
+  public static final int PROTOCOL_VERSION = 1;
+
+  /** The limit on a frame's header and payload together. A larger frame closes the connection. */
+  public static final int MAX_FRAME_BYTES = 64 << 20;
+
+  // Longer than the 30 s pause that a node must survive without a failure.
+  private static final int CONNECT_TIMEOUT_MILLIS = 45_000;
+  private static final int ACCEPT_BACKLOG = 4096;
+  private static final WriteBufferWaterMark WATER_MARK =
+      new WriteBufferWaterMark(128 << 10, 512 << 10);
+  private static final RecvByteBufAllocator READ_BUFFER_SIZES =
+      new AdaptiveRecvByteBufAllocator(256, 1024, 256 << 10);
+  private static final MessageSizeEstimator SIZE_ESTIMATOR =
+      () -> message -> (int) Math.min(OutboundFrame.getSizeInBytes(message), MAX_FRAME_BYTES);
+
+  private final ClusterCredentials credentials;
+  private final String nodeId;
+  private final EventLoopGroup ioThreads;
+  private final FrameEncoder encoder;
+  private final Optional<SslContext> clientTls;
+
+  /** Creates a transport with {@code threadCount} daemon threads named after {@code threadName}. */
+  public Transport(
+      ClusterCredentials credentials, String nodeId, String threadName, int threadCount) {
+    this.credentials = credentials;
+    this.nodeId = nodeId;
+    this.clientTls = credentials.tlsFiles().map(TlsFiles::createClientContext);
+    this.encoder = new FrameEncoder(clientTls.isEmpty());
+    this.ioThreads =
+        new MultiThreadIoEventLoopGroup(
+            threadCount, new DefaultThreadFactory(threadName, true), NioIoHandler.newFactory());
+  }
+
+  /**
+   * Listens on {@code bindAddress} and gives each authenticated connection to the acceptor of its
+   * kind.
+   *
+   * @throws IOException if the address cannot be bound
+   */
+  public TransportServer listen(
+      NodeAddress bindAddress, Map<ConnectionKind, ConnectionAcceptor> acceptors)
+      throws IOException {
+    Optional<SslContext> serverTls =
+        credentials.tlsFiles().map(files -> files.createServerContext(ClientAuth.REQUIRE));
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(ioThreads)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.MESSAGE_SIZE_ESTIMATOR, SIZE_ESTIMATOR)
+            .childHandler(
+                createInitializer(
+                    serverTls, () -> new ServerHandshake(credentials, nodeId, acceptors)))
+            .bind(bindAddress.toSocketAddress())
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "cannot listen on %s: %s".formatted(bindAddress, binding.cause()), binding.cause());
+    }
+    return new TransportServer(binding.channel());
+  }
+
+  /**
+   * Connects to {@code address}. The future completes on the I/O thread, after {@link
+   * FrameHandler#handleOpen}; cancelling it abandons the attempt. If it fails, {@code handler} is
+   * never called, and the cause is a {@link java.net.ConnectException} for a refused connection
+   * (its subclass {@link io.netty.channel.ConnectTimeoutException} for a timeout), a {@link
+   * HandshakeException} for mismatched credentials, or another {@link IOException}.
+   */
+  public CompletableFuture<Connection> connect(
+      NodeAddress address, ConnectionKind kind, FrameHandler<?> handler) {
+    CompletableFuture<Connection> result = new CompletableFuture<>();
+    ChannelFuture attempt =
+        new Bootstrap()
+            .group(ioThreads)
+            .channel(NioSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .option(ChannelOption.MESSAGE_SIZE_ESTIMATOR, SIZE_ESTIMATOR)
+            .handler(
+                createInitializer(
+                    clientTls,
+                    () -> new ClientHandshake(credentials, nodeId, address, kind, handler, result)))
+            .connect(InetSocketAddress.createUnresolved(address.host(), address.port()));
+    attempt.addListener(
+        _ -> {
+          if (!attempt.isSuccess()) {
+            result.completeExceptionally(attempt.cause());
+          }
+        });
+    result.exceptionally(
+        _ -> {
+          var _ = attempt.channel().close();
+          return null;
+        });
+    return result;
+  }
+
+  private ChannelHandler createInitializer(
+      Optional<SslContext> tls, Supplier<Handshake> handshakeFactory) {
+    return new ChannelInitializer<Channel>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+        channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+        channel
+            .config()
+            .setWriteBufferWaterMark(WATER_MARK)
+            .setRecvByteBufAllocator(READ_BUFFER_SIZES);
+        if (tls.isPresent()) {
+          SslHandler tlsHandler = tls.get().newHandler(channel.alloc());
+          tlsHandler.setHandshakeTimeoutMillis(0); // Handshake has a timeout that covers TLS.
+          channel.pipeline().addLast(tlsHandler);
+        }
+        channel.pipeline().addLast(new FrameDecoder(), encoder, handshakeFactory.get());
+      }
+    };
+  }
+
+  /** Closes all servers and connections and stops the threads. Must not run on an I/O thread. */
+  @Override
+  public void close() {
+    ioThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+}
