@@ -1,0 +1,117 @@
+package dev.keelson.master.raft;
+
+import com.google.protobuf.ByteString;
+import dev.keelson.protocol.raft.RecordBatch;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * The right to append during one epoch. Thread-safe.
+ *
+ * <p>Invariant: the applied records of an epoch are a prefix of its appends, in call order. One
+ * batch is in flight at a time, and the first failure ends the epoch.
+ */
+public final class LeaderLog {
+  /** The limit on one record. Larger items go to durable storage and are logged by reference. */
+  public static final int MAX_RECORD_BYTES = 2 << 20;
+
+  private record PendingRecord(ByteString content, CompletableFuture<Void> applied) {}
+
+  private final long epoch;
+  private final Function<RecordBatch, CompletableFuture<Boolean>> replicator;
+  private final Queue<PendingRecord> queuedRecords = new ArrayDeque<>();
+  private List<PendingRecord> recordsInFlight = List.of();
+  private boolean closed;
+
+  /** {@code replicator} completes with whether the batch was committed and applied. */
+  LeaderLog(long epoch, Function<RecordBatch, CompletableFuture<Boolean>> replicator) {
+    this.epoch = epoch;
+    this.replicator = replicator;
+  }
+
+  public long getEpoch() {
+    return epoch;
+  }
+
+  /**
+   * Appends {@code record}. The futures complete in call order, each once a quorum has its record
+   * on disk and this member has applied it, or fail with {@link LeadershipLostException}.
+   */
+  public CompletableFuture<Void> append(ByteString record) {
+    if (record.size() > MAX_RECORD_BYTES) {
+      throw new IllegalArgumentException(
+          "record size is %d bytes; expected at most %d"
+              .formatted(record.size(), MAX_RECORD_BYTES));
+    }
+    PendingRecord pending = new PendingRecord(record, new CompletableFuture<>());
+    synchronized (this) {
+      if (closed) {
+        return CompletableFuture.failedFuture(new LeadershipLostException(epoch));
+      }
+      queuedRecords.add(pending);
+    }
+    sendNextBatch();
+    return pending.applied();
+  }
+
+  /** Completes once a quorum has confirmed that no later epoch began before this call. */
+  public CompletableFuture<Void> confirmLeadership() {
+    return append(ByteString.EMPTY);
+  }
+
+  private void sendNextBatch() {
+    RecordBatch.Builder batch = RecordBatch.newBuilder().setEpoch(epoch);
+    List<PendingRecord> records = new ArrayList<>();
+    synchronized (this) {
+      if (!recordsInFlight.isEmpty() || queuedRecords.isEmpty()) {
+        return;
+      }
+      for (int batchBytes = 0; batchBytes < MAX_RECORD_BYTES && !queuedRecords.isEmpty(); ) {
+        PendingRecord record = queuedRecords.remove();
+        records.add(record);
+        batchBytes += record.content().size();
+        if (!record.content().isEmpty()) {
+          batch.addRecords(record.content());
+        }
+      }
+      recordsInFlight = records;
+    }
+    var _ =
+        replicator
+            .apply(batch.build())
+            .whenComplete((isApplied, error) -> finishBatch(records, error == null && isApplied));
+  }
+
+  private void finishBatch(List<PendingRecord> records, boolean isApplied) {
+    if (!isApplied) {
+      close();
+      return;
+    }
+    records.forEach(record -> record.applied().complete(null));
+    synchronized (this) {
+      recordsInFlight = List.of();
+    }
+    sendNextBatch();
+  }
+
+  synchronized boolean isClosed() {
+    return closed;
+  }
+
+  /** Ends the epoch on this member and fails the unfinished appends. */
+  public void close() {
+    List<PendingRecord> unfinished;
+    synchronized (this) {
+      closed = true;
+      unfinished = new ArrayList<>(recordsInFlight);
+      unfinished.addAll(queuedRecords);
+      queuedRecords.clear();
+    }
+    unfinished.forEach(
+        record -> record.applied().completeExceptionally(new LeadershipLostException(epoch)));
+  }
+}

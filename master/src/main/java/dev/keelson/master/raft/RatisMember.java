@@ -1,0 +1,188 @@
+package dev.keelson.master.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.keelson.protocol.raft.PositionReport;
+import dev.keelson.protocol.raft.RecordBatch;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+
+/** The local Ratis server, in this package's terms. Thread-safe. */
+final class RatisMember implements AutoCloseable {
+  private static final long STEP_DOWN_TIMEOUT_MILLIS = 3000;
+
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final RaftGroupId groupId;
+  private final ClientId clientId = ClientId.randomId();
+  private final AtomicLong lastCallId = new AtomicLong();
+
+  /** Loads the log and starts the server. */
+  RatisMember(RaftConfiguration configuration, RatisStateMachine stateMachine, RatisRpc rpc)
+      throws IOException {
+    groupId =
+        RaftGroupId.valueOf(UUID.nameUUIDFromBytes(configuration.clusterId().getBytes(UTF_8)));
+    server =
+        RaftServer.newBuilder()
+            .setServerId(RaftPeerId.valueOf(configuration.nodeId()))
+            .setGroup(
+                RaftGroup.valueOf(
+                    groupId,
+                    configuration.initialMembers().stream().map(RaftMember::toPeer).toList()))
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setProperties(RatisSettings.createProperties(configuration))
+            .setParameters(RatisRpcType.createParameters(rpc))
+            .setStateMachine(stateMachine)
+            .build();
+    try {
+      server.start();
+      division = server.getDivision(groupId);
+    } catch (IOException | CompletionException | IllegalStateException e) {
+      server.close();
+      throw new IOException(
+          "cannot load the log in %s: %s. If the other masters are intact, delete the directory and start again."
+              .formatted(configuration.directory(), e.getMessage()),
+          e);
+    }
+  }
+
+  RaftServer getServer() {
+    return server;
+  }
+
+  DivisionInfo getInfo() {
+    return division.getInfo();
+  }
+
+  Optional<String> getLeaderId() {
+    return Optional.ofNullable(getInfo().getLeaderId()).map(RaftPeerId::toString);
+  }
+
+  /** Returns the members by id; during a change, those of both configurations. */
+  List<RaftMember> getMembers() {
+    var configuration = division.getRaftConf();
+    return Stream.concat(
+            configuration.getCurrentPeers().stream(), configuration.getPreviousPeers().stream())
+        .map(RaftMember::fromPeer)
+        .distinct()
+        .sorted(Comparator.comparing(RaftMember::nodeId))
+        .toList();
+  }
+
+  PositionReport createPositionReport() {
+    TermIndex lastEntry = getLastEntry();
+    PositionReport.Builder report =
+        PositionReport.newBuilder()
+            .setLastEntryTerm(lastEntry.getTerm())
+            .setLastEntryIndex(lastEntry.getIndex())
+            .setTerm(getInfo().getCurrentTerm());
+    getMembers()
+        .forEach(member -> report.putMemberAddresses(member.nodeId(), member.address().toString()));
+    return report.build();
+  }
+
+  private TermIndex getLastEntry() {
+    TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
+    if (lastEntry != null) {
+      return lastEntry;
+    }
+    SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+    return snapshot != null ? snapshot.getTermIndex() : TermIndex.INITIAL_VALUE;
+  }
+
+  /** Completes with whether {@code batch} was committed and took effect. */
+  CompletableFuture<Boolean> replicateBatch(RecordBatch batch) {
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(clientId)
+            .setServerId(server.getId())
+            .setGroupId(groupId)
+            .setCallId(lastCallId.incrementAndGet())
+            .setType(RaftClientRequest.writeRequestType())
+            .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(batch.toByteArray())))
+            .build();
+    try {
+      return server
+          .submitClientRequestAsync(request)
+          .thenApply(
+              reply ->
+                  reply.isSuccess()
+                      && reply
+                          .getMessage()
+                          .getContent()
+                          .equals(RatisStateMachine.APPLIED.getContent()));
+    } catch (IOException | RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /** Blocks until the group has exactly {@code members}. Only the leader can do this. */
+  void setMembers(List<RaftMember> members) throws IOException {
+    RaftClientReply reply =
+        server.setConfiguration(
+            new SetConfigurationRequest(
+                clientId,
+                server.getId(),
+                groupId,
+                lastCallId.incrementAndGet(),
+                members.stream().map(RaftMember::toPeer).toList()));
+    if (!reply.isSuccess()) {
+      throw reply.getException();
+    }
+  }
+
+  void stepDown() throws IOException {
+    server.transferLeadership(
+        new TransferLeadershipRequest(
+            clientId,
+            server.getId(),
+            groupId,
+            lastCallId.incrementAndGet(),
+            null,
+            STEP_DOWN_TIMEOUT_MILLIS));
+  }
+
+  /** Campaigns at once, without a pre-vote, if {@code leaderId} is still this member's leader. */
+  void startElection(String leaderId) throws IOException {
+    server.startLeaderElection(
+        StartLeaderElectionRequestProto.newBuilder()
+            .setServerRequest(
+                RaftRpcRequestProto.newBuilder()
+                    .setRequestorId(ByteString.copyFromUtf8(leaderId))
+                    .setReplyId(server.getId().toByteString())
+                    .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(groupId.toByteString())))
+            .setLeaderLastEntry(getLastEntry().toProto())
+            .build());
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+  }
+}

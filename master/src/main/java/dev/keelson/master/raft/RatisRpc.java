@@ -1,0 +1,144 @@
+package dev.keelson.master.raft;
+
+import dev.keelson.protocol.raft.RaftCall.Method;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+
+/**
+ * Sends Ratis's messages over Keelson's transport, which gives them the cluster's authentication
+ * and TLS and lets the vote gate see this member's own campaigns. See journal/raft.md.
+ */
+final class RatisRpc implements ServerFactory, RaftServerRpc {
+  private final RaftPeers peers;
+  private final VoteGateDriver gate;
+  private final Map<String, RaftMember> members = new ConcurrentHashMap<>();
+  private final Map<String, LogAppender> appenders = new ConcurrentHashMap<>();
+
+  RatisRpc(RaftPeers peers, VoteGateDriver gate) {
+    this.peers = peers;
+    this.gate = gate;
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    gate.checkVote(request);
+    return RequestVoteReplyProto.parseFrom(
+        call(request.getServerRequest(), Method.REQUEST_VOTE, request));
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    AppendEntriesReplyProto reply =
+        AppendEntriesReplyProto.parseFrom(
+            call(request.getServerRequest(), Method.APPEND_ENTRIES, request));
+    LogAppender appender = appenders.get(getTargetId(request.getServerRequest()));
+    if (appender != null
+        && reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
+        && reply.getNextIndex() <= appender.getFollower().getMatchIndex()) {
+      // The follower has lost entries that it acknowledged. Ratis never lowers a match index, so
+      // only a new appender would send them again.
+      appender.getLeaderState().restart(appender);
+    }
+    return reply;
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    return InstallSnapshotReplyProto.parseFrom(
+        call(request.getServerRequest(), Method.INSTALL_SNAPSHOT, request));
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    return StartLeaderElectionReplyProto.parseFrom(
+        call(request.getServerRequest(), Method.START_ELECTION, request));
+  }
+
+  private byte[] call(RaftRpcRequestProto envelope, Method method, MessageLite request)
+      throws IOException {
+    RaftMember member = members.get(getTargetId(envelope));
+    if (member == null) {
+      throw new IOException("master %s has no known address".formatted(getTargetId(envelope)));
+    }
+    try {
+      return peers.getClient(member).call(method, request.toByteArray()).get();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted during %s to %s".formatted(method, member));
+    } catch (ExecutionException e) {
+      throw new IOException("%s to %s failed".formatted(method, member), e.getCause());
+    }
+  }
+
+  private static String getTargetId(RaftRpcRequestProto envelope) {
+    return envelope.getReplyId().toStringUtf8();
+  }
+
+  @Override
+  public LogAppender newLogAppender(
+      RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+    LogAppender appender = LogAppender.newLogAppenderDefault(server, state, follower);
+    appenders.put(follower.getId().toString(), appender);
+    return appender;
+  }
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> addedPeers) {
+    addedPeers.stream()
+        .map(RaftMember::fromPeer)
+        .forEach(member -> members.put(member.nodeId(), member));
+  }
+
+  @Override
+  public RaftServerRpc newRaftServerRpc(RaftServer server) {
+    return this;
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new RatisRpcType();
+  }
+
+  // The master owns the listening socket, and RaftPeerClient reconnects by itself.
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return InetSocketAddress.createUnresolved("localhost", 0);
+  }
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void handleException(RaftPeerId serverId, Exception error, boolean reconnect) {}
+
+  @Override
+  public void close() {}
+}

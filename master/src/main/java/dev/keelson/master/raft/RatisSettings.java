@@ -1,0 +1,60 @@
+package dev.keelson.master.raft;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.LeaderElection;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.server.RaftServerConfigKeys.Snapshot;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** The Ratis settings that differ from its defaults. */
+final class RatisSettings {
+  private RatisSettings() {}
+
+  static RaftProperties createProperties(RaftConfiguration configuration) {
+    RaftProperties properties = new RaftProperties();
+    RaftConfigKeys.Rpc.setType(properties, new RatisRpcType());
+    RaftServerConfigKeys.setStorageDir(properties, List.of(configuration.directory().toFile()));
+
+    // A follower detects a silent leader after one to two timeouts. A dead leader is detected at
+    // once; see EarlyElection. Pre-votes make the short timeout after a start harmless.
+    Rpc.setTimeoutMin(properties, createMillis(900));
+    Rpc.setTimeoutMax(properties, createMillis(1300));
+    Rpc.setFirstElectionTimeoutMin(properties, createMillis(30));
+    Rpc.setFirstElectionTimeoutMax(properties, createMillis(150));
+    Rpc.setSleepTime(properties, createMillis(50));
+    LeaderElection.setLeaderStepDownWaitTime(properties, createMillis(1500));
+    // By default Ratis shuts down after a pause of a minute.
+    RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(365, TimeUnit.DAYS));
+
+    // A batch is smaller than two records of the maximum size.
+    Log.Appender.setBufferByteLimit(
+        properties, SizeInBytes.valueOf(5L * LeaderLog.MAX_RECORD_BYTES / 2));
+    Log.setWriteBufferSize(properties, SizeInBytes.valueOf(3L * LeaderLog.MAX_RECORD_BYTES));
+    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(4L * LeaderLog.MAX_RECORD_BYTES));
+    Log.setPreallocatedSize(properties, SizeInBytes.valueOf("1MB"));
+    Log.setSegmentCacheNumMax(properties, 2);
+    Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("4MB"));
+    if (configuration.initialMembers().size() > 1) {
+      // The log is cut at its first damaged entry. That is a rollback, which the vote gate covers.
+      Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
+    }
+
+    Snapshot.setAutoTriggerEnabled(properties, true);
+    Snapshot.setAutoTriggerThreshold(properties, configuration.snapshotIntervalEntries());
+    Snapshot.setTriggerWhenStopEnabled(properties, false);
+    Snapshot.setRetentionFileNum(properties, 2);
+    Log.setPurgeUptoSnapshotIndex(properties, true);
+    Log.setPurgeGap(properties, configuration.snapshotIntervalEntries());
+    return properties;
+  }
+
+  private static TimeDuration createMillis(long millis) {
+    return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+  }
+}

@@ -1,0 +1,138 @@
+package dev.keelson.master.raft;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.keelson.protocol.raft.RecordBatch;
+import java.io.File;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.apache.ratis.io.MD5Hash;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.util.AtomicFileOutputStream;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Adapts a {@link LogApplication} to Ratis: applies record batches and keeps snapshot files. */
+final class RatisStateMachine extends BaseStateMachine {
+  /** The reply to a batch that took effect. */
+  static final Message APPLIED = Message.valueOf("applied");
+
+  private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+  private final LogApplication application;
+  private final Runnable roleListener;
+  private final Consumer<Throwable> failureListener;
+
+  RatisStateMachine(
+      LogApplication application, Runnable roleListener, Consumer<Throwable> failureListener) {
+    this.application = application;
+    this.roleListener = roleListener;
+    this.failureListener = failureListener;
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage)
+      throws IOException {
+    super.initialize(server, groupId, raftStorage);
+    storage.init(raftStorage);
+    reinitialize();
+  }
+
+  @Override
+  public synchronized void pause() {
+    if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
+      getLifeCycle().transition(LifeCycle.State.PAUSED);
+    }
+  }
+
+  @Override
+  public synchronized void reinitialize() throws IOException {
+    getLifeCycle().transition(LifeCycle.State.STARTING);
+    SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
+    if (snapshot != null) {
+      FileInfo file = snapshot.getFile();
+      MD5Hash expectedDigest = file.getFileDigest();
+      if (expectedDigest != null
+          && !expectedDigest.equals(MD5FileUtil.computeMd5ForFile(file.getPath().toFile()))) {
+        throw new IOException(
+            "the snapshot %s does not match its checksum".formatted(file.getPath()));
+      }
+      application.restoreSnapshot(
+          UnsafeByteOperations.unsafeWrap(Files.readAllBytes(file.getPath())));
+      setLastAppliedTermIndex(snapshot.getTermIndex());
+    }
+    getLifeCycle().transition(LifeCycle.State.RUNNING);
+  }
+
+  @Override
+  public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    try {
+      RecordBatch batch =
+          RecordBatch.parseFrom(
+              entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer());
+      // Otherwise the member was elected again while a batch of its previous epoch was queued.
+      boolean isCurrent = batch.getEpoch() == entry.getTerm();
+      if (isCurrent) {
+        batch.getRecordsList().forEach(application::applyRecord);
+      }
+      updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+      return CompletableFuture.completedFuture(isCurrent ? APPLIED : Message.EMPTY);
+    } catch (IOException | RuntimeException e) {
+      IllegalStateException failure =
+          new IllegalStateException(
+              "cannot apply log entry %d: %s".formatted(entry.getIndex(), e.getMessage()), e);
+      failureListener.accept(failure);
+      throw failure;
+    }
+  }
+
+  @Override
+  public synchronized long takeSnapshot() throws IOException {
+    TermIndex position = getLastAppliedTermIndex();
+    ByteString snapshot = application.createSnapshot();
+    File file = storage.getSnapshotFile(position.getTerm(), position.getIndex());
+    try (OutputStream output = new AtomicFileOutputStream(file)) {
+      snapshot.writeTo(output);
+    }
+    MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(file);
+    storage.updateLatestSnapshot(
+        new SingleFileSnapshotInfo(new FileInfo(file.toPath(), digest), position));
+    return position.getIndex();
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return storage;
+  }
+
+  @Override
+  public void notifyLeaderReady() {
+    roleListener.run();
+  }
+
+  @Override
+  public void notifyNotLeader(Collection<TransactionContext> pendingEntries) {
+    roleListener.run();
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto failedEntry) {
+    failureListener.accept(cause);
+  }
+}

@@ -1,0 +1,201 @@
+package dev.keelson.master.raft;
+
+import dev.keelson.protocol.transport.FrameHandler;
+import dev.keelson.protocol.transport.Transport;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.server.DivisionInfo;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One master's member of the Raft group. Thread-safe. */
+public final class ReplicatedLog implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(ReplicatedLog.class);
+  private static final long POLL_INTERVAL_MILLIS = 50;
+
+  private final RaftPeers peers;
+  private final VoteGateDriver gate;
+  private final RatisMember member;
+  private final RaftCallHandler callHandler;
+  private final ExecutorService callExecutor =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("raft-call-", 0).daemon().factory());
+  private final Semaphore roleChanges = new Semaphore(0);
+  private volatile @Nullable Throwable failure;
+  private volatile boolean closed;
+  private volatile @Nullable Thread monitorThread;
+
+  // Only the monitor thread accesses these.
+  private @Nullable LeaderLog leaderLog;
+  private long lastOwnEpoch;
+
+  /**
+   * Loads the log and restores {@code application} from its latest snapshot. The caller serves
+   * {@link #getCallHandler()} to the other masters and then calls {@link #start}.
+   */
+  public ReplicatedLog(
+      RaftConfiguration configuration, Transport transport, LogApplication application)
+      throws IOException {
+    peers = new RaftPeers(transport, configuration.initialMembers());
+    gate =
+        new VoteGateDriver(
+            configuration.nodeId(),
+            peers,
+            configuration.skipsVoteGate() ? VoteGate.OPEN : VoteGate.CLOSED);
+    RatisStateMachine stateMachine =
+        new RatisStateMachine(application, roleChanges::release, cause -> failure = cause);
+    member = new RatisMember(configuration, stateMachine, new RatisRpc(peers, gate));
+    EarlyElection earlyElection = new EarlyElection(configuration.nodeId(), member, peers);
+    callHandler =
+        new RaftCallHandler(
+            member,
+            gate,
+            this::executeCall,
+            peerId -> executeCall(() -> earlyElection.handleDisconnect(peerId)));
+  }
+
+  /** Returns the handler for inbound connections of kind {@code RAFT}. */
+  public FrameHandler<?> getCallHandler() {
+    return callHandler;
+  }
+
+  public void start(LeadershipListener listener) {
+    monitorThread =
+        Thread.ofPlatform().name("raft-monitor").daemon().start(() -> monitorMember(listener));
+  }
+
+  public List<RaftMember> getMembers() {
+    return member.getMembers();
+  }
+
+  /** Returns the leader as far as this member knows, which may be out of date. */
+  public Optional<RaftMember> findLeader() {
+    Optional<String> leaderId = member.getLeaderId();
+    return getMembers().stream()
+        .filter(candidate -> leaderId.equals(Optional.of(candidate.nodeId())))
+        .findFirst();
+  }
+
+  /**
+   * Returns the ids of the members that have answered this leader within {@code maxSilenceMillis}.
+   */
+  public List<String> getResponsiveFollowerIds(long maxSilenceMillis) {
+    return member.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+        .filter(follower -> follower.getLastRpcElapsedTimeMs() <= maxSilenceMillis)
+        .map(follower -> follower.getId().getId().toStringUtf8())
+        .toList();
+  }
+
+  /** Returns why this member cannot serve or redirect requests, if that is so. */
+  public Optional<String> getWaitCause() {
+    return gate.getWaitCause()
+        .or(
+            () ->
+                findLeader().isPresent()
+                    ? Optional.empty()
+                    : Optional.of("the masters have no leader; a majority must be reachable"));
+  }
+
+  /**
+   * Changes the group to {@code members}, on the leader. Blocks until added members, which must be
+   * running, have caught up.
+   */
+  public void setMembers(List<RaftMember> members) throws IOException {
+    member.setMembers(members);
+  }
+
+  private void executeCall(Runnable call) {
+    synchronized (callExecutor) {
+      if (!callExecutor.isShutdown()) {
+        callExecutor.execute(call);
+      }
+    }
+  }
+
+  private void monitorMember(LeadershipListener listener) {
+    try {
+      while (!closed && failure == null) {
+        if (!member.getInfo().isAlive()) {
+          throw new IOException(
+              "the Raft server has stopped; this master was removed from the group or its disk failed");
+        }
+        gate.collectReports(member.createPositionReport(), member.getLeaderId().isPresent());
+        updateLeadership(listener);
+        var _ = roleChanges.tryAcquire(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+      }
+    } catch (InterruptedException | IOException | RuntimeException e) {
+      failure = failure != null ? failure : e;
+    }
+    endEpoch(listener);
+    Throwable cause = failure;
+    if (!closed && cause != null) {
+      listener.handleLogFailure(cause);
+    }
+  }
+
+  private void updateLeadership(LeadershipListener listener) {
+    DivisionInfo info = member.getInfo();
+    long term = info.getCurrentTerm();
+    if (leaderLog != null
+        && (leaderLog.isClosed() || !info.isLeader() || term != leaderLog.getEpoch())) {
+      endEpoch(listener);
+    }
+    if (leaderLog != null || !info.isLeaderReady()) {
+      return;
+    }
+    if (term == lastOwnEpoch) {
+      stepDown();
+      return;
+    }
+    lastOwnEpoch = term;
+    LeaderLog candidateLog = new LeaderLog(term, member::replicateBatch);
+    // The first batch of the epoch proves that `term` is the term of this member's leadership.
+    if (candidateLog.confirmLeadership().handle((_, error) -> error == null).join()) {
+      logger.info("This master leads epoch {}", term);
+      leaderLog = candidateLog;
+      listener.handleLeadershipGained(candidateLog);
+    }
+  }
+
+  /** An epoch is never reopened, so a member that still leads in its term needs a new term. */
+  private void stepDown() {
+    try {
+      member.stepDown();
+    } catch (IOException e) {
+      logger.debug("Cannot step down", e);
+    }
+  }
+
+  private void endEpoch(LeadershipListener listener) {
+    if (leaderLog != null) {
+      logger.info("This master no longer leads epoch {}", leaderLog.getEpoch());
+      leaderLog.close();
+      leaderLog = null;
+      listener.handleLeadershipLost();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    closed = true;
+    roleChanges.release();
+    member.close();
+    synchronized (callExecutor) {
+      callExecutor.shutdown();
+    }
+    peers.close();
+    Thread monitor = monitorThread;
+    try {
+      if (monitor != null && !monitor.equals(Thread.currentThread())) {
+        monitor.join();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package dev.keelson.master.raft;
+
+import dev.keelson.protocol.raft.PositionReport;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * Decides which Raft messages a restarted member may act on.
+ *
+ * <p>Raft assumes that a member remembers its votes and the entries that it acknowledged. A member
+ * cannot tell whether its disk was emptied or rolled back, so after every start it is {@link
+ * #CLOSED} until all other members have reported their term and last entry. Whatever it forgot is
+ * known to the candidate or leader that it told, so the maxima of the reports bound it. The bounds
+ * stay in force: once the member has caught up, Raft's own rules are stricter.
+ *
+ * @param minTerm the highest term in which this member may have voted before its restart
+ * @param minLastEntry the most recent entry that this member may have acknowledged
+ */
+record VoteGate(long minTerm, LogPosition minLastEntry) {
+  static final VoteGate CLOSED =
+      new VoteGate(Long.MAX_VALUE, new LogPosition(Long.MAX_VALUE, Long.MAX_VALUE));
+
+  /** Restricts nothing: the operator's override. */
+  static final VoteGate OPEN = new VoteGate(0, LogPosition.EMPTY);
+
+  /**
+   * Returns the gate for {@code reports}, which are keyed by member id, include this member's own,
+   * and were all requested after its start.
+   */
+  static VoteGate createFromReports(Map<String, PositionReport> reports) {
+    if (!findMissingMembers(reports).isEmpty()) {
+      return CLOSED;
+    }
+    long maxTerm = reports.values().stream().mapToLong(PositionReport::getTerm).max().orElseThrow();
+    return new VoteGate(maxTerm, getLastEntry(findMostRecentReport(reports)));
+  }
+
+  /** Returns the members without a report, by the configuration of the most recent log. */
+  static SortedSet<String> findMissingMembers(Map<String, PositionReport> reports) {
+    SortedSet<String> memberIds =
+        new TreeSet<>(findMostRecentReport(reports).getMemberAddressesMap().keySet());
+    memberIds.removeAll(reports.keySet());
+    return memberIds;
+  }
+
+  static PositionReport findMostRecentReport(Map<String, PositionReport> reports) {
+    return Collections.max(reports.values(), Comparator.comparing(VoteGate::getLastEntry));
+  }
+
+  static LogPosition getLastEntry(PositionReport report) {
+    return LogPosition.create(report.getLastEntryTerm(), report.getLastEntryIndex());
+  }
+
+  boolean isClosed() {
+    return equals(CLOSED);
+  }
+
+  /** Also applies to snapshots. */
+  boolean allowsAppend(long leaderTerm) {
+    return leaderTerm >= minTerm;
+  }
+
+  /** A pre-vote changes no state, and lets a candidate with an old term learn the current one. */
+  boolean allowsPreVote(LogPosition candidateLastEntry) {
+    return candidateLastEntry.isAtLeast(minLastEntry);
+  }
+
+  /** Also applies to the member's own campaign, which is a vote for itself. */
+  boolean allowsVote(long candidateTerm, LogPosition candidateLastEntry) {
+    return candidateTerm > minTerm && allowsPreVote(candidateLastEntry);
+  }
+}

@@ -1,0 +1,104 @@
+package dev.keelson.master.raft;
+
+import dev.keelson.protocol.raft.PositionReport;
+import dev.keelson.protocol.transport.NodeAddress;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Collects the reports for this member's {@link VoteGate} and enforces it. Thread-safe. */
+final class VoteGateDriver {
+  private static final Logger logger = LoggerFactory.getLogger(VoteGateDriver.class);
+
+  private final String nodeId;
+  private final RaftPeers peers;
+  private final Map<String, PositionReport> reports = new ConcurrentHashMap<>();
+  private final Set<String> queriedMemberIds = ConcurrentHashMap.newKeySet();
+  private volatile VoteGate gate;
+  private volatile Set<String> missingMemberIds = Set.of();
+
+  VoteGateDriver(String nodeId, RaftPeers peers, VoteGate initialGate) {
+    this.nodeId = nodeId;
+    this.peers = peers;
+    this.gate = initialGate;
+  }
+
+  /**
+   * Queries the members that have not reported. Called periodically.
+   *
+   * <p>While no leader exists, it collects reports again: a reported entry may never have reached a
+   * disk, and no candidate could then pass the gate. Any complete set of reports is a valid bound.
+   */
+  synchronized void collectReports(PositionReport ownReport, boolean hasLeader) {
+    if (!gate.isClosed() && (hasLeader || gate.allowsPreVote(VoteGate.getLastEntry(ownReport)))) {
+      reports.clear();
+      return;
+    }
+    reports.put(nodeId, ownReport);
+    Map<String, PositionReport> currentReports = Map.copyOf(reports);
+    VoteGate reportedGate = VoteGate.createFromReports(currentReports);
+    if (!reportedGate.isClosed()) {
+      if (gate.isClosed()) {
+        logger.info("All masters have reported; votes are restricted to {}", reportedGate);
+      }
+      gate =
+          new VoteGate(
+              Math.min(gate.minTerm(), reportedGate.minTerm()), reportedGate.minLastEntry());
+      reports.clear();
+      return;
+    }
+    missingMemberIds = VoteGate.findMissingMembers(currentReports);
+    VoteGate.findMostRecentReport(currentReports)
+        .getMemberAddressesMap()
+        .forEach(
+            (memberId, address) ->
+                queryMember(new RaftMember(memberId, NodeAddress.parse(address))));
+  }
+
+  private void queryMember(RaftMember member) {
+    if (!missingMemberIds.contains(member.nodeId()) || !queriedMemberIds.add(member.nodeId())) {
+      return;
+    }
+    var _ =
+        peers
+            .requestPosition(member)
+            .thenAccept(report -> reports.put(member.nodeId(), report))
+            .whenComplete((_, _) -> queriedMemberIds.remove(member.nodeId()));
+  }
+
+  /** Returns why this member takes no part in the group, if its gate is closed. */
+  Optional<String> getWaitCause() {
+    return gate.isClosed()
+        ? Optional.of(
+            "master %s has started and does not vote until masters %s report their log positions"
+                .formatted(nodeId, missingMemberIds))
+        : Optional.empty();
+  }
+
+  void checkAppend(long leaderTerm) throws IOException {
+    checkAllowed(gate.allowsAppend(leaderTerm), "an append in term " + leaderTerm);
+  }
+
+  void checkVote(RequestVoteRequestProto request) throws IOException {
+    LogPosition lastEntry =
+        LogPosition.create(
+            request.getCandidateLastEntry().getTerm(), request.getCandidateLastEntry().getIndex());
+    checkAllowed(
+        request.getPreVote()
+            ? gate.allowsPreVote(lastEntry)
+            : gate.allowsVote(request.getCandidateTerm(), lastEntry),
+        "a vote in term %d for %s".formatted(request.getCandidateTerm(), lastEntry));
+  }
+
+  private void checkAllowed(boolean isAllowed, String operation) throws IOException {
+    if (!isAllowed) {
+      throw new IOException(
+          getWaitCause().orElseGet(() -> "%s refuses %s".formatted(gate, operation)));
+    }
+  }
+}
