@@ -1,0 +1,174 @@
+package dev.keelson.worker;
+
+import dev.keelson.api.connector.ConnectorContext;
+import dev.keelson.connectors.ConnectorRegistry;
+import dev.keelson.execution.memory.MemoryManager;
+import dev.keelson.protocol.control.MasterMessage;
+import dev.keelson.protocol.control.Registration;
+import dev.keelson.protocol.control.WorkerDescriptor;
+import dev.keelson.protocol.transport.NodeAddress;
+import dev.keelson.protocol.transport.Transport;
+import dev.keelson.protocol.transport.TransportServer;
+import dev.keelson.storage.ObjectStores;
+import dev.keelson.worker.control.LeaderSession;
+import dev.keelson.worker.control.WorkerStateFile;
+import dev.keelson.worker.runtime.EventLoop;
+import dev.keelson.worker.runtime.JobClassLoaders;
+import dev.keelson.worker.runtime.LocalDisk;
+import dev.keelson.worker.runtime.WorkerDirectory;
+import dev.keelson.worker.runtime.WorkerServices;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running worker. It keeps its tasks and its data while there is no leader. */
+public final class WorkerNode implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(WorkerNode.class);
+  private static final int SLOTS_PER_IO_THREAD = 2;
+
+  private final Deque<AutoCloseable> resources;
+  private final WorkerServices services;
+  private final LeaderSession session;
+  private final WorkerDescriptor descriptor;
+
+  private WorkerNode(WorkerConfiguration configuration, Deque<AutoCloseable> resources)
+      throws IOException {
+    this.resources = resources;
+    WorkerStateFile stateFile =
+        addResource(
+            new WorkerStateFile(
+                configuration.directory(),
+                configuration.credentials().clusterId(),
+                configuration.nodeId()));
+    services = createServices(configuration, stateFile.getIncarnation());
+    session =
+        new LeaderSession(
+            configuration.nodeId(),
+            configuration.credentials(),
+            configuration.masters(),
+            stateFile,
+            services.eventLoop());
+    addResource(services.eventLoop());
+    addResource(session);
+    TransportServer server =
+        addResource(services.dataTransport().listen(configuration.dataBindAddress(), Map.of()));
+    descriptor = createDescriptor(configuration, server.getPort());
+    session.startSession(new ControlHandler());
+  }
+
+  /**
+   * Starts a worker, which then looks for the leader in the background.
+   *
+   * @throws IOException if the directory is not writable or an address cannot be bound
+   */
+  public static WorkerNode start(WorkerConfiguration configuration) throws IOException {
+    Deque<AutoCloseable> resources = new ArrayDeque<>();
+    try {
+      return new WorkerNode(configuration, resources);
+    } catch (IOException | RuntimeException e) {
+      closeResources(resources);
+      throw e;
+    }
+  }
+
+  public WorkerDescriptor getDescriptor() {
+    return descriptor;
+  }
+
+  /** Returns whether a leader has accepted this worker's registration. */
+  public boolean isRegistered() {
+    return session.isRegistered();
+  }
+
+  private WorkerServices createServices(WorkerConfiguration configuration, long incarnation)
+      throws IOException {
+    Path temporaryDirectory = configuration.directory().resolve("temporary");
+    LocalDisk.deleteRecursively(temporaryDirectory);
+    Files.createDirectories(temporaryDirectory);
+    ObjectStores objectStores = addResource(new ObjectStores());
+    ConnectorContext connectorContext =
+        new ConnectorContext(objectStores, configuration.storageUri(), configuration.environment());
+    int ioThreadCount = Math.ceilDiv(configuration.slotCount(), SLOTS_PER_IO_THREAD);
+    return new WorkerServices(
+        configuration.nodeId(),
+        incarnation,
+        configuration.directory(),
+        temporaryDirectory,
+        new EventLoop("worker-events"),
+        new WorkerDirectory(),
+        addResource(
+            new Transport(
+                configuration.credentials(), configuration.nodeId(), "worker-data", ioThreadCount)),
+        connectorContext,
+        new ConnectorRegistry(connectorContext),
+        new MemoryManager(configuration.getTaskMemoryBytes(), configuration.slotCount()),
+        new JobClassLoaders(objectStores));
+  }
+
+  private WorkerDescriptor createDescriptor(WorkerConfiguration configuration, int dataPort) {
+    NodeAddress dataAddress =
+        configuration
+            .advertisedAddress()
+            .orElse(new NodeAddress(configuration.dataBindAddress().host(), dataPort));
+    return WorkerDescriptor.newBuilder()
+        .setWorkerId(configuration.nodeId())
+        .setIncarnation(services.incarnation())
+        .setRack(configuration.rack())
+        .setDataAddress(dataAddress.toString())
+        .setSlotCount(configuration.slotCount())
+        .setTaskMemoryBytes(configuration.getTaskMemoryBytes())
+        .build();
+  }
+
+  private <T extends AutoCloseable> T addResource(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+
+  /** Stops the tasks and closes all connections. The outputs stay on disk. */
+  @Override
+  public synchronized void close() {
+    closeResources(resources);
+  }
+
+  private static void closeResources(Deque<AutoCloseable> resources) {
+    while (!resources.isEmpty()) {
+      try {
+        resources.pop().close();
+      } catch (Exception e) {
+        logger.warn("Cannot close a part of the worker", e);
+      }
+    }
+  }
+
+  /** Routes the leader's messages to the runtimes. */
+  private final class ControlHandler implements LeaderSession.Handler {
+    @Override
+    public Registration createRegistration() {
+      services.workers().clearIndexes();
+      return Registration.newBuilder()
+          .setWorker(descriptor)
+          .setKnownWorkerCount(services.workers().listAliveWorkers().size())
+          .build();
+    }
+
+    @Override
+    public void handleMessage(MasterMessage message) {
+      switch (message.getKindCase()) {
+        case DIRECTORY_UPDATE -> services.workers().applyUpdate(message.getDirectoryUpdate());
+        case JOB_RETENTION ->
+            message.getJobRetention().getEndedJobIdsList().forEach(this::removeJob);
+        default -> logger.debug("Ignoring a message of kind {}", message.getKindCase());
+      }
+    }
+
+    private void removeJob(String jobId) {
+      services.classLoaders().removeJob(jobId);
+    }
+  }
+}

@@ -1,0 +1,187 @@
+package dev.keelson.worker.control;
+
+import com.google.protobuf.Parser;
+import dev.keelson.protocol.control.Heartbeat;
+import dev.keelson.protocol.control.MasterMessage;
+import dev.keelson.protocol.control.WorkerMessage;
+import dev.keelson.protocol.transport.Connection;
+import dev.keelson.protocol.transport.ConnectionKind;
+import dev.keelson.protocol.transport.FrameHandler;
+import dev.keelson.protocol.transport.HandshakeException;
+import dev.keelson.protocol.transport.NodeAddress;
+import dev.keelson.protocol.transport.Transport;
+import dev.keelson.worker.runtime.EventLoop;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends heartbeats on their own thread and connections. While a leader replies, only it gets them;
+ * otherwise every master does, and whichever replies is reported as a leader.
+ */
+final class LeaderFinder implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(LeaderFinder.class);
+
+  // Time is counted in ticks, so that a pause of this process does not look like a silent leader.
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(125);
+  private static final int HEARTBEAT_TICKS = 4;
+  private static final int SILENT_LEADER_TICKS = 10;
+  private static final int RECONNECT_TICKS = 24;
+  private static final int FAST_SEARCH_TICKS = 80;
+
+  /** Receives each heartbeat reply, on the heartbeat thread. */
+  @FunctionalInterface
+  interface Listener {
+    void handleLeader(NodeAddress address, long epoch);
+  }
+
+  private final EventLoop loop = new EventLoop("worker-heartbeat");
+  private final Transport transport;
+  private final WorkerMessage heartbeat;
+  private final Listener listener;
+  private final List<MasterLink> links;
+  private long highestEpoch;
+  private long tickCount;
+  private long lastReplyTick = -SILENT_LEADER_TICKS;
+
+  LeaderFinder(
+      Transport transport, List<NodeAddress> masters, Heartbeat heartbeat, Listener listener) {
+    this.transport = transport;
+    this.heartbeat = WorkerMessage.newBuilder().setHeartbeat(heartbeat).build();
+    this.listener = listener;
+    this.links = masters.stream().map(MasterLink::new).toList();
+  }
+
+  void startHeartbeats(long initialEpoch) {
+    highestEpoch = initialEpoch;
+    loop.execute(this::handleTick);
+    loop.scheduleRepeatedly(TICK_INTERVAL, this::handleTick);
+  }
+
+  private void handleTick() {
+    boolean isHeartbeatDue = tickCount++ % HEARTBEAT_TICKS == 0;
+    long silentTicks = tickCount - lastReplyTick;
+    boolean isSearching =
+        silentTicks > SILENT_LEADER_TICKS && (silentTicks < FAST_SEARCH_TICKS || isHeartbeatDue);
+    for (MasterLink link : links) {
+      if (link.attempt != null && tickCount - link.lastActivityTick > RECONNECT_TICKS) {
+        link.disconnect();
+      }
+      if (link.attempt == null && isSearching) {
+        link.connect();
+      } else if (link.connection != null && isHeartbeatDue) {
+        link.connection.send(heartbeat);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+  }
+
+  /** The heartbeat connection to one master. Only the heartbeat thread accesses its fields. */
+  private final class MasterLink implements FrameHandler<MasterMessage> {
+    private final NodeAddress address;
+    private @Nullable CompletableFuture<Connection> attempt;
+    private @Nullable Connection connection;
+    private long lastActivityTick;
+    private boolean isLeader;
+    private boolean hasLoggedRefusal;
+
+    MasterLink(NodeAddress address) {
+      this.address = address;
+    }
+
+    void connect() {
+      CompletableFuture<Connection> newAttempt =
+          transport.connect(address, ConnectionKind.HEARTBEAT, this);
+      attempt = newAttempt;
+      lastActivityTick = tickCount;
+      var _ =
+          newAttempt.whenCompleteAsync(
+              (opened, failure) -> handleConnectResult(newAttempt, opened, failure), loop);
+    }
+
+    private void handleConnectResult(
+        CompletableFuture<Connection> finishedAttempt,
+        @Nullable Connection opened,
+        @Nullable Throwable failure) {
+      if (!finishedAttempt.equals(attempt)) {
+        if (opened != null) {
+          opened.close();
+        }
+      } else if (opened != null && opened.isOpen()) {
+        connection = opened;
+        opened.send(heartbeat);
+      } else {
+        attempt = null;
+        if (failure instanceof HandshakeException && !hasLoggedRefusal) {
+          hasLoggedRefusal = true;
+          logger.error("Cannot join the cluster: {}", failure.getMessage());
+        }
+      }
+    }
+
+    void disconnect() {
+      if (attempt != null) {
+        attempt.cancel(false);
+      }
+      if (connection != null) {
+        connection.close();
+      }
+      if (isLeader) {
+        lastReplyTick = Math.min(lastReplyTick, tickCount - SILENT_LEADER_TICKS);
+      }
+      attempt = null;
+      connection = null;
+      isLeader = false;
+    }
+
+    @Override
+    public Parser<MasterMessage> getHeaderParser() {
+      return MasterMessage.parser();
+    }
+
+    @Override
+    public void handleFrame(Connection source, MasterMessage message, ByteBuf payload) {
+      loop.execute(
+          () -> {
+            if (source.equals(connection)) {
+              handleReply(message);
+            }
+          });
+    }
+
+    private void handleReply(MasterMessage message) {
+      if (!message.hasHeartbeat() || message.getEpoch() < highestEpoch) {
+        disconnect();
+        return;
+      }
+      for (MasterLink link : links) {
+        if (!link.equals(this)) {
+          link.disconnect();
+        }
+      }
+      isLeader = true;
+      highestEpoch = message.getEpoch();
+      lastActivityTick = tickCount;
+      lastReplyTick = tickCount;
+      listener.handleLeader(address, highestEpoch);
+    }
+
+    @Override
+    public void handleClose(Connection source, @Nullable Throwable cause) {
+      loop.execute(
+          () -> {
+            if (source.equals(connection)) {
+              disconnect();
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,180 @@
+package dev.keelson.worker.control;
+
+import com.google.protobuf.Parser;
+import dev.keelson.protocol.control.Heartbeat;
+import dev.keelson.protocol.control.MasterMessage;
+import dev.keelson.protocol.control.Registration;
+import dev.keelson.protocol.control.WorkerMessage;
+import dev.keelson.protocol.transport.ClusterCredentials;
+import dev.keelson.protocol.transport.Connection;
+import dev.keelson.protocol.transport.ConnectionKind;
+import dev.keelson.protocol.transport.FrameHandler;
+import dev.keelson.protocol.transport.NodeAddress;
+import dev.keelson.protocol.transport.Transport;
+import dev.keelson.worker.runtime.EventLoop;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The control connection to the current leader. It registers again after every reconnection, so a
+ * message that is sent without a leader is dropped. Belongs to the event loop.
+ */
+public final class LeaderSession implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(LeaderSession.class);
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+
+  /** The worker's side of the control protocol. Called on the event loop. */
+  public interface Handler {
+    /** Returns the worker's complete state. */
+    Registration createRegistration();
+
+    /** Handles a message whose epoch is the highest that this worker has seen. */
+    void handleMessage(MasterMessage message);
+  }
+
+  private final EventLoop loop;
+  private final WorkerStateFile stateFile;
+  private final Transport transport;
+  private final LeaderFinder finder;
+  private @Nullable Handler handler;
+  private @Nullable ControlLink link;
+  private volatile boolean isRegistered;
+
+  public LeaderSession(
+      String workerId,
+      ClusterCredentials credentials,
+      List<NodeAddress> masters,
+      WorkerStateFile stateFile,
+      EventLoop loop) {
+    this.loop = loop;
+    this.stateFile = stateFile;
+    this.transport = new Transport(credentials, workerId, "worker-control", 1);
+    Heartbeat heartbeat =
+        Heartbeat.newBuilder()
+            .setWorkerId(workerId)
+            .setIncarnation(stateFile.getIncarnation())
+            .build();
+    this.finder =
+        new LeaderFinder(
+            transport,
+            masters,
+            heartbeat,
+            (address, epoch) -> loop.execute(() -> handleLeader(address, epoch)));
+  }
+
+  /** Starts to look for the leader. Called once, before the event loop uses this session. */
+  public void startSession(Handler messageHandler) {
+    handler = messageHandler;
+    finder.startHeartbeats(stateFile.getHighestEpoch());
+  }
+
+  /** Returns whether a leader has answered the current registration. Any thread may call it. */
+  public boolean isRegistered() {
+    return isRegistered;
+  }
+
+  public void sendMessage(WorkerMessage message) {
+    if (link != null && link.connection != null) {
+      link.connection.send(message);
+    }
+  }
+
+  private void handleLeader(NodeAddress address, long epoch) {
+    if (handler == null || !stateFile.acceptEpoch(epoch) || (link != null && link.epoch == epoch)) {
+      return;
+    }
+    disconnect();
+    ControlLink newLink = new ControlLink(epoch, handler);
+    link = newLink;
+    CompletableFuture<Connection> attempt =
+        transport.connect(address, ConnectionKind.CONTROL, newLink);
+    loop.scheduleOnce(CONNECT_TIMEOUT, () -> attempt.cancel(false));
+    var _ =
+        attempt.whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                newLink.runIfCurrent(this::disconnect);
+              }
+            });
+  }
+
+  private void disconnect() {
+    if (link != null && link.connection != null) {
+      logger.info("Disconnected from the leader of epoch {}", link.epoch);
+      link.connection.close();
+    }
+    link = null;
+    isRegistered = false;
+  }
+
+  @Override
+  public void close() {
+    finder.close();
+    transport.close();
+  }
+
+  private final class ControlLink implements FrameHandler<MasterMessage> {
+    private final long epoch;
+    private final Handler messageHandler;
+    private @Nullable Connection connection;
+
+    ControlLink(long epoch, Handler messageHandler) {
+      this.epoch = epoch;
+      this.messageHandler = messageHandler;
+    }
+
+    void runIfCurrent(Runnable event) {
+      loop.execute(
+          () -> {
+            if (equals(link)) {
+              event.run();
+            }
+          });
+    }
+
+    @Override
+    public Parser<MasterMessage> getHeaderParser() {
+      return MasterMessage.parser();
+    }
+
+    @Override
+    public void handleOpen(Connection opened) {
+      loop.execute(
+          () -> {
+            if (!equals(link)) {
+              opened.close();
+              return;
+            }
+            logger.info("Registering with {}, the leader of epoch {}", opened.getPeerId(), epoch);
+            opened.send(
+                WorkerMessage.newBuilder()
+                    .setRegistration(messageHandler.createRegistration())
+                    .build());
+            connection = opened;
+          });
+    }
+
+    @Override
+    public void handleFrame(Connection source, MasterMessage message, ByteBuf payload) {
+      runIfCurrent(
+          () -> {
+            if (message.hasRedirect() || !stateFile.acceptEpoch(message.getEpoch())) {
+              disconnect();
+            } else {
+              isRegistered = true;
+              messageHandler.handleMessage(message);
+            }
+          });
+    }
+
+    @Override
+    public void handleClose(Connection source, @Nullable Throwable cause) {
+      runIfCurrent(LeaderSession.this::disconnect);
+    }
+  }
+}

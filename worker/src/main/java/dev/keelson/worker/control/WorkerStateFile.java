@@ -1,0 +1,137 @@
+package dev.keelson.worker.control;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.storage.LocalFiles;
+import dev.keelson.worker.runtime.LocalDisk;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Properties;
+
+/**
+ * The identity, incarnation and highest epoch that a worker keeps across restarts. It locks the
+ * worker's directory while it is open. Not thread-safe.
+ */
+public final class WorkerStateFile implements AutoCloseable {
+  private static final String FORMAT_VERSION = "1";
+  private static final String INCARNATION = "incarnation";
+  private static final String HIGHEST_EPOCH = "highest-epoch";
+
+  private final Path directory;
+  private final Path file;
+  private final FileChannel lockFile;
+  private final Properties properties = new Properties();
+  private long highestEpoch;
+
+  /** Opens or creates the state in {@code directory}, and starts a new incarnation. */
+  public WorkerStateFile(Path directory, String clusterId, String workerId) throws IOException {
+    this.directory = directory;
+    this.file = directory.resolve("worker.properties");
+    LocalFiles.createDirectories(directory);
+    lockFile =
+        FileChannel.open(
+            directory.resolve("worker.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      lockDirectory();
+      if (Files.exists(file)) {
+        try (InputStream input = Files.newInputStream(file)) {
+          properties.load(input);
+        }
+      }
+      requireProperty("format-version", FORMAT_VERSION);
+      requireProperty("cluster-id", clusterId);
+      requireProperty("worker-id", workerId);
+      highestEpoch = getLongProperty(HIGHEST_EPOCH);
+      // The clock keeps incarnations increasing when the worker returns with an empty disk.
+      long incarnation = Math.max(getIncarnation() + 1, System.currentTimeMillis());
+      properties.setProperty(INCARNATION, Long.toString(incarnation));
+      storeProperties();
+    } catch (IOException | RuntimeException e) {
+      lockFile.close();
+      throw e;
+    }
+  }
+
+  public long getIncarnation() {
+    return getLongProperty(INCARNATION);
+  }
+
+  public long getHighestEpoch() {
+    return highestEpoch;
+  }
+
+  /**
+   * Returns whether {@code epoch} is at least the highest epoch, after persisting it.
+   *
+   * <p>Invariant: the highest epoch never decreases, including across restarts; otherwise a
+   * restarted worker would obey a deposed leader.
+   */
+  public boolean acceptEpoch(long epoch) {
+    if (epoch > highestEpoch) {
+      properties.setProperty(HIGHEST_EPOCH, Long.toString(epoch));
+      try {
+        storeProperties();
+      } catch (IOException e) {
+        throw LocalDisk.createFailure("write", file, e);
+      }
+      highestEpoch = epoch;
+    }
+    return epoch == highestEpoch;
+  }
+
+  private void lockDirectory() throws IOException {
+    String message = "Directory %s is in use by another worker".formatted(directory);
+    try {
+      if (lockFile.tryLock() == null) {
+        throw new KeelsonException(ErrorCode.INVALID_OPTION, message);
+      }
+    } catch (OverlappingFileLockException e) {
+      throw new KeelsonException(ErrorCode.INVALID_OPTION, message, e);
+    }
+  }
+
+  private void requireProperty(String key, String expectedValue) {
+    Object storedValue = properties.putIfAbsent(key, expectedValue);
+    if (storedValue != null && !storedValue.equals(expectedValue)) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_OPTION,
+          "%s has %s '%s'; expected '%s'".formatted(file, key, storedValue, expectedValue));
+    }
+  }
+
+  private long getLongProperty(String key) {
+    String value = properties.getProperty(key, "0");
+    try {
+      return Long.parseLong(value);
+    } catch (NumberFormatException e) {
+      throw new KeelsonException(
+          ErrorCode.CORRUPT_DATA,
+          "%s has %s '%s'; expected an integer".formatted(file, key, value),
+          e);
+    }
+  }
+
+  private void storeProperties() throws IOException {
+    Path temporaryFile = directory.resolve("worker.properties.tmp");
+    try (OutputStream output = Files.newOutputStream(temporaryFile)) {
+      properties.store(output, null);
+    }
+    try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
+      channel.force(true);
+    }
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    LocalFiles.syncDirectory(directory);
+  }
+
+  @Override
+  public void close() throws IOException {
+    lockFile.close();
+  }
+}

@@ -1,0 +1,65 @@
+package dev.keelson.worker.runtime;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** File operations in the worker's directory. */
+public final class LocalDisk {
+  private static final Logger logger = LoggerFactory.getLogger(LocalDisk.class);
+
+  /** The JDK copies a heap buffer through a cached direct buffer of the size of each call. */
+  private static final int MAX_TRANSFER_BYTES = 256 << 10;
+
+  private LocalDisk() {}
+
+  /** Returns the error for a failed {@code operation}, such as "write", on {@code path}. */
+  public static KeelsonException createFailure(String operation, Path path, IOException cause) {
+    return new KeelsonException(
+        ErrorCode.LOCAL_DISK_FAILURE, "Cannot %s %s: %s".formatted(operation, path, cause), cause);
+  }
+
+  /** Appends {@code bytes[offset..offset + length)} at the channel's position. */
+  public static void writeFully(FileChannel channel, byte[] bytes, int offset, int length)
+      throws IOException {
+    for (int position = offset; position < offset + length; ) {
+      int count = Math.min(MAX_TRANSFER_BYTES, offset + length - position);
+      position += channel.write(ByteBuffer.wrap(bytes, position, count));
+    }
+  }
+
+  /** Fills the remainder of {@code destination} from {@code position}. */
+  public static void readFully(FileChannel channel, long position, ByteBuffer destination)
+      throws IOException {
+    long start = position - destination.position();
+    while (destination.hasRemaining()) {
+      if (channel.read(destination, start + destination.position()) < 0) {
+        throw new EOFException("the file ends before byte " + (start + destination.limit()));
+      }
+    }
+  }
+
+  /** Deletes a file or a directory tree. A failure is logged, since it only wastes space. */
+  public static void deleteRecursively(Path root) {
+    try (Stream<Path> paths = Files.walk(root)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.deleteIfExists(path);
+      }
+    } catch (NoSuchFileException e) {
+      logger.debug("{} is already deleted", root);
+    } catch (IOException | UncheckedIOException e) {
+      logger.warn("Cannot delete {}: {}", root, e.toString());
+    }
+  }
+}

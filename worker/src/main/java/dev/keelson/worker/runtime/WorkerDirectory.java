@@ -1,0 +1,63 @@
+package dev.keelson.worker.runtime;
+
+import dev.keelson.protocol.control.DirectoryUpdate;
+import dev.keelson.protocol.control.WorkerState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster's workers as the leader last described them. It stays usable without a leader. Any
+ * thread may look a worker up by id; everything else belongs to the event loop.
+ */
+public final class WorkerDirectory {
+  private final Map<String, DirectoryUpdate.Entry> entriesById = new ConcurrentHashMap<>();
+  private final Map<Integer, String> idsByIndex = new TreeMap<>();
+
+  /** Forgets the worker indexes, which are valid only within one registration. */
+  public void clearIndexes() {
+    idsByIndex.clear();
+  }
+
+  public void applyUpdate(DirectoryUpdate update) {
+    for (DirectoryUpdate.Entry entry : update.getEntriesList()) {
+      entriesById.put(entry.getWorker().getWorkerId(), entry);
+      idsByIndex.put(entry.getWorkerIndex(), entry.getWorker().getWorkerId());
+    }
+  }
+
+  public DirectoryUpdate.@Nullable Entry findEntry(String workerId) {
+    return entriesById.get(workerId);
+  }
+
+  public boolean isAlive(String workerId) {
+    DirectoryUpdate.Entry entry = entriesById.get(workerId);
+    return entry != null && entry.getState() == WorkerState.ALIVE;
+  }
+
+  /** Returns the ids of the known workers among {@code workerIndexes}. */
+  public List<String> resolveIndexes(List<Integer> workerIndexes) {
+    return workerIndexes.stream().map(idsByIndex::get).filter(Objects::nonNull).toList();
+  }
+
+  /** Returns the indexes that the current leader gave to the workers among {@code workerIds}. */
+  public List<Integer> getIndexes(List<String> workerIds) {
+    List<Integer> indexes = new ArrayList<>();
+    for (String workerId : workerIds) {
+      DirectoryUpdate.Entry entry = entriesById.get(workerId);
+      if (entry != null && workerId.equals(idsByIndex.get(entry.getWorkerIndex()))) {
+        indexes.add(entry.getWorkerIndex());
+      }
+    }
+    return indexes;
+  }
+
+  /** Returns the ALIVE workers in an order that all workers with the same directory share. */
+  public List<String> listAliveWorkers() {
+    return entriesById.keySet().stream().filter(this::isAlive).sorted().toList();
+  }
+}

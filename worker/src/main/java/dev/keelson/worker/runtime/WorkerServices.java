@@ -1,0 +1,27 @@
+package dev.keelson.worker.runtime;
+
+import dev.keelson.api.connector.ConnectorContext;
+import dev.keelson.connectors.ConnectorRegistry;
+import dev.keelson.execution.memory.MemoryManager;
+import dev.keelson.protocol.transport.Transport;
+import java.nio.file.Path;
+
+/**
+ * What the batch and stream runtimes of one worker share.
+ *
+ * @param directory the worker's local directory; each runtime uses its own subdirectories
+ * @param temporaryDirectory for spill files; it is emptied at every start
+ * @param dataTransport opens connections to other workers
+ */
+public record WorkerServices(
+    String workerId,
+    long incarnation,
+    Path directory,
+    Path temporaryDirectory,
+    EventLoop eventLoop,
+    WorkerDirectory workers,
+    Transport dataTransport,
+    ConnectorContext connectorContext,
+    ConnectorRegistry connectors,
+    MemoryManager memoryManager,
+    JobClassLoaders classLoaders) {}
