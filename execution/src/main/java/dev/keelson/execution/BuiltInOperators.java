@@ -4,6 +4,9 @@ import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.execution.expression.ExpandOperator;
+import dev.keelson.execution.expression.ProjectOperator;
+import dev.keelson.execution.expression.ValuesOperator;
 import dev.keelson.execution.join.SharedJoinBuilds;
 import dev.keelson.protocol.plan.PlanNode;
 import java.util.List;
@@ -28,6 +31,9 @@ final class BuiltInOperators {
     OperatorContext context = specification.context();
     BatchConsumer output = specification.output();
     return switch (node.getKindCase()) {
+      case VALUES -> new ValuesOperator(node.getValues(), specification.outputTypes(), output);
+      case PROJECT -> new ProjectOperator(node.getProject(), context, output);
+      case EXPAND -> new ExpandOperator(node.getExpand(), context, output);
       case UNION -> (_, batch) -> output.addBatch(batch);
 
       default ->

@@ -1,0 +1,80 @@
+package dev.keelson.execution.expression;
+
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnLayout;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.LongColumn;
+import java.util.List;
+
+/** CASE. A condition or a result cannot fail for a row that does not reach it. */
+final class CaseEvaluator extends Evaluator {
+  private final DataType type;
+  private final List<Evaluator> arguments;
+
+  /** Takes condition and result pairs, then the default. */
+  CaseEvaluator(DataType type, List<Evaluator> arguments) {
+    this.type = type;
+    this.arguments = arguments;
+  }
+
+  @Override
+  Column computeColumn(Scope scope) {
+    if (arguments.size() == 3 && type.getLayout() == ColumnLayout.LONG) {
+      LongColumn condition = (LongColumn) scope.evaluate(arguments.get(0));
+      if (scope.canSpeculate(arguments.get(1)) && scope.canSpeculate(arguments.get(2))) {
+        return blendColumns(
+            condition.getValues(),
+            (LongColumn) scope.evaluate(arguments.get(1)),
+            (LongColumn) scope.evaluate(arguments.get(2)));
+      }
+    }
+    return mergeBranches(scope);
+  }
+
+  private Column mergeBranches(Scope scope) {
+    int rowCount = scope.getRowCount();
+    Selection undecided = new Selection(scope, new int[rowCount]);
+    int[] branchRows = new int[rowCount];
+    BranchMerger merger = new BranchMerger(type, rowCount);
+    for (int index = 0; index + 1 < arguments.size() && undecided.getCount() > 0; index += 2) {
+      int count = undecided.removeTrueRows(undecided.evaluate(arguments.get(index)), branchRows);
+      if (count == rowCount) {
+        return scope.evaluate(arguments.get(index + 1));
+      }
+      if (count > 0) {
+        merger.addBranch(scope, arguments.get(index + 1), branchRows, count);
+      }
+    }
+    if (undecided.getCount() == rowCount) {
+      return scope.evaluate(arguments.getLast());
+    }
+    if (undecided.getCount() > 0) {
+      merger.addBranch(scope, arguments.getLast(), undecided.getRowIndexes(), undecided.getCount());
+    }
+    return merger.buildColumn();
+  }
+
+  private static LongColumn blendColumns(long[] flags, LongColumn ifTrue, LongColumn ifFalse) {
+    int rowCount = ifTrue.getRowCount();
+    long[] trueValues = ifTrue.getValues();
+    long[] falseValues = ifFalse.getValues();
+    long[] values = new long[rowCount];
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      long mask = -flags[rowIndex];
+      values[rowIndex] = (trueValues[rowIndex] & mask) | (falseValues[rowIndex] & ~mask);
+    }
+    if (ifTrue.getNulls() == null && ifFalse.getNulls() == null) {
+      return new LongColumn(rowCount, values, null);
+    }
+    boolean[] nulls = new boolean[rowCount];
+    boolean hasNull = false;
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      boolean isTrue = flags[rowIndex] != 0;
+      boolean isTrueNull = ifTrue.isNull(rowIndex);
+      boolean isFalseNull = ifFalse.isNull(rowIndex);
+      nulls[rowIndex] = (isTrue & isTrueNull) | (!isTrue & isFalseNull);
+      hasNull |= nulls[rowIndex];
+    }
+    return new LongColumn(rowCount, values, hasNull ? nulls : null);
+  }
+}

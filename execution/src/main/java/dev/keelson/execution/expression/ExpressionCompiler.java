@@ -1,0 +1,194 @@
+package dev.keelson.execution.expression;
+
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.RowBatches;
+import dev.keelson.execution.expression.function.CallSignature;
+import dev.keelson.execution.expression.function.FunctionLibrary;
+import dev.keelson.execution.expression.function.Kernel;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.Call;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.Literal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds expressions to precompiled kernels. It folds constants, and equal subexpressions become one
+ * node that a batch computes once.
+ *
+ * <p>The methods throw a {@link KeelsonException} with {@code UNSUPPORTED} for an unknown function
+ * or signature. An error in a constant, such as {@code 1 / 0}, is raised only if a row reaches it.
+ */
+public final class ExpressionCompiler {
+  private final ClassLoader userClassLoader;
+  private final Map<Expression, Evaluator> sharedEvaluators = new HashMap<>();
+
+  /** The number of nondeterministic calls compiled so far. */
+  private int nondeterministicCallCount;
+
+  public ExpressionCompiler(ClassLoader userClassLoader) {
+    this.userClassLoader = userClassLoader;
+  }
+
+  public Filter compileFilter(Expression condition) {
+    List<Evaluator> conjuncts = new ArrayList<>();
+    addConjuncts(condition, conjuncts);
+    return new Filter(conjuncts);
+  }
+
+  public Projection compileProjection(List<Expression> expressions) {
+    return new Projection(compileExpressions(expressions));
+  }
+
+  /** Returns the value of {@code expression} if it is constant and does not fail. */
+  public Optional<Literal> evaluateConstant(Expression expression) {
+    return compileExpression(expression) instanceof Evaluator.Constant constant
+        ? Optional.of(Literals.createLiteral(constant.getValue(), 0))
+        : Optional.empty();
+  }
+
+  private void addConjuncts(Expression condition, List<Evaluator> conjuncts) {
+    Call call = condition.getCall();
+    if (call.getFunctionName().equals("and") && call.getArgumentsCount() > 0) {
+      call.getArgumentsList().forEach(argument -> addConjuncts(argument, conjuncts));
+    } else {
+      conjuncts.add(compileExpression(condition));
+    }
+  }
+
+  private List<Evaluator> compileExpressions(List<Expression> expressions) {
+    List<Evaluator> evaluators = new ArrayList<>(expressions.size());
+    for (Expression expression : expressions) {
+      evaluators.add(compileExpression(expression));
+    }
+    return evaluators;
+  }
+
+  private Evaluator compileExpression(Expression expression) {
+    Evaluator shared = sharedEvaluators.get(expression);
+    if (shared != null) {
+      return shared;
+    }
+    int previousCallCount = nondeterministicCallCount;
+    DataType type = TypeCodec.decodeType(expression.getType());
+    Evaluator evaluator =
+        switch (expression.getKindCase()) {
+          case COLUMN_INDEX -> new Evaluator.ColumnReference(expression.getColumnIndex());
+          case CALL -> compileCall(expression.getCall(), type);
+          case LITERAL, KIND_NOT_SET ->
+              new Evaluator.Constant(Literals.createColumn(expression.getLiteral(), type, 1));
+        };
+    if (nondeterministicCallCount == previousCallCount) {
+      sharedEvaluators.put(expression, evaluator);
+    }
+    return evaluator;
+  }
+
+  private Evaluator compileCall(Call call, DataType type) {
+    List<Evaluator> operands = compileExpressions(call.getArgumentsList());
+    List<DataType> types = new ArrayList<>();
+    for (Expression argument : call.getArgumentsList()) {
+      types.add(TypeCodec.decodeType(argument.getType()));
+    }
+    String name = call.getFunctionName();
+    if (!FunctionLibrary.isDeterministic(call)) {
+      nondeterministicCallCount++;
+      CallSignature signature = createSignature(name, type, operands, types);
+      Kernel kernel =
+          call.getClassName().isEmpty()
+              ? FunctionLibrary.bindFunction(signature)
+              : FunctionLibrary.bindUserFunction(signature, call.getClassName(), userClassLoader);
+      return new CallEvaluator(name, kernel, operands, false);
+    }
+    Evaluator evaluator =
+        switch (name) {
+          case "and", "or" -> compileLogical(name.equals("and"), operands);
+          case "case" -> new CaseEvaluator(type, operands);
+          case "coalesce" -> compileCoalesce(type, operands);
+          case "nullif" -> compileNullIf(type, operands, types);
+          case "in" -> compileIn(operands, types);
+          default -> bindCall(name, type, operands, types);
+        };
+    return areConstant(operands) ? foldConstant(evaluator) : evaluator;
+  }
+
+  private static Evaluator compileLogical(boolean isAnd, List<Evaluator> operands) {
+    return operands.isEmpty()
+        ? new Evaluator.Constant(ColumnValues.createConstant(DataType.BOOLEAN, isAnd, 1))
+        : new LogicalEvaluator(isAnd, operands);
+  }
+
+  private static Evaluator compileCoalesce(DataType type, List<Evaluator> operands) {
+    Evaluator result = operands.getLast();
+    for (int index = operands.size() - 2; index >= 0; index--) {
+      result = new CoalesceEvaluator(type, operands.get(index), result);
+    }
+    return result;
+  }
+
+  private static Evaluator compileNullIf(
+      DataType type, List<Evaluator> operands, List<DataType> types) {
+    Evaluator isEqual = bindCall("equal", DataType.BOOLEAN, operands, types);
+    Evaluator nullValue = new Evaluator.Constant(RowBatches.createNullColumn(type.getLayout(), 1));
+    Evaluator value = bindCall("cast", type, operands.subList(0, 1), types.subList(0, 1));
+    return new CaseEvaluator(type, List.of(isEqual, nullValue, value));
+  }
+
+  private static Evaluator compileIn(List<Evaluator> operands, List<DataType> types) {
+    if (areConstant(operands.subList(1, operands.size()))) {
+      return bindCall("in", DataType.BOOLEAN, operands, types);
+    }
+    List<Evaluator> comparisons = new ArrayList<>();
+    for (int index = 1; index < operands.size(); index++) {
+      comparisons.add(
+          bindCall(
+              "equal",
+              DataType.BOOLEAN,
+              List.of(operands.getFirst(), operands.get(index)),
+              List.of(types.getFirst(), types.get(index))));
+    }
+    return new LogicalEvaluator(false, comparisons);
+  }
+
+  private static Evaluator bindCall(
+      String name, DataType type, List<Evaluator> operands, List<DataType> types) {
+    Kernel kernel = FunctionLibrary.bindFunction(createSignature(name, type, operands, types));
+    return kernel == Kernel.IDENTITY
+        ? operands.getFirst()
+        : new CallEvaluator(name, kernel, operands, true);
+  }
+
+  private static CallSignature createSignature(
+      String name, DataType type, List<Evaluator> operands, List<DataType> types) {
+    List<@Nullable Column> constants = new ArrayList<>();
+    for (Evaluator operand : operands) {
+      constants.add(operand instanceof Evaluator.Constant constant ? constant.getValue() : null);
+    }
+    return new CallSignature(name, type, types, constants);
+  }
+
+  private static boolean areConstant(List<Evaluator> operands) {
+    for (Evaluator operand : operands) {
+      if (!(operand instanceof Evaluator.Constant)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static Evaluator foldConstant(Evaluator evaluator) {
+    try {
+      return new Evaluator.Constant(new Scope(new RowBatch(1)).evaluate(evaluator));
+    } catch (KeelsonException _) {
+      return evaluator;
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package dev.keelson.execution.expression;
+
+import dev.keelson.columnar.RowBatch;
+import java.util.List;
+
+/** A compiled condition. Not thread-safe. */
+public final class Filter {
+  private final List<Evaluator> conjuncts;
+
+  Filter(List<Evaluator> conjuncts) {
+    this.conjuncts = conjuncts;
+  }
+
+  /**
+   * Writes the ascending indexes of the rows whose condition is true and returns their count.
+   *
+   * @param selectedRowIndexes has at least one element per row of {@code batch}
+   */
+  public int selectRows(RowBatch batch, int[] selectedRowIndexes) {
+    return selectRows(new Scope(batch), selectedRowIndexes);
+  }
+
+  int selectRows(Scope scope, int[] selectedRowIndexes) {
+    Selection selection = new Selection(scope, selectedRowIndexes);
+    for (Evaluator conjunct : conjuncts) {
+      if (selection.getCount() == 0) {
+        break;
+      }
+      selection.retainTrueRows(selection.evaluate(conjunct));
+    }
+    return selection.getCount();
+  }
+}

@@ -1,0 +1,91 @@
+package dev.keelson.execution.expression;
+
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.LongColumn;
+import java.util.List;
+
+/** Three-valued AND or OR. The right operand cannot fail for rows that the left one decides. */
+final class LogicalEvaluator extends Evaluator {
+  private final boolean isAnd;
+  private final List<Evaluator> operands;
+
+  LogicalEvaluator(boolean isAnd, List<Evaluator> operands) {
+    this.isAnd = isAnd;
+    this.operands = operands;
+  }
+
+  @Override
+  boolean isSpeculative(Scope scope) {
+    for (Evaluator operand : operands) {
+      if (!scope.canSpeculate(operand)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  Column computeColumn(Scope scope) {
+    LongColumn result = (LongColumn) scope.evaluate(operands.getFirst());
+    for (Evaluator operand : operands.subList(1, operands.size())) {
+      LongColumn right =
+          scope.canSpeculate(operand)
+              ? (LongColumn) scope.evaluate(operand)
+              : evaluateUndecidedRows(scope, result, operand);
+      result = combineOperands(result, right);
+    }
+    return result;
+  }
+
+  /** Returns {@code operand}, with false in the rows that {@code left} decides. */
+  private LongColumn evaluateUndecidedRows(Scope scope, LongColumn left, Evaluator operand) {
+    int rowCount = scope.getRowCount();
+    long[] leftValues = left.getValues();
+    long undecidedValue = isAnd ? 1 : 0;
+    int[] rowIndexes = new int[rowCount];
+    int count = 0;
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      rowIndexes[count] = rowIndex;
+      count += leftValues[rowIndex] == undecidedValue || left.isNull(rowIndex) ? 1 : 0;
+    }
+    if (count == rowCount) {
+      return (LongColumn) scope.evaluate(operand);
+    }
+    BranchMerger merger = new BranchMerger(DataType.BOOLEAN, rowCount);
+    if (count > 0) {
+      merger.addBranch(scope, operand, rowIndexes, count);
+    }
+    return (LongColumn) merger.buildColumn();
+  }
+
+  private LongColumn combineOperands(LongColumn left, LongColumn right) {
+    int rowCount = left.getRowCount();
+    long[] leftValues = left.getValues();
+    long[] rightValues = right.getValues();
+    long[] values = new long[rowCount];
+    if (isAnd) {
+      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+        values[rowIndex] = leftValues[rowIndex] & rightValues[rowIndex];
+      }
+    } else {
+      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+        values[rowIndex] = leftValues[rowIndex] | rightValues[rowIndex];
+      }
+    }
+    if (left.getNulls() == null && right.getNulls() == null) {
+      return new LongColumn(rowCount, values, null);
+    }
+    long decidingValue = isAnd ? 0 : 1;
+    boolean[] nulls = new boolean[rowCount];
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      boolean isLeftNull = left.isNull(rowIndex);
+      boolean isRightNull = right.isNull(rowIndex);
+      boolean isDecided =
+          (!isLeftNull && leftValues[rowIndex] == decidingValue)
+              || (!isRightNull && rightValues[rowIndex] == decidingValue);
+      nulls[rowIndex] = (isLeftNull || isRightNull) && !isDecided;
+    }
+    return new LongColumn(rowCount, values, nulls);
+  }
+}

@@ -1,0 +1,79 @@
+package dev.keelson.execution.expression;
+
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.RowBatch;
+import java.util.IdentityHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows that an expression is evaluated for, and the results computed for them so far. A
+ * conditional evaluates a branch in a child scope, so an excluded row cannot raise an error. A
+ * child gathers only the columns that it reads.
+ */
+final class Scope {
+  private static final int[] NO_ROW_INDEXES = {};
+
+  private final RowBatch batch;
+  private final @Nullable Scope parent;
+  private final int[] parentRowIndexes;
+  private final int rowCount;
+  private final IdentityHashMap<Evaluator, Column> results = new IdentityHashMap<>();
+
+  Scope(RowBatch batch) {
+    this(batch, null, NO_ROW_INDEXES, batch.getRowCount());
+  }
+
+  private Scope(RowBatch batch, @Nullable Scope parent, int[] parentRowIndexes, int rowCount) {
+    this.batch = batch;
+    this.parent = parent;
+    this.parentRowIndexes = parentRowIndexes;
+    this.rowCount = rowCount;
+  }
+
+  int getRowCount() {
+    return rowCount;
+  }
+
+  /**
+   * Returns the scope of the ascending rows {@code rowIndexes[0..count)}, which must not change
+   * while it is in use.
+   */
+  Scope selectRows(int[] rowIndexes, int count) {
+    return count == rowCount ? this : new Scope(batch, this, rowIndexes, count);
+  }
+
+  Column evaluate(Evaluator evaluator) {
+    Column result = findResult(evaluator);
+    if (result == null) {
+      result = evaluator.computeColumn(this);
+      if (!(evaluator instanceof Evaluator.Constant)) {
+        results.put(evaluator, result);
+      }
+    }
+    return result;
+  }
+
+  /** Returns whether {@code evaluator} is cheap and cannot fail for any row of this scope. */
+  boolean canSpeculate(Evaluator evaluator) {
+    return results.containsKey(evaluator) || evaluator.isSpeculative(this);
+  }
+
+  Column readInput(int columnIndex) {
+    return parent == null
+        ? batch.getColumn(columnIndex)
+        : parent.readInput(columnIndex).gather(parentRowIndexes, 0, rowCount);
+  }
+
+  private @Nullable Column findResult(Evaluator evaluator) {
+    Column result = results.get(evaluator);
+    if (result != null || parent == null) {
+      return result;
+    }
+    result = parent.findResult(evaluator);
+    if (result != null) {
+      result = result.gather(parentRowIndexes, 0, rowCount);
+      results.put(evaluator, result);
+    }
+    return result;
+  }
+}

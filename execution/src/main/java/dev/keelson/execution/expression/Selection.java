@@ -1,0 +1,95 @@
+package dev.keelson.execution.expression;
+
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.LongColumn;
+
+/** The rows of a scope that a conditional has not yet decided, in ascending order. */
+final class Selection {
+  /** Below one selected row in this many, gathering is cheaper than evaluating every row. */
+  private static final int SPECULATION_RATIO = 8;
+
+  private final Scope scope;
+  private final int[] rowIndexes;
+  private int count;
+
+  /** Whether {@code rowIndexes} is filled; until then every row is selected. */
+  private boolean isMaterialized;
+
+  /** Selects every row. {@code rowIndexes} is a buffer with an element for each. */
+  Selection(Scope scope, int[] rowIndexes) {
+    this.scope = scope;
+    this.rowIndexes = rowIndexes;
+    this.count = scope.getRowCount();
+  }
+
+  /**
+   * An expression's values for the selected rows.
+   *
+   * @param isDense true if {@code column} has every row of the scope, false if only selected rows
+   */
+  record Values(Column column, boolean isDense) {}
+
+  static Values evaluateRows(Scope scope, Evaluator evaluator, int[] rowIndexes, int count) {
+    int rowCount = scope.getRowCount();
+    boolean isDense =
+        count == rowCount
+            || (count >= rowCount / SPECULATION_RATIO && scope.canSpeculate(evaluator));
+    Scope evaluationScope = isDense ? scope : scope.selectRows(rowIndexes, count);
+    return new Values(evaluationScope.evaluate(evaluator), isDense);
+  }
+
+  int getCount() {
+    return count;
+  }
+
+  int[] getRowIndexes() {
+    if (!isMaterialized) {
+      for (int index = 0; index < count; index++) {
+        rowIndexes[index] = index;
+      }
+      isMaterialized = true;
+    }
+    return rowIndexes;
+  }
+
+  Values evaluate(Evaluator evaluator) {
+    return evaluateRows(scope, evaluator, rowIndexes, count);
+  }
+
+  /** Keeps the rows whose {@code condition} is true. */
+  void retainTrueRows(Values condition) {
+    long[] flags = ((LongColumn) condition.column()).getValues();
+    int keptCount = 0;
+    if (!isMaterialized) {
+      for (int rowIndex = 0; rowIndex < count; rowIndex++) {
+        rowIndexes[keptCount] = rowIndex;
+        keptCount += (int) flags[rowIndex];
+      }
+      isMaterialized = true;
+    } else {
+      boolean isDense = condition.isDense();
+      for (int index = 0; index < count; index++) {
+        int rowIndex = rowIndexes[index];
+        rowIndexes[keptCount] = rowIndex;
+        keptCount += (int) flags[isDense ? rowIndex : index];
+      }
+    }
+    count = keptCount;
+  }
+
+  /** Moves the rows whose {@code condition} is true to {@code removedRows}; returns their count. */
+  int removeTrueRows(Values condition, int[] removedRows) {
+    long[] flags = ((LongColumn) condition.column()).getValues();
+    int[] rows = getRowIndexes();
+    boolean isDense = condition.isDense();
+    int removedCount = 0;
+    for (int index = 0; index < count; index++) {
+      int rowIndex = rows[index];
+      rows[index - removedCount] = rowIndex;
+      removedRows[removedCount] = rowIndex;
+      removedCount += (int) flags[isDense ? rowIndex : index];
+    }
+    count -= removedCount;
+    return removedCount;
+  }
+}

@@ -1,0 +1,93 @@
+package dev.keelson.execution.expression.function;
+
+import dev.keelson.columnar.BytesColumn;
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.TypeKind;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is known about a call before any row is.
+ *
+ * @param constants per argument, its value as a column of one row, or null if it varies
+ */
+public record CallSignature(
+    String functionName,
+    DataType resultType,
+    List<DataType> argumentTypes,
+    List<@Nullable Column> constants) {
+
+  int getArgumentCount() {
+    return argumentTypes.size();
+  }
+
+  DataType getType(int argumentIndex) {
+    if (argumentIndex >= argumentTypes.size()) {
+      throw createUnsupportedError();
+    }
+    return argumentTypes.get(argumentIndex);
+  }
+
+  TypeKind getKind(int argumentIndex) {
+    return getType(argumentIndex).kind();
+  }
+
+  /** Returns the argument if it is constant and not NULL. */
+  @Nullable Column findConstant(int argumentIndex) {
+    Column constant = argumentIndex < constants.size() ? constants.get(argumentIndex) : null;
+    return constant == null || constant.isNull(0) ? null : constant;
+  }
+
+  /** Returns an argument that must be a constant string. */
+  String getConstantString(int argumentIndex) {
+    if (findConstant(argumentIndex) instanceof BytesColumn constant) {
+      return constant.getString(0);
+    }
+    throw new KeelsonException(
+        ErrorCode.UNSUPPORTED,
+        "Argument %d of %s must be a constant string".formatted(argumentIndex + 1, this));
+  }
+
+  /**
+   * Checks the arguments against {@code pattern}, which has one letter per parameter: {@code s} for
+   * VARCHAR or VARBINARY, {@code i} for an integer, {@code n} for a number, {@code t} for a date or
+   * time, {@code a} for any type. Parameters after {@code [} are optional.
+   */
+  void checkArguments(String pattern) {
+    String letters = pattern.replace("[", "");
+    int requiredCount = pattern.contains("[") ? pattern.indexOf('[') : pattern.length();
+    if (getArgumentCount() < requiredCount || getArgumentCount() > letters.length()) {
+      throw createUnsupportedError();
+    }
+    for (int index = 0; index < getArgumentCount(); index++) {
+      DataType type = getType(index);
+      boolean isAccepted =
+          switch (letters.charAt(index)) {
+            case 's' -> Types.isString(type);
+            case 'i' -> Types.isInteger(type);
+            case 'n' -> Types.isNumeric(type);
+            case 't' -> Types.isDateTime(type);
+            default -> true;
+          };
+      if (!isAccepted) {
+        throw createUnsupportedError();
+      }
+    }
+  }
+
+  KeelsonException createUnsupportedError() {
+    return new KeelsonException(
+        ErrorCode.UNSUPPORTED, "%s returning %s is not supported".formatted(this, resultType));
+  }
+
+  @Override
+  public String toString() {
+    return argumentTypes.stream()
+        .map(DataType::toString)
+        .collect(Collectors.joining(", ", functionName + "(", ")"));
+  }
+}

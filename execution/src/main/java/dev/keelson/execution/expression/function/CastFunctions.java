@@ -1,0 +1,133 @@
+package dev.keelson.execution.expression.function;
+
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.RowBatches;
+import dev.keelson.columnar.TypeKind;
+import java.time.DateTimeException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** CAST and TRY_CAST. The session time zone is UTC. */
+final class CastFunctions {
+  private CastFunctions() {}
+
+  static @Nullable Kernel bindFunction(CallSignature call) {
+    return switch (call.functionName()) {
+      case "cast" -> bindCall(call);
+      case "try_cast" -> replaceErrorsWithNull(bindCall(call), call.resultType());
+      default -> null;
+    };
+  }
+
+  /** Returns a kernel that casts every argument to {@code type} and then applies {@code kernel}. */
+  static Kernel castArguments(CallSignature call, DataType type, Kernel kernel) {
+    List<Kernel> casts = new ArrayList<>();
+    for (DataType argumentType : call.argumentTypes()) {
+      casts.add(bindCast(argumentType, type));
+    }
+    if (Collections.frequency(casts, Kernel.IDENTITY) == casts.size()) {
+      return kernel;
+    }
+    return (arguments, rowCount) -> {
+      Column[] converted = new Column[arguments.length];
+      for (int index = 0; index < converted.length; index++) {
+        converted[index] =
+            casts.get(index).computeColumn(new Column[] {arguments[index]}, rowCount);
+      }
+      return kernel.computeColumn(converted, rowCount);
+    };
+  }
+
+  /** Casts the BIGINT result of {@code kernel} to the call's result type. */
+  static Kernel narrowResult(CallSignature call, Kernel kernel) {
+    return RowKernels.chainKernels(kernel, bindCast(DataType.BIGINT, call.resultType()));
+  }
+
+  static Kernel bindCast(DataType source, DataType target) {
+    if (source.equals(target)) {
+      return Kernel.IDENTITY;
+    }
+    if (Types.isNumeric(source) && Types.isNumeric(target)) {
+      return NumericCasts.bindCast(source, target);
+    }
+    if (source.kind() == TypeKind.VARCHAR) {
+      return TextCasts.bindParser(target);
+    }
+    if (target.kind() == TypeKind.VARCHAR) {
+      return TextCasts.bindFormatter(source);
+    }
+    if (source.kind() == TypeKind.BOOLEAN && Types.isNumeric(target)) {
+      return NumericCasts.bindCast(DataType.TINYINT, target);
+    }
+    if (Types.isNumeric(source) && target.kind() == TypeKind.BOOLEAN) {
+      return RowKernels.chainKernels(
+          bindCast(source, DataType.DOUBLE), RowKernels.mapLongs(bits -> bits == 0 ? 0 : 1));
+    }
+    Kernel kernel = bindDateTimeCast(source, target);
+    if (kernel == null) {
+      throw new KeelsonException(
+          ErrorCode.UNSUPPORTED, "A cast from %s to %s is not supported".formatted(source, target));
+    }
+    return kernel;
+  }
+
+  private static Kernel bindCall(CallSignature call) {
+    call.checkArguments("a");
+    Column constant = call.constants().getFirst();
+    if (constant != null && constant.isNull(0)) {
+      return (_, rowCount) -> RowBatches.createNullColumn(call.resultType().getLayout(), rowCount);
+    }
+    return bindCast(call.getType(0), call.resultType());
+  }
+
+  private static @Nullable Kernel bindDateTimeCast(DataType source, DataType target) {
+    if (Types.isTimestamp(source)) {
+      return switch (target.kind()) {
+        case TIMESTAMP, TIMESTAMP_TZ -> Kernel.IDENTITY;
+        case DATE -> (SpeculativeKernel) CastFunctions::convertTimestampsToDates;
+        case TIME -> RowKernels.mapLongs(micros -> Math.floorMod(micros, TimeUnit.MICROS_PER_DAY));
+        default -> null;
+      };
+    }
+    return source.kind() == TypeKind.DATE && Types.isTimestamp(target)
+        ? RowKernels.mapLongs(days -> Math.multiplyExact(days, TimeUnit.MICROS_PER_DAY))
+        : null;
+  }
+
+  private static Column convertTimestampsToDates(Column[] arguments, int rowCount) {
+    long[] input = ((LongColumn) arguments[0]).getValues();
+    long[] values = new long[rowCount];
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      long sign = input[rowIndex] >> 63;
+      values[rowIndex] = ((input[rowIndex] ^ sign) / TimeUnit.MICROS_PER_DAY) ^ sign;
+    }
+    return new LongColumn(rowCount, values, arguments[0].getNulls());
+  }
+
+  private static Kernel replaceErrorsWithNull(Kernel cast, DataType type) {
+    Kernel rowKernel =
+        RowKernels.writeRows(
+            type,
+            (arguments, rowIndex, output) -> {
+              try {
+                output.appendRow(
+                    cast.computeColumn(new Column[] {arguments[0].slice(rowIndex, 1)}, 1), 0);
+              } catch (KeelsonException | ArithmeticException | DateTimeException _) {
+                output.appendNull();
+              }
+            });
+    return (arguments, rowCount) -> {
+      try {
+        return cast.computeColumn(arguments, rowCount);
+      } catch (KeelsonException | ArithmeticException | DateTimeException _) {
+        return rowKernel.computeColumn(arguments, rowCount);
+      }
+    };
+  }
+}

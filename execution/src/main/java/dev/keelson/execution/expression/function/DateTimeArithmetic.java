@@ -1,0 +1,106 @@
+package dev.keelson.execution.expression.function;
+
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.TypeKind;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The arithmetic operators on dates, times, timestamps and intervals. */
+final class DateTimeArithmetic {
+  private DateTimeArithmetic() {}
+
+  static Kernel bindOperator(CallSignature call, Arithmetic operator) {
+    DataType left = call.getType(0);
+    DataType right = call.getType(1);
+    boolean isAdditive = operator == Arithmetic.ADD || operator == Arithmetic.SUBTRACT;
+    long sign = operator == Arithmetic.ADD ? 1 : -1;
+    if (isAdditive && Types.isInterval(left) && left.equals(right)) {
+      return new IntegerArithmeticKernel(operator, left);
+    }
+    if (operator == Arithmetic.SUBTRACT && Types.isDateTime(left) && Types.isDateTime(right)) {
+      return bindDifference(call);
+    }
+    if (isAdditive && Types.isDateTime(left)) {
+      return bindShift(call, 0, sign);
+    }
+    if (operator == Arithmetic.ADD && Types.isDateTime(right)) {
+      return bindShift(call, 1, sign);
+    }
+    boolean isScaling = operator == Arithmetic.MULTIPLY || operator == Arithmetic.DIVIDE;
+    if (isScaling && Types.isInterval(left) && Types.isNumeric(right)) {
+      return bindScaling(call, 0, operator);
+    }
+    if (operator == Arithmetic.MULTIPLY && Types.isNumeric(left) && Types.isInterval(right)) {
+      return bindScaling(call, 1, operator);
+    }
+    throw call.createUnsupportedError();
+  }
+
+  /** Returns the number of microseconds in one stored unit of a date, time or timestamp type. */
+  static long getMicroScale(DataType type) {
+    return type.kind() == TypeKind.DATE ? TimeUnit.MICROS_PER_DAY : 1;
+  }
+
+  /** Converts microseconds to the stored value of a date, time or timestamp type. */
+  static long fromMicros(long micros, TypeKind kind) {
+    return switch (kind) {
+      case DATE -> Math.floorDiv(micros, TimeUnit.MICROS_PER_DAY);
+      case TIME -> Math.floorMod(micros, TimeUnit.MICROS_PER_DAY);
+      default -> micros;
+    };
+  }
+
+  private static Kernel bindDifference(CallSignature call) {
+    TimeUnit unit =
+        switch (call.resultType().kind()) {
+          case INTERVAL_DAY -> TimeUnit.MICROSECOND;
+          case INTERVAL_MONTH -> TimeUnit.MONTH;
+          case INTEGER, BIGINT -> TimeUnit.DAY;
+          default -> throw call.createUnsupportedError();
+        };
+    long endScale = getMicroScale(call.getType(0));
+    long startScale = getMicroScale(call.getType(1));
+    return RowKernels.mapLongPairs(
+        (end, start) ->
+            unit.countUnits(
+                Math.multiplyExact(start, startScale), Math.multiplyExact(end, endScale)));
+  }
+
+  /** Binds the sum of the argument at {@code baseIndex} and an interval or a number of days. */
+  private static Kernel bindShift(CallSignature call, int baseIndex, long sign) {
+    TimeUnit unit =
+        switch (call.getKind(1 - baseIndex)) {
+          case INTERVAL_DAY -> TimeUnit.MICROSECOND;
+          case INTERVAL_MONTH -> TimeUnit.MONTH;
+          case TINYINT, SMALLINT, INTEGER, BIGINT -> TimeUnit.DAY;
+          default -> throw call.createUnsupportedError();
+        };
+    long scale = getMicroScale(call.getType(baseIndex));
+    TypeKind resultKind = call.resultType().kind();
+    return RowKernels.mapLongPairs(
+        (left, right) -> {
+          long base = Math.multiplyExact(baseIndex == 0 ? left : right, scale);
+          long count = Math.multiplyExact(baseIndex == 0 ? right : left, sign);
+          return fromMicros(unit.addUnits(base, count), resultKind);
+        });
+  }
+
+  /** Binds the product or quotient of the interval at {@code intervalIndex} and a number. */
+  private static Kernel bindScaling(CallSignature call, int intervalIndex, Arithmetic operator) {
+    DataType factorType = call.getType(1 - intervalIndex);
+    DataType type = call.resultType();
+    if (Types.isInteger(factorType)) {
+      return new IntegerArithmeticKernel(operator, type);
+    }
+    List<DataType> types = new ArrayList<>(call.argumentTypes());
+    types.set(intervalIndex, DataType.BIGINT);
+    CallSignature numericCall =
+        new CallSignature(call.functionName(), type, types, call.constants());
+    return RowKernels.chainKernels(
+        CastFunctions.castArguments(
+            numericCall, DataType.DOUBLE, new FloatArithmeticKernel(operator, DataType.DOUBLE)),
+        CastFunctions.bindCast(
+            DataType.DOUBLE,
+            type.kind() == TypeKind.INTERVAL_DAY ? DataType.BIGINT : DataType.INTEGER));
+  }
+}

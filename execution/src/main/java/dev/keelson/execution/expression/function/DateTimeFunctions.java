@@ -1,0 +1,96 @@
+package dev.keelson.execution.expression.function;
+
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.TypeKind;
+import org.jspecify.annotations.Nullable;
+
+/** Functions of dates, times and timestamps. */
+final class DateTimeFunctions {
+  private DateTimeFunctions() {}
+
+  static @Nullable Kernel bindFunction(CallSignature call) {
+    return switch (call.functionName()) {
+      case "extract", "date_part" -> bindField(call, "sa", call.getConstantString(0));
+      case "year",
+          "quarter",
+          "month",
+          "week",
+          "day",
+          "dayofmonth",
+          "dayofyear",
+          "dayofweek",
+          "hour",
+          "minute",
+          "second" ->
+          bindField(call, "a", call.functionName());
+      case "timestampdiff" -> bindDifference(call);
+      case "timestampadd" -> bindAddition(call);
+      case "date_trunc" -> bindRounding(call, false);
+      default -> null;
+    };
+  }
+
+  /** Binds a call with a unit and a timestamp, in either order. */
+  static Kernel bindRounding(CallSignature call, boolean isCeiling) {
+    int valueIndex = Types.isDateTime(call.getType(0)) ? 0 : 1;
+    call.checkArguments(valueIndex == 0 ? "ts" : "st");
+    TimeUnit unit = TimeUnit.parseUnit(call.getConstantString(1 - valueIndex));
+    long scale = DateTimeArithmetic.getMicroScale(call.getType(valueIndex));
+    TypeKind resultKind = call.resultType().kind();
+    return RowKernels.computeLongs(
+        (arguments, rowIndex) -> {
+          long micros =
+              Math.multiplyExact(RowKernels.getLong(arguments[valueIndex], rowIndex), scale);
+          long floor = unit.truncateTimestamp(micros);
+          return DateTimeArithmetic.fromMicros(
+              isCeiling && floor != micros ? unit.addUnits(floor, 1) : floor, resultKind);
+        });
+  }
+
+  private static Kernel bindField(CallSignature call, String pattern, String field) {
+    call.checkArguments(pattern);
+    return CastFunctions.narrowResult(
+        call,
+        RowKernels.mapLongs(DateTimeFields.findExtractor(field, call.argumentTypes().getLast())));
+  }
+
+  private static Kernel bindDifference(CallSignature call) {
+    call.checkArguments("stt");
+    TimeUnit unit = TimeUnit.parseUnit(call.getConstantString(0));
+    long startScale = DateTimeArithmetic.getMicroScale(call.getType(1));
+    long endScale = DateTimeArithmetic.getMicroScale(call.getType(2));
+    if (!unit.isMonthBased() && startScale == 1 && endScale == 1) {
+      return CastFunctions.narrowResult(call, createFixedUnitDifference(unit.getMicroCount()));
+    }
+    return CastFunctions.narrowResult(
+        call,
+        RowKernels.mapLongPairs(
+            (start, end) ->
+                unit.countUnits(
+                    Math.multiplyExact(start, startScale), Math.multiplyExact(end, endScale))));
+  }
+
+  private static Kernel createFixedUnitDifference(long microCount) {
+    Kernel subtraction = new IntegerArithmeticKernel(Arithmetic.SUBTRACT, DataType.INTERVAL_DAY);
+    return (arguments, rowCount) -> {
+      Column differences =
+          subtraction.computeColumn(new Column[] {arguments[2], arguments[1]}, rowCount);
+      long[] values = new long[rowCount];
+      LongArrays.divideByConstant(((LongColumn) differences).getValues(), microCount, values);
+      return new LongColumn(rowCount, values, differences.getNulls());
+    };
+  }
+
+  private static Kernel bindAddition(CallSignature call) {
+    call.checkArguments("sit");
+    TimeUnit unit = TimeUnit.parseUnit(call.getConstantString(0));
+    long scale = DateTimeArithmetic.getMicroScale(call.getType(2));
+    TypeKind resultKind = call.resultType().kind();
+    return RowKernels.mapLongPairs(
+        (count, value) ->
+            DateTimeArithmetic.fromMicros(
+                unit.addUnits(Math.multiplyExact(value, scale), count), resultKind));
+  }
+}

@@ -1,0 +1,125 @@
+package dev.keelson.execution.expression.function;
+
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.LongColumn;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+
+/** FLOOR, CEIL, ROUND and TRUNCATE of numbers. */
+final class RoundingFunctions {
+  /** Rounding to more digits than this changes no DOUBLE or DECIMAL. */
+  private static final int MAX_DIGIT_COUNT = 400;
+
+  private RoundingFunctions() {}
+
+  /** Binds a call whose optional second argument is the number of fractional digits to keep. */
+  static Kernel bindRounding(CallSignature call, RoundingMode mode) {
+    call.checkArguments("n[i");
+    DataType source = call.getType(0);
+    DataType target = call.resultType();
+    if (!source.isFloatingPoint()) {
+      return target.isFloatingPoint()
+          ? RowKernels.chainKernels(
+              bindExact(call, source, mode), CastFunctions.bindCast(source, target))
+          : bindExact(call, target, mode);
+    }
+    Kernel kernel =
+        call.getArgumentCount() == 1
+            ? (SpeculativeKernel) (arguments, _) -> roundFloats((LongColumn) arguments[0], mode)
+            : RowKernels.mapLongPairs((bits, digitCount) -> roundFloat(bits, digitCount, mode));
+    DataType kernelType = call.getArgumentCount() == 1 ? source : DataType.DOUBLE;
+    return RowKernels.chainKernels(kernel, CastFunctions.bindCast(kernelType, target));
+  }
+
+  private static Column roundFloats(LongColumn column, RoundingMode mode) {
+    long[] input = column.getValues();
+    long[] values = new long[column.getRowCount()];
+    if (mode == RoundingMode.FLOOR) {
+      for (int rowIndex = 0; rowIndex < values.length; rowIndex++) {
+        // The floor of a canonical double is canonical.
+        values[rowIndex] =
+            Double.doubleToRawLongBits(Math.floor(Double.longBitsToDouble(input[rowIndex])));
+      }
+    } else {
+      for (int rowIndex = 0; rowIndex < values.length; rowIndex++) {
+        double value = Double.longBitsToDouble(input[rowIndex]);
+        boolean isCeiling = mode == RoundingMode.CEILING || value < 0;
+        double directed = isCeiling ? Math.ceil(value) : Math.floor(value);
+        // PostgreSQL rounds a floating-point tie to even.
+        values[rowIndex] =
+            LongColumn.encodeDouble(mode == RoundingMode.HALF_UP ? Math.rint(value) : directed);
+      }
+    }
+    return new LongColumn(values.length, values, column.getNulls());
+  }
+
+  private static long roundFloat(long bits, long digitCount, RoundingMode mode) {
+    double value = Double.longBitsToDouble(bits);
+    if (!Double.isFinite(value)) {
+      return bits;
+    }
+    double result = roundDecimal(BigDecimal.valueOf(value), digitCount, mode).doubleValue();
+    if (Double.isInfinite(result)) {
+      throw Decimals.createOverflowError("Rounded " + value, DataType.DOUBLE);
+    }
+    return LongColumn.encodeDouble(result);
+  }
+
+  private static BigDecimal roundDecimal(BigDecimal value, long digitCount, RoundingMode mode) {
+    return digitCount >= value.scale()
+        ? value
+        : value.setScale(Math.clamp(digitCount, -MAX_DIGIT_COUNT, MAX_DIGIT_COUNT), mode);
+  }
+
+  private static Kernel bindExact(CallSignature call, DataType target, RoundingMode mode) {
+    int scale = call.getType(0).scale();
+    Kernel exactKernel =
+        RowKernels.writeRows(
+            target,
+            (arguments, rowIndex, output) -> {
+              long digitCount =
+                  arguments.length == 1 ? 0 : RowKernels.getLong(arguments[1], rowIndex);
+              BigDecimal value = Decimals.getDecimal(arguments[0], rowIndex, scale);
+              Decimals.appendDecimal(output, target, roundDecimal(value, digitCount, mode));
+            });
+    long digitCount = 0;
+    if (call.getArgumentCount() == 2) {
+      if (!(call.findConstant(1) instanceof LongColumn constant)) {
+        return exactKernel;
+      }
+      digitCount = Math.min(scale, constant.getLong(0));
+    }
+    if (digitCount < scale - DataType.MAX_LONG_DECIMAL_PRECISION) {
+      return exactKernel;
+    }
+    long divisor = Decimals.getPowerOfTen((int) (scale - digitCount));
+    int scaleChange = (int) (target.scale() - digitCount);
+    return (arguments, rowCount) -> {
+      long[] input = Decimals.narrowColumn(arguments[0]);
+      long[] quotients = input == null ? null : divideValues(input, rowCount, divisor, mode);
+      Column result =
+          Decimals.createColumn(
+              target,
+              rowCount,
+              Decimals.rescaleValues(quotients, rowCount, scaleChange),
+              arguments[0].getNulls());
+      return result != null ? result : exactKernel.computeColumn(arguments, rowCount);
+    };
+  }
+
+  private static long[] divideValues(long[] input, int rowCount, long divisor, RoundingMode mode) {
+    long[] quotients = new long[rowCount];
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      long value = input[rowIndex];
+      quotients[rowIndex] =
+          switch (mode) {
+            case FLOOR -> Math.floorDiv(value, divisor);
+            case CEILING -> Math.ceilDiv(value, divisor);
+            case DOWN -> value / divisor;
+            default -> Decimals.divideRounded(value, divisor);
+          };
+    }
+    return quotients;
+  }
+}

@@ -1,0 +1,59 @@
+package dev.keelson.execution.expression.function;
+
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.TypeKind;
+
+/** Classifies types. */
+final class Types {
+  private Types() {}
+
+  static boolean isInteger(DataType type) {
+    return switch (type.kind()) {
+      case TINYINT, SMALLINT, INTEGER, BIGINT -> true;
+      default -> false;
+    };
+  }
+
+  /** Returns whether {@code type} is an integer or a DECIMAL. An integer has scale 0. */
+  static boolean isExactNumeric(DataType type) {
+    return isInteger(type) || type.kind() == TypeKind.DECIMAL;
+  }
+
+  static boolean isNumeric(DataType type) {
+    return isExactNumeric(type) || type.isFloatingPoint();
+  }
+
+  static boolean isString(DataType type) {
+    return type.kind() == TypeKind.VARCHAR || type.kind() == TypeKind.VARBINARY;
+  }
+
+  static boolean isDateTime(DataType type) {
+    return switch (type.kind()) {
+      case DATE, TIME, TIMESTAMP, TIMESTAMP_TZ -> true;
+      default -> false;
+    };
+  }
+
+  static boolean isTimestamp(DataType type) {
+    return type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMP_TZ;
+  }
+
+  static boolean isInterval(DataType type) {
+    return type.kind() == TypeKind.INTERVAL_DAY || type.kind() == TypeKind.INTERVAL_MONTH;
+  }
+
+  /** Returns the largest stored value of an exact type that has the LONG layout. */
+  static long getMaxValue(DataType type) {
+    return switch (type.kind()) {
+      case TINYINT -> Byte.MAX_VALUE;
+      case SMALLINT -> Short.MAX_VALUE;
+      case INTEGER, DATE, INTERVAL_MONTH -> Integer.MAX_VALUE;
+      case DECIMAL -> Decimals.getPowerOfTen(type.precision()) - 1;
+      default -> Long.MAX_VALUE;
+    };
+  }
+
+  static long getMinValue(DataType type) {
+    return type.kind() == TypeKind.DECIMAL ? -getMaxValue(type) : -getMaxValue(type) - 1;
+  }
+}
