@@ -4,6 +4,7 @@ import dev.keelson.master.stream.StreamAction.DecideCheckpoint;
 import dev.keelson.master.stream.StreamAction.SendCommand;
 import dev.keelson.master.stream.WorkerPool.Health;
 import dev.keelson.protocol.StreamTopology;
+import dev.keelson.protocol.control.Barrier;
 import dev.keelson.protocol.control.ExecutionId;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.control.StreamCommand;
@@ -352,7 +353,12 @@ final class StreamJob {
   }
 
   private StreamCommand.Builder createBarrierCommand() {
-    return StreamCommand.newBuilder().setBarrierCheckpointId(checkpoint.getCheckpointId() + 1);
+    Barrier.Builder barrier =
+        Barrier.newBuilder().setCheckpointId(checkpoint.getCheckpointId() + 1);
+    if (checkpoint.hasHorizonMicros()) {
+      barrier.setHorizonMicros(checkpoint.getHorizonMicros());
+    }
+    return StreamCommand.newBuilder().setBarrier(barrier);
   }
 
   private void broadcastCommand(Execution target, StreamCommand.Builder command) {

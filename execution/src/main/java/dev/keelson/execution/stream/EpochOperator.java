@@ -1,0 +1,46 @@
+package dev.keelson.execution.stream;
+
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.FragmentRunner;
+import dev.keelson.execution.Operator;
+import dev.keelson.execution.OperatorSpecification;
+import org.jspecify.annotations.Nullable;
+
+/** Runs batch operators on the rows between two barriers. It has no state at a barrier. */
+final class EpochOperator implements Operator {
+  private final BodyFragment body;
+  private final BatchConsumer output;
+  private @Nullable FragmentRunner runner;
+
+  EpochOperator(OperatorSpecification specification) {
+    body =
+        new BodyFragment(
+            specification.node().getStream().getEpoch().getBody(), specification.context());
+    output = specification.output();
+  }
+
+  @Override
+  public void addBatch(int inputIndex, RowBatch batch) {
+    if (runner == null) {
+      runner = body.createRunner(output);
+    }
+    runner.addBatch(0, batch);
+  }
+
+  @Override
+  public void flushOutput() {
+    if (runner != null) {
+      runner.finishLeaf(0);
+      close();
+    }
+  }
+
+  @Override
+  public void close() {
+    if (runner != null) {
+      runner.close();
+      runner = null;
+    }
+  }
+}

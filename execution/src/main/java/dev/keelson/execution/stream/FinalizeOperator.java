@@ -1,0 +1,117 @@
+package dev.keelson.execution.stream;
+
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.BytesColumn;
+import dev.keelson.columnar.BytesColumnBuilder;
+import dev.keelson.columnar.ColumnLayout;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.LittleEndian;
+import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.RowBatches;
+import dev.keelson.execution.Operator;
+import dev.keelson.execution.OperatorSpecification;
+import dev.keelson.execution.hash.GroupTable;
+import dev.keelson.execution.stream.state.KeyedStateStore;
+import dev.keelson.execution.stream.state.RowCodec;
+import dev.keelson.execution.stream.state.StateKeys;
+import dev.keelson.protocol.plan.TimeBound;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/**
+ * Holds the rows of a changing relation until the horizon proves that they cannot change, and then
+ * emits them as an append-only relation. Its state maps each row to its count.
+ */
+final class FinalizeOperator implements Operator {
+  private final List<DataType> types;
+  private final TimeBound bound;
+  private final KeyedStateStore store;
+  private final LongSupplier horizonMicros;
+  private final BatchConsumer output;
+
+  /** No stored row is final at an earlier horizon. The restored rows are unknown until a scan. */
+  private long nextFinalTimeMicros = Long.MIN_VALUE + 1;
+
+  FinalizeOperator(
+      OperatorSpecification specification, KeyedStateStore store, LongSupplier horizonMicros) {
+    this.types = specification.outputTypes();
+    this.bound = specification.node().getStream().getKeyExpiry();
+    this.store = store;
+    this.horizonMicros = horizonMicros;
+    this.output = specification.output();
+  }
+
+  @Override
+  public void addBatch(int inputIndex, RowBatch batch) {
+    GroupTable table = new GroupTable(types);
+    int[] groupIndexes = new int[batch.getRowCount()];
+    table.findOrAddGroups(Changes.removeWeights(batch), groupIndexes);
+    RowBatch rows = table.getKeys(0, table.getGroupCount());
+    StateKeys keys = StateKeys.encodeKeys(rows);
+    long[] counts = readCounts(keys);
+    long[] weights = Changes.getWeights(batch);
+    for (int rowIndex = 0; rowIndex < groupIndexes.length; rowIndex++) {
+      counts[groupIndexes[rowIndex]] += weights[rowIndex];
+    }
+    BytesColumnBuilder values = new BytesColumnBuilder(counts.length);
+    byte[] value = new byte[Long.BYTES];
+    for (int rowIndex = 0; rowIndex < counts.length; rowIndex++) {
+      if (counts[rowIndex] == 0) {
+        values.appendNull();
+      } else {
+        LittleEndian.setLong(value, 0, counts[rowIndex]);
+        values.appendBytes(value);
+        nextFinalTimeMicros = Math.min(nextFinalTimeMicros, getFinalTimeMicros(rows, rowIndex));
+      }
+    }
+    store.writeValues(keys, values.build());
+  }
+
+  @Override
+  public void flushOutput() {
+    if (horizonMicros.getAsLong() >= nextFinalTimeMicros) {
+      nextFinalTimeMicros = Long.MAX_VALUE;
+      store.scanKeys(keys -> emitFinalRows(RowCodec.decodeRows(types, keys)));
+    }
+  }
+
+  private void emitFinalRows(RowBatch rows) {
+    int[] finalIndexes = new int[rows.getRowCount()];
+    int finalCount = 0;
+    for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
+      long finalTimeMicros = getFinalTimeMicros(rows, rowIndex);
+      if (finalTimeMicros <= horizonMicros.getAsLong()) {
+        finalIndexes[finalCount++] = rowIndex;
+      } else {
+        nextFinalTimeMicros = Math.min(nextFinalTimeMicros, finalTimeMicros);
+      }
+    }
+    if (finalCount == 0) {
+      return;
+    }
+    RowBatch finalRows = rows.gather(finalIndexes, 0, finalCount);
+    StateKeys keys = StateKeys.encodeKeys(finalRows);
+    ChangeBuffer result = new ChangeBuffer(types);
+    result.addChanges(Changes.addWeights(finalRows, readCounts(keys)));
+    result.emitRows(Changes.INSERTION, output);
+    store.writeValues(
+        keys, (BytesColumn) RowBatches.createNullColumn(ColumnLayout.BYTES, finalCount));
+  }
+
+  private long[] readCounts(StateKeys keys) {
+    BytesColumn values = store.readValues(keys);
+    long[] counts = new long[keys.getKeyCount()];
+    for (int index = 0; index < counts.length; index++) {
+      counts[index] =
+          LittleEndian.getPaddedLong(
+              values.getData(), values.getStart(index), values.getEnd(index));
+    }
+    return counts;
+  }
+
+  private long getFinalTimeMicros(RowBatch rows, int rowIndex) {
+    LongColumn times = rows.getLongColumn(bound.getColumnIndex());
+    return OperatorState.computeExpiryMicros(bound, times.getLong(rowIndex));
+  }
+}

@@ -1,0 +1,83 @@
+package dev.keelson.execution.stream;
+
+import dev.keelson.columnar.DataType;
+import dev.keelson.execution.OperatorContext;
+import dev.keelson.execution.stream.state.KeyedStateStore;
+import dev.keelson.execution.stream.state.KeyedStateStore.KeyExpiry;
+import dev.keelson.execution.stream.state.RowCodec;
+import dev.keelson.protocol.control.OperatorSnapshot;
+import dev.keelson.protocol.control.StateFile;
+import dev.keelson.protocol.plan.StreamNode;
+import dev.keelson.protocol.plan.TimeBound;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/** The stores of one stateful operator in one task, named by the order in which it opens them. */
+final class OperatorState implements AutoCloseable {
+  private record NamedStore(String id, List<DataType> keyTypes, KeyedStateStore store) {}
+
+  private final StreamNode node;
+  private final StateEnvironment environment;
+  private final OperatorContext context;
+  private final List<NamedStore> stores = new ArrayList<>();
+
+  OperatorState(StreamNode node, StateEnvironment environment, OperatorContext context) {
+    this.node = node;
+    this.environment = environment;
+    this.context = context;
+  }
+
+  /** Returns the horizon from which no change has {@code value} in the bound's column. */
+  static long computeExpiryMicros(TimeBound bound, long value) {
+    return value * bound.getUnitMicros() + bound.getOffsetMicros();
+  }
+
+  KeyedStateStore openStore(List<DataType> keyTypes) {
+    String id = node.getOperatorId() + "/" + stores.size();
+    List<StateFile> files =
+        environment.checkpoint().getOperatorsList().stream()
+            .filter(operator -> operator.getOperatorId().equals(id))
+            .flatMap(operator -> operator.getFilesList().stream())
+            .toList();
+    KeyedStateStore store =
+        new KeyedStateStore(
+            environment.files(),
+            environment.keyGroups(),
+            files,
+            context.createReservation("The state of operator " + id),
+            environment.executor());
+    stores.add(new NamedStore(id, keyTypes, store));
+    return store;
+  }
+
+  List<CompletableFuture<OperatorSnapshot>> takeSnapshots(long horizonMicros) {
+    return stores.stream().map(store -> takeSnapshot(store, horizonMicros)).toList();
+  }
+
+  private CompletableFuture<OperatorSnapshot> takeSnapshot(NamedStore named, long horizonMicros) {
+    return named
+        .store()
+        .takeSnapshot(createExpiry(named.keyTypes(), horizonMicros))
+        .thenApply(
+            files ->
+                OperatorSnapshot.newBuilder().setOperatorId(named.id()).addAllFiles(files).build());
+  }
+
+  private KeyExpiry createExpiry(List<DataType> keyTypes, long horizonMicros) {
+    if (!node.hasKeyExpiry()) {
+      return KeyExpiry.NEVER;
+    }
+    TimeBound bound = node.getKeyExpiry();
+    return (data, start) -> {
+      OptionalLong time = RowCodec.readLong(keyTypes, bound.getColumnIndex(), data, start);
+      return time.isPresent() && computeExpiryMicros(bound, time.getAsLong()) <= horizonMicros;
+    };
+  }
+
+  @Override
+  public void close() {
+    stores.forEach(named -> named.store().close());
+  }
+}

@@ -1,0 +1,45 @@
+package dev.keelson.execution.stream.state;
+
+/**
+ * The key groups {@code [start, end)}. A key's group is the high bits of its hash, and each task of
+ * a stage owns a range of groups. Checkpoints depend on both, so neither may change.
+ */
+public record KeyGroupRange(int start, int end) {
+  static final int KEY_GROUP_BITS = 10;
+
+  /** Also the largest parallelism of a stateful stage. */
+  public static final int KEY_GROUP_COUNT = 1 << KEY_GROUP_BITS;
+
+  public static KeyGroupRange ofTask(int taskIndex, int taskCount) {
+    return new KeyGroupRange(
+        Math.ceilDiv(taskIndex * KEY_GROUP_COUNT, taskCount),
+        Math.ceilDiv((taskIndex + 1) * KEY_GROUP_COUNT, taskCount));
+  }
+
+  /** Returns the task whose range contains {@code hash}. */
+  public static int getTaskIndex(long hash, int taskCount) {
+    return (getKeyGroup(hash) * taskCount) >>> KEY_GROUP_BITS;
+  }
+
+  static int getKeyGroup(long hash) {
+    return (int) (hash >>> (Long.SIZE - KEY_GROUP_BITS));
+  }
+
+  /** Returns the smallest hash in the range. */
+  long getFirstHash() {
+    return (long) start << (Long.SIZE - KEY_GROUP_BITS);
+  }
+
+  boolean containsHash(long hash) {
+    int keyGroup = getKeyGroup(hash);
+    return keyGroup >= start && keyGroup < end;
+  }
+
+  boolean isEmpty() {
+    return start >= end;
+  }
+
+  KeyGroupRange intersectRange(KeyGroupRange other) {
+    return new KeyGroupRange(Math.max(start, other.start), Math.min(end, other.end));
+  }
+}

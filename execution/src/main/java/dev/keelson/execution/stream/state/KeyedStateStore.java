@@ -1,0 +1,198 @@
+package dev.keelson.execution.stream.state;
+
+import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.BytesColumn;
+import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.protocol.control.StateFile;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+
+/**
+ * One operator's map from keys to byte strings, for the key groups of one task: a log-structured
+ * merge tree whose files are also the incremental checkpoint. The memory table keeps its entries
+ * across checkpoints, so no file is read while the whole state fits in memory. Only the task's
+ * thread calls the store.
+ */
+public final class KeyedStateStore implements AutoCloseable {
+  /** A larger table would lengthen its rehashing, which delays barriers. */
+  private static final long MAX_MEMORY_BYTES = 512L << 20;
+
+  private static final long MIN_MEMORY_BYTES = 1 << 20;
+  private static final byte[] EMPTY_VALUE = new byte[0];
+
+  /** Tells whether the serialized key at {@code data[start]} will never be read again. */
+  @FunctionalInterface
+  public interface KeyExpiry {
+    KeyExpiry NEVER = (_, _) -> false;
+
+    boolean isExpired(byte[] data, int start);
+  }
+
+  private final RunSet runs;
+  private final MemoryReservation reservation;
+  private MemTable memTable = new MemTable();
+
+  /**
+   * Opens the store, and waits until the files that it needs are on the local disk.
+   *
+   * @param checkpointFiles the operator's files in the restored checkpoint, of all tasks
+   * @param executor runs each write, upload and merge on a thread of its own
+   */
+  public KeyedStateStore(
+      StateFiles files,
+      KeyGroupRange keyGroups,
+      List<StateFile> checkpointFiles,
+      MemoryReservation reservation,
+      Executor executor) {
+    this.reservation = reservation;
+    this.runs = new RunSet(files, keyGroups, executor);
+    try {
+      runs.restoreRuns(checkpointFiles);
+      runs.evictRuns();
+    } catch (RuntimeException e) {
+      runs.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Adds the keys that are absent, with empty values.
+   *
+   * @param addedKeyIndexes receives the indexes of the added keys, in ascending order
+   * @return the count of added keys
+   */
+  public int addAbsentKeys(StateKeys keys, int[] addedKeyIndexes) {
+    prepareAccess(keys);
+    cacheEntries(keys);
+    int addedCount = 0;
+    for (int keyIndex = 0; keyIndex < keys.getKeyCount(); keyIndex++) {
+      int slotIndex = memTable.findSlot(keys, keyIndex);
+      int address = memTable.getAddress(slotIndex);
+      if (address == MemTable.ABSENT || memTable.getEntry(address).isTombstone) {
+        memTable.putEntry(slotIndex, keys, keyIndex, EMPTY_VALUE, 0, 0, true);
+        addedKeyIndexes[addedCount++] = keyIndex;
+      }
+    }
+    return addedCount;
+  }
+
+  /** Returns the value of each key, or NULL if it is absent. */
+  public BytesColumn readValues(StateKeys keys) {
+    prepareAccess(keys);
+    cacheEntries(keys);
+    int keyCount = keys.getKeyCount();
+    ByteWriter values = new ByteWriter(32 * keyCount);
+    int[] offsets = new int[keyCount + 1];
+    boolean[] nulls = new boolean[keyCount];
+    Arrays.fill(nulls, true);
+    for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
+      int address = memTable.getAddress(memTable.findSlot(keys, keyIndex));
+      if (address != MemTable.ABSENT) {
+        Entry entry = memTable.getEntry(address);
+        values.writeBytes(entry.data, entry.valueStart, entry.end - entry.valueStart);
+        nulls[keyIndex] = entry.isTombstone;
+      }
+      offsets[keyIndex + 1] = values.getSize();
+    }
+    return new BytesColumn(keyCount, values.getArray(), offsets, nulls);
+  }
+
+  /** Sets the value of each key. NULL removes the key. */
+  public void writeValues(StateKeys keys, BytesColumn values) {
+    prepareAccess(keys);
+    for (int keyIndex = 0; keyIndex < keys.getKeyCount(); keyIndex++) {
+      int length = values.isNull(keyIndex) ? Entry.TOMBSTONE : values.getLength(keyIndex);
+      int slotIndex = memTable.findSlot(keys, keyIndex);
+      memTable.putEntry(
+          slotIndex, keys, keyIndex, values.getData(), values.getStart(keyIndex), length, true);
+    }
+  }
+
+  /** Passes all keys to {@code output} in batches. The consumer may change the store. */
+  public void scanKeys(Consumer<BytesColumn> output) {
+    flushMemTable();
+    EntryCursor cursor = RunSet.mergeRuns(runs.awaitRuns(), entry -> entry.isTombstone);
+    int keyCount;
+    do {
+      ByteWriter keys = new ByteWriter(32 * RowBatch.TARGET_ROW_COUNT);
+      int[] offsets = new int[RowBatch.TARGET_ROW_COUNT + 1];
+      for (keyCount = 0; keyCount < RowBatch.TARGET_ROW_COUNT && cursor.advance(); keyCount++) {
+        Entry entry = cursor.getEntry();
+        keys.writeBytes(entry.data, entry.keyStart, entry.valueStart - entry.keyStart);
+        offsets[keyCount + 1] = keys.getSize();
+      }
+      output.accept(new BytesColumn(keyCount, keys.getArray(), offsets, null));
+    } while (keyCount == RowBatch.TARGET_ROW_COUNT);
+  }
+
+  /**
+   * Captures the current contents without copying them. The previous snapshot must be decided.
+   *
+   * @return the files that hold the contents, oldest first, once they are durable
+   */
+  public CompletableFuture<List<StateFile>> takeSnapshot(KeyExpiry expiry) {
+    flushMemTable();
+    return runs.takeSnapshot(entry -> expiry.isExpired(entry.data, entry.keyStart));
+  }
+
+  /** Copies the entries of {@code keys} that only the runs have into the memory table. */
+  private void cacheEntries(StateKeys keys) {
+    List<SortedRun> evictedRuns = runs.listEvictedRuns();
+    if (evictedRuns.isEmpty()) {
+      return;
+    }
+    int[] missingIndexes = new int[keys.getKeyCount()];
+    int missingCount = 0;
+    for (int keyIndex = 0; keyIndex < keys.getKeyCount(); keyIndex++) {
+      if (memTable.getAddress(memTable.findSlot(keys, keyIndex)) == MemTable.ABSENT) {
+        missingIndexes[missingCount++] = keyIndex;
+      }
+    }
+    ObjIntConsumer<Entry> cache =
+        (entry, keyIndex) -> {
+          if (!entry.isTombstone) {
+            int slotIndex = memTable.findSlot(keys, keyIndex);
+            int length = entry.end - entry.valueStart;
+            memTable.putEntry(
+                slotIndex, keys, keyIndex, entry.data, entry.valueStart, length, false);
+          }
+        };
+    for (SortedRun run : evictedRuns) {
+      if (missingCount > 0) {
+        missingCount = run.findKeys(keys, missingIndexes, missingCount, cache);
+      }
+    }
+  }
+
+  private void prepareAccess(StateKeys keys) {
+    long byteCount = memTable.getRetainedBytes();
+    if (byteCount > MIN_MEMORY_BYTES
+        && (byteCount > MAX_MEMORY_BYTES
+            || memTable.isNearAddressLimit()
+            || !reservation.tryResize(byteCount))) {
+      flushMemTable();
+      runs.evictRuns();
+      memTable = new MemTable();
+      reservation.resize(0);
+    }
+    memTable.prepareKeys(keys);
+  }
+
+  private void flushMemTable() {
+    if (memTable.hasDirtyEntries()) {
+      runs.addRun(memTable.takeDirtyEntries());
+    }
+  }
+
+  @Override
+  public void close() {
+    try (reservation) {
+      runs.close();
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package dev.keelson.execution.stream.state;
+
+import dev.keelson.columnar.ByteReader;
+import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.BytesColumn;
+import dev.keelson.columnar.BytesColumnBuilder;
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnBuilder;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.Int128Column;
+import dev.keelson.columnar.Int128ColumnBuilder;
+import dev.keelson.columnar.LittleEndian;
+import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.LongColumnBuilder;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.RowBatchBuilder;
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * The row format of keys and values in state. Equal rows have equal bytes, and no row is a prefix
+ * of another. A value is the byte 255 for NULL; otherwise a 64-bit word is its byte count followed
+ * by its zigzag-encoded bytes, a 128-bit value is two words, and a byte string is its length as a
+ * word followed by its bytes.
+ */
+public final class RowCodec {
+  private static final int NULL_TAG = 0xFF;
+  private static final int MAX_WORD_BYTES = 1 + Long.BYTES;
+
+  private RowCodec() {}
+
+  /** Returns one byte string per row. */
+  public static BytesColumn encodeRows(RowBatch batch) {
+    int rowCount = batch.getRowCount();
+    Column[] columns = batch.getColumns().toArray(Column[]::new);
+    ByteWriter output = new ByteWriter(rowCount * columns.length * 6 + MAX_WORD_BYTES);
+    int[] offsets = new int[rowCount + 1];
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      for (Column column : columns) {
+        if (column.isNull(rowIndex)) {
+          output.writeByte(NULL_TAG);
+        } else if (column instanceof LongColumn longs) {
+          writeWord(longs.getLong(rowIndex), output);
+        } else if (column instanceof BytesColumn strings) {
+          writeWord(strings.getLength(rowIndex), output);
+          output.writeBytes(
+              strings.getData(), strings.getStart(rowIndex), strings.getLength(rowIndex));
+        } else {
+          writeWord(((Int128Column) column).getHighWords()[rowIndex], output);
+          writeWord(((Int128Column) column).getLowWords()[rowIndex], output);
+        }
+      }
+      offsets[rowIndex + 1] = output.getSize();
+    }
+    return new BytesColumn(rowCount, output.getArray(), offsets, null);
+  }
+
+  /** Decodes the rows in each byte string of {@code encodedRows} that is not NULL. */
+  public static RowBatch decodeRows(List<DataType> types, BytesColumn encodedRows) {
+    RowBatchBuilder rows = RowBatchBuilder.forTypes(types, encodedRows.getRowCount());
+    for (int index = 0; index < encodedRows.getRowCount(); index++) {
+      appendRows(
+          new ByteReader(
+              encodedRows.getData(), encodedRows.getStart(index), encodedRows.getEnd(index)),
+          rows);
+    }
+    return rows.build();
+  }
+
+  /** Decodes rows of at least one column until {@code input} ends. */
+  static void appendRows(ByteReader input, RowBatchBuilder rows) {
+    while (input.hasRemaining()) {
+      for (int columnIndex = 0; columnIndex < rows.getColumnCount(); columnIndex++) {
+        appendValue(input, rows.getColumnBuilder(columnIndex));
+      }
+      rows.finishRow();
+    }
+  }
+
+  /** Returns a 64-bit column of the row at {@code data[start]}, or nothing if it is NULL. */
+  public static OptionalLong readLong(
+      List<DataType> types, int columnIndex, byte[] data, int start) {
+    ByteReader input = new ByteReader(data, start, data.length);
+    for (int index = 0; index < columnIndex; index++) {
+      int tag = input.readUnsignedByte();
+      if (tag != NULL_TAG) {
+        long word = readWord(tag, input);
+        input.skipBytes(
+            switch (types.get(index).getLayout()) {
+              case LONG -> 0;
+              case INT128 -> input.readUnsignedByte();
+              case BYTES -> word;
+            });
+      }
+    }
+    int tag = input.readUnsignedByte();
+    return tag == NULL_TAG ? OptionalLong.empty() : OptionalLong.of(readWord(tag, input));
+  }
+
+  private static void appendValue(ByteReader input, ColumnBuilder builder) {
+    int tag = input.readUnsignedByte();
+    if (tag == NULL_TAG) {
+      builder.appendNull();
+      return;
+    }
+    long word = readWord(tag, input);
+    switch (builder) {
+      case LongColumnBuilder longs -> longs.appendLong(word);
+      case Int128ColumnBuilder decimals ->
+          decimals.appendInt128(word, readWord(input.readUnsignedByte(), input));
+      case BytesColumnBuilder strings -> {
+        int start = input.skipBytes(word);
+        strings.appendBytes(input.getArray(), start, input.getPosition());
+      }
+    }
+  }
+
+  private static void writeWord(long value, ByteWriter output) {
+    long zigzag = (value << 1) ^ (value >> (Long.SIZE - 1));
+    int byteCount = (Long.SIZE + Byte.SIZE - 1 - Long.numberOfLeadingZeros(zigzag)) / Byte.SIZE;
+    byte[] data = output.reserve(MAX_WORD_BYTES);
+    int offset = output.getSize();
+    data[offset] = (byte) byteCount;
+    LittleEndian.setLong(data, offset + 1, zigzag);
+    output.setSize(offset + 1 + byteCount);
+  }
+
+  private static long readWord(int byteCount, ByteReader input) {
+    int start = input.skipBytes(byteCount);
+    long zigzag = LittleEndian.getPaddedLong(input.getArray(), start, start + byteCount);
+    return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+}

@@ -1,0 +1,228 @@
+package dev.keelson.execution.stream.state;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.protocol.control.StateFile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sorted runs of one store, oldest first. Background threads write, upload and merge them; only
+ * the task's thread calls this class.
+ */
+final class RunSet implements AutoCloseable {
+  /** Runs are merged when together they have this many times the size of the largest. */
+  private static final int MERGE_FACTOR = 6;
+
+  /** Smaller runs count as having this size, which bounds the count of tiny files. */
+  private static final long MIN_RUN_BYTES = 256 << 10;
+
+  /** More runs than this are merged whatever their sizes. */
+  private static final int MAX_MERGE_WIDTH = 32;
+
+  /** A run that may still be in progress. */
+  private static final class Member {
+    final CompletableFuture<SortedRun> written;
+    final CompletableFuture<SortedRun> uploaded;
+    boolean isMerging;
+
+    /** Whether the memory table still has every entry of the run, so that lookups can skip it. */
+    boolean isInMemory;
+
+    Member(CompletableFuture<SortedRun> written, CompletableFuture<SortedRun> uploaded) {
+      this.written = written;
+      this.uploaded = uploaded;
+    }
+  }
+
+  private record Merge(List<Member> inputs, Member output) {}
+
+  private final StateFiles files;
+  private final KeyGroupRange keyGroups;
+  private final Executor executor;
+  private final List<Member> members = new ArrayList<>();
+  private final List<Merge> merges = new ArrayList<>();
+
+  /** Runs that the previous snapshot dropped. A restart needs them until that one is decided. */
+  private final List<SortedRun> replacedRuns = new ArrayList<>();
+
+  private volatile boolean isClosed;
+
+  RunSet(StateFiles files, KeyGroupRange keyGroups, Executor executor) {
+    this.files = files;
+    this.keyGroups = keyGroups;
+    this.executor = executor;
+  }
+
+  /** Starts to fetch the files of a checkpoint that hold any of this set's key groups. */
+  void restoreRuns(List<StateFile> checkpointFiles) {
+    for (StateFile file : checkpointFiles) {
+      KeyGroupRange range =
+          keyGroups.intersectRange(
+              new KeyGroupRange(file.getKeyGroupStart(), file.getKeyGroupEnd()));
+      if (!range.isEmpty()) {
+        CompletableFuture<SortedRun> run =
+            CompletableFuture.supplyAsync(
+                () -> files.restoreRun(file, range, this::checkOpen), executor);
+        members.add(new Member(run, run));
+      }
+    }
+  }
+
+  void addRun(MemTable.DirtyEntries entries) {
+    RunLayout layout =
+        RunLayout.planLayout(keyGroups, entries.getEntryCount(), entries.getByteCount());
+    Member member = startWrite(layout, () -> new MergingCursor(List.of(entries), _ -> false));
+    member.isInMemory = true;
+    members.add(member);
+  }
+
+  /** Waits until every run is on the local disk, so that the memory table can be dropped. */
+  void evictRuns() {
+    for (Member member : members) {
+      awaitRun(member.written);
+      member.isInMemory = false;
+    }
+  }
+
+  /** Returns the runs that may have keys that the memory table lacks, newest first. */
+  List<SortedRun> listEvictedRuns() {
+    return members.reversed().stream()
+        .filter(member -> !member.isInMemory)
+        .map(member -> awaitRun(member.written))
+        .toList();
+  }
+
+  /** Waits until every run is on the local disk, and returns them, newest first. */
+  List<SortedRun> awaitRuns() {
+    return members.reversed().stream().map(member -> awaitRun(member.written)).toList();
+  }
+
+  /**
+   * Returns the current runs once they are durable. The previous snapshot must be decided.
+   *
+   * @param isExpired selects the entries that merges may drop
+   */
+  CompletableFuture<List<StateFile>> takeSnapshot(Predicate<Entry> isExpired) {
+    replacedRuns.forEach(run -> StateFiles.deleteLocalFile(run.getPath()));
+    replacedRuns.clear();
+    List.copyOf(merges).forEach(this::installIfFinished);
+    startMerge(isExpired);
+    List<CompletableFuture<SortedRun>> uploads =
+        members.stream().map(member -> member.uploaded).toList();
+    return CompletableFuture.allOf(uploads.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> uploads.stream().map(upload -> upload.join().describeFile()).toList());
+  }
+
+  private void installIfFinished(Merge merge) {
+    if (!merge.output().uploaded.isDone()) {
+      return;
+    }
+    awaitRun(merge.output().uploaded);
+    merges.remove(merge);
+    merge.output().isInMemory = merge.inputs().stream().allMatch(input -> input.isInMemory);
+    members.add(members.indexOf(merge.inputs().getFirst()), merge.output());
+    members.removeAll(merge.inputs());
+    for (Member input : merge.inputs()) {
+      SortedRun run = input.written.join();
+      run.close();
+      replacedRuns.add(run);
+    }
+  }
+
+  /** Merges some of the newest runs. A long merge of older runs does not hold this up. */
+  private void startMerge(Predicate<Entry> isExpired) {
+    int endIndex = 0;
+    while (endIndex < members.size() && isDurable(members.get(endIndex))) {
+      endIndex++;
+    }
+    int startIndex = endIndex;
+    long totalBytes = 0;
+    long largestBytes = 0;
+    for (int index = endIndex - 1; index >= 0 && !members.get(index).isMerging; index--) {
+      long byteCount = Math.max(MIN_RUN_BYTES, members.get(index).written.join().getByteCount());
+      totalBytes += byteCount;
+      largestBytes = Math.max(largestBytes, byteCount);
+      if (totalBytes >= MERGE_FACTOR * largestBytes || endIndex - index == MAX_MERGE_WIDTH) {
+        startIndex = index;
+      }
+    }
+    if (startIndex == endIndex) {
+      return;
+    }
+    List<Member> inputs = List.copyOf(members.subList(startIndex, endIndex));
+    inputs.forEach(member -> member.isMerging = true);
+    List<SortedRun> runs = inputs.reversed().stream().map(input -> input.written.join()).toList();
+    RunLayout layout =
+        RunLayout.planLayout(
+            keyGroups,
+            runs.stream().mapToLong(SortedRun::getEntryCount).sum(),
+            runs.stream().mapToLong(SortedRun::getByteCount).sum());
+    // A tombstone is needed for as long as an older run may have its key.
+    boolean dropsTombstones = startIndex == 0;
+    Predicate<Entry> isDropped =
+        entry -> (dropsTombstones && entry.isTombstone) || isExpired.test(entry);
+    merges.add(new Merge(inputs, startWrite(layout, () -> mergeRuns(runs, isDropped))));
+  }
+
+  static EntryCursor mergeRuns(List<SortedRun> newestFirst, Predicate<Entry> isDropped) {
+    return new MergingCursor(newestFirst.stream().map(SortedRun::openCursor).toList(), isDropped);
+  }
+
+  private static boolean isDurable(Member member) {
+    return member.uploaded.isDone() && !member.uploaded.isCompletedExceptionally();
+  }
+
+  private Member startWrite(RunLayout layout, Supplier<EntryCursor> entries) {
+    CompletableFuture<SortedRun> written =
+        CompletableFuture.supplyAsync(
+            () -> files.writeRun(layout, entries.get(), this::checkOpen), executor);
+    CompletableFuture<SortedRun> uploaded =
+        written.thenApplyAsync(
+            run -> {
+              files.uploadRun(run, this::checkOpen);
+              return run;
+            },
+            executor);
+    return new Member(written, uploaded);
+  }
+
+  private static SortedRun awaitRun(CompletableFuture<SortedRun> run) {
+    try {
+      return run.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof KeelsonException cause ? cause : e;
+    }
+  }
+
+  private void checkOpen() {
+    if (isClosed) {
+      throw new KeelsonException(ErrorCode.CANCELLED, "The state store is closed");
+    }
+  }
+
+  /** Stops the background work without waiting for it, and keeps the local files. */
+  @Override
+  public void close() {
+    isClosed = true;
+    merges.forEach(merge -> members.add(merge.output()));
+    for (Member member : members) {
+      // A run that the task has read is complete, so this closes it on the task's thread.
+      var _ = member.written.whenComplete((@Nullable SortedRun run, Throwable _) -> closeRun(run));
+    }
+    members.clear();
+    merges.clear();
+  }
+
+  private static void closeRun(@Nullable SortedRun run) {
+    if (run != null) {
+      run.close();
+    }
+  }
+}

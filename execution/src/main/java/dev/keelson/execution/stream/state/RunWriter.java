@@ -1,0 +1,142 @@
+package dev.keelson.execution.stream.state;
+
+import dev.keelson.columnar.BatchCodec;
+import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.LittleEndian;
+import dev.keelson.execution.stream.state.RunLayout.HashScale;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.zip.CRC32C;
+
+/** Writes one file in the format of {@link RunLayout}. */
+final class RunWriter {
+  private static final int BUFFER_BYTES = 128 << 10;
+
+  private final FileChannel channel;
+  private final RunLayout layout;
+  private final Runnable cancellationCheck;
+  private final HashScale filterScale;
+  private final HashScale bucketScale;
+  private final Section filter;
+  private final Section directory;
+  private final Section buckets;
+
+  private int filterBlockIndex;
+  private long firstFilterWord;
+  private long secondFilterWord;
+
+  /** The count of directory entries written. The last of them is the open bucket, if any. */
+  private int startedBucketCount;
+
+  /** The offset of the open bucket in the buffer of {@code buckets}, or -1. */
+  private int bucketStart = -1;
+
+  RunWriter(FileChannel channel, RunLayout layout, Runnable cancellationCheck) {
+    this.channel = channel;
+    this.layout = layout;
+    this.cancellationCheck = cancellationCheck;
+    this.filterScale = layout.createFilterScale();
+    this.bucketScale = layout.createBucketScale();
+    this.filter = new Section(RunLayout.HEADER_BYTES);
+    this.directory = new Section(layout.getDirectoryOffset());
+    this.buckets = new Section(layout.getBucketsOffset());
+  }
+
+  /** Writes the whole file. The keys of {@code entries} are distinct and in the layout's range. */
+  void writeEntries(EntryCursor entries) throws IOException {
+    long entryCount = 0;
+    while (entries.advance()) {
+      Entry entry = entries.getEntry();
+      if (!layout.keyGroups().containsHash(entry.hash)) {
+        throw new IllegalStateException(
+            "A key of group %d is in the state of %s"
+                .formatted(KeyGroupRange.getKeyGroup(entry.hash), layout.keyGroups()));
+      }
+      finishFilterBlocks(filterScale.getIndex(entry.hash));
+      firstFilterWord |= RunLayout.getFilterBits(entry.hash, 0);
+      secondFilterWord |= RunLayout.getFilterBits(entry.hash, 1);
+      int bucketIndex = bucketScale.getIndex(entry.hash);
+      if (bucketIndex >= startedBucketCount) {
+        startBucket(bucketIndex);
+        bucketStart = buckets.buffer.getSize();
+        buckets.buffer.writeLong(0); // The length and the checksum, once they are known.
+      }
+      buckets.buffer.writeBytes(entry.data, entry.start, entry.end - entry.start);
+      entryCount++;
+    }
+    finishFilterBlocks(layout.filterBlockCount());
+    startBucket(layout.bucketCount());
+    filter.flushBuffer();
+    directory.flushBuffer();
+    buckets.flushBuffer();
+    RunLayout finalLayout =
+        new RunLayout(
+            layout.keyGroups(),
+            layout.filterBlockCount(),
+            layout.bucketCount(),
+            entryCount,
+            (int) filter.checksum.getValue(),
+            (int) directory.checksum.getValue());
+    writeFully(finalLayout.encodeHeader(), 0);
+  }
+
+  private void finishFilterBlocks(int endIndex) throws IOException {
+    for (; filterBlockIndex < endIndex; filterBlockIndex++) {
+      filter.buffer.writeLong(firstFilterWord);
+      filter.buffer.writeLong(secondFilterWord);
+      filter.flushIfFull();
+      firstFilterWord = 0;
+      secondFilterWord = 0;
+    }
+  }
+
+  private void startBucket(int bucketIndex) throws IOException {
+    if (bucketStart >= 0) {
+      byte[] data = buckets.buffer.getArray();
+      int entriesStart = bucketStart + RunLayout.BUCKET_HEADER_BYTES;
+      int length = buckets.buffer.getSize() - entriesStart;
+      LittleEndian.setInt(data, bucketStart, length);
+      LittleEndian.setInt(
+          data,
+          bucketStart + Integer.BYTES,
+          BatchCodec.computeChecksum(data, entriesStart, length));
+      buckets.flushIfFull();
+    }
+    for (; startedBucketCount <= bucketIndex; startedBucketCount++) {
+      directory.buffer.writeLong(buckets.filePosition + buckets.buffer.getSize());
+      directory.flushIfFull();
+    }
+  }
+
+  private void writeFully(ByteBuffer source, long position) throws IOException {
+    while (source.hasRemaining()) {
+      channel.write(source, position + source.position());
+    }
+  }
+
+  /** A buffered part of the file. */
+  private final class Section {
+    final ByteWriter buffer = new ByteWriter(4096);
+    final CRC32C checksum = new CRC32C();
+    long filePosition;
+
+    Section(long filePosition) {
+      this.filePosition = filePosition;
+    }
+
+    void flushIfFull() throws IOException {
+      if (buffer.getSize() >= BUFFER_BYTES) {
+        flushBuffer();
+      }
+    }
+
+    void flushBuffer() throws IOException {
+      cancellationCheck.run();
+      checksum.update(buffer.getArray(), 0, buffer.getSize());
+      writeFully(ByteBuffer.wrap(buffer.getArray(), 0, buffer.getSize()), filePosition);
+      filePosition += buffer.getSize();
+      buffer.setSize(0);
+    }
+  }
+}

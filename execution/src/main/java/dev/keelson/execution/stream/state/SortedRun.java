@@ -1,0 +1,283 @@
+package dev.keelson.execution.stream.state;
+
+import dev.keelson.columnar.BatchCodec;
+import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.LittleEndian;
+import dev.keelson.execution.stream.state.RunLayout.HashScale;
+import dev.keelson.protocol.control.StateFile;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.function.ObjIntConsumer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The local copy of a state file, restricted to a range of key groups. Any thread may open a cursor
+ * or upload it; only the task's thread looks up keys and closes it.
+ */
+final class SortedRun implements AutoCloseable {
+  private static final ValueLayout.OfLong LONG =
+      ValueLayout.JAVA_LONG.withOrder(ByteOrder.LITTLE_ENDIAN);
+  private static final int READ_BUFFER_BYTES = 64 << 10;
+
+  private final String uri;
+  private final Path path;
+  private final FileChannel channel;
+  private final long byteCount;
+  private final KeyGroupRange keyGroups;
+  private final RunLayout layout;
+  private final HashScale filterScale;
+  private final HashScale bucketScale;
+  private final Entry entry = new Entry();
+  private final ByteWriter bucketBuffer = new ByteWriter(0);
+
+  // The filter and the directory are mapped at the first lookup. They are page cache, not heap.
+  private @Nullable Arena arena;
+  private MemorySegment index = MemorySegment.NULL;
+
+  /** Takes ownership of {@code channel}. */
+  SortedRun(String uri, Path path, FileChannel channel, KeyGroupRange keyGroups)
+      throws IOException {
+    this.uri = uri;
+    this.path = path;
+    this.channel = channel;
+    this.keyGroups = keyGroups;
+    try {
+      byteCount = channel.size();
+      byte[] header = new byte[RunLayout.HEADER_BYTES];
+      readFully(0, header, 0, header.length);
+      layout = RunLayout.decodeHeader(ByteBuffer.wrap(header), uri);
+    } catch (IOException | RuntimeException e) {
+      channel.close();
+      throw e;
+    }
+    filterScale = layout.createFilterScale();
+    bucketScale = layout.createBucketScale();
+  }
+
+  Path getPath() {
+    return path;
+  }
+
+  long getByteCount() {
+    return byteCount;
+  }
+
+  /** Returns an upper bound on the count of entries. */
+  long getEntryCount() {
+    return layout.entryCount();
+  }
+
+  StateFile describeFile() {
+    return StateFile.newBuilder()
+        .setUri(uri)
+        .setByteCount(byteCount)
+        .setKeyGroupStart(keyGroups.start())
+        .setKeyGroupEnd(keyGroups.end())
+        .build();
+  }
+
+  /**
+   * Looks up the keys {@code keyIndexes[0..keyCount)}, passes each entry found to {@code matches}
+   * with its key's index, and moves the indexes of the other keys to the front of the array.
+   *
+   * @return the count of keys that the run does not have
+   */
+  int findKeys(StateKeys keys, int[] keyIndexes, int keyCount, ObjIntConsumer<Entry> matches) {
+    MemorySegment segment = mapIndex();
+    int missingCount = 0;
+    for (int position = 0; position < keyCount; position++) {
+      int keyIndex = keyIndexes[position];
+      long hash = keys.getHash(keyIndex);
+      if (keyGroups.containsHash(hash) && passesFilter(segment, hash) && findKey(keys, keyIndex)) {
+        matches.accept(entry, keyIndex);
+      } else {
+        keyIndexes[missingCount++] = keyIndex;
+      }
+    }
+    return missingCount;
+  }
+
+  private boolean passesFilter(MemorySegment segment, long hash) {
+    long offset =
+        RunLayout.HEADER_BYTES + (long) filterScale.getIndex(hash) * RunLayout.FILTER_BLOCK_BYTES;
+    long firstMissing = RunLayout.getFilterBits(hash, 0) & ~segment.get(LONG, offset);
+    long secondMissing = RunLayout.getFilterBits(hash, 1) & ~segment.get(LONG, offset + Long.BYTES);
+    return (firstMissing | secondMissing) == 0;
+  }
+
+  private boolean findKey(StateKeys keys, int keyIndex) {
+    long directoryOffset = getDirectoryOffset(keys.getHash(keyIndex));
+    long start = index.get(LONG, directoryOffset);
+    int length = Math.toIntExact(index.get(LONG, directoryOffset + Long.BYTES) - start);
+    if (length == 0) {
+      return false;
+    }
+    byte[] data = bucketBuffer.reserve(length);
+    readFully(start, data, 0, length);
+    verifyBucket(data, 0, length - RunLayout.BUCKET_HEADER_BYTES);
+    for (int offset = RunLayout.BUCKET_HEADER_BYTES; offset < length; offset = entry.end) {
+      entry.moveTo(data, offset);
+      if (entry.hasKey(keys, keyIndex)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private long getDirectoryOffset(long hash) {
+    return layout.getDirectoryOffset() + (long) bucketScale.getIndex(hash) * Long.BYTES;
+  }
+
+  private MemorySegment mapIndex() {
+    if (arena == null) {
+      verifySection(RunLayout.HEADER_BYTES, layout.getDirectoryOffset(), layout.filterChecksum());
+      verifyDirectory();
+      arena = Arena.ofConfined();
+      try {
+        index = channel.map(FileChannel.MapMode.READ_ONLY, 0, layout.getBucketsOffset(), arena);
+      } catch (IOException e) {
+        throw StateFiles.createDiskError(path, e);
+      }
+    }
+    return index;
+  }
+
+  private void verifyDirectory() {
+    verifySection(
+        layout.getDirectoryOffset(), layout.getBucketsOffset(), layout.directoryChecksum());
+  }
+
+  private void verifySection(long start, long end, int expectedChecksum) {
+    CRC32C checksum = new CRC32C();
+    readRange(start, end, (data, length) -> checksum.update(data, 0, length));
+    if ((int) checksum.getValue() != expectedChecksum) {
+      throw discardCorruptCopy("index");
+    }
+  }
+
+  /** Passes the bytes {@code [start, end)} of the file to {@code chunks}, with their lengths. */
+  void readRange(long start, long end, ObjIntConsumer<byte[]> chunks) {
+    byte[] data = new byte[(int) Math.min(4 * READ_BUFFER_BYTES, end - start)];
+    for (long position = start; position < end; position += data.length) {
+      int length = (int) Math.min(data.length, end - position);
+      readFully(position, data, 0, length);
+      chunks.accept(data, length);
+    }
+  }
+
+  private void verifyBucket(byte[] data, int offset, int length) {
+    int checksum = BatchCodec.computeChecksum(data, offset + RunLayout.BUCKET_HEADER_BYTES, length);
+    if (LittleEndian.getInt(data, offset + Integer.BYTES) != checksum) {
+      throw discardCorruptCopy("bucket");
+    }
+  }
+
+  private void readFully(long position, byte[] target, int offset, int length) {
+    ByteBuffer buffer = ByteBuffer.wrap(target, offset, length);
+    try {
+      while (buffer.hasRemaining()) {
+        if (channel.read(buffer, position + buffer.position() - offset) < 0) {
+          throw discardCorruptCopy("length");
+        }
+      }
+    } catch (IOException e) {
+      throw StateFiles.createDiskError(path, e);
+    }
+  }
+
+  /** Deletes the local copy, so that the next execution downloads the file again. */
+  private KeelsonException discardCorruptCopy(String part) {
+    StateFiles.deleteLocalFile(path);
+    return RunLayout.createCorruptionError(uri, part);
+  }
+
+  EntryCursor openCursor() {
+    verifyDirectory();
+    byte[] offset = new byte[Long.BYTES];
+    readFully(getDirectoryOffset(keyGroups.getFirstHash()), offset, 0, offset.length);
+    return new Cursor(LittleEndian.getLong(offset, 0));
+  }
+
+  @Override
+  public void close() {
+    try (channel) {
+      if (arena != null) {
+        arena.close();
+      }
+    } catch (IOException e) {
+      throw StateFiles.createDiskError(path, e);
+    }
+  }
+
+  private final class Cursor implements EntryCursor {
+    private final Entry current = new Entry();
+    private byte[] buffer = new byte[(int) Math.min(READ_BUFFER_BYTES, byteCount)];
+
+    /** The file position of {@code buffer[0]}. */
+    private long bufferPosition;
+
+    private int bufferLength;
+    private int offset;
+    private int bucketEnd;
+
+    Cursor(long position) {
+      bufferPosition = position;
+    }
+
+    @Override
+    public boolean advance() {
+      while (offset < bucketEnd || readBucket()) {
+        current.moveTo(buffer, offset);
+        offset = current.end;
+        int keyGroup = KeyGroupRange.getKeyGroup(current.hash);
+        if (keyGroup >= keyGroups.start()) {
+          return keyGroup < keyGroups.end();
+        }
+      }
+      return false;
+    }
+
+    @Override
+    public Entry getEntry() {
+      return current;
+    }
+
+    private boolean readBucket() {
+      if (bufferPosition + offset == byteCount) {
+        return false;
+      }
+      fillBuffer(RunLayout.BUCKET_HEADER_BYTES);
+      int length = LittleEndian.getInt(buffer, offset);
+      fillBuffer(RunLayout.BUCKET_HEADER_BYTES + Integer.toUnsignedLong(length));
+      verifyBucket(buffer, offset, length);
+      offset += RunLayout.BUCKET_HEADER_BYTES;
+      bucketEnd = offset + length;
+      return length > 0;
+    }
+
+    /** Makes {@code requiredBytes} available from {@code offset}. */
+    private void fillBuffer(long requiredBytes) {
+      if (requiredBytes <= bufferLength - offset) {
+        return;
+      }
+      bufferPosition += offset;
+      offset = 0;
+      if (requiredBytes > byteCount - bufferPosition) {
+        throw discardCorruptCopy("bucket");
+      }
+      if (requiredBytes > buffer.length) {
+        buffer = new byte[Math.toIntExact(requiredBytes)];
+      }
+      bufferLength = (int) Math.min(buffer.length, byteCount - bufferPosition);
+      readFully(bufferPosition, buffer, 0, bufferLength);
+    }
+  }
+}

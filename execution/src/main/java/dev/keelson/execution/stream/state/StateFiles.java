@@ -1,0 +1,140 @@
+package dev.keelson.execution.stream.state;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.protocol.control.StateFile;
+import dev.keelson.storage.ObjectMetadata;
+import dev.keelson.storage.ObjectStore;
+import dev.keelson.storage.ObjectUpload;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.UUID;
+
+/**
+ * Creates state files on the local disk, and copies them to and from durable storage. A file has
+ * the same unique name in both. The local directory outlives an execution and is only a cache.
+ * Thread-safe.
+ *
+ * @param directoryUri where this execution uploads its files
+ */
+public record StateFiles(Path localDirectory, ObjectStore objectStore, String directoryUri) {
+  private static final int DOWNLOAD_CHUNK_BYTES = 4 << 20;
+
+  /** Returns the name of the local copy of the file at {@code uri}. */
+  public static String getFileName(String uri) {
+    return uri.substring(uri.lastIndexOf('/') + 1);
+  }
+
+  SortedRun writeRun(RunLayout layout, EntryCursor entries, Runnable cancellationCheck) {
+    String name = UUID.randomUUID() + ".state";
+    Path path = localDirectory.resolve(name);
+    try {
+      try (FileChannel channel = createLocalFile(path)) {
+        new RunWriter(channel, layout, cancellationCheck).writeEntries(entries);
+      }
+      return new SortedRun(
+          directoryUri + "/" + name, path, FileChannel.open(path, READ), layout.keyGroups());
+    } catch (IOException e) {
+      throw createDiskError(path, e);
+    }
+  }
+
+  void uploadRun(SortedRun run, Runnable cancellationCheck) {
+    try (ObjectUpload upload = objectStore.createUpload(run.describeFile().getUri())) {
+      run.readRange(
+          0,
+          run.getByteCount(),
+          (data, length) -> {
+            cancellationCheck.run();
+            upload.write(data, 0, length);
+          });
+      upload.complete();
+    }
+  }
+
+  /** Opens the local copy of {@code file}, which it downloads first if there is none. */
+  SortedRun restoreRun(StateFile file, KeyGroupRange keyGroups, Runnable cancellationCheck) {
+    Path path = localDirectory.resolve(getFileName(file.getUri()));
+    try {
+      try {
+        FileChannel channel = FileChannel.open(path, READ);
+        if (channel.size() == file.getByteCount()) {
+          return new SortedRun(file.getUri(), path, channel, keyGroups);
+        }
+        channel.close();
+      } catch (NoSuchFileException _) {
+        // There is no local copy.
+      }
+      return new SortedRun(
+          file.getUri(), path, downloadFile(file, path, cancellationCheck), keyGroups);
+    } catch (IOException e) {
+      throw createDiskError(path, e);
+    } catch (KeelsonException e) {
+      if (e.getErrorCode() == ErrorCode.CORRUPT_DATA) {
+        deleteLocalFile(path);
+      }
+      throw e;
+    }
+  }
+
+  private FileChannel downloadFile(StateFile file, Path path, Runnable cancellationCheck)
+      throws IOException {
+    ObjectMetadata object =
+        objectStore
+            .getMetadata(file.getUri())
+            .orElseThrow(
+                () ->
+                    new KeelsonException(
+                        ErrorCode.PATH_NOT_FOUND,
+                        "State file %s of the checkpoint does not exist".formatted(file.getUri())));
+    if (object.length() != file.getByteCount()) {
+      throw RunLayout.createCorruptionError(file.getUri(), "length");
+    }
+    // Tasks of one worker may download the same file at once, after a change of parallelism.
+    Path temporaryPath = localDirectory.resolve(UUID.randomUUID() + ".download");
+    try (FileChannel channel = createLocalFile(temporaryPath)) {
+      ByteBuffer chunk = ByteBuffer.allocate((int) Math.min(DOWNLOAD_CHUNK_BYTES, object.length()));
+      for (long position = 0; position < object.length(); position += chunk.capacity()) {
+        cancellationCheck.run();
+        chunk.clear().limit((int) Math.min(chunk.capacity(), object.length() - position));
+        objectStore.readRange(object, position, chunk);
+        chunk.flip();
+        while (chunk.hasRemaining()) {
+          channel.write(chunk);
+        }
+      }
+    }
+    Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
+    return FileChannel.open(path, READ);
+  }
+
+  private FileChannel createLocalFile(Path path) throws IOException {
+    Files.createDirectories(localDirectory);
+    return FileChannel.open(path, CREATE, TRUNCATE_EXISTING, WRITE);
+  }
+
+  static void deleteLocalFile(Path path) {
+    try {
+      Files.deleteIfExists(path);
+    } catch (IOException e) {
+      throw createDiskError(path, e);
+    }
+  }
+
+  static KeelsonException createDiskError(Path path, IOException cause) {
+    return new KeelsonException(
+        ErrorCode.LOCAL_DISK_FAILURE,
+        "Cannot access the local state file %s: %s".formatted(path, cause),
+        cause);
+  }
+}
