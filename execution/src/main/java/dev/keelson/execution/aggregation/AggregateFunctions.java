@@ -15,6 +15,7 @@ import java.util.List;
  *
  * <p>The planner chooses a call's result type. {@code sum} and {@code avg} of exact numbers can
  * return any integer or DECIMAL type, or DOUBLE; they round half away from zero.
+ * Variances and standard deviations return DOUBLE.
  */
 public final class AggregateFunctions {
   private static final List<DataType> DOUBLE_SUM_TYPES =
@@ -28,9 +29,10 @@ public final class AggregateFunctions {
     return switch (functionName) {
       case "count" -> true;
       case "sum", "avg" -> isUnary && isSummable(argumentTypes.getFirst());
-      case "min", "max", "any_value" -> isUnary;
+      case "min", "max" -> isUnary && argumentTypes.getFirst().fields().isEmpty();
+      case "any_value" -> isUnary;
       case "bool_and", "bool_or" -> argumentTypes.equals(List.of(DataType.BOOLEAN));
-      default -> false;
+      default -> isVariance(functionName) && isUnary && isNumeric(argumentTypes.getFirst());
     };
   }
 
@@ -51,12 +53,13 @@ public final class AggregateFunctions {
    * on its name and argument types.
    */
   public static List<DataType> getIntermediateTypes(AggregateCall call) {
+    checkHasState(call);
     List<DataType> argumentTypes = TypeCodec.decodeTypes(call.getArgumentTypesList());
-    if (needsAllRows(call) || !isSupported(call.getFunctionName(), argumentTypes)) {
-      throw new KeelsonException(
-          ErrorCode.UNSUPPORTED,
-          "The aggregate function %s%s has no intermediate state"
-              .formatted(call.getFunctionName(), argumentTypes));
+    if (isVariance(call.getFunctionName())) {
+      List<DataType> types = new ArrayList<>(DOUBLE_SUM_TYPES);
+      types.addAll(DOUBLE_SUM_TYPES);
+      types.add(DataType.BIGINT);
+      return List.copyOf(types);
     }
     return switch (call.getFunctionName()) {
       case "count" -> List.of(DataType.BIGINT);
@@ -67,6 +70,24 @@ public final class AggregateFunctions {
         yield List.copyOf(types);
       }
       default -> argumentTypes;
+    };
+  }
+
+  /** Throws {@code UNSUPPORTED} unless {@code call} has an {@link Accumulator}. */
+  static void checkHasState(AggregateCall call) {
+    List<DataType> argumentTypes = TypeCodec.decodeTypes(call.getArgumentTypesList());
+    if (needsAllRows(call) || !isSupported(call.getFunctionName(), argumentTypes)) {
+      throw new KeelsonException(
+          ErrorCode.UNSUPPORTED,
+          "The aggregate function %s with arguments %s is not supported here"
+              .formatted(call.getFunctionName(), argumentTypes));
+    }
+  }
+
+  static boolean isVariance(String functionName) {
+    return switch (functionName) {
+      case "variance", "var_samp", "var_pop", "stddev", "stddev_samp", "stddev_pop" -> true;
+      default -> false;
     };
   }
 

@@ -25,9 +25,12 @@ public final class GroupTable implements GroupFinder {
   /** Below this size a hash table quadruples, which saves rehashing and costs little memory. */
   private static final int FAST_GROWTH_KEY_COUNT = 1 << 16;
 
+  /** Scratch space is not accounted for, so it is kept only up to this size. */
+  private static final int MAX_SCRATCH_ROW_COUNT = 1 << 15;
+
   private final List<DataType> keyTypes;
   private final int expectedGroupCount;
-  private final KeyBatch keyBatch = new KeyBatch();
+  private KeyBatch keyBatch = new KeyBatch();
   private KeySchema schema;
   private KeySchema.Encoder encoder;
   private KeyLayout layout;
@@ -63,6 +66,10 @@ public final class GroupTable implements GroupFinder {
       int end = Math.min(rowCount, start + KeyBatch.CHUNK_ROW_COUNT);
       ensureCapacity(getGroupCount() + end - start);
       index.findOrAddKeys(keyBatch, start, end, packedKeys, groupIndexes);
+    }
+    if (rowCount > MAX_SCRATCH_ROW_COUNT) {
+      keyBatch = new KeyBatch();
+      encoder = schema.createEncoder();
     }
   }
 

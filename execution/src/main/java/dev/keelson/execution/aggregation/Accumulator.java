@@ -1,0 +1,36 @@
+package dev.keelson.execution.aggregation;
+
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.RowBatch;
+import java.util.List;
+
+/**
+ * The states of one aggregate call for any number of groups. Row {@code r} of a batch belongs to
+ * group {@code groupIndexes[r]}. Rows with a NULL argument are ignored.
+ *
+ * <p>Invariant: a result depends only on the multiset of the group's rows, not on their order or on
+ * how they were divided among merged states. That includes whether it overflows.
+ */
+public interface Accumulator {
+  /** Makes the groups {@code [0, groupCount)} usable. A new group has no rows. */
+  void ensureCapacity(int groupCount);
+
+  void addRows(int[] groupIndexes, RowBatch arguments);
+
+  /** Adds the rows that {@code states} summarize. See {@link #gatherStates}. */
+  void mergeStates(int[] groupIndexes, RowBatch states);
+
+  /**
+   * Returns the states of {@code groupIndexes[0..count)}, in columns of the types that {@link
+   * AggregateFunctions#getIntermediateTypes} lists.
+   */
+  List<Column> gatherStates(int[] groupIndexes, int count);
+
+  /** Returns for each row the state of a group that has only that row. Changes no group. */
+  List<Column> createRowStates(RowBatch arguments);
+
+  /** Returns the results of {@code groupIndexes[0..count)}, which can still receive rows. */
+  Column gatherResults(int[] groupIndexes, int count);
+
+  long getRetainedBytes();
+}

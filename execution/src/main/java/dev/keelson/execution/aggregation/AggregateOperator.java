@@ -1,0 +1,122 @@
+package dev.keelson.execution.aggregation;
+
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.ColumnIndexes;
+import dev.keelson.execution.Operator;
+import dev.keelson.execution.OperatorContext;
+import dev.keelson.protocol.plan.AggregateCall;
+import dev.keelson.protocol.plan.AggregateNode;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The SINGLE and FINAL steps of an aggregation. Most calls accumulate the input as it arrives; the
+ * others accumulate the output of a {@link CallStage} once the input has ended.
+ */
+public final class AggregateOperator implements Operator {
+  private record DirectCall(int callIndex, CallArguments arguments) {}
+
+  private record StagedCalls(CallStage stage, List<Integer> callIndexes) {}
+
+  private final boolean mergesStates;
+  private final int[] keyColumns;
+  private final int[] stateColumns;
+  private final List<DirectCall> directCalls = new ArrayList<>();
+
+  /** Calls that differ only in their function share a stage. */
+  private final Map<AggregateCall, StagedCalls> stages = new LinkedHashMap<>();
+
+  private final SpillingAggregation aggregation;
+  private final BatchConsumer output;
+
+  /** Creates the operator for the step of {@code node}. */
+  public static Operator create(
+      AggregateNode node, List<DataType> inputTypes, OperatorContext context, BatchConsumer output) {
+    return node.getStep() == AggregateNode.Step.PARTIAL
+        ? new PartialAggregateOperator(node, inputTypes, context, output)
+        : new AggregateOperator(node, inputTypes, context, output);
+  }
+
+  private AggregateOperator(
+      AggregateNode node, List<DataType> inputTypes, OperatorContext context, BatchConsumer output) {
+    this.mergesStates = node.getStep() == AggregateNode.Step.FINAL;
+    this.keyColumns = ColumnIndexes.toArray(node.getKeyColumnsList());
+    this.output = output;
+    List<Integer> keyAndStateColumns = new ArrayList<>(node.getKeyColumnsList());
+    List<AggregateCall> accumulatedCalls = new ArrayList<>();
+    for (AggregateCall call : node.getCallsList()) {
+      keyAndStateColumns.addAll(call.getArgumentColumnsList());
+      accumulatedCalls.add(planCall(call, accumulatedCalls.size(), inputTypes, context));
+    }
+    this.stateColumns = ColumnIndexes.toArray(keyAndStateColumns);
+    this.aggregation =
+        new SpillingAggregation(
+            ColumnIndexes.selectTypes(inputTypes, keyColumns), accumulatedCalls, context);
+    if (keyColumns.length == 0) {
+      aggregation.prepareTable().selectGroups(new RowBatch(1));
+    }
+  }
+
+  /** Registers the source of a call's arguments, and returns the call that accumulates them. */
+  private AggregateCall planCall(
+      AggregateCall call, int callIndex, List<DataType> inputTypes, OperatorContext context) {
+    if (call.getIsDistinct()) {
+      stages
+          .computeIfAbsent(
+              call.toBuilder().clearFunctionName().clearResultType().build(),
+              _ ->
+                  new StagedCalls(
+                      new DistinctStage(keyColumns, call, inputTypes, context), new ArrayList<>()))
+          .callIndexes()
+          .add(callIndex);
+    } else {
+      directCalls.add(new DirectCall(callIndex, new CallArguments(call)));
+    }
+    return call;
+  }
+
+  @Override
+  public void addBatch(int inputIndex, RowBatch batch) {
+    if (mergesStates) {
+      aggregation.prepareTable().addStates(batch.selectColumns(stateColumns));
+      return;
+    }
+    AggregationTable table = aggregation.prepareTable();
+    table.selectGroups(batch.selectColumns(keyColumns));
+    for (DirectCall call : directCalls) {
+      table.addArguments(call.callIndex(), call.arguments().selectArguments(batch));
+    }
+    for (StagedCalls calls : stages.values()) {
+      calls.stage().addBatch(batch);
+    }
+  }
+
+  @Override
+  public void finishInput(int inputIndex) {
+    for (StagedCalls calls : stages.values()) {
+      calls.stage().emitArguments(rows -> addStagedArguments(rows, calls.callIndexes()));
+      calls.stage().close();
+    }
+    aggregation.emitResults(output);
+  }
+
+  private void addStagedArguments(RowBatch rows, List<Integer> callIndexes) {
+    AggregationTable table = aggregation.prepareTable();
+    table.selectGroups(StateColumns.sliceColumns(rows, 0, keyColumns.length));
+    RowBatch arguments =
+        StateColumns.sliceColumns(rows, keyColumns.length, rows.getColumnCount() - keyColumns.length);
+    for (int callIndex : callIndexes) {
+      table.addArguments(callIndex, arguments);
+    }
+  }
+
+  @Override
+  public void close() {
+    aggregation.close();
+    stages.values().forEach(calls -> calls.stage().close());
+  }
+}

@@ -1,0 +1,104 @@
+package dev.keelson.execution.aggregation;
+
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.hash.ArrayGrowth;
+import dev.keelson.execution.hash.GroupTable;
+import dev.keelson.execution.memory.BatchSizes;
+import dev.keelson.protocol.plan.AggregateCall;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Groups in memory, each with one state per call. A batch of states has the key columns, then the
+ * intermediate columns of each call.
+ */
+final class AggregationTable {
+  private final int keyCount;
+  private final GroupTable groups;
+  private final Accumulator[] accumulators;
+  private final int[] stateColumnCounts;
+  private int[] groupIndexes = new int[0];
+
+  AggregationTable(List<DataType> keyTypes, List<AggregateCall> calls) {
+    keyCount = keyTypes.size();
+    groups = new GroupTable(keyTypes);
+    accumulators = new Accumulator[calls.size()];
+    stateColumnCounts = new int[calls.size()];
+    for (int index = 0; index < accumulators.length; index++) {
+      accumulators[index] = Accumulators.createAccumulator(calls.get(index));
+      stateColumnCounts[index] = AggregateFunctions.getIntermediateTypes(calls.get(index)).size();
+    }
+  }
+
+  int getGroupCount() {
+    return groups.getGroupCount();
+  }
+
+  /** Makes the groups of {@code keys} the targets of the next {@link #addArguments} calls. */
+  void selectGroups(RowBatch keys) {
+    groupIndexes = ArrayGrowth.ensureLength(groupIndexes, keys.getRowCount());
+    if (keyCount > 0 || getGroupCount() == 0) {
+      groups.findOrAddGroups(keys, groupIndexes);
+      for (Accumulator accumulator : accumulators) {
+        accumulator.ensureCapacity(getGroupCount());
+      }
+    }
+  }
+
+  void addArguments(int callIndex, RowBatch arguments) {
+    accumulators[callIndex].addRows(groupIndexes, arguments);
+  }
+
+  void addStates(RowBatch states) {
+    selectGroups(StateColumns.sliceColumns(states, 0, keyCount));
+    int start = keyCount;
+    for (int index = 0; index < accumulators.length; index++) {
+      accumulators[index].mergeStates(
+          groupIndexes, StateColumns.sliceColumns(states, start, stateColumnCounts[index]));
+      start += stateColumnCounts[index];
+    }
+  }
+
+  /** Returns the state columns of groups that each have one row of {@code arguments}. */
+  List<Column> createRowStates(int callIndex, RowBatch arguments) {
+    return accumulators[callIndex].createRowStates(arguments);
+  }
+
+  void emitStates(int batchRowCount, BatchConsumer output) {
+    emitGroups(false, batchRowCount, output);
+  }
+
+  void emitResults(BatchConsumer output) {
+    emitGroups(true, RowBatch.TARGET_ROW_COUNT, output);
+  }
+
+  private void emitGroups(boolean emitsResults, int batchRowCount, BatchConsumer output) {
+    int groupCount = getGroupCount();
+    long bytesPerGroup = getRetainedBytes() / Math.max(1, groupCount);
+    int maxCount = BatchSizes.limitRowCount(batchRowCount, bytesPerGroup);
+    for (int start = 0; start < groupCount; start += maxCount) {
+      int count = Math.min(maxCount, groupCount - start);
+      int[] indexes = GroupTable.createSequence(start, count);
+      List<Column> columns = new ArrayList<>(groups.gatherKeys(indexes, count).getColumns());
+      for (Accumulator accumulator : accumulators) {
+        if (emitsResults) {
+          columns.add(accumulator.gatherResults(indexes, count));
+        } else {
+          columns.addAll(accumulator.gatherStates(indexes, count));
+        }
+      }
+      output.addBatch(StateColumns.createBatch(count, columns));
+    }
+  }
+
+  long getRetainedBytes() {
+    long byteCount = groups.getRetainedBytes();
+    for (Accumulator accumulator : accumulators) {
+      byteCount += accumulator.getRetainedBytes();
+    }
+    return byteCount;
+  }
+}

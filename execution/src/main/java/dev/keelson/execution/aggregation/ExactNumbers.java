@@ -1,0 +1,93 @@
+package dev.keelson.execution.aggregation;
+
+import dev.keelson.columnar.ColumnBuilder;
+import dev.keelson.columnar.ColumnLayout;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Int128ColumnBuilder;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.LongColumnBuilder;
+import dev.keelson.columnar.TypeKind;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.MathContext;
+import java.math.RoundingMode;
+
+/** Converts exact sums to an aggregate call's result type. */
+final class ExactNumbers {
+  private static final long MAX_EXACT_DOUBLE = 1L << 53;
+
+  private ExactNumbers() {}
+
+  /** Appends {@code unscaledValue / 10^scale / divisor}. */
+  static void appendQuotient(
+      long unscaledValue, int scale, long divisor, DataType type, ColumnBuilder results) {
+    if (type.kind() == TypeKind.DOUBLE && scale == 0 && isExactDouble(unscaledValue)) {
+      ((LongColumnBuilder) results).appendDouble((double) unscaledValue / divisor);
+    } else if (divisor == 1 && scale == type.scale() && holdsValue(type, unscaledValue)) {
+      if (results instanceof Int128ColumnBuilder decimals) {
+        decimals.appendInt128(unscaledValue >> 63, unscaledValue);
+      } else {
+        ((LongColumnBuilder) results).appendLong(unscaledValue);
+      }
+    } else {
+      appendQuotient(BigDecimal.valueOf(unscaledValue, scale), divisor, type, results);
+    }
+  }
+
+  /** Appends {@code value / divisor}; an exact type rounds half away from zero. */
+  static void appendQuotient(BigDecimal value, long divisor, DataType type, ColumnBuilder results) {
+    BigDecimal exactDivisor = BigDecimal.valueOf(divisor);
+    if (type.isFloatingPoint()) {
+      BigDecimal quotient =
+          divisor == 1 ? value : value.divide(exactDivisor, MathContext.DECIMAL128);
+      appendFinite(quotient.doubleValue(), type, results);
+      return;
+    }
+    BigDecimal quotient = value.divide(exactDivisor, type.scale(), RoundingMode.HALF_UP);
+    BigInteger unscaled = quotient.unscaledValue();
+    if (results instanceof Int128ColumnBuilder decimals) {
+      if (quotient.precision() > type.precision()) {
+        throw createOverflow(quotient.toPlainString(), type);
+      }
+      decimals.appendBigInteger(unscaled);
+    } else if (unscaled.bitLength() < Long.SIZE && holdsValue(type, unscaled.longValue())) {
+      ((LongColumnBuilder) results).appendLong(unscaled.longValue());
+    } else {
+      throw createOverflow(quotient.toPlainString(), type);
+    }
+  }
+
+  /** Appends the result of finite inputs to a floating-point column; infinity is an overflow. */
+  static void appendFinite(double value, DataType type, ColumnBuilder results) {
+    double rounded = type.kind() == TypeKind.REAL ? (double) (float) value : value;
+    if (!Double.isFinite(rounded)) {
+      throw createOverflow(Double.toString(value), type);
+    }
+    ((LongColumnBuilder) results).appendDouble(rounded);
+  }
+
+  private static boolean isExactDouble(long value) {
+    return value >= -MAX_EXACT_DOUBLE && value <= MAX_EXACT_DOUBLE;
+  }
+
+  /** Returns whether {@code unscaledValue} is the stored form of a value of {@code type}. */
+  private static boolean holdsValue(DataType type, long unscaledValue) {
+    return switch (type.kind()) {
+      case TINYINT -> unscaledValue == (byte) unscaledValue;
+      case SMALLINT -> unscaledValue == (short) unscaledValue;
+      case INTEGER, INTERVAL_MONTH -> unscaledValue == (int) unscaledValue;
+      case BIGINT, INTERVAL_DAY -> true;
+      case DECIMAL ->
+          type.getLayout() == ColumnLayout.INT128
+              || Math.abs(unscaledValue / Math.powExact(10L, type.precision())) == 0;
+      default -> false;
+    };
+  }
+
+  private static KeelsonException createOverflow(String value, DataType type) {
+    return new KeelsonException(
+        ErrorCode.NUMERIC_OVERFLOW,
+        "The aggregate result %s is out of range for %s".formatted(value, type));
+  }
+}

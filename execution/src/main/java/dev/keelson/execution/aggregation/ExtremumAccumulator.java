@@ -1,0 +1,24 @@
+package dev.keelson.execution.aggregation;
+
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.RowBatch;
+import java.util.List;
+
+/** A minimum or a maximum, whose state is its result. */
+sealed interface ExtremumAccumulator extends Accumulator
+    permits LongExtremumAccumulator, Int128ExtremumAccumulator, BytesExtremumAccumulator {
+  @Override
+  default void mergeStates(int[] groupIndexes, RowBatch states) {
+    addRows(groupIndexes, states);
+  }
+
+  @Override
+  default List<Column> gatherStates(int[] groupIndexes, int count) {
+    return List.of(gatherResults(groupIndexes, count));
+  }
+
+  @Override
+  default List<Column> createRowStates(RowBatch arguments) {
+    return List.of(arguments.getColumn(0));
+  }
+}

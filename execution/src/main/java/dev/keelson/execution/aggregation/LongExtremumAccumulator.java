@@ -1,0 +1,73 @@
+package dev.keelson.execution.aggregation;
+
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.hash.ArrayGrowth;
+import java.util.Arrays;
+
+/**
+ * The minimum or maximum of 64-bit values. It maps them to keys of which it keeps the signed
+ * maximum, so one loop serves both directions and floating-point values, with NaN as the largest.
+ */
+final class LongExtremumAccumulator implements ExtremumAccumulator {
+  private final long directionMask;
+  private final long negativeMask;
+  private long[] keys = new long[0];
+  private boolean[] hasValue = new boolean[0];
+
+  LongExtremumAccumulator(boolean isMaximum, boolean isFloatingPoint) {
+    this.directionMask = isMaximum ? 0 : -1;
+    this.negativeMask = isFloatingPoint ? Long.MAX_VALUE : 0;
+  }
+
+  @Override
+  public void ensureCapacity(int groupCount) {
+    int previousLength = keys.length;
+    keys = ArrayGrowth.ensureLength(keys, groupCount);
+    Arrays.fill(keys, previousLength, keys.length, Long.MIN_VALUE);
+    hasValue = ArrayGrowth.ensureLength(hasValue, groupCount);
+  }
+
+  /** Maps floating-point bits to an integer of the same order. It is its own inverse. */
+  private long orderBits(long value) {
+    return value ^ ((value >> 63) & negativeMask);
+  }
+
+  @Override
+  public void addRows(int[] groupIndexes, RowBatch arguments) {
+    LongColumn column = arguments.getLongColumn(0);
+    long[] target = keys;
+    long[] values = column.getValues();
+    boolean[] nulls = column.getNulls();
+    if (nulls == null) {
+      for (int row = 0; row < column.getRowCount(); row++) {
+        long key = orderBits(values[row]) ^ directionMask;
+        target[groupIndexes[row]] = Math.max(target[groupIndexes[row]], key);
+      }
+    } else {
+      // The value of a NULL row is zero, so this mask turns its key into Long.MIN_VALUE.
+      long nullMask = directionMask ^ Long.MIN_VALUE;
+      for (int row = 0; row < column.getRowCount(); row++) {
+        long key = orderBits(values[row]) ^ directionMask ^ (nullMask & -(nulls[row] ? 1L : 0L));
+        target[groupIndexes[row]] = Math.max(target[groupIndexes[row]], key);
+      }
+    }
+    StateColumns.markValues(hasValue, groupIndexes, column);
+  }
+
+  @Override
+  public Column gatherResults(int[] groupIndexes, int count) {
+    long[] values = new long[count];
+    for (int index = 0; index < count; index++) {
+      int groupIndex = groupIndexes[index];
+      values[index] = hasValue[groupIndex] ? orderBits(keys[groupIndex] ^ directionMask) : 0;
+    }
+    return new LongColumn(count, values, StateColumns.gatherNulls(hasValue, groupIndexes, count));
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return (Long.BYTES + 1L) * keys.length;
+  }
+}

@@ -1,0 +1,122 @@
+package dev.keelson.execution.aggregation;
+
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnBuilder;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.Int128Column;
+import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.TypeKind;
+import dev.keelson.execution.hash.ArrayGrowth;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.List;
+
+/** The sum of 64-bit integers or decimals, which is {@code sum + wrapCount * 2^64}. */
+final class LongSumAccumulator extends SumAccumulator {
+  private final int scale;
+  private final WrapCounts wrapCounts = new WrapCounts();
+  private long[] sums = new long[0];
+
+  LongSumAccumulator(DataType argumentType, DataType resultType) {
+    super(resultType);
+    this.scale = argumentType.scale();
+  }
+
+  @Override
+  public void ensureCapacity(int groupCount) {
+    super.ensureCapacity(groupCount);
+    sums = ArrayGrowth.ensureLength(sums, groupCount);
+  }
+
+  @Override
+  void addValues(int[] groupIndexes, Column column) {
+    long[] target = sums;
+    long[] values = ((LongColumn) column).getValues();
+    for (int row = 0; row < column.getRowCount(); row++) {
+      int groupIndex = groupIndexes[row];
+      long value = values[row];
+      long previous = target[groupIndex];
+      long sum = previous + value;
+      target[groupIndex] = sum;
+      if (((previous ^ sum) & (value ^ sum)) < 0) {
+        wrapCounts.addCount(groupIndex, value < 0 ? -1 : 1);
+      }
+    }
+  }
+
+  @Override
+  void subtractValues(int[] groupIndexes, Column column) {
+    long[] values = ((LongColumn) column).getValues();
+    for (int row = 0; row < column.getRowCount(); row++) {
+      long previous = sums[groupIndexes[row]];
+      long difference = previous - values[row];
+      sums[groupIndexes[row]] = difference;
+      if (((previous ^ values[row]) & (previous ^ difference)) < 0) {
+        wrapCounts.addCount(groupIndexes[row], values[row] < 0 ? 1 : -1);
+      }
+    }
+  }
+
+  @Override
+  public void mergeStates(int[] groupIndexes, RowBatch states) {
+    addRows(groupIndexes, states);
+    wrapCounts.mergeCounts(groupIndexes, states.getLongColumn(1));
+  }
+
+  @Override
+  public List<Column> gatherStates(int[] groupIndexes, int count) {
+    return List.of(gatherSums(groupIndexes, count), wrapCounts.gatherCounts(groupIndexes, count));
+  }
+
+  private LongColumn gatherSums(int[] groupIndexes, int count) {
+    return new LongColumn(
+        count,
+        StateColumns.gatherLongs(sums, groupIndexes, count),
+        StateColumns.gatherNulls(hasValue, groupIndexes, count));
+  }
+
+  @Override
+  public List<Column> createRowStates(RowBatch arguments) {
+    return List.of(arguments.getColumn(0), StateColumns.createZeros(arguments.getRowCount()));
+  }
+
+  @Override
+  public Column gatherResults(int[] groupIndexes, int count) {
+    if (wrapCounts.isEmpty() && scale == resultType.scale()) {
+      if (resultType.kind() == TypeKind.BIGINT) {
+        return gatherSums(groupIndexes, count);
+      }
+      if (resultType.precision() > DataType.MAX_LONG_DECIMAL_PRECISION) {
+        return widenValues(gatherSums(groupIndexes, count));
+      }
+    }
+    return super.gatherResults(groupIndexes, count);
+  }
+
+  private static Int128Column widenValues(LongColumn column) {
+    long[] lowWords = column.getValues();
+    long[] highWords = new long[column.getRowCount()];
+    for (int row = 0; row < highWords.length; row++) {
+      highWords[row] = lowWords[row] >> 63;
+    }
+    return new Int128Column(highWords.length, highWords, lowWords, column.getNulls());
+  }
+
+  @Override
+  void appendQuotient(int groupIndex, long divisor, ColumnBuilder results) {
+    long wrapCount = wrapCounts.getCount(groupIndex);
+    if (wrapCount == 0) {
+      ExactNumbers.appendQuotient(sums[groupIndex], scale, divisor, resultType, results);
+      return;
+    }
+    BigInteger sum =
+        BigInteger.valueOf(wrapCount).shiftLeft(Long.SIZE).add(BigInteger.valueOf(sums[groupIndex]));
+    ExactNumbers.appendQuotient(new BigDecimal(sum, scale), divisor, resultType, results);
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return (Long.BYTES + 1L) * sums.length + wrapCounts.getRetainedBytes();
+  }
+}

@@ -1,0 +1,102 @@
+package dev.keelson.execution.aggregation;
+
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.ColumnIndexes;
+import dev.keelson.execution.Operator;
+import dev.keelson.execution.OperatorContext;
+import dev.keelson.protocol.plan.AggregateCall;
+import dev.keelson.protocol.plan.AggregateNode;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The PARTIAL step of an aggregation. It emits its states whenever its table is full. If the table
+ * removed few rows, it passes the next rows through as one state each, and then tries again.
+ */
+public final class PartialAggregateOperator implements Operator {
+  /** Bounds the table at about the size of a last-level cache. */
+  private static final long MAX_TABLE_BYTES = 48 << 20;
+
+  /** With fewer groups than this, the ratio of groups to rows says little about later rows. */
+  private static final int SAMPLE_GROUP_COUNT = 1 << 16;
+
+  private static final double MAX_GROUPS_PER_ROW = 0.9;
+  private static final int PASS_THROUGH_FACTOR = 16;
+
+  private final int[] keyColumns;
+  private final List<DataType> keyTypes;
+  private final List<AggregateCall> calls;
+  private final List<CallArguments> arguments = new ArrayList<>();
+  private final MemoryReservation reservation;
+  private final BatchConsumer output;
+  private AggregationTable table;
+  private long tableRowCount;
+  private long remainingPassThroughRowCount;
+
+  public PartialAggregateOperator(
+      AggregateNode node, List<DataType> inputTypes, OperatorContext context, BatchConsumer output) {
+    this.keyColumns = ColumnIndexes.toArray(node.getKeyColumnsList());
+    this.keyTypes = ColumnIndexes.selectTypes(inputTypes, keyColumns);
+    this.calls = node.getCallsList();
+    this.table = new AggregationTable(keyTypes, calls);
+    this.reservation = context.createReservation("Partial aggregation");
+    this.output = output;
+    for (AggregateCall call : calls) {
+      arguments.add(new CallArguments(call));
+    }
+  }
+
+  @Override
+  public void addBatch(int inputIndex, RowBatch batch) {
+    RowBatch keys = batch.selectColumns(keyColumns);
+    if (remainingPassThroughRowCount > 0) {
+      remainingPassThroughRowCount -= batch.getRowCount();
+      passThrough(keys, batch);
+      return;
+    }
+    table.selectGroups(keys);
+    for (int index = 0; index < arguments.size(); index++) {
+      table.addArguments(index, arguments.get(index).selectArguments(batch));
+    }
+    tableRowCount += batch.getRowCount();
+    long byteCount = table.getRetainedBytes();
+    boolean isFull = byteCount > MAX_TABLE_BYTES || !reservation.tryResize(byteCount);
+    boolean reducesRows = table.getGroupCount() <= MAX_GROUPS_PER_ROW * tableRowCount;
+    if (isFull || (!reducesRows && table.getGroupCount() >= SAMPLE_GROUP_COUNT)) {
+      remainingPassThroughRowCount = reducesRows ? 0 : PASS_THROUGH_FACTOR * tableRowCount;
+      flushOutput();
+    }
+  }
+
+  private void passThrough(RowBatch keys, RowBatch batch) {
+    List<Column> columns = new ArrayList<>(keys.getColumns());
+    for (int index = 0; index < arguments.size(); index++) {
+      columns.addAll(table.createRowStates(index, arguments.get(index).selectArguments(batch)));
+    }
+    output.addBatch(StateColumns.createBatch(batch.getRowCount(), columns));
+  }
+
+  @Override
+  public void finishInput(int inputIndex) {
+    flushOutput();
+  }
+
+  @Override
+  public void flushOutput() {
+    if (tableRowCount > 0) {
+      table.emitStates(RowBatch.TARGET_ROW_COUNT, output);
+      table = new AggregationTable(keyTypes, calls);
+      tableRowCount = 0;
+      reservation.resize(0);
+    }
+  }
+
+  @Override
+  public void close() {
+    reservation.close();
+  }
+}

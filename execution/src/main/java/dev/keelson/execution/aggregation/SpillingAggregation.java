@@ -1,0 +1,105 @@
+package dev.keelson.execution.aggregation;
+
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.OperatorContext;
+import dev.keelson.execution.SpillFile;
+import dev.keelson.execution.hash.GroupTable;
+import dev.keelson.execution.memory.PartitionedSpill;
+import dev.keelson.protocol.plan.AggregateCall;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A hash aggregation of any size. When its table outgrows its memory, it writes the states to hash
+ * partitions and starts a new table. At the end it merges each partition in the same way.
+ */
+final class SpillingAggregation implements AutoCloseable {
+  private final List<DataType> keyTypes;
+  private final List<AggregateCall> calls;
+  private final OperatorContext context;
+  private final int level;
+  private final MemoryReservation reservation;
+  private AggregationTable table;
+  private @Nullable PartitionedSpill spill;
+
+  SpillingAggregation(List<DataType> keyTypes, List<AggregateCall> calls, OperatorContext context) {
+    this(keyTypes, calls, context, 0);
+  }
+
+  private SpillingAggregation(
+      List<DataType> keyTypes, List<AggregateCall> calls, OperatorContext context, int level) {
+    this.keyTypes = keyTypes;
+    this.calls = calls;
+    this.context = context;
+    this.level = level;
+    this.table = new AggregationTable(keyTypes, calls);
+    this.reservation = context.createReservation("Aggregation");
+  }
+
+  /**
+   * Returns the table to which to add the next batch. The table always takes one batch, so a
+   * partition of one batch is never spilled again.
+   */
+  AggregationTable prepareTable() {
+    long byteCount = table.getRetainedBytes();
+    if (table.getGroupCount() <= 1 || level == PartitionedSpill.LEVEL_COUNT) {
+      reservation.resize(byteCount);
+    } else if (byteCount > GroupTable.MAX_RETAINED_BYTES
+        // The next batch may double the arrays.
+        || !reservation.tryResize(2 * byteCount)) {
+      spillTable();
+    }
+    return table;
+  }
+
+  private void spillTable() {
+    if (spill == null) {
+      List<DataType> types = new ArrayList<>(keyTypes);
+      calls.forEach(call -> types.addAll(AggregateFunctions.getIntermediateTypes(call)));
+      spill =
+          new PartitionedSpill(
+              types, GroupTable.createSequence(0, keyTypes.size()), level, context);
+    }
+    table.emitStates(PartitionedSpill.PARTITION_COUNT * RowBatch.TARGET_ROW_COUNT / 4, spill);
+    releaseTable();
+  }
+
+  private void releaseTable() {
+    table = new AggregationTable(keyTypes, calls);
+    reservation.resize(0);
+  }
+
+  /** Emits the keys and results of all groups, and releases their memory and files. */
+  void emitResults(BatchConsumer output) {
+    PartitionedSpill partitions = spill;
+    if (partitions == null) {
+      reservation.resize(Math.min(reservation.getReservedBytes(), table.getRetainedBytes()));
+      table.emitResults(output);
+      releaseTable();
+      return;
+    }
+    spillTable();
+    for (int partition = 0; partition < PartitionedSpill.PARTITION_COUNT; partition++) {
+      try (SpillingAggregation merge =
+          new SpillingAggregation(keyTypes, calls, context, level + 1)) {
+        try (SpillFile file = partitions.getFile(partition)) {
+          PartitionedSpill.readCombinedBatches(
+              file, context).forEachRemaining(states -> merge.prepareTable().addStates(states));
+        }
+        merge.emitResults(output);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    reservation.close();
+    if (spill != null) {
+      spill.close();
+    }
+  }
+}

@@ -1,0 +1,157 @@
+package dev.keelson.execution.join;
+
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.Operator;
+import dev.keelson.execution.OperatorContext;
+import dev.keelson.execution.OperatorSpecification;
+import dev.keelson.execution.expression.ExpressionCompiler;
+import dev.keelson.execution.expression.Filter;
+import dev.keelson.execution.memory.SpillableBuffer;
+import dev.keelson.protocol.plan.JoinNode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A hash join. Once the build input has ended, probe batches stream through a {@link JoinProber};
+ * earlier ones are buffered. A build input that exceeds memory makes it a {@link SpilledJoin}.
+ */
+public final class JoinOperator implements Operator {
+  private static final int BUILD_INPUT = 1;
+
+  private final int nodeIndex;
+  private final JoinSchema schema;
+  private final OperatorContext context;
+  private final BatchConsumer output;
+  private final @Nullable Filter residualFilter;
+  private final MemoryReservation reservation;
+  private final BuildBuffer buildBuffer;
+  private final boolean hasSharedTable;
+
+  /** Set while this operator has claimed the shared table, for which other tasks may wait. */
+  private @Nullable SharedJoinBuilds claimedBuilds;
+
+  private @Nullable SpillableBuffer earlyProbeRows;
+  private @Nullable JoinProber prober;
+  private @Nullable SpilledJoin spilledJoin;
+  private int openInputCount = 2;
+
+  /** Creates the operator. It waits if another task is building its table in {@code sharedBuilds}. */
+  public JoinOperator(OperatorSpecification specification, @Nullable SharedJoinBuilds sharedBuilds) {
+    JoinNode node = specification.node().getJoin();
+    nodeIndex = specification.nodeIndex();
+    schema =
+        new JoinSchema(node, specification.inputTypes().get(0), specification.inputTypes().get(1));
+    context = specification.context();
+    output = specification.output();
+    residualFilter =
+        schema.residualCondition == null
+            ? null
+            : new ExpressionCompiler(context.getUserClassLoader())
+                .compileFilter(schema.residualCondition);
+    reservation = context.createReservation("Join");
+    buildBuffer = new BuildBuffer(schema, reservation);
+    if (sharedBuilds != null && node.getIsBuildShared()) {
+      switch (sharedBuilds.claimTable(nodeIndex, context)) {
+        case SharedJoinBuilds.Available(JoinTable table) -> {
+          prober = createProber(table);
+          openInputCount--;
+        }
+        case SharedJoinBuilds.Claimed _ -> claimedBuilds = sharedBuilds;
+        case SharedJoinBuilds.Unshared _ -> {}
+      }
+    }
+    hasSharedTable = prober != null;
+  }
+
+  private JoinProber createProber(JoinTable table) {
+    return new JoinProber(schema, table, residualFilter, context, output);
+  }
+
+  @Override
+  public boolean isInputNeeded(int inputIndex) {
+    return inputIndex != BUILD_INPUT || !hasSharedTable;
+  }
+
+  @Override
+  public void addBatch(int inputIndex, RowBatch batch) {
+    if (inputIndex == BUILD_INPUT) {
+      addBuildBatch(batch.selectColumns(schema.build.inputColumns));
+    } else {
+      addProbeBatch(batch.selectColumns(schema.probe.inputColumns));
+    }
+  }
+
+  private void addBuildBatch(RowBatch batch) {
+    if (spilledJoin == null) {
+      if (buildBuffer.tryAddBatch(batch)) {
+        return;
+      }
+      releaseClaim(true);
+      spilledJoin = new SpilledJoin(schema, context, buildBuffer, this::createProber, 0);
+      drainEarlyProbeRows();
+    }
+    spilledJoin.addBuildBatch(batch);
+  }
+
+  private void addProbeBatch(RowBatch batch) {
+    if (prober != null) {
+      prober.probeBatch(batch);
+    } else if (spilledJoin != null) {
+      spilledJoin.addProbeBatch(batch);
+    } else {
+      if (earlyProbeRows == null) {
+        earlyProbeRows = new SpillableBuffer("Join probe buffer", schema.probe.types, context);
+      }
+      earlyProbeRows.addBatch(batch);
+    }
+  }
+
+  private void drainEarlyProbeRows() {
+    if (earlyProbeRows != null) {
+      earlyProbeRows.drainBatches(this::addProbeBatch);
+      earlyProbeRows = null;
+    }
+  }
+
+  @Override
+  public void finishInput(int inputIndex) {
+    if (inputIndex == BUILD_INPUT && spilledJoin == null) {
+      JoinTable table = buildBuffer.buildTable();
+      if (claimedBuilds != null && claimedBuilds.tryPublishTable(nodeIndex, table)) {
+        reservation.resize(0);
+      }
+      claimedBuilds = null;
+      prober = createProber(table);
+      drainEarlyProbeRows();
+    }
+    if (--openInputCount > 0) {
+      return;
+    }
+    if (prober != null) {
+      prober.emitUnmatchedBuildRows();
+    } else if (spilledJoin != null) {
+      spilledJoin.joinPartitions();
+    }
+  }
+
+  private void releaseClaim(boolean isTooLarge) {
+    if (claimedBuilds != null) {
+      claimedBuilds.releaseClaim(nodeIndex, isTooLarge);
+      claimedBuilds = null;
+    }
+  }
+
+  @Override
+  public void close() {
+    releaseClaim(false);
+    reservation.close();
+    prober = null;
+    if (earlyProbeRows != null) {
+      earlyProbeRows.close();
+    }
+    if (spilledJoin != null) {
+      spilledJoin.close();
+    }
+  }
+}

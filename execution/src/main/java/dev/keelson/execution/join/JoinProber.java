@@ -1,0 +1,243 @@
+package dev.keelson.execution.join;
+
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.OperatorContext;
+import dev.keelson.execution.expression.Filter;
+import dev.keelson.execution.hash.ArrayGrowth;
+import dev.keelson.execution.hash.GroupFinder;
+import dev.keelson.execution.memory.BatchSizes;
+import dev.keelson.protocol.plan.JoinNode;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** One task's probe of a {@link JoinTable} with reduced probe batches. */
+final class JoinProber {
+  private final JoinSchema schema;
+  private final JoinTable table;
+  private final GroupFinder finder;
+  private final @Nullable Filter residualFilter;
+  private final OperatorContext context;
+  private final BatchConsumer output;
+
+  /** Empty unless the join keeps unmatched build rows. */
+  private final boolean[] isBuildRowMatched;
+
+  private int[] groupIndexes = new int[0];
+  private boolean[] isProbeRowMatched = new boolean[0];
+  private int[] probeRows = new int[0];
+  private int[] buildRows = new int[0];
+  private int[] selectedPairs = new int[0];
+
+  JoinProber(
+      JoinSchema schema, JoinTable table, @Nullable Filter residualFilter, OperatorContext context, BatchConsumer output) {
+    this.context = context;
+    this.schema = schema;
+    this.table = table;
+    this.finder = table.createFinder();
+    this.residualFilter = residualFilter;
+    this.output = output;
+    this.isBuildRowMatched = new boolean[schema.keepsUnmatchedBuildRows() ? table.getRowCount() : 0];
+  }
+
+  /** Emits every output row of {@code probe}, when the table has all its potential matches. */
+  void probeBatch(RowBatch probe) {
+    int rowCount = probe.getRowCount();
+    if (table.getGroupStarts() == null
+        && residualFilter == null
+        && BatchSizes.limitRowCount(rowCount, table.getMaxRowBytes()) == rowCount) {
+      probeUniqueKeys(probe);
+      return;
+    }
+    isProbeRowMatched = ArrayGrowth.ensureLength(isProbeRowMatched, rowCount);
+    Arrays.fill(isProbeRowMatched, 0, rowCount, false);
+    emitMatches(probe, isProbeRowMatched);
+    emitUnmatchedProbeRows(probe, isProbeRowMatched);
+  }
+
+  private void findGroups(RowBatch probe) {
+    int rowCount = probe.getRowCount();
+    groupIndexes = ArrayGrowth.ensureLength(groupIndexes, rowCount);
+    finder.findGroups(probe.selectColumns(schema.probe.keyColumns), groupIndexes);
+    for (int column : schema.nullRejectingColumns) {
+      boolean[] nulls = probe.getColumn(column).getNulls();
+      for (int row = 0; nulls != null && row < rowCount; row++) {
+        groupIndexes[row] |= -(nulls[row] ? 1 : 0);
+      }
+    }
+  }
+
+  private void ensurePairCapacity(int pairCount) {
+    probeRows = ArrayGrowth.ensureLength(probeRows, pairCount);
+    buildRows = ArrayGrowth.ensureLength(buildRows, pairCount);
+  }
+
+  /** Emits one batch, which shares the probe columns unless it omits a probe row. */
+  private void probeUniqueKeys(RowBatch probe) {
+    findGroups(probe);
+    int rowCount = probe.getRowCount();
+    int matchCount = countMatches(groupIndexes, rowCount);
+    markBuildRows(groupIndexes, rowCount);
+    boolean isAnti = schema.type == JoinNode.Type.ANTI;
+    if (matchCount == (isAnti ? 0 : rowCount)) {
+      emitPairs(probe, null, table.getPayload(), groupIndexes, rowCount);
+    } else if (schema.keepsUnmatchedProbeRows() && !isAnti) {
+      padMissingRows(groupIndexes, rowCount, table.getRowCount());
+      emitPairs(probe, null, table.getPaddedPayload(), groupIndexes, rowCount);
+    } else {
+      int pairCount = selectPairs(rowCount, isAnti ? 0 : 1);
+      emitPairs(probe, probeRows, table.getPayload(), buildRows, pairCount);
+    }
+  }
+
+  private static int countMatches(int[] groupIndexes, int rowCount) {
+    int missCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      missCount += groupIndexes[row] >>> 31;
+    }
+    return rowCount - missCount;
+  }
+
+  private static void padMissingRows(int[] groupIndexes, int rowCount, int paddingRow) {
+    for (int row = 0; row < rowCount; row++) {
+      groupIndexes[row] += (groupIndexes[row] >> 31) & (paddingRow + 1);
+    }
+  }
+
+  /** Pairs with their groups the rows that have one if {@code hasGroup} is 1, or else the others. */
+  private int selectPairs(int rowCount, int hasGroup) {
+    ensurePairCapacity(rowCount);
+    int pairCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      probeRows[pairCount] = row;
+      buildRows[pairCount] = groupIndexes[row];
+      pairCount += (groupIndexes[row] >>> 31) ^ hasGroup;
+    }
+    return pairCount;
+  }
+
+  private void markBuildRows(int[] rows, int count) {
+    for (int index = 0; isBuildRowMatched.length > 0 && index < count; index++) {
+      if (rows[index] >= 0) {
+        isBuildRowMatched[rows[index]] = true;
+      }
+    }
+  }
+
+  /**
+   * Emits the output that follows from the matches in this table.
+   *
+   * @param isMatched flags the probe rows that matched another table, and receives the new matches
+   */
+  void emitMatches(RowBatch probe, boolean[] isMatched) {
+    findGroups(probe);
+    int[] groupStarts = table.getGroupStarts();
+    long pairBytes = table.getMaxRowBytes() + BatchSizes.computeMaxRowBytes(probe);
+    int maxPairCount = BatchSizes.limitRowCount(RowBatch.TARGET_ROW_COUNT, pairBytes);
+    ensurePairCapacity(maxPairCount);
+    boolean needsOneMatch = schema.isFilter();
+    int pairCount = 0;
+    for (int row = 0; row < probe.getRowCount(); row++) {
+      int groupIndex = groupIndexes[row];
+      if (groupIndex < 0) {
+        continue;
+      }
+      int buildRow = groupStarts == null ? groupIndex : groupStarts[groupIndex];
+      int end = groupStarts == null ? groupIndex + 1 : groupStarts[groupIndex + 1];
+      while (buildRow < end && !(needsOneMatch && isMatched[row])) {
+        probeRows[pairCount] = row;
+        buildRows[pairCount++] = buildRow++;
+        if (pairCount == maxPairCount) {
+          processPairs(probe, pairCount, isMatched);
+          pairCount = 0;
+        }
+      }
+    }
+    processPairs(probe, pairCount, isMatched);
+  }
+
+  private void processPairs(RowBatch probe, int candidateCount, boolean[] isMatched) {
+    context.checkCancellation();
+    int pairCount = applyResidualFilter(probe, candidateCount);
+    markBuildRows(buildRows, pairCount);
+    if (schema.type != JoinNode.Type.INNER) {
+      pairCount = markProbeRows(pairCount, isMatched);
+    }
+    if (schema.type != JoinNode.Type.ANTI) {
+      emitPairs(probe, probeRows, table.getPayload(), buildRows, pairCount);
+    }
+  }
+
+  private int applyResidualFilter(RowBatch probe, int pairCount) {
+    if (residualFilter == null || pairCount == 0) {
+      return pairCount;
+    }
+    selectedPairs = ArrayGrowth.ensureLength(selectedPairs, pairCount);
+    RowBatch pairs =
+        schema.residualColumns.gatherPairs(
+            probe, probeRows, table.getPayload(), buildRows, pairCount);
+    int selectedCount = residualFilter.selectRows(pairs, selectedPairs);
+    for (int index = 0; index < selectedCount; index++) {
+      probeRows[index] = probeRows[selectedPairs[index]];
+      buildRows[index] = buildRows[selectedPairs[index]];
+    }
+    return selectedCount;
+  }
+
+  /** Records the matches, and returns the count of pairs that remain to be emitted. */
+  private int markProbeRows(int pairCount, boolean[] isMatched) {
+    boolean needsOneMatch = schema.isFilter();
+    int keptCount = 0;
+    for (int index = 0; index < pairCount; index++) {
+      int row = probeRows[index];
+      if (isMatched[row] && schema.type == JoinNode.Type.SINGLE) {
+        throw new KeelsonException(
+            ErrorCode.INVALID_ARGUMENT, "A scalar subquery returned more than one row");
+      }
+      probeRows[keptCount] = row;
+      keptCount += needsOneMatch && isMatched[row] ? 0 : 1;
+      isMatched[row] = true;
+    }
+    return keptCount;
+  }
+
+  /** Emits the rows of {@code probe} without a match, if the join keeps them. */
+  void emitUnmatchedProbeRows(RowBatch probe, boolean[] isMatched) {
+    if (schema.keepsUnmatchedProbeRows()) {
+      int count = selectUnmatchedRows(isMatched, 0, probe.getRowCount());
+      Arrays.fill(buildRows, 0, count, table.getRowCount());
+      emitPairs(probe, probeRows, table.getPaddedPayload(), buildRows, count);
+    }
+  }
+
+  /** Emits the build rows that no probe row has matched, if the join keeps them. */
+  void emitUnmatchedBuildRows() {
+    int step = BatchSizes.limitRowCount(RowBatch.TARGET_ROW_COUNT, table.getMaxRowBytes());
+    for (int start = 0; start < isBuildRowMatched.length; start += step) {
+      int end = Math.min(isBuildRowMatched.length, start + step);
+      int count = selectUnmatchedRows(isBuildRowMatched, start, end);
+      emitPairs(schema.probe.createNullRows(count), null, table.getPayload(), probeRows, count);
+    }
+  }
+
+  /** Stores the indexes of the unmatched rows in {@link #probeRows}, and returns their count. */
+  private int selectUnmatchedRows(boolean[] isMatched, int start, int end) {
+    ensurePairCapacity(end - start);
+    int count = 0;
+    for (int row = start; row < end; row++) {
+      probeRows[count] = row;
+      count += isMatched[row] ? 0 : 1;
+    }
+    return count;
+  }
+
+  private void emitPairs(
+      RowBatch probe, int @Nullable [] probeIndexes, RowBatch build, int[] buildIndexes, int count) {
+    if (count > 0) {
+      output.addBatch(
+          schema.outputColumns.gatherPairs(probe, probeIndexes, build, buildIndexes, count));
+    }
+  }
+}

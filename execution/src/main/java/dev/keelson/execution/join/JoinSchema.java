@@ -1,0 +1,158 @@
+package dev.keelson.execution.join;
+
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.RowBatches;
+import dev.keelson.execution.ColumnIndexes;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.JoinNode;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The columns that a join uses. Each input is first reduced to its payload, which is what the
+ * output and the residual condition read, followed by any other key columns.
+ */
+final class JoinSchema {
+  /** One reduced input. */
+  static final class Side {
+    final int[] inputColumns;
+    final List<DataType> types;
+    final int payloadColumnCount;
+    final int[] keyColumns;
+
+    private Side(List<DataType> inputTypes, List<Integer> payload, List<Integer> inputKeyColumns) {
+      List<Integer> columns = new ArrayList<>(payload);
+      payloadColumnCount = payload.size();
+      keyColumns = new int[inputKeyColumns.size()];
+      for (int index = 0; index < keyColumns.length; index++) {
+        keyColumns[index] = findOrAdd(columns, inputKeyColumns.get(index));
+      }
+      inputColumns = ColumnIndexes.toArray(columns);
+      types = ColumnIndexes.selectTypes(inputTypes, inputColumns);
+    }
+
+    RowBatch createNullRows(int rowCount) {
+      Column[] columns = new Column[types.size()];
+      for (int index = 0; index < columns.length; index++) {
+        columns[index] = RowBatches.createNullColumn(types.get(index).getLayout(), rowCount);
+      }
+      return new RowBatch(rowCount, columns);
+    }
+  }
+
+  /** A list of payload columns of either side. */
+  static final class ColumnSelection {
+    /** A probe column's index, or the complement of a build column's index. */
+    private final int[] sources;
+
+    private ColumnSelection(List<Integer> sources) {
+      this.sources = ColumnIndexes.toArray(sources);
+    }
+
+    /**
+     * Returns {@code count} pairs of rows. Null row indexes select the whole batch, uncopied.
+     */
+    RowBatch gatherPairs(
+        RowBatch probe,
+        int @Nullable [] probeRows,
+        RowBatch build,
+        int @Nullable [] buildRows,
+        int count) {
+      Column[] columns = new Column[sources.length];
+      for (int index = 0; index < columns.length; index++) {
+        int source = sources[index];
+        Column column = source >= 0 ? probe.getColumn(source) : build.getColumn(~source);
+        int[] rows = source >= 0 ? probeRows : buildRows;
+        columns[index] = rows == null ? column : column.gather(rows, 0, count);
+      }
+      return new RowBatch(count, columns);
+    }
+  }
+
+  final JoinNode.Type type;
+  final Side probe;
+  final Side build;
+  final ColumnSelection outputColumns;
+  final ColumnSelection residualColumns;
+
+  /** Reads the columns of {@link #residualColumns}. */
+  final @Nullable Expression residualCondition;
+
+  /** The reduced probe columns in which a NULL matches no row. */
+  final int[] nullRejectingColumns;
+
+  private final int probeInputColumnCount;
+  private final List<Integer> probePayload = new ArrayList<>();
+  private final List<Integer> buildPayload = new ArrayList<>();
+
+  JoinSchema(JoinNode node, List<DataType> probeTypes, List<DataType> buildTypes) {
+    type = node.getType();
+    probeInputColumnCount = probeTypes.size();
+    List<Integer> outputSources = new ArrayList<>();
+    for (int column : node.getOutputColumnsList()) {
+      outputSources.add(addPayloadColumn(column));
+    }
+    outputColumns = new ColumnSelection(outputSources);
+    List<Integer> residualSources = new ArrayList<>();
+    residualCondition =
+        node.hasResidualCondition()
+            ? renumberColumns(node.getResidualCondition(), residualSources)
+            : null;
+    residualColumns = new ColumnSelection(residualSources);
+    probe = new Side(probeTypes, probePayload, node.getProbeKeyColumnsList());
+    build = new Side(buildTypes, buildPayload, node.getBuildKeyColumnsList());
+    List<Integer> columns = new ArrayList<>();
+    for (int index = 0; index < probe.keyColumns.length; index++) {
+      if (node.getNullsMatchCount() == 0 || !node.getNullsMatch(index)) {
+        columns.add(probe.keyColumns[index]);
+      }
+    }
+    nullRejectingColumns = ColumnIndexes.toArray(columns);
+  }
+
+  private int addPayloadColumn(int column) {
+    return column < probeInputColumnCount
+        ? findOrAdd(probePayload, column)
+        : ~findOrAdd(buildPayload, column - probeInputColumnCount);
+  }
+
+  private Expression renumberColumns(Expression expression, List<Integer> sources) {
+    Expression.Builder result = expression.toBuilder();
+    if (expression.hasColumnIndex()) {
+      result.setColumnIndex(findOrAdd(sources, addPayloadColumn(expression.getColumnIndex())));
+    } else if (expression.hasCall()) {
+      List<Expression> arguments = expression.getCall().getArgumentsList();
+      for (int index = 0; index < arguments.size(); index++) {
+        result.getCallBuilder().setArguments(index, renumberColumns(arguments.get(index), sources));
+      }
+    }
+    return result.build();
+  }
+
+  private static int findOrAdd(List<Integer> values, int value) {
+    if (!values.contains(value)) {
+      values.add(value);
+    }
+    return values.indexOf(value);
+  }
+
+  /** Returns whether the output has probe rows only, each at most once. */
+  boolean isFilter() {
+    return type == JoinNode.Type.SEMI || type == JoinNode.Type.ANTI;
+  }
+
+  /** Returns whether a probe row without a match is emitted, with NULL build columns. */
+  boolean keepsUnmatchedProbeRows() {
+    return switch (type) {
+      case LEFT, FULL, SINGLE, ANTI -> true;
+      default -> false;
+    };
+  }
+
+  boolean keepsUnmatchedBuildRows() {
+    return type == JoinNode.Type.RIGHT || type == JoinNode.Type.FULL;
+  }
+}

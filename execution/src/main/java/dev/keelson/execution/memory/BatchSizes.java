@@ -1,0 +1,62 @@
+package dev.keelson.execution.memory;
+
+import dev.keelson.columnar.BytesColumn;
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.Int128Column;
+import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.RowBatch;
+
+/** The sizes of batches once they are copied, when rows no longer share their byte strings. */
+public final class BatchSizes {
+  /** Operators that combine or repeat rows keep a batch of large values below this size. */
+  public static final int MAX_BATCH_BYTES = 8 << 20;
+
+  private BatchSizes() {}
+
+  /** Returns how many rows of {@code rowBytes} a batch may have: from 1 to {@code maxRowCount}. */
+  public static int limitRowCount(int maxRowCount, long rowBytes) {
+    return Math.clamp(MAX_BATCH_BYTES / Math.max(1, rowBytes), 1, maxRowCount);
+  }
+
+  public static long computeCopyBytes(RowBatch batch) {
+    long byteCount = 0;
+    for (int index = 0; index < batch.getColumnCount(); index++) {
+      Column column = batch.getColumn(index);
+      long rowCount = column.getRowCount();
+      byteCount += column.getNulls() == null ? 0 : rowCount;
+      byteCount +=
+          switch (column) {
+            case LongColumn _ -> Long.BYTES * rowCount;
+            case Int128Column _ -> 2 * Long.BYTES * rowCount;
+            case BytesColumn bytes -> Integer.BYTES * rowCount + sumLengths(bytes);
+          };
+    }
+    return byteCount;
+  }
+
+  private static long sumLengths(BytesColumn column) {
+    if (column.getEntryIndexes() == null) {
+      return column.getOffsets()[column.getRowCount()] - column.getOffsets()[0];
+    }
+    long byteCount = 0;
+    for (int row = 0; row < column.getRowCount(); row++) {
+      byteCount += column.getLength(row);
+    }
+    return byteCount;
+  }
+
+  /** Returns an upper bound on the total length of the byte strings in one row. */
+  public static long computeMaxRowBytes(RowBatch batch) {
+    long byteCount = 0;
+    for (int index = 0; index < batch.getColumnCount(); index++) {
+      if (batch.getColumn(index) instanceof BytesColumn column) {
+        int maxLength = 0;
+        for (int row = 0; row < column.getRowCount(); row++) {
+          maxLength = Math.max(maxLength, column.getLength(row));
+        }
+        byteCount += maxLength;
+      }
+    }
+    return byteCount;
+  }
+}
