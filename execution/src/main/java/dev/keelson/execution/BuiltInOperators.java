@@ -4,9 +4,11 @@ import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.execution.aggregation.AggregateOperator;
 import dev.keelson.execution.expression.ExpandOperator;
 import dev.keelson.execution.expression.ProjectOperator;
 import dev.keelson.execution.expression.ValuesOperator;
+import dev.keelson.execution.join.JoinOperator;
 import dev.keelson.execution.join.SharedJoinBuilds;
 import dev.keelson.protocol.plan.PlanNode;
 import java.util.List;
@@ -34,6 +36,9 @@ final class BuiltInOperators {
       case VALUES -> new ValuesOperator(node.getValues(), specification.outputTypes(), output);
       case PROJECT -> new ProjectOperator(node.getProject(), context, output);
       case EXPAND -> new ExpandOperator(node.getExpand(), context, output);
+      case AGGREGATE ->
+          AggregateOperator.create(node.getAggregate(), inputTypes.getFirst(), context, output);
+      case JOIN -> new JoinOperator(specification, sharedBuilds);
       case UNION -> (_, batch) -> output.addBatch(batch);
 
       default ->

@@ -14,8 +14,8 @@ import java.util.List;
  * The built-in aggregate functions: their signatures and the columns of their intermediate states.
  *
  * <p>The planner chooses a call's result type. {@code sum} and {@code avg} of exact numbers can
- * return any integer or DECIMAL type, or DOUBLE; they round half away from zero.
- * Variances and standard deviations return DOUBLE.
+ * return any integer or DECIMAL type, or DOUBLE; they round half away from zero. Variances and
+ * standard deviations return DOUBLE.
  */
 public final class AggregateFunctions {
   private static final List<DataType> DOUBLE_SUM_TYPES =

@@ -14,8 +14,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The SINGLE and FINAL steps of an aggregation. Most calls accumulate the input as it arrives; the
- * others accumulate the output of a {@link CallStage} once the input has ended.
+ * The SINGLE, INTERMEDIATE and FINAL steps of an aggregation. Most calls accumulate the input as it
+ * arrives; the others accumulate the output of a {@link CallStage} once the input has ended.
  */
 public final class AggregateOperator implements Operator {
   private record DirectCall(int callIndex, CallArguments arguments) {}
@@ -23,6 +23,7 @@ public final class AggregateOperator implements Operator {
   private record StagedCalls(CallStage stage, List<Integer> callIndexes) {}
 
   private final boolean mergesStates;
+  private final boolean emitsResults;
   private final int[] keyColumns;
   private final int[] stateColumns;
   private final List<DirectCall> directCalls = new ArrayList<>();
@@ -35,15 +36,22 @@ public final class AggregateOperator implements Operator {
 
   /** Creates the operator for the step of {@code node}. */
   public static Operator create(
-      AggregateNode node, List<DataType> inputTypes, OperatorContext context, BatchConsumer output) {
+      AggregateNode node,
+      List<DataType> inputTypes,
+      OperatorContext context,
+      BatchConsumer output) {
     return node.getStep() == AggregateNode.Step.PARTIAL
         ? new PartialAggregateOperator(node, inputTypes, context, output)
         : new AggregateOperator(node, inputTypes, context, output);
   }
 
   private AggregateOperator(
-      AggregateNode node, List<DataType> inputTypes, OperatorContext context, BatchConsumer output) {
-    this.mergesStates = node.getStep() == AggregateNode.Step.FINAL;
+      AggregateNode node,
+      List<DataType> inputTypes,
+      OperatorContext context,
+      BatchConsumer output) {
+    this.mergesStates = node.getStep() != AggregateNode.Step.SINGLE;
+    this.emitsResults = node.getStep() != AggregateNode.Step.INTERMEDIATE;
     this.keyColumns = ColumnIndexes.toArray(node.getKeyColumnsList());
     this.output = output;
     List<Integer> keyAndStateColumns = new ArrayList<>(node.getKeyColumnsList());
@@ -101,14 +109,15 @@ public final class AggregateOperator implements Operator {
       calls.stage().emitArguments(rows -> addStagedArguments(rows, calls.callIndexes()));
       calls.stage().close();
     }
-    aggregation.emitResults(output);
+    aggregation.emitGroups(emitsResults, output);
   }
 
   private void addStagedArguments(RowBatch rows, List<Integer> callIndexes) {
     AggregationTable table = aggregation.prepareTable();
     table.selectGroups(StateColumns.sliceColumns(rows, 0, keyColumns.length));
     RowBatch arguments =
-        StateColumns.sliceColumns(rows, keyColumns.length, rows.getColumnCount() - keyColumns.length);
+        StateColumns.sliceColumns(
+            rows, keyColumns.length, rows.getColumnCount() - keyColumns.length);
     for (int callIndex : callIndexes) {
       table.addArguments(callIndex, arguments);
     }

@@ -67,15 +67,8 @@ final class AggregationTable {
     return accumulators[callIndex].createRowStates(arguments);
   }
 
-  void emitStates(int batchRowCount, BatchConsumer output) {
-    emitGroups(false, batchRowCount, output);
-  }
-
-  void emitResults(BatchConsumer output) {
-    emitGroups(true, RowBatch.TARGET_ROW_COUNT, output);
-  }
-
-  private void emitGroups(boolean emitsResults, int batchRowCount, BatchConsumer output) {
+  /** Emits each group's key, then its results if {@code emitsResults}, or else its states. */
+  void emitGroups(boolean emitsResults, int batchRowCount, BatchConsumer output) {
     int groupCount = getGroupCount();
     long bytesPerGroup = getRetainedBytes() / Math.max(1, groupCount);
     int maxCount = BatchSizes.limitRowCount(batchRowCount, bytesPerGroup);

@@ -32,12 +32,14 @@ final class DistinctStage implements CallStage {
   public void addBatch(RowBatch input) {
     List<Column> columns = new ArrayList<>(input.selectColumns(keyColumns).getColumns());
     columns.addAll(arguments.selectArguments(input).getColumns());
-    distinctRows.prepareTable().selectGroups(StateColumns.createBatch(input.getRowCount(), columns));
+    distinctRows
+        .prepareTable()
+        .selectGroups(StateColumns.createBatch(input.getRowCount(), columns));
   }
 
   @Override
   public void emitArguments(BatchConsumer output) {
-    distinctRows.emitResults(output);
+    distinctRows.emitGroups(true, output);
   }
 
   @Override

@@ -114,7 +114,8 @@ final class DoubleSumAccumulator extends SumAccumulator {
       errorParts[index] = LongColumn.encodeDouble(parts[2 * groupIndexes[index] + 1]);
     }
     return List.of(
-        new LongColumn(count, leadingParts, StateColumns.gatherNulls(hasValue, groupIndexes, count)),
+        new LongColumn(
+            count, leadingParts, StateColumns.gatherNulls(hasValue, groupIndexes, count)),
         new LongColumn(count, errorParts, null),
         gatherRemainders(groupIndexes, count));
   }

@@ -111,7 +111,9 @@ final class LongSumAccumulator extends SumAccumulator {
       return;
     }
     BigInteger sum =
-        BigInteger.valueOf(wrapCount).shiftLeft(Long.SIZE).add(BigInteger.valueOf(sums[groupIndex]));
+        BigInteger.valueOf(wrapCount)
+            .shiftLeft(Long.SIZE)
+            .add(BigInteger.valueOf(sums[groupIndex]));
     ExactNumbers.appendQuotient(new BigDecimal(sum, scale), divisor, resultType, results);
   }
 

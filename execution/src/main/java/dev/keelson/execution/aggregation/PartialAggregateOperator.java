@@ -38,7 +38,10 @@ public final class PartialAggregateOperator implements Operator {
   private long remainingPassThroughRowCount;
 
   public PartialAggregateOperator(
-      AggregateNode node, List<DataType> inputTypes, OperatorContext context, BatchConsumer output) {
+      AggregateNode node,
+      List<DataType> inputTypes,
+      OperatorContext context,
+      BatchConsumer output) {
     this.keyColumns = ColumnIndexes.toArray(node.getKeyColumnsList());
     this.keyTypes = ColumnIndexes.selectTypes(inputTypes, keyColumns);
     this.calls = node.getCallsList();
@@ -88,7 +91,7 @@ public final class PartialAggregateOperator implements Operator {
   @Override
   public void flushOutput() {
     if (tableRowCount > 0) {
-      table.emitStates(RowBatch.TARGET_ROW_COUNT, output);
+      table.emitGroups(false, RowBatch.TARGET_ROW_COUNT, output);
       table = new AggregationTable(keyTypes, calls);
       tableRowCount = 0;
       reservation.resize(0);

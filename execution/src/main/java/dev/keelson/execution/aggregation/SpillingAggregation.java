@@ -64,7 +64,8 @@ final class SpillingAggregation implements AutoCloseable {
           new PartitionedSpill(
               types, GroupTable.createSequence(0, keyTypes.size()), level, context);
     }
-    table.emitStates(PartitionedSpill.PARTITION_COUNT * RowBatch.TARGET_ROW_COUNT / 4, spill);
+    table.emitGroups(
+        false, PartitionedSpill.PARTITION_COUNT * RowBatch.TARGET_ROW_COUNT / 4, spill);
     releaseTable();
   }
 
@@ -73,12 +74,14 @@ final class SpillingAggregation implements AutoCloseable {
     reservation.resize(0);
   }
 
-  /** Emits the keys and results of all groups, and releases their memory and files. */
-  void emitResults(BatchConsumer output) {
+  /**
+   * Emits the keys and the results or states of all groups, and releases their memory and files.
+   */
+  void emitGroups(boolean emitsResults, BatchConsumer output) {
     PartitionedSpill partitions = spill;
     if (partitions == null) {
       reservation.resize(Math.min(reservation.getReservedBytes(), table.getRetainedBytes()));
-      table.emitResults(output);
+      table.emitGroups(emitsResults, RowBatch.TARGET_ROW_COUNT, output);
       releaseTable();
       return;
     }
@@ -87,10 +90,10 @@ final class SpillingAggregation implements AutoCloseable {
       try (SpillingAggregation merge =
           new SpillingAggregation(keyTypes, calls, context, level + 1)) {
         try (SpillFile file = partitions.getFile(partition)) {
-          PartitionedSpill.readCombinedBatches(
-              file, context).forEachRemaining(states -> merge.prepareTable().addStates(states));
+          PartitionedSpill.readCombinedBatches(file, context)
+              .forEachRemaining(states -> merge.prepareTable().addStates(states));
         }
-        merge.emitResults(output);
+        merge.emitGroups(emitsResults, output);
       }
     }
   }

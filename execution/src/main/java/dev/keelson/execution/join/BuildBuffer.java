@@ -29,7 +29,10 @@ final class BuildBuffer {
     long copyBytes = BatchSizes.computeCopyBytes(batch);
     long keyBytes = BatchSizes.computeCopyBytes(batch.selectColumns(schema.build.keyColumns));
     long byteCount =
-        estimatedBytes + 2 * copyBytes + keyBytes + (long) INDEX_BYTES_PER_ROW * batch.getRowCount();
+        estimatedBytes
+            + 2 * copyBytes
+            + keyBytes
+            + (long) INDEX_BYTES_PER_ROW * batch.getRowCount();
     if (batches.isEmpty()) {
       reservation.resize(byteCount);
     } else if (byteCount > 2 * GroupTable.MAX_RETAINED_BYTES || !reservation.tryResize(byteCount)) {

@@ -34,10 +34,14 @@ public final class JoinOperator implements Operator {
   private @Nullable SpillableBuffer earlyProbeRows;
   private @Nullable JoinProber prober;
   private @Nullable SpilledJoin spilledJoin;
+  private boolean isBuildFinished;
   private int openInputCount = 2;
 
-  /** Creates the operator. It waits if another task is building its table in {@code sharedBuilds}. */
-  public JoinOperator(OperatorSpecification specification, @Nullable SharedJoinBuilds sharedBuilds) {
+  /**
+   * Creates the operator. It waits if another task is building its table in {@code sharedBuilds}.
+   */
+  public JoinOperator(
+      OperatorSpecification specification, @Nullable SharedJoinBuilds sharedBuilds) {
     JoinNode node = specification.node().getJoin();
     nodeIndex = specification.nodeIndex();
     schema =
@@ -116,6 +120,7 @@ public final class JoinOperator implements Operator {
 
   @Override
   public void finishInput(int inputIndex) {
+    isBuildFinished |= inputIndex == BUILD_INPUT;
     if (inputIndex == BUILD_INPUT && spilledJoin == null) {
       JoinTable table = buildBuffer.buildTable();
       if (claimedBuilds != null && claimedBuilds.tryPublishTable(nodeIndex, table)) {
@@ -131,6 +136,14 @@ public final class JoinOperator implements Operator {
     if (prober != null) {
       prober.emitUnmatchedBuildRows();
     } else if (spilledJoin != null) {
+      spilledJoin.joinPartitions();
+    }
+  }
+
+  /** Emits the output of every probe row so far, unless later rows can still change it. */
+  @Override
+  public void flushOutput() {
+    if (spilledJoin != null && isBuildFinished && !schema.keepsUnmatchedBuildRows()) {
       spilledJoin.joinPartitions();
     }
   }

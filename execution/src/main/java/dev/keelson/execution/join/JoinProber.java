@@ -32,14 +32,19 @@ final class JoinProber {
   private int[] selectedPairs = new int[0];
 
   JoinProber(
-      JoinSchema schema, JoinTable table, @Nullable Filter residualFilter, OperatorContext context, BatchConsumer output) {
+      JoinSchema schema,
+      JoinTable table,
+      @Nullable Filter residualFilter,
+      OperatorContext context,
+      BatchConsumer output) {
     this.context = context;
     this.schema = schema;
     this.table = table;
     this.finder = table.createFinder();
     this.residualFilter = residualFilter;
     this.output = output;
-    this.isBuildRowMatched = new boolean[schema.keepsUnmatchedBuildRows() ? table.getRowCount() : 0];
+    this.isBuildRowMatched =
+        new boolean[schema.keepsUnmatchedBuildRows() ? table.getRowCount() : 0];
   }
 
   /** Emits every output row of {@code probe}, when the table has all its potential matches. */
@@ -106,7 +111,9 @@ final class JoinProber {
     }
   }
 
-  /** Pairs with their groups the rows that have one if {@code hasGroup} is 1, or else the others. */
+  /**
+   * Pairs with their groups the rows that have one if {@code hasGroup} is 1, or else the others.
+   */
   private int selectPairs(int rowCount, int hasGroup) {
     ensurePairCapacity(rowCount);
     int pairCount = 0;
@@ -234,7 +241,11 @@ final class JoinProber {
   }
 
   private void emitPairs(
-      RowBatch probe, int @Nullable [] probeIndexes, RowBatch build, int[] buildIndexes, int count) {
+      RowBatch probe,
+      int @Nullable [] probeIndexes,
+      RowBatch build,
+      int[] buildIndexes,
+      int count) {
     if (count > 0) {
       output.addBatch(
           schema.outputColumns.gatherPairs(probe, probeIndexes, build, buildIndexes, count));

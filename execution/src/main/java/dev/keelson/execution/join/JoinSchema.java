@@ -52,9 +52,7 @@ final class JoinSchema {
       this.sources = ColumnIndexes.toArray(sources);
     }
 
-    /**
-     * Returns {@code count} pairs of rows. Null row indexes select the whole batch, uncopied.
-     */
+    /** Returns {@code count} pairs of rows. Null row indexes select the whole batch, uncopied. */
     RowBatch gatherPairs(
         RowBatch probe,
         int @Nullable [] probeRows,

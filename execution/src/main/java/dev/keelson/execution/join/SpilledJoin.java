@@ -24,7 +24,7 @@ final class SpilledJoin implements AutoCloseable {
   private final Function<JoinTable, JoinProber> proberFactory;
   private final int level;
   private final PartitionedSpill buildRows;
-  private final PartitionedSpill probeRows;
+  private PartitionedSpill probeRows;
 
   /** Moves the rows in {@code buffer} to disk, and uses it later for each partition. */
   SpilledJoin(
@@ -40,9 +40,12 @@ final class SpilledJoin implements AutoCloseable {
     this.level = level;
     this.buildRows =
         new PartitionedSpill(schema.build.types, schema.build.keyColumns, level, context);
-    this.probeRows =
-        new PartitionedSpill(schema.probe.types, schema.probe.keyColumns, level, context);
+    this.probeRows = createProbeSpill();
     buffer.drainBatches(buildRows);
+  }
+
+  private PartitionedSpill createProbeSpill() {
+    return new PartitionedSpill(schema.probe.types, schema.probe.keyColumns, level, context);
   }
 
   void addBuildBatch(RowBatch batch) {
@@ -53,12 +56,12 @@ final class SpilledJoin implements AutoCloseable {
     probeRows.addBatch(batch);
   }
 
-  /** Emits the join's output. */
+  /** Emits the output for the probe rows added since the last call, and deletes those rows. */
   void joinPartitions() {
     long buildRowCount = buildRows.getRowCount();
     for (int partition = 0; partition < PartitionedSpill.PARTITION_COUNT; partition++) {
-      try (SpillFile buildFile = buildRows.getFile(partition);
-          SpillFile probeFile = probeRows.getFile(partition)) {
+      SpillFile buildFile = buildRows.getFile(partition);
+      try (SpillFile probeFile = probeRows.getFile(partition)) {
         if ((buildFile.getRowCount() > 0 || schema.keepsUnmatchedProbeRows())
             && (probeFile.getRowCount() > 0 || schema.keepsUnmatchedBuildRows())) {
           boolean canPartition =
@@ -68,6 +71,7 @@ final class SpilledJoin implements AutoCloseable {
         }
       }
     }
+    probeRows = createProbeSpill();
   }
 
   private void joinPartition(SpillFile buildFile, SpillFile probeFile, boolean canPartition) {
@@ -79,7 +83,8 @@ final class SpilledJoin implements AutoCloseable {
         continue;
       }
       if (canPartition) {
-        try (SpilledJoin join = new SpilledJoin(schema, context, buffer, proberFactory, level + 1)) {
+        try (SpilledJoin join =
+            new SpilledJoin(schema, context, buffer, proberFactory, level + 1)) {
           join.addBuildBatch(batch);
           buildBatches.forEachRemaining(join::addBuildBatch);
           PartitionedSpill.readCombinedBatches(probeFile, context)
@@ -128,8 +133,8 @@ final class SpilledJoin implements AutoCloseable {
 
   @Override
   public void close() {
-    try (probeRows) {
-      buildRows.close();
+    try (buildRows) {
+      probeRows.close();
     }
   }
 }
