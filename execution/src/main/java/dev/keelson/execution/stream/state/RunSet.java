@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -195,9 +196,15 @@ final class RunSet implements AutoCloseable {
 
   private static SortedRun awaitRun(CompletableFuture<SortedRun> run) {
     try {
-      return run.join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof KeelsonException cause ? cause : e;
+      return run.get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof KeelsonException cause
+          ? cause
+          : new CompletionException(e.getCause());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new KeelsonException(
+          ErrorCode.CANCELLED, "Interrupted while waiting for a state file", e);
     }
   }
 

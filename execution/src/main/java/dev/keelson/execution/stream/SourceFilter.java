@@ -1,0 +1,207 @@
+package dev.keelson.execution.stream;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.keelson.api.connector.MalformedRecordHandler;
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.RowBatchBuilder;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.control.Barrier;
+import dev.keelson.protocol.control.EventTimeProgress;
+import dev.keelson.protocol.control.TaskSnapshot;
+import dev.keelson.protocol.plan.Fragment;
+import dev.keelson.protocol.plan.SourceNode;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes a reader's rows to a fragment, and tracks their event time. A record that is malformed or
+ * earlier than the horizon goes to the dead-letter table; without one, it fails the job.
+ */
+public final class SourceFilter implements BatchConsumer, MalformedRecordHandler {
+  /** The columns of a dead-letter table. A late record has no partition and offset. */
+  public static final List<Field> DEAD_LETTER_COLUMNS =
+      List.of(
+          new Field("source_table", DataType.VARCHAR),
+          new Field("source_partition", DataType.VARCHAR),
+          new Field("source_offset", DataType.BIGINT),
+          new Field("record", DataType.VARBINARY),
+          new Field("reason", DataType.VARCHAR));
+
+  private static final List<DataType> DEAD_LETTER_TYPES =
+      DEAD_LETTER_COLUMNS.stream().map(Field::type).toList();
+  private static final int NO_NODE = -1;
+  private static final long NO_TIME = Long.MIN_VALUE;
+
+  private final SourceNode source;
+  private final List<Field> columns;
+  private final StreamFragment fragment;
+  private final int sourceIndex;
+  private final int deadLetterIndex;
+  private final RowBatchBuilder deadLetters = RowBatchBuilder.forTypes(DEAD_LETTER_TYPES, 0);
+
+  private long horizonMicros = NO_TIME;
+  private long latestTimeMicros = NO_TIME;
+
+  /** The value of {@code latestTimeMicros} when the reader last had no backlog. */
+  private long completeTimeMicros = NO_TIME;
+
+  private boolean hasBacklog = true;
+  private boolean hasReadSinceSnapshot;
+  private long deadLetterCount;
+
+  private SourceFilter(
+      Fragment plan, StreamFragment fragment, int sourceIndex, int deadLetterIndex) {
+    this.source = plan.getNodes(sourceIndex).getStream().getSource();
+    this.columns =
+        TypeCodec.decodeFields(
+            source.getColumnsList().stream().map(source.getTable()::getColumns).toList());
+    this.fragment = fragment;
+    this.sourceIndex = sourceIndex;
+    this.deadLetterIndex = deadLetterIndex;
+  }
+
+  /** Returns the filter for the source node of {@code plan}, if it has one. */
+  public static Optional<SourceFilter> createIfSource(Fragment plan, StreamFragment fragment) {
+    int sourceIndex = NO_NODE;
+    int deadLetterIndex = NO_NODE;
+    for (int nodeIndex = 0; nodeIndex < plan.getNodesCount(); nodeIndex++) {
+      if (plan.getNodes(nodeIndex).getStream().hasSource()) {
+        sourceIndex = nodeIndex;
+      } else if (plan.getNodes(nodeIndex).getStream().hasDeadLetter()) {
+        deadLetterIndex = nodeIndex;
+      }
+    }
+    return sourceIndex == NO_NODE
+        ? Optional.empty()
+        : Optional.of(new SourceFilter(plan, fragment, sourceIndex, deadLetterIndex));
+  }
+
+  public SourceNode getSource() {
+    return source;
+  }
+
+  public void setHorizon(long horizonMicros) {
+    this.horizonMicros = horizonMicros;
+  }
+
+  @Override
+  public void addBatch(RowBatch batch) {
+    fragment.addBatch(sourceIndex, source.hasTimeColumn() ? removeLateRows(batch) : batch);
+  }
+
+  private RowBatch removeLateRows(RowBatch batch) {
+    LongColumn times = batch.getLongColumn(source.getTimeColumn());
+    int[] rowIndexes = new int[batch.getRowCount()];
+    int rowCount = 0;
+    for (int rowIndex = 0; rowIndex < rowIndexes.length; rowIndex++) {
+      if (times.isNull(rowIndex) || times.getLong(rowIndex) < horizonMicros) {
+        rejectLateRow(batch, rowIndex);
+      } else {
+        latestTimeMicros = Math.max(latestTimeMicros, times.getLong(rowIndex));
+        rowIndexes[rowCount++] = rowIndex;
+      }
+    }
+    return rowCount == rowIndexes.length ? batch : batch.gather(rowIndexes, 0, rowCount);
+  }
+
+  private void rejectLateRow(RowBatch batch, int rowIndex) {
+    Field timeColumn = columns.get(source.getTimeColumn());
+    String time =
+        ColumnValues.getText(timeColumn.type(), batch.getColumn(source.getTimeColumn()), rowIndex);
+    String reason =
+        time == null
+            ? "the event time %s is NULL".formatted(timeColumn.name())
+            : "the event time %s is %s; expected at least %s"
+                .formatted(
+                    timeColumn.name(),
+                    time,
+                    ColumnValues.decodeLong(timeColumn.type(), horizonMicros));
+    StringJoiner record = new StringJoiner(", ");
+    for (int index = 0; index < columns.size(); index++) {
+      Field column = columns.get(index);
+      record.add(
+          column.name()
+              + "="
+              + ColumnValues.getText(column.type(), batch.getColumn(index), rowIndex));
+    }
+    addDeadLetter(null, null, record.toString().getBytes(UTF_8), reason);
+  }
+
+  @Override
+  public void handleRecord(String partition, long offset, byte[] record, String reason) {
+    addDeadLetter(partition, offset, record, reason);
+  }
+
+  private void addDeadLetter(
+      @Nullable String partition, @Nullable Long offset, byte[] record, String reason) {
+    String tableName = source.getTable().getName();
+    if (deadLetterIndex == NO_NODE) {
+      String description =
+          partition == null
+              ? "a late record"
+              : "a malformed record in partition %s at offset %d".formatted(partition, offset);
+      throw new KeelsonException(
+          ErrorCode.MALFORMED_INPUT,
+          "Table %s has %s: %s. Set 'stream.dead-letter-table' to keep such records and continue"
+              .formatted(tableName, description, reason));
+    }
+    @Nullable Object[] values = {tableName, partition, offset, record, reason};
+    for (int index = 0; index < values.length; index++) {
+      ColumnValues.appendObject(
+          deadLetters.getColumnBuilder(index), DEAD_LETTER_TYPES.get(index), values[index]);
+    }
+    deadLetters.finishRow();
+    deadLetterCount++;
+    if (deadLetters.isFull()) {
+      flushDeadLetters();
+    }
+  }
+
+  /** Records the outcome of one poll of the reader. An unknown backlog holds the horizon back. */
+  public void recordPoll(int recordCount, OptionalLong backlog) {
+    hasReadSinceSnapshot |= recordCount > 0;
+    hasBacklog = backlog.isEmpty() || backlog.getAsLong() > 0;
+    if (!hasBacklog) {
+      completeTimeMicros = latestTimeMicros;
+    }
+  }
+
+  /** Emits the dead letters, which belong before the barrier, and takes over its horizon. */
+  public void handleBarrier(Barrier barrier) {
+    flushDeadLetters();
+    if (barrier.hasHorizonMicros()) {
+      horizonMicros = barrier.getHorizonMicros();
+    }
+  }
+
+  /** Adds the figures since the previous snapshot. */
+  public void addToSnapshot(TaskSnapshot.Builder snapshot) {
+    snapshot.setDeadLetterCount(deadLetterCount);
+    if (source.hasTimeColumn()) {
+      EventTimeProgress.Builder progress = snapshot.getEventTimeBuilder();
+      progress.setIsIdle(!hasBacklog && !hasReadSinceSnapshot);
+      if (completeTimeMicros != NO_TIME) {
+        progress.setHorizonMicros(completeTimeMicros - source.getHorizonDelayMicros());
+      }
+    }
+    deadLetterCount = 0;
+    hasReadSinceSnapshot = false;
+  }
+
+  private void flushDeadLetters() {
+    if (!deadLetters.isEmpty()) {
+      fragment.addBatch(deadLetterIndex, deadLetters.build());
+    }
+  }
+}

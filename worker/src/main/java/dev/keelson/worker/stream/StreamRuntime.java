@@ -1,0 +1,148 @@
+package dev.keelson.worker.stream;
+
+import dev.keelson.execution.stream.state.StateFiles;
+import dev.keelson.protocol.StreamTopology;
+import dev.keelson.protocol.control.ExecutionId;
+import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.control.StreamCommand;
+import dev.keelson.protocol.control.StreamDeployment;
+import dev.keelson.protocol.control.StreamReport;
+import dev.keelson.protocol.transport.ConnectionAcceptor;
+import dev.keelson.worker.runtime.LocalDisk;
+import dev.keelson.worker.runtime.WorkerServices;
+import java.io.File;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * Runs this worker's stream tasks: at most one execution per job. Tasks keep running while there is
+ * no leader. The worker's event loop calls all methods but {@link #close}.
+ */
+public final class StreamRuntime implements AutoCloseable {
+  private static final Duration STATUS_INTERVAL = Duration.ofMillis(500);
+
+  private final WorkerServices services;
+  private final Consumer<StreamReport> reports;
+  private final ExecutorService stateExecutor =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().name("stream-state-", 0).daemon().factory());
+
+  /** By job id. I/O threads read it. */
+  private final Map<String, LocalExecution> executions = new ConcurrentHashMap<>();
+
+  /** Creates a runtime. {@code reports} sends to the leader, or drops if there is none. */
+  public StreamRuntime(WorkerServices services, Consumer<StreamReport> reports) {
+    this.services = services;
+    this.reports = reports;
+    services
+        .eventLoop()
+        .scheduleRepeatedly(
+            STATUS_INTERVAL, () -> executions.values().forEach(LocalExecution::reportStatus));
+  }
+
+  /** Returns the acceptor of other workers' stream connections. */
+  public ConnectionAcceptor getConnectionAcceptor() {
+    return _ ->
+        new ProducerConnection(
+            id -> findExecution(id).map(found -> found.getContext().network().getOutputChannels()));
+  }
+
+  /** Returns the reports for a registration. */
+  public List<StreamReport> getState() {
+    return executions.values().stream().map(LocalExecution::getState).toList();
+  }
+
+  public void handleCommand(StreamCommand command) {
+    ExecutionId id = command.getExecution();
+    LocalExecution execution = findExecution(id).orElse(null);
+    if (execution == null) {
+      if (command.hasDeployment()) {
+        deployExecution(id, command.getDeployment());
+      }
+      return;
+    }
+    SourceControl sources = execution.getContext().sourceControl();
+    switch (command.getKindCase()) {
+      case BARRIER -> sources.setBarrier(command.getBarrier());
+      case IS_THROTTLED -> sources.setThrottled(command.getIsThrottled());
+      case IS_CANCELLED -> cancelExecution(id.getJobId());
+      case DEPLOYMENT, KIND_NOT_SET -> {}
+    }
+  }
+
+  /** Stops the tasks of an ended job and deletes its local state. */
+  public void removeJob(String jobId) {
+    cancelExecution(jobId);
+    stateExecutor.execute(() -> LocalDisk.deleteRecursively(getLocalDirectory(jobId)));
+  }
+
+  private void deployExecution(ExecutionId id, StreamDeployment deployment) {
+    cancelExecution(id.getJobId());
+    StreamTopology topology = new StreamTopology(deployment.getPlan(), deployment.getPlacement());
+    Path localDirectory = getLocalDirectory(id.getJobId());
+    ExecutionContext context =
+        new ExecutionContext(
+            id,
+            deployment,
+            topology,
+            new ChannelNetwork(id, topology, services.workerId()),
+            new SourceControl(),
+            new StateFiles(
+                localDirectory,
+                services.connectorContext().objectStore(),
+                deployment.getStateDirectory()),
+            stateExecutor,
+            services);
+    LocalExecution execution = new LocalExecution(context, reports);
+    executions.put(id.getJobId(), execution);
+    deleteUnusedFiles(localDirectory, deployment.getCheckpoint());
+    execution.startTasks();
+  }
+
+  /** Lists the files now, before the new tasks write any, and deletes them in the background. */
+  private void deleteUnusedFiles(Path directory, StreamCheckpoint checkpoint) {
+    Set<String> usedNames =
+        checkpoint.getOperatorsList().stream()
+            .flatMap(operator -> operator.getFilesList().stream())
+            .map(file -> StateFiles.getFileName(file.getUri()))
+            .collect(Collectors.toSet());
+    File[] unusedFiles = directory.toFile().listFiles((_, name) -> !usedNames.contains(name));
+    if (unusedFiles != null) {
+      stateExecutor.execute(
+          () -> List.of(unusedFiles).forEach(file -> LocalDisk.deleteRecursively(file.toPath())));
+    }
+  }
+
+  private void cancelExecution(String jobId) {
+    LocalExecution execution = executions.remove(jobId);
+    if (execution != null) {
+      execution.cancelExecution();
+    }
+  }
+
+  private Optional<LocalExecution> findExecution(ExecutionId id) {
+    return Optional.ofNullable(executions.get(id.getJobId()))
+        .filter(execution -> execution.getContext().id().equals(id));
+  }
+
+  /** Local copies are not synced to disk, so they must not outlive the process. */
+  private Path getLocalDirectory(String jobId) {
+    return services.temporaryDirectory().resolve("stream").resolve(jobId);
+  }
+
+  /** Stops all tasks. The event loop has ended. */
+  @Override
+  public void close() {
+    List.copyOf(executions.keySet()).forEach(this::cancelExecution);
+    stateExecutor.shutdownNow();
+  }
+}

@@ -1,0 +1,194 @@
+package dev.keelson.worker.stream;
+
+import dev.keelson.api.connector.TableSource;
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.execution.TaskContext;
+import dev.keelson.execution.memory.MemoryManager.TaskKind;
+import dev.keelson.execution.stream.SourceFilter;
+import dev.keelson.execution.stream.StateEnvironment;
+import dev.keelson.execution.stream.StreamFragment;
+import dev.keelson.execution.stream.state.KeyGroupRange;
+import dev.keelson.protocol.control.Barrier;
+import dev.keelson.protocol.control.StreamTaskId;
+import dev.keelson.protocol.control.StreamTaskStatus;
+import dev.keelson.protocol.control.TaskSnapshot;
+import dev.keelson.protocol.plan.JobSettings;
+import dev.keelson.protocol.plan.ScanNode;
+import dev.keelson.protocol.plan.ScanSplit;
+import dev.keelson.protocol.plan.Stage;
+import dev.keelson.worker.runtime.TaskThread;
+import dev.keelson.worker.runtime.WorkerServices;
+import java.lang.management.ManagementFactory;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/** One long-running task, on its own thread. It ends only by cancellation or failure. */
+final class StreamTask {
+  /** Receives a task's events, on any thread. */
+  interface Listener {
+    void handleStart(StreamTask task);
+
+    void handleSnapshot(TaskSnapshot snapshot);
+
+    void handleFailure(Throwable error);
+  }
+
+  private final ExecutionContext execution;
+  private final StreamTaskId id;
+  private final Stage stage;
+  private final Listener listener;
+  private final TaskThread thread;
+
+  private volatile boolean isCancelled;
+  private volatile @Nullable TaskContext runningContext;
+
+  /** Set once the task has restored its state. */
+  private volatile @Nullable TaskInput runningInput;
+
+  private volatile long barrierCheckpointId;
+
+  // Only the caller of getStatus accesses these.
+  private long statusTimeNanos = System.nanoTime();
+  private long statusCpuNanos;
+
+  StreamTask(ExecutionContext execution, StreamTaskId id, Listener listener) {
+    this.execution = execution;
+    this.id = id;
+    this.stage = execution.deployment().getPlan().getStages(id.getStageId());
+    this.listener = listener;
+    this.thread =
+        new TaskThread(
+            this::runTask,
+            "stream-%s-%d-%d"
+                .formatted(execution.id().getJobId(), id.getStageId(), id.getTaskIndex()));
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  /** Stops the task without waiting for it. */
+  void cancel() {
+    isCancelled = true;
+    TaskContext context = runningContext;
+    if (context != null) {
+      context.cancel();
+    }
+    thread.terminateTask();
+  }
+
+  /** Returns nothing until the task has restored its state. */
+  Optional<StreamTaskStatus> getStatus() {
+    TaskInput input = runningInput;
+    if (input == null) {
+      return Optional.empty();
+    }
+    long nowNanos = System.nanoTime();
+    long cpuNanos = ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId());
+    StreamTaskStatus.Builder status =
+        StreamTaskStatus.newBuilder()
+            .setTask(id)
+            .setBarrierCheckpointId(barrierCheckpointId)
+            .setCpuUtilization(
+                Math.max(0.0, cpuNanos - statusCpuNanos) / Math.max(1, nowNanos - statusTimeNanos));
+    statusTimeNanos = nowNanos;
+    statusCpuNanos = cpuNanos;
+    input.addToStatus(status);
+    return Optional.of(status.build());
+  }
+
+  private void runTask() {
+    WorkerServices services = execution.services();
+    try (TaskContext context = createContext(services);
+        TaskOutputs outputs =
+            new TaskOutputs(execution.id(), id, execution.network(), services.connectors());
+        StreamFragment fragment =
+            new StreamFragment(stage.getFragment(), context, createStateEnvironment(), outputs);
+        TaskInput input = openInput(fragment)) {
+      runningContext = context;
+      try {
+        fragment.readBoundedInputs(this::readBoundedTable);
+        runningInput = input;
+        listener.handleStart(this);
+        while (!isCancelled) {
+          input
+              .processNext(fragment)
+              .ifPresent(barrier -> takeSnapshot(barrier, input, fragment, outputs));
+        }
+      } finally {
+        // A pending interrupt would make the connectors fail to close.
+        thread.resetFlags();
+      }
+    } catch (Throwable error) {
+      listener.handleFailure(error);
+    }
+  }
+
+  private TaskContext createContext(WorkerServices services) {
+    JobSettings settings = execution.deployment().getSettings();
+    return new TaskContext(
+        settings,
+        services.classLoaders().getClassLoader(execution.id().getJobId(), settings),
+        services.memoryManager().createTaskMemory(TaskKind.STREAM),
+        services.temporaryDirectory());
+  }
+
+  private StateEnvironment createStateEnvironment() {
+    return new StateEnvironment(
+        execution.deployment().getCheckpoint(),
+        KeyGroupRange.ofTask(id.getTaskIndex(), execution.topology().getTaskCount(id.getStageId())),
+        execution.stateFiles(),
+        execution.stateExecutor());
+  }
+
+  private TaskInput openInput(StreamFragment fragment) {
+    return SourceFilter.createIfSource(stage.getFragment(), fragment)
+        .<TaskInput>map(
+            filter ->
+                new SourceInput(
+                    execution.deployment(),
+                    id,
+                    filter,
+                    execution.sourceControl(),
+                    execution.services().connectors()))
+        .orElseGet(() -> new ExchangeInput(execution.network().getInputGate(id)));
+  }
+
+  private void readBoundedTable(int nodeIndex, BatchConsumer output) {
+    ScanNode scan = stage.getFragment().getNodes(nodeIndex).getScan();
+    var table =
+        (TableSource.Bounded) execution.services().connectors().createSource(scan.getTable());
+    int[] columns = scan.getColumnsList().stream().mapToInt(Integer::intValue).toArray();
+    for (ScanSplit split : stage.getTasks(0).getSplitsList()) {
+      if (split.getNodeIndex() == nodeIndex) {
+        table.readSplit(split.getSplit(), columns, output);
+      }
+    }
+  }
+
+  /** Forwards the barrier first, so that all stages write their snapshots at the same time. */
+  private void takeSnapshot(
+      Barrier barrier, TaskInput input, StreamFragment fragment, TaskOutputs outputs) {
+    fragment.flushOutput(barrier);
+    outputs.forwardBarrier(barrier);
+    barrierCheckpointId = barrier.getCheckpointId();
+    var durableState = fragment.takeSnapshot();
+    TaskSnapshot.Builder snapshot =
+        TaskSnapshot.newBuilder()
+            .setTask(id)
+            .setCheckpointId(barrier.getCheckpointId())
+            .addAllSinks(outputs.prepareCommits());
+    input.addToSnapshot(snapshot);
+    var _ =
+        durableState.whenComplete(
+            (operators, error) -> {
+              if (error == null) {
+                listener.handleSnapshot(snapshot.addAllOperators(operators).build());
+              } else {
+                Throwable cause = error instanceof CompletionException ? error.getCause() : null;
+                listener.handleFailure(cause == null ? error : cause);
+              }
+            });
+  }
+}

@@ -1,0 +1,80 @@
+package dev.keelson.worker.stream;
+
+import dev.keelson.api.connector.SinkWriter;
+import dev.keelson.connectors.ConnectorRegistry;
+import dev.keelson.execution.Operator;
+import dev.keelson.execution.OperatorFactory;
+import dev.keelson.execution.OperatorSpecification;
+import dev.keelson.execution.stream.PartitionOperator;
+import dev.keelson.protocol.control.Barrier;
+import dev.keelson.protocol.control.ExecutionId;
+import dev.keelson.protocol.control.SinkWrites;
+import dev.keelson.protocol.control.StreamTaskId;
+import dev.keelson.protocol.plan.SinkNode;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The exchanges and sinks that one stream task writes. Only the task's thread calls it. */
+final class TaskOutputs implements OperatorFactory, AutoCloseable {
+  private record Sink(int sinkIndex, SinkWriter writer) {}
+
+  private final ExecutionId execution;
+  private final StreamTaskId task;
+  private final ChannelNetwork network;
+  private final ConnectorRegistry connectors;
+  private final List<OutputChannel> channels = new ArrayList<>();
+  private final List<Sink> sinks = new ArrayList<>();
+
+  TaskOutputs(
+      ExecutionId execution,
+      StreamTaskId task,
+      ChannelNetwork network,
+      ConnectorRegistry connectors) {
+    this.execution = execution;
+    this.task = task;
+    this.network = network;
+    this.connectors = connectors;
+  }
+
+  @Override
+  public Operator createOperator(OperatorSpecification specification) {
+    if (specification.node().hasExchangeWrite()) {
+      List<OutputChannel> consumers = network.getOutputChannels(task, specification.nodeIndex());
+      channels.addAll(consumers);
+      return new PartitionOperator(specification, task.getTaskIndex(), List.copyOf(consumers));
+    }
+    SinkNode sink = specification.node().getSink();
+    String writerName =
+        "e%d-x%d-s%d-n%d-t%d"
+            .formatted(
+                execution.getEpoch(),
+                execution.getSequenceNumber(),
+                task.getStageId(),
+                specification.nodeIndex(),
+                task.getTaskIndex());
+    SinkWriter writer =
+        connectors.createSink(sink.getSink()).createWriter(execution.getJobId(), writerName);
+    sinks.add(new Sink(sink.getSinkIndex(), writer));
+    return (_, batch) -> writer.addBatch(batch);
+  }
+
+  void forwardBarrier(Barrier barrier) {
+    channels.forEach(channel -> channel.addBarrier(barrier));
+  }
+
+  List<SinkWrites> prepareCommits() {
+    return sinks.stream()
+        .map(
+            sink ->
+                SinkWrites.newBuilder()
+                    .setSinkIndex(sink.sinkIndex())
+                    .addAllPendingWrites(sink.writer().prepareCommit())
+                    .build())
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    sinks.forEach(sink -> sink.writer().close());
+  }
+}
