@@ -81,12 +81,12 @@ final class AttemptTracker {
     attempt.blockedStatus = isBlocked ? status : null;
     attempt.startMillis = Attempt.NEVER;
     setNeedsSlot(attempt, attempt.isProducer() && !isBlocked);
+    setBlocked(attempt, isBlocked);
     if (!isBlocked) {
-      blockedAttempts.remove(attempt);
       attempt.stuckSinceMillis = Attempt.NEVER;
       return;
     }
-    blockedAttempts.add(attempt);
+
     attempt.needsAnnouncement |= !attempt.hasBeenBlocked;
     if (!attempt.hasBeenBlocked) {
       attempt.hasBeenBlocked = true;
@@ -101,7 +101,7 @@ final class AttemptTracker {
     task.attempts = ScheduledTask.removeElements(task.attempts, attempt::equals);
     task.stage.attemptCount--;
     worker.attempts.remove(attempt.id);
-    blockedAttempts.remove(attempt);
+    setBlocked(attempt, false);
     setNeedsSlot(attempt, false);
     if (task.equals(worker.isolatedTask)) {
       worker.isolatedTask = null;
@@ -123,6 +123,15 @@ final class AttemptTracker {
       if (attempt.isProducer()) {
         cancelAttempt(attempt);
       }
+    }
+  }
+
+  private void setBlocked(Attempt attempt, boolean isBlocked) {
+    if (isBlocked ? blockedAttempts.add(attempt) : blockedAttempts.remove(attempt)) {
+      attempt.worker.blockedCounts.merge(
+          attempt.task.stage,
+          isBlocked ? 1 : -1,
+          (count, change) -> count + change == 0 ? null : count + change);
     }
   }
 

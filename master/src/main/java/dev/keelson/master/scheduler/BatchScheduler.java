@@ -31,6 +31,8 @@ import java.util.Optional;
 public final class BatchScheduler {
   // How long a new leader waits for the workers of its predecessor before it reruns their tasks.
   private static final long REGISTRATION_TIMEOUT_MILLIS = 3_000;
+  // It waits longer while they keep arriving at least this often.
+  private static final long REGISTRATION_GAP_MILLIS = 1_000;
   private static final long MAINTENANCE_INTERVAL_MILLIS = 200;
   private static final long REBALANCE_INTERVAL_MILLIS = 5;
 
@@ -45,11 +47,12 @@ public final class BatchScheduler {
   private final AttemptMonitor monitor;
   private final OutputCopier copier;
   private final ProgressReporter progressReporter;
-  private final long registrationDeadlineMillis;
+
   private final BitSet drainedWorkers = new BitSet();
   // The largest cluster size that a registering worker remembers.
   private int expectedWorkerCount = 1;
   private boolean isAwaitingRegistrations = true;
+  private long registrationDeadlineMillis;
   private long analyzedWorkerVersion;
   private long nowMillis;
   private long nextMaintenanceMillis;
@@ -129,6 +132,10 @@ public final class BatchScheduler {
 
   public void registerWorker(Member member, Registration registration) {
     expectedWorkerCount = Math.max(expectedWorkerCount, registration.getKnownWorkerCount());
+    if (workers.findWorker(member.index()) == null) {
+      registrationDeadlineMillis =
+          Math.max(registrationDeadlineMillis, nowMillis + REGISTRATION_GAP_MILLIS);
+    }
     drainedWorkers.clear(member.index());
     reports.registerWorker(member, registration.getBatchState(), nowMillis);
   }

@@ -112,7 +112,7 @@ final class Dispatcher {
     while (!idleWorkers.isEmpty() && !busyWorkers.isEmpty()) {
       ScheduledWorker source = busyWorkers.remove();
       Attempt attempt = source.slotAttempts.getLast();
-      if (!isWorthMoving(attempt) || attempt.task.hasFailedOn(idleWorkers.getFirst())) {
+      if (!isWorthMoving(attempt) || !isSuitable(idleWorkers.getFirst(), attempt.task)) {
         continue;
       }
       ScheduledWorker target = idleWorkers.removeFirst();
@@ -137,9 +137,8 @@ final class Dispatcher {
     double waitSeconds =
         Math.max(
             headSeconds, task.stage.getMeanTaskSeconds() * queuedCount / worker.getSlotCount());
-    // Attempts that overtook the queue or were blocked have probably started or fetched.
+    // An attempt that overtook the queue has probably started.
     return attempt.priority >= NORMAL_PRIORITY
-        && !attempt.hasBeenBlocked
         && waitSeconds >= MIN_MOVED_QUEUE_SECONDS
         && task.getCrashCount() < ISOLATION_CRASH_COUNT
         && task.isOutstanding()
@@ -186,6 +185,7 @@ final class Dispatcher {
       for (TaskQueue queue : job.readyTasks.listQueues()) {
         boolean isBackup = queue.urgency == Urgency.BACKUP;
         if ((worker.hasIdleSlot() || !isBackup)
+            && worker.acceptsTasksOf(queue.stage)
             && tryAssignTask(
                 queue, worker, allowsRemoteInput, isBackup ? BACKUP_PRIORITY : NORMAL_PRIORITY)) {
           return queue;
@@ -205,8 +205,8 @@ final class Dispatcher {
           && queue.getSize() > 0
           && (isTiny || (hasCompetition && job.slotAttemptCount < fairShare))) {
         ScheduledWorker worker = queue.findInputHolder();
-        if (worker == null || !worker.acceptsTasks()) {
-          worker = workers.findNextWorker(ScheduledWorker::acceptsTasks);
+        if (worker == null || !worker.acceptsTasksOf(queue.stage)) {
+          worker = workers.findNextWorker(other -> other.acceptsTasksOf(queue.stage));
         }
         if (worker == null || !tryAssignTask(queue, worker, true, FAIR_SHARE_PRIORITY)) {
           break;
@@ -251,7 +251,7 @@ final class Dispatcher {
         return false;
       }
     }
-    return worker.acceptsTasks() && !task.hasFailedOn(worker);
+    return worker.acceptsTasksOf(task.stage) && !task.hasFailedOn(worker);
   }
 
   private void startTask(

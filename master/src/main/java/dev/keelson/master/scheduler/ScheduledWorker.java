@@ -4,6 +4,7 @@ import dev.keelson.master.membership.Member;
 import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.WorkerState;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -19,6 +20,8 @@ final class ScheduledWorker {
   final Map<AttemptId, Attempt> attempts = new LinkedHashMap<>();
   // The attempts that run or queue for a slot, in the order of their assignment.
   final LinkedHashSet<Attempt> slotAttempts = new LinkedHashSet<>();
+  // The number of blocked attempts per stage; no entry is 0.
+  final Map<ScheduledStage, Integer> blockedCounts = new HashMap<>();
   // A task that must run alone. The worker gets no other task until that attempt has ended.
   @Nullable ScheduledTask isolatedTask;
   boolean isDraining;
@@ -59,6 +62,14 @@ final class ScheduledWorker {
 
   boolean acceptsTasks() {
     return canRunTasks() && isolatedTask == null;
+  }
+
+  /**
+   * Blocked attempts free their slots, so without this limit the first worker to block would
+   * collect all of the stage's remaining tasks.
+   */
+  boolean acceptsTasksOf(ScheduledStage stage) {
+    return acceptsTasks() && blockedCounts.getOrDefault(stage, 0) < getSlotCount();
   }
 
   boolean hasIdleSlot() {

@@ -1,0 +1,172 @@
+package dev.keelson.master.simulator;
+
+import dev.keelson.protocol.plan.Fragment;
+import dev.keelson.protocol.plan.Stage;
+import dev.keelson.protocol.plan.Task;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/** Builds the stage DAG of a simulated job. */
+final class JobShape {
+  enum Edge {
+    /** Each task reads its partition of every map. */
+    SHUFFLE,
+    /** Each task reads the map with its own index, modulo the number of maps. */
+    FORWARD,
+    BROADCAST
+  }
+
+  record Input(int stageId, Edge edge) {}
+
+  record StageShape(
+      int taskCount,
+      long taskMillis,
+      long outputBytes,
+      boolean isNondeterministic,
+      List<Input> inputs) {}
+
+  final List<StageShape> stages = new ArrayList<>();
+  // Stages that write a sink although other stages read them. Stages without readers always do.
+  final Set<Integer> sinkStageIds = new HashSet<>();
+
+  /** Returns the id of the new stage, whose tasks each take {@code taskMillis}. */
+  int addStage(int taskCount, long taskMillis, long outputBytes, Input... inputs) {
+    stages.add(new StageShape(taskCount, taskMillis, outputBytes, false, List.of(inputs)));
+    return stages.size() - 1;
+  }
+
+  static Input shuffle(int stageId) {
+    return new Input(stageId, Edge.SHUFFLE);
+  }
+
+  static Input forward(int stageId) {
+    return new Input(stageId, Edge.FORWARD);
+  }
+
+  static Input broadcast(int stageId) {
+    return new Input(stageId, Edge.BROADCAST);
+  }
+
+  /** Returns a scan and a chain of shuffles, in which every stage has {@code taskCount} tasks. */
+  static JobShape createChain(int stageCount, int taskCount, long taskMillis) {
+    JobShape shape = new JobShape();
+    shape.addStage(taskCount, taskMillis, 100_000_000);
+    for (int stageId = 1; stageId < stageCount; stageId++) {
+      shape.addStage(taskCount, taskMillis, 100_000_000, shuffle(stageId - 1));
+    }
+    return shape;
+  }
+
+  /** Returns a DAG like the nightly job's: wide stages, a serial run of small ones, wide ones. */
+  static JobShape createNightly(int taskCount) {
+    JobShape shape = new JobShape();
+    int scans = shape.addStage(taskCount, 2_000, 150_000_000);
+    int shipments = shape.addStage(Math.max(1, taskCount / 8), 1_000, 60_000_000);
+    int unique = shape.addStage(taskCount, 2_500, 60_000_000, shuffle(scans));
+    shape.sinkStageIds.add(unique);
+    int ordered = shape.addStage(taskCount, 1_500, 50_000_000, shuffle(unique));
+    int bias = shape.addStage(4, 200, 100_000, shuffle(ordered));
+    int calibrated =
+        shape.addStage(taskCount, 1_000, 50_000_000, forward(ordered), broadcast(bias));
+    int legs = shape.addStage(taskCount, 1_500, 40_000_000, shuffle(calibrated));
+    int rated = shape.addStage(taskCount, 1_200, 8_000_000, shuffle(legs), shuffle(shipments));
+    int revenue = shape.addStage(taskCount, 600, 2_000_000, forward(rated), shuffle(legs));
+    int smallCount = Math.max(1, taskCount / 20);
+    int shares = shape.addStage(smallCount, 300, 1_000_000, shuffle(revenue));
+    int overhead = shares;
+    for (int round = 0; round < 14; round++) {
+      overhead = shape.addStage(smallCount, 100, 10_000, forward(shares), shuffle(overhead));
+    }
+    int lines = shape.addStage(taskCount, 500, 8_000_000, shuffle(rated), broadcast(overhead));
+    shape.sinkStageIds.add(lines);
+    shape.addStage(smallCount, 300, 0, shuffle(lines));
+    return shape;
+  }
+
+  static JobShape createRandom(SplittableRandom random, int maxTaskCount) {
+    JobShape shape = new JobShape();
+    int stageCount = random.nextInt(1, 9);
+    for (int stageId = 0; stageId < stageCount; stageId++) {
+      List<Input> inputs = new ArrayList<>();
+      for (int count = stageId == 0 ? 0 : random.nextInt(3); count > 0; count--) {
+        Edge edge = Edge.values()[random.nextInt(Edge.values().length)];
+        inputs.add(new Input(random.nextInt(Math.max(0, stageId - 3), stageId), edge));
+      }
+      shape.stages.add(
+          new StageShape(
+              random.nextInt(1, maxTaskCount + 1),
+              random.nextLong(10, 2_000),
+              random.nextLong(1_000, 50_000_000),
+              random.nextInt(6) == 0,
+              inputs));
+      if (random.nextInt(4) == 0) {
+        shape.sinkStageIds.add(stageId);
+      }
+    }
+    return shape;
+  }
+
+  /** Returns the highest id of a stage that reads {@code stageId}, or -1. */
+  int findLastReader(int stageId) {
+    for (int readerId = stages.size() - 1; readerId > stageId; readerId--) {
+      if (stages.get(readerId).inputs().stream().anyMatch(input -> input.stageId() == stageId)) {
+        return readerId;
+      }
+    }
+    return -1;
+  }
+
+  Stage createStage(int stageId) {
+    StageShape shape = stages.get(stageId);
+    Fragment.Builder fragment = Fragment.newBuilder();
+    for (Input input : shape.inputs()) {
+      fragment
+          .addNodesBuilder()
+          .getExchangeReadBuilder()
+          .setIsBroadcast(input.edge() == Edge.BROADCAST)
+          .getExchangeBuilder()
+          .setStageId(input.stageId())
+          .setNodeIndex(stages.get(input.stageId()).inputs().size());
+    }
+    boolean hasReader = findLastReader(stageId) >= 0;
+    if (hasReader) {
+      fragment.addNodesBuilder().getExchangeWriteBuilder().setPartitionCount(2_000);
+    }
+    if (!hasReader || sinkStageIds.contains(stageId)) {
+      fragment.addNodesBuilder().getSinkBuilder().setSinkIndex(stageId);
+    }
+    return Stage.newBuilder()
+        .setStageId(stageId)
+        .setName("stage_" + stageId)
+        .setFragment(fragment)
+        .setEstimatedCost(shape.taskCount() * shape.taskMillis() / 1e3)
+        .setIsNondeterministic(shape.isNondeterministic())
+        .addAllTasks(
+            IntStream.range(0, shape.taskCount())
+                .mapToObj(index -> createTask(shape, index))
+                .toList())
+        .build();
+  }
+
+  private Task createTask(StageShape shape, int taskIndex) {
+    Task.Builder task = Task.newBuilder();
+    for (int nodeIndex = 0; nodeIndex < shape.inputs().size(); nodeIndex++) {
+      Input input = shape.inputs().get(nodeIndex);
+      int mapCount = stages.get(input.stageId()).taskCount();
+      boolean isForward = input.edge() == Edge.FORWARD;
+      if (input.edge() != Edge.BROADCAST) {
+        task.addSlicesBuilder()
+            .setNodeIndex(nodeIndex)
+            .setPartitionStart(taskIndex % 2_000)
+            .setPartitionEnd(taskIndex % 2_000 + 1)
+            .setMapStart(isForward ? taskIndex % mapCount : 0)
+            .setMapEnd(isForward ? taskIndex % mapCount + 1 : mapCount);
+      }
+    }
+    return task.build();
+  }
+}

@@ -1,0 +1,110 @@
+package dev.keelson.master.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Safety under random faults, then completion once they stop. */
+class RandomFaultSimulationTest {
+  private static final List<String> CHECKPOINT_MODES = List.of("storage", "replica", "off");
+
+  /** {@code -Dsimulation.seeds=N} runs more seeds. */
+  static LongStream generateSeeds() {
+    return LongStream.range(0, Long.getLong("simulation.seeds", 300));
+  }
+
+  @ParameterizedTest
+  @MethodSource("generateSeeds")
+  void completesJobsOnSmallCluster(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    runJobs(
+        new SimulatedCluster(
+            seed, random.nextInt(2, 5), random.nextInt(1, 6), random.nextInt(1, 4)),
+        60);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void completesJobsOnThousandWorkers(long seed) {
+    runJobs(new SimulatedCluster(seed, 25, 40, 1), 2_000);
+  }
+
+  @Test
+  void reproducesRunFromSeed() {
+    assertThat(runJobs(new SimulatedCluster(7, 3, 4, 2), 60))
+        .isEqualTo(runJobs(new SimulatedCluster(7, 3, 4, 2), 60));
+  }
+
+  /** Returns the duration of each job. */
+  private static List<Long> runJobs(SimulatedCluster cluster, int maxTaskCount) {
+    SplittableRandom random = cluster.random;
+    List<SimulatedJob> jobs = new ArrayList<>();
+    for (int round = 0; round < 40; round++) {
+      if (round % 10 == 0) {
+        Map<String, String> options =
+            Map.of(
+                "job.weight", String.valueOf(random.nextInt(1, 4)),
+                "batch.lineage-checkpoint.mode", CHECKPOINT_MODES.get(random.nextInt(3)),
+                "batch.lineage-checkpoint.min-recomputation-seconds",
+                    String.valueOf(random.nextInt(3)));
+        jobs.add(cluster.submitJob(JobShape.createRandom(random, maxTaskCount), options));
+      }
+      cluster.advanceTime(random.nextInt(3_000));
+      injectFault(cluster);
+    }
+    for (SimulatedJob job : jobs) {
+      cluster.waitUntil(job::hasEnded);
+      if (job.failure != null) {
+        // The one permitted failure: by chance, three crashes hit the same task.
+        assertThat(job.failure.getCode()).isEqualTo("WORKER_CRASHED");
+      }
+    }
+    cluster.waitUntil(
+        () ->
+            cluster.hosts.stream()
+                .allMatch(host -> host.worker.isIdle() && host.outputs.isEmpty()));
+    return jobs.stream().map(SimulatedJob::getDurationMillis).toList();
+  }
+
+  private static void injectFault(SimulatedCluster cluster) {
+    SplittableRandom random = cluster.random;
+    List<SimulatedHost> hosts = cluster.chooseLiveHosts(2);
+    if (hosts.size() < 2) {
+      return;
+    }
+    SimulatedHost host = hosts.getFirst();
+    long durationMillis = random.nextLong(100, random.nextBoolean() ? 10_000 : 80_000);
+    switch (random.nextInt(13)) {
+      case 0 -> host.worker.pauseProcess(durationMillis);
+      case 1 ->
+          cluster.listRackHosts(0).forEach(other -> other.worker.pauseProcess(durationMillis));
+      case 2 -> cluster.disconnectHost(host, durationMillis);
+      case 3 -> host.worker.resetConnection();
+      case 4 -> {
+        cluster.crashWorker(host);
+        cluster.events.addEvent(durationMillis / 8, () -> cluster.startWorker(host));
+      }
+      case 5, 6 -> {
+        cluster.destroyWorker(host, random.nextBoolean());
+        cluster.events.addEvent(durationMillis, () -> cluster.startWorker(host));
+      }
+      case 7 -> cluster.killLeader();
+      case 8 -> cluster.electLeader();
+      case 9 -> cluster.leader.pauseProcess(durationMillis / 8);
+      case 10 -> {
+        host.blockedReaders.add(hosts.getLast());
+        cluster.events.addEvent(durationMillis, host.blockedReaders::clear);
+      }
+      case 11 -> host.worker.postAction(0, host.worker::loseOutput);
+      default -> cluster.listLiveJobs().forEach(SimulatedJob::deleteUploads);
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package dev.keelson.master.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Runs the real failure detector and batch scheduler against simulated workers, network, log and
+ * time. The seed determines the whole run. Safety is checked on every read and every commit.
+ */
+final class SimulatedCluster {
+  private static final long JOB_TIMEOUT_MILLIS = 3_600_000;
+  private static final long ELECTION_MILLIS = 1_500;
+
+  final EventQueue events = new EventQueue();
+  final SimulationMetrics metrics = new SimulationMetrics();
+  final List<SimulatedHost> hosts = new ArrayList<>();
+  final SplittableRandom random;
+  final int slotsPerWorker;
+  SimulatedLeader leader;
+  private final Map<String, SimulatedJob> jobs = new LinkedHashMap<>();
+
+  SimulatedCluster(long seed, int rackCount, int workersPerRack, int slotsPerWorker) {
+    this.random = new SplittableRandom(seed);
+    this.slotsPerWorker = slotsPerWorker;
+    leader = new SimulatedLeader(this, 1);
+    for (int index = 0; index < rackCount * workersPerRack; index++) {
+      hosts.add(new SimulatedHost("worker-" + index, "rack-" + index / workersPerRack));
+      startWorker(hosts.getLast());
+    }
+    advanceTime(1_000);
+  }
+
+  SimulatedJob submitJob(JobShape shape) {
+    return submitJob(shape, Map.of());
+  }
+
+  SimulatedJob submitJob(JobShape shape, Map<String, String> options) {
+    SimulatedJob job =
+        new SimulatedJob("job-" + jobs.size(), shape, options, events.getNowMillis());
+    jobs.put(job.id, job);
+    SimulatedLeader current = leader;
+    current.postAction(0, () -> current.startJob(job));
+    return job;
+  }
+
+  SimulatedJob getJob(String jobId) {
+    return jobs.get(jobId);
+  }
+
+  List<SimulatedJob> listLiveJobs() {
+    return jobs.values().stream().filter(job -> !job.hasEnded()).toList();
+  }
+
+  List<SimulatedJob> listEndedJobs() {
+    return jobs.values().stream().filter(SimulatedJob::hasEnded).toList();
+  }
+
+  List<SimulatedHost> listRackHosts(int rackIndex) {
+    return hosts.stream().filter(host -> host.rack.equals("rack-" + rackIndex)).toList();
+  }
+
+  /** Returns {@code count} random hosts whose worker has not been killed. */
+  List<SimulatedHost> chooseLiveHosts(int count) {
+    List<SimulatedHost> candidates = new ArrayList<>(hosts);
+    candidates.removeIf(host -> host.worker.isKilled());
+    Collections.shuffle(candidates, random);
+    return candidates.subList(0, Math.min(count, candidates.size()));
+  }
+
+  void advanceTime(long durationMillis) {
+    events.runUntil(() -> false, durationMillis);
+  }
+
+  void waitUntil(BooleanSupplier condition) {
+    assertThat(events.runUntil(condition, JOB_TIMEOUT_MILLIS))
+        .as(
+            () ->
+                "Progress at the timeout: "
+                    + listLiveJobs().stream().map(leader::getProgress).toList())
+        .isTrue();
+  }
+
+  void waitForProgress(SimulatedJob job, double fraction) {
+    while (job.getFinishedFraction() < fraction) {
+      assertThat(job.hasEnded()).as("job ended before the fault").isFalse();
+      advanceTime(20);
+    }
+  }
+
+  void waitForSuccess(SimulatedJob job) {
+    waitUntil(job::hasEnded);
+    assertThat(job.failure).isNull();
+  }
+
+  void startWorker(SimulatedHost host) {
+    new SimulatedWorker(this, host);
+  }
+
+  /** Kills the worker and closes its connections. */
+  void crashWorker(SimulatedHost host) {
+    metrics.crashCount++;
+    host.worker.killProcess();
+    host.worker.resetConnection();
+  }
+
+  /** Kills the worker with its disk. If {@code isSilent}, its connections stay open. */
+  void destroyWorker(SimulatedHost host, boolean isSilent) {
+    host.outputs.clear();
+    host.sinkResults.clear();
+    host.worker.killProcess();
+    if (!isSilent) {
+      crashWorker(host);
+    }
+  }
+
+  /** Delays all of the host's traffic by {@code durationMillis}. */
+  void disconnectHost(SimulatedHost host, long durationMillis) {
+    host.disconnectedUntilMillis = events.getNowMillis() + durationMillis;
+  }
+
+  void killLeader() {
+    leader.killProcess();
+    hosts.forEach(host -> host.worker.resetConnection());
+    events.addEvent(ELECTION_MILLIS, this::electLeader);
+  }
+
+  /** Starts a new epoch. The previous leader keeps running, but can no longer commit. */
+  void electLeader() {
+    SimulatedLeader previous = leader;
+    leader = new SimulatedLeader(this, previous.epoch + 1);
+    events.addEvent(30_000, previous::killProcess);
+  }
+}

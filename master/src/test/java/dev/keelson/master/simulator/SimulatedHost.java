@@ -1,0 +1,71 @@
+package dev.keelson.master.simulator;
+
+import dev.keelson.protocol.control.AttemptId;
+import dev.keelson.protocol.control.AttemptResult;
+import dev.keelson.protocol.control.StageKey;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** A machine: what outlives a worker process. */
+final class SimulatedHost {
+  /** A task's output. {@code value} stands for its rows. */
+  static final class Output {
+    final AttemptResult result;
+    final long value;
+    boolean isApproved;
+
+    Output(AttemptResult result, long value, boolean isApproved) {
+      this.result = result;
+      this.value = value;
+      this.isApproved = isApproved;
+    }
+  }
+
+  final String workerId;
+  final String rack;
+  final Map<StageKey, List<Output>> outputs = new LinkedHashMap<>();
+  // The results of sink tasks, which are reported even after their outputs are deleted.
+  final Map<AttemptId, AttemptResult> sinkResults = new LinkedHashMap<>();
+  // The hosts that cannot fetch from this one.
+  final Set<SimulatedHost> blockedReaders = new HashSet<>();
+  long incarnation;
+  long highestEpoch;
+  long disconnectedUntilMillis;
+  double slowdownFactor = 1;
+  boolean failsEveryTask;
+  SimulatedWorker worker;
+
+  SimulatedHost(String workerId, String rack) {
+    this.workerId = workerId;
+    this.rack = rack;
+  }
+
+  List<Output> getOutputs(StageKey stage) {
+    return outputs.getOrDefault(stage, List.of());
+  }
+
+  Optional<Output> findOutput(StageKey stage, int taskIndex) {
+    return getOutputs(stage).stream()
+        .filter(output -> output.isApproved)
+        .filter(output -> output.result.getAttempt().getTaskIndex() == taskIndex)
+        .findFirst();
+  }
+
+  void deleteOutput(AttemptId id) {
+    outputs
+        .getOrDefault(id.getStage(), new ArrayList<>())
+        .removeIf(output -> output.result.getAttempt().equals(id));
+  }
+
+  boolean canServe(SimulatedHost reader, long nowMillis) {
+    return equals(reader)
+        || (worker.isRunning()
+            && Math.max(disconnectedUntilMillis, reader.disconnectedUntilMillis) <= nowMillis
+            && !blockedReaders.contains(reader));
+  }
+}

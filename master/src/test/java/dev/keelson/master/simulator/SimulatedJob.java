@@ -1,0 +1,273 @@
+package dev.keelson.master.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.master.scheduler.JobProgress;
+import dev.keelson.master.scheduler.SchedulerCommand;
+import dev.keelson.protocol.control.AttemptId;
+import dev.keelson.protocol.control.ChosenOutputs;
+import dev.keelson.protocol.control.SchedulerDecision;
+import dev.keelson.protocol.control.SinkOutput;
+import dev.keelson.protocol.control.StageKey;
+import dev.keelson.protocol.plan.ExchangeId;
+import dev.keelson.protocol.plan.ExchangeSlice;
+import dev.keelson.protocol.plan.ExchangeStatistics;
+import dev.keelson.protocol.plan.Failure;
+import dev.keelson.protocol.plan.Fragment;
+import dev.keelson.protocol.plan.JobSettings;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.PlanStep;
+import dev.keelson.protocol.plan.Stage;
+import dev.keelson.protocol.plan.Task;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** A job's durable state, its planner, and the checks of what its tasks read and commit. */
+final class SimulatedJob {
+  private static final double COPY_BYTES_PER_MILLISECOND = 80_000;
+
+  /** Receives one input of a task. A broadcast has an unbounded {@code mapEnd}. */
+  interface InputVisitor {
+    void visitInput(int stageId, int mapStart, int mapEnd);
+  }
+
+  record TaskKey(int stageId, int taskIndex) {}
+
+  private record OutputKey(StageKey stage, int taskIndex) {}
+
+  final String id;
+  final JobSettings settings;
+  final List<PlanStep> loggedSteps = new ArrayList<>();
+  final List<SchedulerDecision> loggedDecisions = new ArrayList<>();
+  // How each poisoned task fails.
+  final Map<TaskKey, ErrorCode> poisonedTasks = new HashMap<>();
+  final Map<TaskKey, Integer> finishedRunCounts = new HashMap<>();
+  int poisonedStartCount;
+  long firstRunMillis;
+  long rerunMillis;
+  JobProgress finalProgress;
+  Failure failure;
+  private final JobShape shape;
+  private final List<Stage> stages;
+  private final long startMillis;
+  private final Map<OutputKey, SimulatedHost.Output> uploads = new HashMap<>();
+  // The value that tasks read from each nondeterministic output.
+  private final Map<OutputKey, Long> readValues = new HashMap<>();
+  // The input from which each value of a nondeterministic task was computed.
+  private final Map<Long, Long> inputSumsByValue = new HashMap<>();
+  private long endMillis = -1;
+
+  SimulatedJob(String id, JobShape shape, Map<String, String> options, long startMillis) {
+    this.id = id;
+    this.shape = shape;
+    this.settings = JobSettings.newBuilder().putAllOptions(options).build();
+    this.startMillis = startMillis;
+    this.stages = IntStream.range(0, shape.stages.size()).mapToObj(shape::createStage).toList();
+  }
+
+  boolean hasEnded() {
+    return endMillis >= 0;
+  }
+
+  long getDurationMillis() {
+    return endMillis - startMillis;
+  }
+
+  long getTaskMillis(int stageId) {
+    return shape.stages.get(stageId).taskMillis();
+  }
+
+  long getOutputBytes(int stageId) {
+    return shape.stages.get(stageId).outputBytes();
+  }
+
+  long getCopyMillis(StageKey stage) {
+    return 5 + (long) (getOutputBytes(stage.getStageId()) / COPY_BYTES_PER_MILLISECOND);
+  }
+
+  /** Returns the share of the job's task time that has finished at least once. */
+  double getFinishedFraction() {
+    return firstRunMillis / (1e3 * stages.stream().mapToDouble(Stage::getEstimatedCost).sum());
+  }
+
+  /** Adds the following stages whose inputs have been measured. */
+  Optional<PlanStep> planNextStep(List<ExchangeStatistics> statistics) {
+    Set<Integer> measuredIds = new HashSet<>();
+    statistics.forEach(exchange -> measuredIds.add(exchange.getExchange().getStageId()));
+    int start = loggedSteps.stream().mapToInt(PlanStep::getStagesCount).sum();
+    int end = start;
+    while (end < stages.size()
+        && shape.stages.get(end).inputs().stream()
+            .allMatch(input -> measuredIds.contains(input.stageId()))) {
+      end++;
+    }
+    PlanStep.Builder step =
+        PlanStep.newBuilder()
+            .addAllStages(stages.subList(start, end))
+            .setIsLast(end == stages.size())
+            .setRemainingCost(stages.stream().skip(end).mapToDouble(Stage::getEstimatedCost).sum());
+    for (int stageId = 0; stageId < end; stageId++) {
+      if (shape.findLastReader(stageId) >= end) {
+        step.addRetainedStageIds(stageId);
+      }
+    }
+    return start == end ? Optional.empty() : Optional.of(step.build());
+  }
+
+  Optional<ErrorCode> startTask(AttemptId attempt) {
+    Optional<ErrorCode> poison = Optional.ofNullable(poisonedTasks.get(getTaskKey(attempt)));
+    poisonedStartCount += poison.isPresent() ? 1 : 0;
+    return poison;
+  }
+
+  /** Returns the value of the task's output. */
+  long finishTask(AttemptId attempt, long inputSum, long durationMillis, SplittableRandom random) {
+    TaskKey task = getTaskKey(attempt);
+    if (finishedRunCounts.merge(task, 1, Integer::sum) == 1) {
+      firstRunMillis += getTaskMillis(task.stageId());
+    } else {
+      rerunMillis += durationMillis;
+    }
+    if (!stages.get(task.stageId()).getIsNondeterministic()) {
+      return computeValue(task, inputSum);
+    }
+    long value = random.nextLong();
+    inputSumsByValue.put(value, inputSum);
+    return value;
+  }
+
+  /** Checks that all readers of one generation see the same rows of a nondeterministic task. */
+  void checkRead(StageKey stage, int taskIndex, long value) {
+    if (stages.get(stage.getStageId()).getIsNondeterministic()) {
+      assertThat(readValues.computeIfAbsent(new OutputKey(stage, taskIndex), _ -> value))
+          .as("rows of task %d of %s", taskIndex, stage)
+          .isEqualTo(value);
+    }
+  }
+
+  void addUpload(AttemptId attempt, SimulatedHost.Output output) {
+    uploads.put(new OutputKey(attempt.getStage(), attempt.getTaskIndex()), output);
+  }
+
+  Optional<SimulatedHost.Output> findUpload(AttemptId attempt) {
+    return Optional.ofNullable(
+        uploads.get(new OutputKey(attempt.getStage(), attempt.getTaskIndex())));
+  }
+
+  boolean hasUploads() {
+    return !uploads.isEmpty();
+  }
+
+  void deleteUploads() {
+    uploads.clear();
+  }
+
+  void failJob(SchedulerCommand.FailJob command, long nowMillis) {
+    failure = command.failure();
+    finalProgress = command.progress();
+    endMillis = nowMillis;
+  }
+
+  /** Checks that the committed outputs are exactly those of one failure-free run. */
+  void completeJob(SchedulerCommand.CompleteJob command, long nowMillis) {
+    assertThat(hasEnded()).isFalse();
+    finalProgress = command.progress();
+    endMillis = nowMillis;
+    Map<TaskKey, Long> committedValues = new HashMap<>();
+    for (SinkOutput output : command.sinkOutputs()) {
+      String[] fields = output.getPendingWrites(0).toStringUtf8().split(" ", -1);
+      TaskKey task = new TaskKey(output.getSinkIndex(), Integer.parseInt(fields[0]));
+      assertThat(committedValues.put(task, Long.parseLong(fields[1])))
+          .as("second output of %s", task)
+          .isNull();
+    }
+    Map<TaskKey, Long> chosenValues = listChosenValues();
+    List<long[]> prefixSums = new ArrayList<>();
+    for (Stage stage : stages) {
+      long[] sums = new long[stage.getTasksCount() + 1];
+      boolean hasSink = stage.getFragment().getNodesList().stream().anyMatch(PlanNode::hasSink);
+      for (int index = 0; index < stage.getTasksCount(); index++) {
+        TaskKey task = new TaskKey(stage.getStageId(), index);
+        long inputSum = sumInputs(stage, index, prefixSums);
+        long value = computeValue(task, inputSum);
+        Long randomValue = chosenValues.getOrDefault(task, committedValues.get(task));
+        // A task that no sink depends on may never have run.
+        if (stage.getIsNondeterministic() && randomValue != null) {
+          value = randomValue;
+          assertThat(inputSumsByValue.get(value)).as("input of %s", task).isEqualTo(inputSum);
+        }
+        if (hasSink) {
+          assertThat(committedValues.remove(task)).as("output of %s", task).isEqualTo(value);
+        }
+        sums[index + 1] = sums[index] + value;
+      }
+      prefixSums.add(sums);
+    }
+    assertThat(committedValues).isEmpty();
+  }
+
+  static SinkOutput createSinkOutput(AttemptId attempt, long value) {
+    return SinkOutput.newBuilder()
+        .setSinkIndex(attempt.getStage().getStageId())
+        .addPendingWrites(ByteString.copyFromUtf8(attempt.getTaskIndex() + " " + value))
+        .build();
+  }
+
+  static void visitInputs(Fragment fragment, Task task, InputVisitor visitor) {
+    for (PlanNode node : fragment.getNodesList()) {
+      if (node.getExchangeRead().getIsBroadcast()) {
+        visitor.visitInput(node.getExchangeRead().getExchange().getStageId(), 0, Integer.MAX_VALUE);
+      }
+    }
+    for (ExchangeSlice slice : task.getSlicesList()) {
+      ExchangeId exchange = fragment.getNodes(slice.getNodeIndex()).getExchangeRead().getExchange();
+      visitor.visitInput(exchange.getStageId(), slice.getMapStart(), slice.getMapEnd());
+    }
+  }
+
+  /** Returns the first logged digest of the latest generation of each task that has one. */
+  private Map<TaskKey, Long> listChosenValues() {
+    Map<TaskKey, ChosenOutputs.Entry> entries = new HashMap<>();
+    for (SchedulerDecision decision : loggedDecisions) {
+      for (ChosenOutputs.Entry entry : decision.getChosenOutputs().getEntriesList()) {
+        entries.merge(
+            new TaskKey(entry.getStageId(), entry.getTaskIndex()),
+            entry,
+            (first, second) -> second.getGeneration() > first.getGeneration() ? second : first);
+      }
+    }
+    return entries.entrySet().stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().getDigest()));
+  }
+
+  private static long sumInputs(Stage stage, int taskIndex, List<long[]> prefixSums) {
+    long[] total = {0};
+    visitInputs(
+        stage.getFragment(),
+        stage.getTasks(taskIndex),
+        (stageId, mapStart, mapEnd) -> {
+          long[] sums = prefixSums.get(stageId);
+          total[0] += sums[Math.min(mapEnd, sums.length - 1)] - sums[mapStart];
+        });
+    return total[0];
+  }
+
+  private static long computeValue(TaskKey task, long inputSum) {
+    return new SplittableRandom(inputSum + ((long) task.stageId() << 32) + task.taskIndex())
+        .nextLong();
+  }
+
+  private static TaskKey getTaskKey(AttemptId attempt) {
+    return new TaskKey(attempt.getStage().getStageId(), attempt.getTaskIndex());
+  }
+}

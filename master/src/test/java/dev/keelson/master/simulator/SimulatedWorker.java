@@ -1,0 +1,381 @@
+package dev.keelson.master.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.protocol.FailureCodec;
+import dev.keelson.protocol.control.Assignment;
+import dev.keelson.protocol.control.AttemptFailure;
+import dev.keelson.protocol.control.AttemptId;
+import dev.keelson.protocol.control.AttemptResult;
+import dev.keelson.protocol.control.AttemptStatus;
+import dev.keelson.protocol.control.BatchCommand;
+import dev.keelson.protocol.control.BatchReport;
+import dev.keelson.protocol.control.ExchangeSize;
+import dev.keelson.protocol.control.InputStage;
+import dev.keelson.protocol.control.Registration;
+import dev.keelson.protocol.control.StageDefinition;
+import dev.keelson.protocol.control.StageKey;
+import dev.keelson.protocol.control.WorkerDescriptor;
+import dev.keelson.protocol.plan.Failure;
+import dev.keelson.protocol.plan.PlanNode;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** A worker process that follows control.proto, with numbers in place of rows. */
+final class SimulatedWorker extends SimulatedProcess {
+  private static final long HEARTBEAT_INTERVAL_MILLIS = 1_000;
+  private static final long RECONNECT_DELAY_MILLIS = 100;
+  private static final long TASK_TIMEOUT_MILLIS = 60_000;
+
+  private static final class Run {
+    final Assignment assignment;
+    final StageDefinition stage;
+    final List<InputFetch> inputs = new ArrayList<>();
+    AttemptStatus status;
+    boolean isRunning;
+
+    Run(Assignment assignment, StageDefinition stage) {
+      this.assignment = assignment;
+      this.stage = stage;
+      status =
+          AttemptStatus.newBuilder()
+              .setAttempt(assignment.getAttempt())
+              .setKind(assignment.getKind())
+              .build();
+    }
+
+    boolean isBlocked() {
+      return status.getState() == AttemptStatus.State.BLOCKED;
+    }
+  }
+
+  final SimulatedHost host;
+  private final Map<AttemptId, Run> runs = new LinkedHashMap<>();
+  private final Map<StageKey, StageDefinition> stages = new HashMap<>();
+  private final Map<StageKey, List<Integer>> sources = new HashMap<>();
+  private Connection connection;
+  private int knownWorkerCount;
+
+  SimulatedWorker(SimulatedCluster cluster, SimulatedHost host) {
+    super(cluster);
+    this.host = host;
+    host.incarnation++;
+    host.worker = this;
+    postAction(cluster.random.nextInt(50), this::connectToLeader);
+    repeatAction(HEARTBEAT_INTERVAL_MILLIS, this::sendHeartbeat);
+  }
+
+  void resetConnection() {
+    if (connection != null) {
+      connection.resetConnection();
+    }
+  }
+
+  void handleDisconnection(Connection closed) {
+    if (closed.equals(connection)) {
+      connection = null;
+      postAction(RECONNECT_DELAY_MILLIS, this::connectToLeader);
+    }
+  }
+
+  /** Deletes one output and reports it, as after a checksum mismatch. */
+  void loseOutput() {
+    host.outputs.values().stream()
+        .flatMap(List::stream)
+        .findFirst()
+        .ifPresent(
+            output -> {
+              host.deleteOutput(output.result.getAttempt());
+              sendReport(BatchReport.newBuilder().addLostOutputs(output.result.getAttempt()));
+            });
+  }
+
+  void removeJob(String jobId) {
+    runs.keySet().removeIf(id -> id.getStage().getJobId().equals(jobId));
+    host.outputs.keySet().removeIf(stage -> stage.getJobId().equals(jobId));
+    host.sinkResults.keySet().removeIf(id -> id.getStage().getJobId().equals(jobId));
+    startRuns();
+  }
+
+  boolean isIdle() {
+    return runs.isEmpty();
+  }
+
+  void applyCommand(Connection origin, BatchCommand command) {
+    if (!origin.equals(connection) || origin.leader.epoch < host.highestEpoch) {
+      origin.resetConnection();
+      return;
+    }
+    host.highestEpoch = origin.leader.epoch;
+    knownWorkerCount = origin.leader.getAliveWorkerCount();
+    command.getStagesList().forEach(stage -> stages.put(stage.getStage(), stage));
+    command
+        .getSourcesList()
+        .forEach(list -> sources.put(list.getStage(), list.getWorkerIndexesList()));
+    command.getCancellationsList().forEach(runs::remove);
+    for (AttemptId id : command.getApprovalsList()) {
+      host.getOutputs(id.getStage())
+          .forEach(output -> output.isApproved |= output.result.getAttempt().equals(id));
+    }
+    command.getRejectionsList().forEach(host::deleteOutput);
+    for (StageKey stage : command.getReleasesList()) {
+      host.outputs.remove(stage);
+      stages.remove(stage);
+      sources.remove(stage);
+    }
+    if (command.getSourcesCount() > 0) {
+      runs.values().stream().filter(Run::isBlocked).toList().forEach(this::fetchInputs);
+    }
+    command.getAssignmentsList().forEach(this::addRun);
+    startRuns();
+  }
+
+  private void connectToLeader() {
+    if (cluster.leader.isKilled() || host.disconnectedUntilMillis > cluster.events.getNowMillis()) {
+      postAction(RECONNECT_DELAY_MILLIS, this::connectToLeader);
+      return;
+    }
+    Connection opened = new Connection(this, cluster.leader);
+    connection = opened;
+    stages.clear();
+    sources.clear();
+    BatchReport.Builder state = BatchReport.newBuilder();
+    runs.values().forEach(run -> state.addStatuses(run.status));
+    Map<AttemptId, AttemptResult> results = new LinkedHashMap<>(host.sinkResults);
+    host.outputs.values().stream()
+        .flatMap(List::stream)
+        .forEach(output -> results.put(output.result.getAttempt(), output.result));
+    Registration registration =
+        Registration.newBuilder()
+            .setWorker(
+                WorkerDescriptor.newBuilder()
+                    .setWorkerId(host.workerId)
+                    .setIncarnation(host.incarnation)
+                    .setRack(host.rack)
+                    .setSlotCount(cluster.slotsPerWorker))
+            .setBatchState(state.addAllResults(results.values()))
+            .setKnownWorkerCount(knownWorkerCount)
+            .build();
+    opened.sendMessage(opened.leader, () -> opened.leader.registerWorker(opened, registration));
+  }
+
+  private void sendHeartbeat() {
+    Connection current = connection;
+    if (current == null) {
+      return;
+    }
+    if (current.leader.epoch < cluster.leader.epoch && ++current.unansweredCount > 2) {
+      // A deposed leader stops replying, which the worker notices after some time.
+      current.resetConnection();
+      return;
+    }
+    long incarnation = host.incarnation;
+    current.sendMessage(current.leader, () -> current.leader.recordHeartbeat(current, incarnation));
+    for (Run run : List.copyOf(runs.values())) {
+      if (run.status.getUnreachableWorkerIndexesCount() > 0) {
+        fetchInputs(run);
+      }
+    }
+    startRuns();
+  }
+
+  private void addRun(Assignment assignment) {
+    StageDefinition stage = stages.get(assignment.getAttempt().getStage());
+    assertThat(stage).as("definition for %s", assignment.getAttempt()).isNotNull();
+    Run run = new Run(assignment, stage);
+    runs.put(assignment.getAttempt(), run);
+    if (assignment.getKind() != Assignment.Kind.COMPUTE) {
+      postAction(getJob(run).getCopyMillis(stage.getStage()), () -> finishCopy(run));
+      return;
+    }
+    SimulatedJob.visitInputs(
+        stage.getFragment(),
+        assignment.getTask(),
+        (stageId, mapStart, mapEnd) -> {
+          InputStage input =
+              stage.getInputStagesList().stream()
+                  .filter(candidate -> candidate.getStage().getStageId() == stageId)
+                  .findFirst()
+                  .orElseThrow();
+          assertThat(sources).containsKey(input.getStage());
+          run.inputs.add(
+              new InputFetch(input.getStage(), mapStart, Math.min(mapEnd, input.getTaskCount())));
+        });
+    fetchInputs(run);
+  }
+
+  private void fetchInputs(Run run) {
+    AttemptStatus.Builder status =
+        AttemptStatus.newBuilder().setAttempt(run.assignment.getAttempt());
+    SimulatedJob job = getJob(run);
+    for (InputFetch input : run.inputs) {
+      List<Integer> unreachableIndexes = new ArrayList<>();
+      input.fetchOutputs(host, job);
+      for (int index : sources.getOrDefault(input.stage, List.of())) {
+        if (input.isComplete() || connection == null) {
+          break;
+        }
+        SimulatedHost source = connection.leader.getHost(index);
+        if (source.canServe(host, cluster.events.getNowMillis())) {
+          input.fetchOutputs(source, job);
+        } else {
+          unreachableIndexes.add(index);
+        }
+      }
+      if (!input.isComplete() && !status.hasMissingStage()) {
+        status
+            .setState(AttemptStatus.State.BLOCKED)
+            .setMissingStage(input.stage)
+            .addAllMissingMapIndexes(input.listMissingMaps())
+            .addAllUnreachableWorkerIndexes(unreachableIndexes);
+      }
+    }
+    boolean hasChanged = status.getState() != run.status.getState();
+    run.status = status.build();
+    if (hasChanged) {
+      sendReport(BatchReport.newBuilder().addStatuses(run.status));
+    }
+  }
+
+  private void startRuns() {
+    long runningCount = runs.values().stream().filter(run -> run.isRunning).count();
+    for (; runningCount < cluster.slotsPerWorker; runningCount++) {
+      Optional<Run> next =
+          runs.values().stream()
+              .filter(run -> run.assignment.getKind() == Assignment.Kind.COMPUTE)
+              .filter(run -> !run.isRunning && !run.isBlocked())
+              .min(Comparator.comparingInt(run -> run.assignment.getPriority()));
+      if (next.isEmpty()) {
+        return;
+      }
+      startRun(next.get());
+    }
+  }
+
+  private void startRun(Run run) {
+    run.isRunning = true;
+    SimulatedJob job = getJob(run);
+    AttemptId id = run.assignment.getAttempt();
+    Optional<ErrorCode> poison = job.startTask(id);
+    long durationMillis =
+        poison.equals(Optional.of(ErrorCode.TASK_TIMEOUT))
+            ? TASK_TIMEOUT_MILLIS
+            : (long)
+                (job.getTaskMillis(id.getStage().getStageId())
+                    * host.slowdownFactor
+                    * cluster.random.nextDouble(0.8, 1.2));
+    postAction(
+        durationMillis,
+        () -> {
+          if (runs.remove(id) == null) {
+            return;
+          }
+          if (poison.equals(Optional.of(ErrorCode.WORKER_CRASHED))) {
+            cluster.crashWorker(host);
+            return;
+          }
+          if (poison.isPresent() || host.failsEveryTask) {
+            reportFailure(id, poison.orElse(ErrorCode.INTERNAL_ERROR));
+          } else {
+            finishComputation(run, durationMillis);
+          }
+          startRuns();
+        });
+  }
+
+  private void finishComputation(Run run, long durationMillis) {
+    AttemptId id = run.assignment.getAttempt();
+    long inputSum = run.inputs.stream().mapToLong(InputFetch::getValueSum).sum();
+    long value = getJob(run).finishTask(id, inputSum, durationMillis, cluster.random);
+    AttemptResult.Builder result =
+        AttemptResult.newBuilder()
+            .setAttempt(id)
+            .setDigest(value)
+            .setRunTimeMicros(durationMillis * 1000)
+            .setHasRunSinks(!run.assignment.getSkipsSinks());
+    List<PlanNode> nodes = run.stage.getFragment().getNodesList();
+    for (int index = 0; index < nodes.size(); index++) {
+      if (nodes.get(index).hasExchangeWrite()) {
+        long byteCount = getJob(run).getOutputBytes(id.getStage().getStageId());
+        result.addExchanges(
+            ExchangeSize.newBuilder().setNodeIndex(index).setRowCount(1).setByteCount(byteCount));
+      } else if (nodes.get(index).hasSink() && result.getHasRunSinks()) {
+        result.addSinkOutputs(SimulatedJob.createSinkOutput(id, value));
+      }
+    }
+    if (result.getSinkOutputsCount() > 0) {
+      host.sinkResults.put(id, result.clone().clearExchanges().build());
+    }
+    storeOutput(result.build(), value, !run.stage.getIsNondeterministic());
+  }
+
+  private void finishCopy(Run run) {
+    AttemptId id = run.assignment.getAttempt();
+    Assignment.Kind kind = run.assignment.getKind();
+    if (runs.remove(id) == null) {
+      return;
+    }
+    Optional<SimulatedHost.Output> original =
+        switch (kind) {
+          case UPLOAD -> host.findOutput(id.getStage(), id.getTaskIndex());
+          case DOWNLOAD -> getJob(run).findUpload(id);
+          default ->
+              Optional.ofNullable(connection)
+                  .filter(current -> current.leader.epoch == id.getEpoch())
+                  .map(current -> current.leader.getHost(run.assignment.getSourceWorkerIndexes(0)))
+                  .filter(source -> source.canServe(host, cluster.events.getNowMillis()))
+                  .flatMap(source -> source.findOutput(id.getStage(), id.getTaskIndex()));
+        };
+    if (original.isEmpty()) {
+      reportFailure(id, ErrorCode.CORRUPT_DATA);
+      return;
+    }
+    AttemptResult result =
+        AttemptResult.newBuilder()
+            .setAttempt(id)
+            .setKind(kind)
+            .setDigest(original.get().value)
+            .addAllExchanges(original.get().result.getExchangesList())
+            .build();
+    if (kind == Assignment.Kind.UPLOAD) {
+      getJob(run).addUpload(id, original.get());
+      sendReport(BatchReport.newBuilder().addResults(result));
+    } else {
+      storeOutput(result, original.get().value, true);
+    }
+  }
+
+  private void storeOutput(AttemptResult result, long value, boolean isApproved) {
+    if (result.getExchangesCount() > 0) {
+      host.outputs
+          .computeIfAbsent(result.getAttempt().getStage(), _ -> new ArrayList<>())
+          .add(new SimulatedHost.Output(result, value, isApproved));
+    }
+    sendReport(BatchReport.newBuilder().addResults(result));
+  }
+
+  private void reportFailure(AttemptId id, ErrorCode code) {
+    Failure failure = FailureCodec.createFailure(code, "Simulated " + code);
+    sendReport(
+        BatchReport.newBuilder()
+            .addFailures(AttemptFailure.newBuilder().setAttempt(id).setFailure(failure)));
+  }
+
+  private void sendReport(BatchReport.Builder report) {
+    Connection current = connection;
+    if (current != null) {
+      BatchReport message = report.build();
+      current.sendMessage(current.leader, () -> current.leader.applyReport(current, message));
+    }
+  }
+
+  private SimulatedJob getJob(Run run) {
+    return cluster.getJob(run.assignment.getAttempt().getStage().getJobId());
+  }
+}
