@@ -13,7 +13,8 @@ import java.util.List;
  * <p>Spillable memory is granted up to {@code spillLimitBytes}:
  *
  * <ul>
- *   <li>Stream tasks have half of it, in equal shares, whatever the batch tasks hold.
+ *   <li>Stream tasks have equal shares of half of it, which batch tasks do not reduce. While any
+ *       exists, batch tasks leave them at least a quarter of it.
  *   <li>Each batch slot has a guaranteed share, even while it is idle. A batch task may grow beyond
  *       that, up to an equal share of the memory that stream tasks and shared data leave.
  *   <li>Within a task, one reservation leaves a quarter of the task's free memory to the others.
@@ -75,11 +76,13 @@ public final class MemoryManager {
   private long computeTaskLimit(TaskMemory task) {
     int peerCount = 0;
     long streamBytes = 0;
+ long streamReserveBytes = 0;
     long otherBatchBytes = 0;
     for (TaskMemory other : tasks) {
       peerCount += other.kind == task.kind ? 1 : 0;
       if (other.kind == TaskKind.STREAM) {
         streamBytes += other.taskBytes;
+ streamReserveBytes = spillLimitBytes / 4;
       } else if (other != task) {
         otherBatchBytes += Math.max(other.taskBytes, guaranteedBatchBytes);
       }
@@ -88,7 +91,7 @@ public final class MemoryManager {
     if (task.kind == TaskKind.STREAM) {
       return spillLimitBytes / 2 / peerCount;
     }
-    long poolBytes = spillLimitBytes - streamBytes - sharedBytes;
+    long poolBytes = spillLimitBytes - Math.max(streamBytes, streamReserveBytes) - sharedBytes;
     long idleSlotBytes = Math.max(0, slotCount - peerCount) * guaranteedBatchBytes;
     long freeBytes = poolBytes - otherBatchBytes - idleSlotBytes;
     return Math.max(guaranteedBatchBytes, Math.min(poolBytes / peerCount, freeBytes));

@@ -1,0 +1,148 @@
+package dev.keelson.execution;
+
+import static dev.keelson.execution.TestPlans.UNLIMITED_BYTES;
+import static dev.keelson.execution.TestPlans.createContext;
+import static dev.keelson.execution.TestPlans.createNode;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.join.SharedJoinBuilds;
+import dev.keelson.execution.memory.MemoryManager;
+import dev.keelson.protocol.plan.AggregateNode;
+import dev.keelson.protocol.plan.Fragment;
+import dev.keelson.protocol.plan.JoinNode;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.ResultNode;
+import dev.keelson.protocol.plan.ScanNode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+
+class FragmentRunnerTest {
+  private static final List<DataType> TYPES = List.of(DataType.BIGINT);
+  private static final RowBatch ROWS =
+      ColumnValues.createBatch(TYPES, List.of(List.of(1), List.of(2), List.of(2)));
+  private static final PlanNode SCAN =
+      createNode(TYPES).setScan(ScanNode.getDefaultInstance()).build();
+  private static final Fragment SHARED_JOIN =
+      createFragment(SCAN, SCAN, createJoin(0, 1, true), createResult(2));
+
+  private final MemoryManager memoryManager = new MemoryManager(1 << 20, 1);
+  private final SharedJoinBuilds sharedBuilds = new SharedJoinBuilds(memoryManager);
+  private final List<Integer> readLeaves = new CopyOnWriteArrayList<>();
+  private final LeafReader leafReader =
+      (nodeIndex, output) -> {
+        readLeaves.add(nodeIndex);
+        output.addBatch(ROWS);
+      };
+
+  private static Fragment createFragment(PlanNode... nodes) {
+    return Fragment.newBuilder().addAllNodes(List.of(nodes)).build();
+  }
+
+  private static PlanNode createJoin(int probeNode, int buildNode, boolean isBuildShared) {
+    return createNode(TYPES, probeNode, buildNode)
+        .setJoin(
+            JoinNode.newBuilder()
+                .addProbeKeyColumns(0)
+                .addBuildKeyColumns(0)
+                .addOutputColumns(0)
+                .setIsBuildShared(isBuildShared))
+        .build();
+  }
+
+  private static PlanNode createResult(int inputNode) {
+    return createNode(List.of(), inputNode).setResult(ResultNode.getDefaultInstance()).build();
+  }
+
+  private static OperatorFactory collectValues(List<Object> values) {
+    return _ -> (_, batch) -> ColumnValues.getRows(TYPES, batch).forEach(values::addAll);
+  }
+
+  private List<Object> runTask(Fragment fragment, LeafReader reader) {
+    List<Object> values = new ArrayList<>();
+    try (TaskContext context = createContext(UNLIMITED_BYTES);
+        FragmentRunner runner =
+            new FragmentRunner(fragment, 0, context, collectValues(values), sharedBuilds)) {
+      runner.runToCompletion(reader);
+    }
+    return values;
+  }
+
+  @Test
+  void readsBuildLeavesBeforeTheLeavesThatProbeThem() {
+    Fragment fragment =
+        createFragment(
+            SCAN, SCAN, SCAN, createJoin(1, 2, false), createJoin(0, 3, false), createResult(4));
+
+    assertThat(runTask(fragment, leafReader)).hasSize(1 + 2 * 2 * 2);
+    assertThat(readLeaves).containsExactly(2, 1, 0);
+  }
+
+  @Test
+  void joinsANodeWithItself() {
+    Fragment fragment = createFragment(SCAN, createJoin(0, 0, false), createResult(1));
+
+    assertThat(runTask(fragment, leafReader)).containsExactlyInAnyOrder(1L, 2L, 2L, 2L, 2L);
+    assertThat(readLeaves).containsExactly(0);
+  }
+
+  @Test
+  void buildsASharedTableOnceForConcurrentTasks() throws Exception {
+    Callable<List<Object>> task = () -> runTask(SHARED_JOIN, leafReader);
+    try (ExecutorService executor = Executors.newFixedThreadPool(4)) {
+      for (Future<List<Object>> result : executor.invokeAll(Collections.nCopies(8, task))) {
+        assertThat(result.get()).hasSize(5);
+      }
+    }
+
+    assertThat(readLeaves).containsOnlyOnce(1);
+    assertThat(memoryManager.getReservedBytes()).isPositive();
+    sharedBuilds.close();
+    assertThat(memoryManager.getReservedBytes()).isZero();
+  }
+
+  @Test
+  void buildsASharedTableAgainAfterItsBuilderFails() {
+    LeafReader failingReader =
+        (_, output) -> {
+          output.addBatch(ROWS);
+          throw new IllegalStateException("The fetch failed");
+        };
+    assertThatThrownBy(() -> runTask(SHARED_JOIN, failingReader)).hasMessage("The fetch failed");
+
+    assertThat(runTask(SHARED_JOIN, leafReader)).hasSize(5);
+  }
+
+  @Test
+  void flushesInputsBeforeTheirConsumersAndStopsWhenCancelled() {
+    AggregateNode.Builder partial =
+        AggregateNode.newBuilder().setStep(AggregateNode.Step.PARTIAL).addKeyColumns(0);
+    Fragment fragment =
+        createFragment(
+            SCAN,
+            createNode(TYPES, 0).setAggregate(partial).build(),
+            createNode(TYPES, 1).setAggregate(partial).build(),
+            createResult(2));
+    List<Object> values = new ArrayList<>();
+    try (TaskContext context = createContext(UNLIMITED_BYTES);
+        FragmentRunner runner =
+            new FragmentRunner(fragment, 0, context, collectValues(values), null)) {
+      runner.addBatch(0, ROWS);
+      runner.flushOutput();
+      assertThat(values).containsExactly(1L, 2L);
+
+      context.cancel();
+      assertThatThrownBy(() -> runner.addBatch(0, ROWS)).hasMessage("The task was cancelled");
+    }
+  }
+}

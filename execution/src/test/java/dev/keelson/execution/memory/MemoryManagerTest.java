@@ -1,0 +1,74 @@
+package dev.keelson.execution.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.execution.memory.MemoryManager.TaskKind;
+import dev.keelson.execution.memory.MemoryManager.TaskMemory;
+import org.junit.jupiter.api.Test;
+
+class MemoryManagerTest {
+  private final MemoryManager manager = new MemoryManager(4000, 3200, 2);
+
+  /** Grows a new reservation until it is refused, and returns its size. */
+  private static long reserveAll(TaskMemory task) {
+    MemoryReservation reservation = task.createReservation("Test");
+    long byteCount = 0;
+    while (reservation.tryResize(byteCount + 1)) {
+      byteCount++;
+    }
+    return byteCount;
+  }
+
+  @Test
+  void keepsAShareForATaskThatStartsLater() {
+    TaskMemory first = manager.createTaskMemory(TaskKind.BATCH);
+    assertThat(reserveAll(first) + reserveAll(first)).isGreaterThan(2000);
+
+    assertThat(reserveAll(manager.createTaskMemory(TaskKind.BATCH))).isGreaterThanOrEqualTo(600);
+    assertThat(manager.getReservedBytes()).isLessThanOrEqualTo(3200);
+  }
+
+  @Test
+  void leavesMemoryToEveryLaterOperatorOfATask() {
+    TaskMemory task = manager.createTaskMemory(TaskKind.BATCH);
+
+    for (int operatorIndex = 0; operatorIndex < 6; operatorIndex++) {
+      assertThat(reserveAll(task)).isGreaterThanOrEqualTo(100);
+    }
+  }
+
+  @Test
+  void grantsStreamTasksTheirShareWhileBatchTasksHoldTheirs() {
+TaskMemory stream = manager.createTaskMemory(TaskKind.STREAM);
+    reserveAll(manager.createTaskMemory(TaskKind.BATCH));
+    reserveAll(manager.createTaskMemory(TaskKind.BATCH));
+
+    assertThat(reserveAll(stream)).isEqualTo(1200);
+  }
+
+  @Test
+  void refusesUnspillableMemoryOnlyBeyondTheCapacity() {
+    MemoryReservation reservation =
+        manager.createTaskMemory(TaskKind.BATCH).createReservation("Sort");
+
+    reservation.resize(4000);
+
+    assertThatThrownBy(() -> reservation.resize(4001)).hasMessageContaining("Sort needs 4001 bytes");
+    assertThat(reservation.tryResize(3999)).isTrue();
+  }
+
+  @Test
+  void limitsSharedDataAndReleasesATasksMemoryWhenItCloses() {
+    MemoryReservation shared = manager.createSharedReservation("Cache");
+    TaskMemory task = manager.createTaskMemory(TaskKind.BATCH);
+    assertThat(shared.tryResize(1601)).isFalse();
+    assertThat(shared.tryResize(1600)).isTrue();
+    reserveAll(task);
+
+    task.close();
+
+    assertThat(manager.getReservedBytes()).isEqualTo(1600);
+  }
+}
