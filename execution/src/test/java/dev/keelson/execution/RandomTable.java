@@ -39,7 +39,9 @@ public record RandomTable(List<DataType> types, List<List<Object>> rows) {
     return elements.get(random.nextInt(elements.size()));
   }
 
-  /** Returns a source of at most {@code distinctCount} values, in some runs with NULL among them. */
+  /**
+   * Returns a source of at most {@code distinctCount} values, in some runs with NULL among them.
+   */
   public static Supplier<Object> createGenerator(Random random, DataType type, int distinctCount) {
     int bitCount = chooseElement(random, List.of(3, 12, 30, 55, 64));
     long base = chooseElement(random, List.of(0L, -5L, Long.MAX_VALUE - 3, Long.MIN_VALUE));

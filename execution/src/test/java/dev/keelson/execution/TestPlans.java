@@ -33,7 +33,8 @@ public final class TestPlans {
             .setFunctionName(name)
             .setResultType(TypeCodec.encodeType(resultType));
     for (int column : argumentColumns) {
-      call.addArgumentColumns(column).addArgumentTypes(TypeCodec.encodeType(inputTypes.get(column)));
+      call.addArgumentColumns(column)
+          .addArgumentTypes(TypeCodec.encodeType(inputTypes.get(column)));
     }
     return call;
   }

@@ -50,6 +50,8 @@ final class BytesEncoder {
   }
 
   /** Returns whether the cache now belongs to the entries of {@code column}. */
+  @SuppressWarnings(
+      "ReferenceEquality") // Columns with the same offsets array have the same entries.
   private boolean prepareCache(BytesColumn column, boolean addsValues) {
     int entryCount = column.getEntryCount();
     boolean hasStaleAbsence =

@@ -35,7 +35,7 @@ final class HashSlots {
 
   static long[] growSlots(long[] slots, int slotCount) {
     long[] result = new long[slotCount];
-    long oldMask = slots.length - 1;
+    long oldMask = slots.length - 1L;
     int mask = slotCount - 1;
     int shift = getShift(result);
     for (long slot : slots) {

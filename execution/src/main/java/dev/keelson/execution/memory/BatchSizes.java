@@ -36,7 +36,7 @@ public final class BatchSizes {
 
   private static long sumLengths(BytesColumn column) {
     if (column.getEntryIndexes() == null) {
-      return column.getOffsets()[column.getRowCount()] - column.getOffsets()[0];
+      return (long) column.getOffsets()[column.getRowCount()] - column.getOffsets()[0];
     }
     long byteCount = 0;
     for (int row = 0; row < column.getRowCount(); row++) {

@@ -76,13 +76,13 @@ public final class MemoryManager {
   private long computeTaskLimit(TaskMemory task) {
     int peerCount = 0;
     long streamBytes = 0;
- long streamReserveBytes = 0;
+    long streamReserveBytes = 0;
     long otherBatchBytes = 0;
     for (TaskMemory other : tasks) {
       peerCount += other.kind == task.kind ? 1 : 0;
       if (other.kind == TaskKind.STREAM) {
         streamBytes += other.taskBytes;
- streamReserveBytes = spillLimitBytes / 4;
+        streamReserveBytes = spillLimitBytes / 4;
       } else if (other != task) {
         otherBatchBytes += Math.max(other.taskBytes, guaranteedBatchBytes);
       }

@@ -33,7 +33,8 @@ class AccumulatorsTest {
     partial.addRows(new int[values.length], createArguments(type, Arrays.asList(values)));
     Accumulator merged = Accumulators.createAccumulator(call);
     merged.ensureCapacity(1);
-    merged.mergeStates(new int[1], StateColumns.createBatch(1, partial.gatherStates(new int[1], 1)));
+    merged.mergeStates(
+        new int[1], StateColumns.createBatch(1, partial.gatherStates(new int[1], 1)));
     return ColumnValues.getObject(type, merged.gatherResults(new int[1], 1), 0);
   }
 
@@ -72,7 +73,8 @@ class AccumulatorsTest {
 
   @Example
   void computesVarianceWithoutCancellation() {
-    assertThat(aggregateValues("var_samp", DataType.DOUBLE, 1e15 + 4, 1e15 + 7, 1e15 + 13, 1e15 + 16))
+    assertThat(
+            aggregateValues("var_samp", DataType.DOUBLE, 1e15 + 4, 1e15 + 7, 1e15 + 13, 1e15 + 16))
         .isEqualTo(30.0);
     assertThat(aggregateValues("stddev_samp", DataType.DOUBLE, 1.0, null)).isNull();
   }
@@ -85,7 +87,8 @@ class AccumulatorsTest {
         Stream.generate(() -> Math.scalb(random.nextGaussian(), random.nextInt(-1080, maxExponent)))
             .limit(random.nextInt(1, 40))
             .toList();
-    BigDecimal exactSum = values.stream().map(BigDecimal::new).reduce(BigDecimal::add).orElseThrow();
+    BigDecimal exactSum =
+        values.stream().map(BigDecimal::new).reduce(BigDecimal::add).orElseThrow();
 
     assertThat(aggregateValues("sum", DataType.DOUBLE, values.toArray()))
         .isEqualTo(exactSum.doubleValue() + 0.0);
@@ -101,7 +104,8 @@ class AccumulatorsTest {
     DataType resultType = type.isFloatingPoint() ? type : RandomTable.WIDE_DECIMAL;
     AggregateCall call = createAggregateCall(name, resultType, List.of(type), 0).build();
     List<List<Object>> rows =
-        RandomTable.generate(List.of(type), List.of(RandomTable.createGenerator(random, type, 50)), 20)
+        RandomTable.generate(
+                List.of(type), List.of(RandomTable.createGenerator(random, type, 50)), 20)
             .rows();
     RowBatch arguments = ColumnValues.createBatch(List.of(type), rows);
     int removedCount = random.nextInt(rows.size() + 1);

@@ -120,7 +120,10 @@ class AggregateOperatorTest {
       List<RowBatch> output = new ArrayList<>();
       try (Operator operator =
           AggregateOperator.create(
-              createNode(step), readsStates ? getStateTypes() : table.types(), context, output::add)) {
+              createNode(step),
+              readsStates ? getStateTypes() : table.types(),
+              context,
+              output::add)) {
         batches.forEach(batch -> operator.addBatch(0, batch));
         operator.finishInput(0);
       }
@@ -157,7 +160,8 @@ class AggregateOperatorTest {
         TaskContext merge = createContext(chooseElement(random, MEMORY_LIMITS))) {
       List<RowBatch> states = scenario.runStep(Step.PARTIAL, batches.subList(0, split), partial);
       states = scenario.runStep(Step.INTERMEDIATE, states, merge);
-      states.addAll(scenario.runStep(Step.PARTIAL, batches.subList(split, batches.size()), partial));
+      states.addAll(
+          scenario.runStep(Step.PARTIAL, batches.subList(split, batches.size()), partial));
 
       scenario.verifyResults(scenario.runStep(Step.FINAL, states, merge));
     }
@@ -172,7 +176,9 @@ class AggregateOperatorTest {
             RandomTable.generate(types, List.of(() -> random.nextLong(200_000) << 30), 150_000),
             0,
             List.of(
-                createAggregateCall("count", DataType.BIGINT, types, 0).setIsDistinct(true).build()));
+                createAggregateCall("count", DataType.BIGINT, types, 0)
+                    .setIsDistinct(true)
+                    .build()));
     try (TaskContext context = createContext(1 << 20)) {
       scenario.verifyResults(
           scenario.runStep(Step.SINGLE, scenario.table().createBatches(random), context));

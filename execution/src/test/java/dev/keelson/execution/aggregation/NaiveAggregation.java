@@ -43,8 +43,11 @@ final class NaiveAggregation {
         rows.stream()
             .filter(
                 row ->
-                    !call.hasFilterColumn() || Objects.equals(true, row.get(call.getFilterColumn())))
-            .map(row -> call.getArgumentColumnsCount() == 0 ? 1 : row.get(call.getArgumentColumns(0)))
+                    !call.hasFilterColumn()
+                        || Objects.equals(true, row.get(call.getFilterColumn())))
+            .map(
+                row ->
+                    call.getArgumentColumnsCount() == 0 ? 1 : row.get(call.getArgumentColumns(0)))
             .filter(Objects::nonNull);
     List<Object> values = (call.getIsDistinct() ? stream.distinct() : stream).toList();
     if (values.isEmpty() && !call.getFunctionName().equals("count")) {
@@ -64,11 +67,15 @@ final class NaiveAggregation {
   }
 
   private static BigDecimal sumValues(List<Object> values) {
-    return values.stream().map(NaiveAggregation::toDecimal).reduce(BigDecimal.ZERO, BigDecimal::add);
+    return values.stream()
+        .map(NaiveAggregation::toDecimal)
+        .reduce(BigDecimal.ZERO, BigDecimal::add);
   }
 
   private static BigDecimal toDecimal(Object value) {
-    return value instanceof Double number ? new BigDecimal(number) : new BigDecimal(value.toString());
+    return value instanceof Double number
+        ? new BigDecimal(number)
+        : new BigDecimal(value.toString());
   }
 
   private static Object divideSum(BigDecimal sum, int divisor, DataType type) {

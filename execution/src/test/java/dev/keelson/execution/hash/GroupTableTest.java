@@ -42,7 +42,8 @@ class GroupTableTest {
         int[] groupIndexes = new int[keys.size()];
         (random.nextBoolean() ? finder : table).findGroups(batch, groupIndexes);
         assertThat(groupIndexes)
-            .isEqualTo(keys.stream().mapToInt(key -> expectedGroups.getOrDefault(key, -1)).toArray());
+            .isEqualTo(
+                keys.stream().mapToInt(key -> expectedGroups.getOrDefault(key, -1)).toArray());
 
         table.findOrAddGroups(batch, groupIndexes);
         keys.forEach(key -> expectedGroups.putIfAbsent(key, expectedGroups.size()));

@@ -48,7 +48,9 @@ class JoinOperatorTest {
       JoinNode.Builder node = JoinNode.newBuilder().setTypeValue(random.nextInt(7));
       for (int index = 0; index < keyCount; index++) {
         types.add(chooseElement(random, RandomTable.KEY_TYPES));
-        node.addProbeKeyColumns(index).addBuildKeyColumns(index).addNullsMatch(random.nextBoolean());
+        node.addProbeKeyColumns(index)
+            .addBuildKeyColumns(index)
+            .addNullsMatch(random.nextBoolean());
       }
       types.addAll(List.of(DataType.BIGINT, DataType.VARCHAR, RandomTable.WIDE_DECIMAL));
       List<Supplier<Object>> generators =
@@ -154,7 +156,8 @@ class JoinOperatorTest {
       JoinNode node, List<DataType> types, TaskContext context, BatchConsumer output) {
     PlanNode plan = PlanNode.newBuilder().setJoin(node).build();
     return new JoinOperator(
-        new OperatorSpecification(0, plan, List.of(types, types), List.of(), context, output), null);
+        new OperatorSpecification(0, plan, List.of(types, types), List.of(), context, output),
+        null);
   }
 
   private static JoinNode createKeyJoin(Type type) {
@@ -167,7 +170,8 @@ class JoinOperatorTest {
   }
 
   private static RowBatch createRows(int rowCount, long key, String text) {
-    return ColumnValues.createBatch(KEY_AND_TEXT, Collections.nCopies(rowCount, List.of(key, text)));
+    return ColumnValues.createBatch(
+        KEY_AND_TEXT, Collections.nCopies(rowCount, List.of(key, text)));
   }
 
   @Property(tries = 500, seed = "8", shrinking = ShrinkingMode.OFF)
@@ -203,7 +207,8 @@ class JoinOperatorTest {
     Scenario scenario =
         new Scenario(
             node.build(),
-            RandomTable.generate(types, List.of(probeKeys, () -> random.nextLong(9900, 10_010)), 3000),
+            RandomTable.generate(
+                types, List.of(probeKeys, () -> random.nextLong(9900, 10_010)), 3000),
             RandomTable.generate(types, List.of(buildKeys, () -> random.nextLong(10_000)), 30_000));
     try (TaskContext limited = createContext(700_000);
         TaskContext unlimited = createContext(UNLIMITED_BYTES)) {
@@ -233,7 +238,8 @@ class JoinOperatorTest {
     List<Integer> rowCounts = new ArrayList<>();
     BatchConsumer output =
         batch -> {
-          assertThat(BatchSizes.computeCopyBytes(batch)).isLessThan(2L * BatchSizes.MAX_BATCH_BYTES);
+          assertThat(BatchSizes.computeCopyBytes(batch))
+              .isLessThan(2L * BatchSizes.MAX_BATCH_BYTES);
           rowCounts.add(batch.getRowCount());
         };
     try (TaskContext context = createContext(16 << 20);

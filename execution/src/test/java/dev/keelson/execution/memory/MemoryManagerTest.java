@@ -41,7 +41,7 @@ class MemoryManagerTest {
 
   @Test
   void grantsStreamTasksTheirShareWhileBatchTasksHoldTheirs() {
-TaskMemory stream = manager.createTaskMemory(TaskKind.STREAM);
+    TaskMemory stream = manager.createTaskMemory(TaskKind.STREAM);
     reserveAll(manager.createTaskMemory(TaskKind.BATCH));
     reserveAll(manager.createTaskMemory(TaskKind.BATCH));
 
@@ -55,7 +55,8 @@ TaskMemory stream = manager.createTaskMemory(TaskKind.STREAM);
 
     reservation.resize(4000);
 
-    assertThatThrownBy(() -> reservation.resize(4001)).hasMessageContaining("Sort needs 4001 bytes");
+    assertThatThrownBy(() -> reservation.resize(4001))
+        .hasMessageContaining("Sort needs 4001 bytes");
     assertThat(reservation.tryResize(3999)).isTrue();
   }
 
