@@ -175,14 +175,14 @@
         <version>${aws.version}</version>
       </dependency>
       <dependency>
-        <groupId>io.trino</groupId>
-        <artifactId>trino-parquet</artifactId>
-        <version>483</version>
+        <groupId>org.apache.parquet</groupId>
+        <artifactId>parquet-format-structures</artifactId>
+        <version>1.17.1</version>
       </dependency>
       <dependency>
-        <groupId>com.alibaba.fastjson2</groupId>
-        <artifactId>fastjson2</artifactId>
-        <version>2.0.66</version>
+        <groupId>io.airlift</groupId>
+        <artifactId>aircompressor-v3</artifactId>
+        <version>3.7</version>
       </dependency>
       <dependency>
         <groupId>com.github.luben</groupId>

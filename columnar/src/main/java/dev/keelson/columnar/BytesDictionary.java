@@ -3,26 +3,38 @@ package dev.keelson.columnar;
 import java.util.Arrays;
 
 /** A small append-only set of byte strings, each identified by its insertion index. */
-final class BytesDictionary {
+public final class BytesDictionary {
   static final int MAX_ENTRY_COUNT = 1024;
-  static final int FULL = -1;
+  public static final int FULL = -1;
   private static final int MAX_BYTE_COUNT = 32 * 1024;
 
+  private final int maxEntryCount;
+  private final int maxByteCount;
   private byte[] data = new byte[64];
   private int[] offsets = new int[9];
   private int entryCount;
   // Linear probing. A slot holds an entry index plus 1, or 0 if it is empty.
   private short[] slots = new short[32];
 
-  byte[] getData() {
+  BytesDictionary() {
+    this(MAX_ENTRY_COUNT, MAX_BYTE_COUNT);
+  }
+
+  /** Creates a dictionary of at most {@code maxEntryCount} entries, which must fit a short. */
+  public BytesDictionary(int maxEntryCount, int maxByteCount) {
+    this.maxEntryCount = maxEntryCount;
+    this.maxByteCount = maxByteCount;
+  }
+
+  public byte[] getData() {
     return data;
   }
 
-  int[] getOffsets() {
+  public int[] getOffsets() {
     return offsets;
   }
 
-  int getEntryCount() {
+  public int getEntryCount() {
     return entryCount;
   }
 
@@ -37,14 +49,14 @@ final class BytesDictionary {
   }
 
   /** Returns the index of {@code source[start..end)}, adding it if needed, or {@link #FULL}. */
-  int intern(byte[] source, int start, int end) {
+  public int intern(byte[] source, int start, int end) {
     int slot = findSlot(source, start, end);
     if (slots[slot] != 0) {
       return slots[slot] - 1;
     }
     int byteCount = offsets[entryCount];
     int length = end - start;
-    if (entryCount == MAX_ENTRY_COUNT || length > MAX_BYTE_COUNT - byteCount) {
+    if (entryCount == maxEntryCount || length > maxByteCount - byteCount) {
       return FULL;
     }
     if (byteCount + length > data.length) {

@@ -6,6 +6,8 @@ import dev.keelson.api.connector.TableSink;
 import dev.keelson.api.connector.TableSource;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.delta.DeltaConnector;
+import dev.keelson.connectors.file.FileSystemConnector;
 import dev.keelson.connectors.range.RangeConnector;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
@@ -15,7 +17,8 @@ import java.util.List;
 
 /** Creates the source or sink that a table's {@code connector} option selects. Performs no I/O. */
 public final class ConnectorRegistry {
-  private static final List<Connector> CONNECTORS = List.of(new RangeConnector());
+  private static final List<Connector> CONNECTORS =
+      List.of(new FileSystemConnector(), new DeltaConnector(), new RangeConnector());
 
   private final ConnectorContext context;
 

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -18,6 +19,7 @@ import org.slf4j.LoggerFactory;
 /** Writes a temporary file beside the target, and gives it the target's name once it is durable. */
 final class FileUpload extends ObjectUpload {
   static final String TEMPORARY_PREFIX = ".keelson-upload-";
+  private static final int MAX_OPEN_ATTEMPT_COUNT = 3;
   private static final Logger LOGGER = LoggerFactory.getLogger(FileUpload.class);
 
   private final String uri;
@@ -32,9 +34,7 @@ final class FileUpload extends ObjectUpload {
     directory = requireNonNull(path.getParent(), "uri is the root directory");
     temporaryPath = directory.resolve(TEMPORARY_PREFIX + UUID.randomUUID());
     try {
-      LocalFiles.createDirectories(directory);
-      channel =
-          FileChannel.open(temporaryPath, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+      channel = openTemporaryFile();
     } catch (IOException e) {
       throw LocalFiles.translateFailure("write", uri, e);
     }
@@ -91,6 +91,21 @@ final class FileUpload extends ObjectUpload {
       Files.deleteIfExists(temporaryPath);
     } catch (IOException e) {
       LOGGER.warn("Cannot delete temporary file {}", temporaryPath, e);
+    }
+  }
+
+  private FileChannel openTemporaryFile() throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        LocalFiles.createDirectories(directory);
+        return FileChannel.open(
+            temporaryPath, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+      } catch (NoSuchFileException e) {
+        // A concurrent cleanup can delete the directory while it is still empty.
+        if (attempt == MAX_OPEN_ATTEMPT_COUNT) {
+          throw e;
+        }
+      }
     }
   }
 

@@ -1,0 +1,26 @@
+package dev.keelson.connectors;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import java.util.List;
+
+/** Parses the descriptors that this module gave to the engine. */
+public final class Messages {
+  private Messages() {}
+
+  public static <T> T parseMessage(Parser<T> parser, ByteString bytes) {
+    try {
+      return parser.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new KeelsonException(
+          ErrorCode.CORRUPT_DATA, "A connector's descriptor is invalid: " + e.getMessage(), e);
+    }
+  }
+
+  public static <T> List<T> parseMessages(Parser<T> parser, List<ByteString> messages) {
+    return messages.stream().map(bytes -> parseMessage(parser, bytes)).toList();
+  }
+}

@@ -1,0 +1,45 @@
+package dev.keelson.connectors;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.TableDefinition;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Looks up the columns of a table definition. */
+public final class TableColumns {
+  private TableColumns() {}
+
+  /**
+   * Returns the index of each of {@code names}, preferring an exact match to one that ignores case.
+   */
+  public static int[] findIndexes(TableDefinition table, List<String> names) {
+    return names.stream().mapToInt(name -> findIndex(table, name)).toArray();
+  }
+
+  /** Returns the declared columns of a table whose format cannot infer them. */
+  public static List<Field> getDeclaredColumns(TableDefinition table) {
+    if (table.getColumnsCount() == 0) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_SQL,
+          "Table %s needs a column list; only Parquet and Delta tables infer one"
+              .formatted(table.getName()));
+    }
+    return TypeCodec.decodeFields(table.getColumnsList());
+  }
+
+  private static int findIndex(TableDefinition table, String name) {
+    return IntStream.range(0, table.getColumnsCount())
+        .boxed()
+        .filter(index -> table.getColumns(index).getName().equalsIgnoreCase(name))
+        .min(Comparator.comparing(index -> !table.getColumns(index).getName().equals(name)))
+        .orElseThrow(
+            () ->
+                new KeelsonException(
+                    ErrorCode.INVALID_SQL,
+                    "Table %s has no column %s".formatted(table.getName(), name)));
+  }
+}

@@ -1,0 +1,46 @@
+package dev.keelson.connectors.commit;
+
+import com.google.protobuf.ByteString;
+import dev.keelson.api.connector.SinkCommit;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.RowHasher;
+
+/**
+ * What a sink records, atomically with the rows, about the last commit of one owner.
+ *
+ * @param sequenceNumber 0 if the sink holds no commit of the owner
+ * @param digest distinguishes a repeated commit from another one with the same sequence number
+ */
+public record CommitMarker(long sequenceNumber, long digest) {
+  public static final CommitMarker NONE = new CommitMarker(0, 0);
+
+  public static CommitMarker ofCommit(SinkCommit commit) {
+    long digest = 0;
+    for (ByteString write : commit.pendingWrites()) {
+      digest += RowHasher.hashBytes(write.toByteArray(), 0, write.size());
+    }
+    return new CommitMarker(commit.sequenceNumber(), digest >>> 1);
+  }
+
+  /**
+   * Returns true if the sink holds {@code commit}, and false if it holds its predecessor.
+   *
+   * @throws KeelsonException with {@code SINK_CONFLICT} if it holds neither
+   */
+  public boolean isApplied(SinkCommit commit, String tableName) {
+    if (sequenceNumber < commit.sequenceNumber() - 1) {
+      throw new KeelsonException(
+          ErrorCode.SINK_CONFLICT,
+          "%s holds commit %d of job %s; expected commit %d. It was replaced, or restored to an earlier state"
+              .formatted(tableName, sequenceNumber, commit.ownerId(), commit.sequenceNumber() - 1));
+    }
+    if (sequenceNumber == commit.sequenceNumber() && !equals(ofCommit(commit))) {
+      throw new KeelsonException(
+          ErrorCode.SINK_CONFLICT,
+          "%s holds a different commit %d of job %s, from another job that resumed it"
+              .formatted(tableName, sequenceNumber, commit.ownerId()));
+    }
+    return sequenceNumber >= commit.sequenceNumber();
+  }
+}

@@ -1,0 +1,34 @@
+package dev.keelson.connectors.commit;
+
+import dev.keelson.api.connector.FencingToken;
+import dev.keelson.api.connector.SinkCommit;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import java.util.Collection;
+
+/** The checks that every sink makes in the same atomic step as its write. */
+public final class FencingChecks {
+  private FencingChecks() {}
+
+  public static void checkEpoch(FencingToken token, long tableEpoch, String tableName) {
+    if (tableEpoch > token.epoch()) {
+      throw new KeelsonException(
+          ErrorCode.STALE_EPOCH,
+          "%s has seen epoch %d and rejects epoch %d"
+              .formatted(tableName, tableEpoch, token.epoch()));
+    }
+  }
+
+  /** Refuses a stream commit to a table that holds the results of another stream job. */
+  public static void checkStreamOwner(
+      SinkCommit commit, Collection<String> streamOwnerIds, String tableName) {
+    for (String ownerId : streamOwnerIds) {
+      if (commit.isStream() && !ownerId.equals(commit.ownerId())) {
+        throw new KeelsonException(
+            ErrorCode.SINK_CONFLICT,
+            "%s holds the results of stream job %s; continue that job with --resume, or write to another table"
+                .formatted(tableName, ownerId));
+      }
+    }
+  }
+}

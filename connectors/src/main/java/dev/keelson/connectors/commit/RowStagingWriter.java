@@ -1,0 +1,118 @@
+package dev.keelson.connectors.commit;
+
+import com.google.protobuf.ByteString;
+import dev.keelson.api.connector.ConnectorContext;
+import dev.keelson.api.connector.SinkWriter;
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.ResultFile;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.connectors.Messages;
+import dev.keelson.connectors.io.ParallelRequests;
+import dev.keelson.connectors.proto.StagedRows;
+import dev.keelson.storage.ObjectStore;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Stages rows for a sink whose committer sends them: inline if small, otherwise in storage. */
+public final class RowStagingWriter implements SinkWriter {
+  private static final int MAX_INLINE_BYTES = 512 * 1024;
+  private static final int MAX_FILE_BYTES = 4 << 20;
+
+  private final ObjectStore store;
+  private final String uriPrefix;
+  private final BatchConsumer validator;
+  private final List<ByteString> pendingWrites = new ArrayList<>();
+  private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+  private ResultFile.@Nullable Writer encoder;
+
+  /**
+   * Creates a writer.
+   *
+   * @param validator throws for rows that the sink would refuse, before a commit is decided
+   */
+  public RowStagingWriter(
+      ConnectorContext context, String jobId, String writerName, BatchConsumer validator) {
+    this.store = context.objectStore();
+    this.uriPrefix = "%s/staged-rows/%s-".formatted(context.getJobDirectory(jobId), writerName);
+    this.validator = validator;
+  }
+
+  /** Emits the rows of {@code pendingWrites}, in order. */
+  public static void readRows(
+      ObjectStore store, List<ByteString> pendingWrites, BatchConsumer output) {
+    for (StagedRows rows : Messages.parseMessages(StagedRows.parser(), pendingWrites)) {
+      byte[] content =
+          rows.hasUri()
+              ? store.readObject(rows.getUri()).orElseThrow(() -> createMissingError(rows.getUri()))
+              : rows.getContent().toByteArray();
+      new ResultFile.Reader(new ByteArrayInputStream(content)).readBatches(output);
+    }
+  }
+
+  /** Throws if a file that {@code pendingWrites} refer to is missing. */
+  public static void verifyRows(ObjectStore store, List<ByteString> pendingWrites) {
+    ParallelRequests.runInParallel(
+        Messages.parseMessages(StagedRows.parser(), pendingWrites),
+        rows -> {
+          if (rows.hasUri() && store.getMetadata(rows.getUri()).isEmpty()) {
+            throw createMissingError(rows.getUri());
+          }
+        });
+  }
+
+  @Override
+  public void addBatch(RowBatch batch) {
+    if (batch.getRowCount() == 0) {
+      return;
+    }
+    validator.addBatch(batch);
+    if (encoder == null) {
+      encoder = new ResultFile.Writer(buffer);
+    }
+    encoder.addBatch(batch);
+    if (buffer.size() >= MAX_FILE_BYTES) {
+      flushRows();
+    }
+  }
+
+  @Override
+  public List<ByteString> prepareCommit() {
+    flushRows();
+    List<ByteString> writes = List.copyOf(pendingWrites);
+    pendingWrites.clear();
+    return writes;
+  }
+
+  @Override
+  public void close() {
+    buffer.reset();
+  }
+
+  private void flushRows() {
+    if (encoder == null) {
+      return;
+    }
+    encoder.finish();
+    encoder = null;
+    StagedRows.Builder rows = StagedRows.newBuilder();
+    if (buffer.size() <= MAX_INLINE_BYTES) {
+      rows.setContent(ByteString.copyFrom(buffer.toByteArray()));
+    } else {
+      rows.setUri(uriPrefix + UUID.randomUUID());
+      store.writeObject(rows.getUri(), buffer.toByteArray());
+    }
+    buffer.reset();
+    pendingWrites.add(rows.build().toByteString());
+  }
+
+  private static KeelsonException createMissingError(String uri) {
+    return new KeelsonException(
+        ErrorCode.PATH_NOT_FOUND, "Staged rows %s are missing".formatted(uri));
+  }
+}

@@ -1,0 +1,225 @@
+package dev.keelson.connectors.delta;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.ByteString;
+import dev.keelson.api.connector.FencingToken;
+import dev.keelson.api.connector.SinkCommit;
+import dev.keelson.api.connector.SinkCommitter;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.commit.FencingChecks;
+import dev.keelson.connectors.commit.RowStagingWriter;
+import dev.keelson.connectors.file.StagedFiles;
+import dev.keelson.connectors.proto.StagedFile;
+import dev.keelson.protocol.plan.SinkDefinition.Mode;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Publishes commits as versions of a Delta log. Each attempt checks the epoch and the commit marker
+ * at version N and creates version N + 1 with put-if-absent, so the checks and the write are
+ * atomic.
+ */
+final class DeltaCommitter implements SinkCommitter {
+  private static final int MAX_CONFLICT_COUNT = 100;
+
+  private final DeltaSink sink;
+  private final FencingToken token;
+  private final DeltaLog log;
+  private final DeltaMaintenance maintenance;
+  private final String tableName;
+
+  DeltaCommitter(DeltaSink sink, FencingToken token) {
+    this.sink = sink;
+    this.token = token;
+    log = new DeltaLog(sink.getStore(), sink.format(), sink.tableUri());
+    maintenance = new DeltaMaintenance(sink, log);
+    tableName = "Delta table " + sink.tableUri();
+  }
+
+  @Override
+  public void fenceTable() {
+    retryOnConflict(
+        snapshot ->
+            !snapshot.exists()
+                || DeltaTransactions.getEpoch(snapshot, token) == token.epoch()
+                || log.tryCommit("FENCE", List.of(DeltaTransactions.createEpochEntry(token))));
+  }
+
+  @Override
+  public void verifyCommit(SinkCommit commit) {
+    DeltaSnapshot snapshot = readWritableSnapshot();
+    if (DeltaTransactions.getMarker(snapshot, commit).sequenceNumber() < commit.sequenceNumber()) {
+      checkTable(snapshot, commit);
+    }
+    StagedFiles.verifyWriteAccess(sink.getStore(), sink.tableUri() + "/_delta_log");
+    if (sink.mode() == Mode.UPSERT) {
+      RowStagingWriter.verifyRows(sink.getStore(), commit.pendingWrites());
+      return;
+    }
+    List<StagedFile> files = StagedFiles.parseFiles(commit.pendingWrites());
+    StagedFiles.verifyFiles(sink.getStore(), files);
+    if (!isReplacement(commit)) {
+      DeltaCompatibility.checkNulls(snapshot, files);
+    }
+  }
+
+  @Override
+  public void publishCommit(SinkCommit commit) {
+    retryOnConflict(
+        snapshot ->
+            DeltaTransactions.getMarker(snapshot, commit).isApplied(commit, tableName)
+                || tryPublish(snapshot, commit));
+  }
+
+  @Override
+  public void deleteStagedData(String jobId, List<ByteString> decidedWrites) {
+    if (sink.mode() == Mode.UPSERT) {
+      return; // The rows are in the job's directory, which the leader deletes.
+    }
+    DeltaSnapshot snapshot = log.refreshSnapshot();
+    String stagingUri = sink.getStagingUri(jobId);
+    Set<String> retainedUris = new HashSet<>(snapshot.getTombstones().keySet());
+    if (retainedUris.size() >= DeltaMaintenance.MAX_TOMBSTONE_COUNT) {
+      return; // The log may have dropped the tombstones of files that a recent version has.
+    }
+    snapshot.getFiles().forEach(file -> retainedUris.add(file.uri()));
+    StagedFiles.parseFiles(decidedWrites).forEach(file -> retainedUris.add(file.getUri()));
+    sink.getStore().deleteDirectory(stagingUri, retainedUris);
+    StagedFiles.deleteEmptyDirectory(sink.tableUri());
+  }
+
+  @Override
+  public void close() {}
+
+  private void retryOnConflict(Predicate<DeltaSnapshot> attempt) {
+    for (int conflictCount = 0; conflictCount < MAX_CONFLICT_COUNT; conflictCount++) {
+      if (attempt.test(readWritableSnapshot())) {
+        return;
+      }
+    }
+    throw new KeelsonException(
+        ErrorCode.SERVICE_UNAVAILABLE,
+        "%s was changed by other writers during %d consecutive attempts"
+            .formatted(tableName, MAX_CONFLICT_COUNT));
+  }
+
+  private DeltaSnapshot readWritableSnapshot() {
+    DeltaSnapshot snapshot = log.refreshSnapshot();
+    FencingChecks.checkEpoch(token, DeltaTransactions.getEpoch(snapshot, token), tableName);
+    DeltaProtocol.checkWritable(snapshot);
+    return snapshot;
+  }
+
+  private boolean tryPublish(DeltaSnapshot snapshot, SinkCommit commit) {
+    checkTable(snapshot, commit);
+    List<ObjectNode> entries = new ArrayList<>();
+    FileChanges changes = planChanges(snapshot, commit);
+    if (!snapshot.exists() || isReplacement(commit)) {
+      DeltaProtocol.createUpgrade(snapshot, sink.layout().columns())
+          .ifPresent(protocol -> entries.add(DeltaJson.createEntry("protocol", protocol)));
+      entries.add(DeltaJson.createEntry("metaData", createMetadata(snapshot)));
+    } else {
+      DeltaCompatibility.checkNulls(snapshot, changes.addedFiles());
+    }
+    if (isReplacement(commit)
+        || (getMode(commit) == Mode.OVERWRITE && !changes.removedFiles().isEmpty())) {
+      DeltaTransactions.getStreamOwnerIds(snapshot)
+          .forEach(ownerId -> entries.add(DeltaTransactions.createReleaseEntry(ownerId)));
+    }
+    entries.add(DeltaTransactions.createEpochEntry(token));
+    entries.addAll(DeltaTransactions.createMarkerEntries(commit));
+    entries.addAll(changes.createEntries(sink.tableUri(), true));
+    if (!log.tryCommit(getMode(commit).name(), entries)) {
+      if (sink.mode() == Mode.UPSERT) {
+        changes.deleteAddedFiles(sink.getStore());
+      }
+      return false;
+    }
+    maintenance.maintainTable(snapshot, commit.isStream());
+    return true;
+  }
+
+  private void checkTable(DeltaSnapshot snapshot, SinkCommit commit) {
+    if (!snapshot.exists()) {
+      return;
+    }
+    Mode mode = getMode(commit);
+    if (mode == Mode.CREATE) {
+      throw new KeelsonException(
+          ErrorCode.SINK_CONFLICT,
+          tableName + " already exists; use CREATE OR REPLACE TABLE or INSERT INTO");
+    }
+    if (mode != Mode.APPEND
+        && Boolean.parseBoolean(snapshot.getProperty("delta.appendOnly").orElse("false"))) {
+      throw new KeelsonException(
+          ErrorCode.SINK_CONFLICT, tableName + " has delta.appendOnly set and refuses " + mode);
+    }
+    FencingChecks.checkStreamOwner(
+        commit, DeltaTransactions.getStreamOwnerIds(snapshot), tableName);
+    if (mode != Mode.REPLACE) {
+      DeltaCompatibility.checkLayout(snapshot, sink.layout());
+    }
+  }
+
+  private FileChanges planChanges(DeltaSnapshot snapshot, SinkCommit commit) {
+    if (sink.mode() == Mode.UPSERT) {
+      return new DeltaMerger(sink, snapshot.getFiles()).mergeChanges(commit.pendingWrites());
+    }
+    List<StagedFile> files = StagedFiles.parseFiles(commit.pendingWrites());
+    return switch (getMode(commit)) {
+      case REPLACE -> new FileChanges(files, snapshot.getFiles());
+      case OVERWRITE -> new FileChanges(files, selectOverwrittenFiles(snapshot, files));
+      default -> new FileChanges(files, List.of());
+    };
+  }
+
+  private List<AddedFile> selectOverwrittenFiles(DeltaSnapshot snapshot, List<StagedFile> files) {
+    List<Field> partitionColumns = sink.layout().getPartitionColumns();
+    Set<ByteString> partitions =
+        files.stream()
+            .map(
+                file ->
+                    AddedFile.ofStagedFile(sink.tableUri(), file, true)
+                        .getPartitionKey(partitionColumns))
+            .collect(Collectors.toSet());
+    return snapshot.getFiles().stream()
+        .filter(
+            file ->
+                partitionColumns.isEmpty()
+                    || partitions.contains(file.getPartitionKey(partitionColumns)))
+        .toList();
+  }
+
+  /** Keeps the identity and the properties of a table that is replaced. */
+  private ObjectNode createMetadata(DeltaSnapshot snapshot) {
+    ObjectNode metadata = snapshot.getMetadata().deepCopy();
+    if (!snapshot.exists()) {
+      metadata
+          .put("id", UUID.randomUUID().toString())
+          .put("createdTime", System.currentTimeMillis());
+      metadata.putObject("format").put("provider", "parquet").putObject("options");
+      metadata.putObject("configuration");
+    }
+    metadata.put("schemaString", DeltaSchema.encodeColumns(sink.layout().columns()).toString());
+    ArrayNode partitionColumns = metadata.putArray("partitionColumns");
+    sink.layout().getPartitionColumns().forEach(column -> partitionColumns.add(column.name()));
+    return metadata;
+  }
+
+  /** Only the first commit of a stream job creates or replaces the table. */
+  private Mode getMode(SinkCommit commit) {
+    return commit.sequenceNumber() <= 1 || sink.mode() == Mode.UPSERT ? sink.mode() : Mode.APPEND;
+  }
+
+  private boolean isReplacement(SinkCommit commit) {
+    return getMode(commit) == Mode.REPLACE;
+  }
+}

@@ -1,0 +1,73 @@
+package dev.keelson.connectors.delta;
+
+import com.google.common.primitives.Ints;
+import dev.keelson.api.connector.Connector;
+import dev.keelson.api.connector.ConnectorContext;
+import dev.keelson.api.connector.TableSink;
+import dev.keelson.api.connector.TableSource;
+import dev.keelson.columnar.Field;
+import dev.keelson.connectors.TableColumns;
+import dev.keelson.connectors.TableOptions;
+import dev.keelson.connectors.file.FileTableSource;
+import dev.keelson.connectors.file.TableLayout;
+import dev.keelson.connectors.parquet.ParquetFormat;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.SinkDefinition;
+import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.storage.ObjectStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** Delta Lake tables in object storage. */
+public final class DeltaConnector implements Connector {
+  private record Options(
+      String tableUri, ParquetFormat format, Optional<Duration> vacuumRetention) {}
+
+  @Override
+  public String getName() {
+    return "delta";
+  }
+
+  @Override
+  public TableSource createSource(TableDefinition table, ConnectorContext context) {
+    Options options = parseOptions(table, context);
+    ObjectStore store = context.objectStore();
+    List<Field> columns = TypeCodec.decodeFields(table.getColumnsList());
+    return new FileTableSource(
+        columns,
+        options.format,
+        () ->
+            DeltaListing.readLatestVersion(
+                store, new DeltaLog(store, options.format, options.tableUri), columns));
+  }
+
+  @Override
+  public TableSink createSink(SinkDefinition sink, ConnectorContext context) {
+    TableDefinition table = sink.getTable();
+    Options options = parseOptions(table, context);
+    TableLayout layout = TableLayout.createLayout(table);
+    DeltaSchema.encodeColumns(layout.columns());
+    List<Integer> keyIndexes =
+        Ints.asList(TableColumns.findIndexes(table, table.getPrimaryKeyList()));
+    return new DeltaSink(
+        context,
+        options.tableUri,
+        options.format,
+        layout,
+        sink.getMode(),
+        keyIndexes,
+        options.vacuumRetention);
+  }
+
+  private static Options parseOptions(TableDefinition table, ConnectorContext context) {
+    TableOptions options = new TableOptions(table, context);
+    Options parsed =
+        new Options(
+            options.getPathUri(),
+            ParquetFormat.createFormat(context.objectStore(), options, true),
+            options.findDuration("vacuum.retention"));
+    options.rejectUnknownOptions();
+    return parsed;
+  }
+}

@@ -1,0 +1,137 @@
+package dev.keelson.connectors.delta;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.connectors.file.PartitionPaths;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** The state of a Delta table after replaying its log up to a version. Not thread-safe. */
+final class DeltaSnapshot {
+  private static final Pattern ABSOLUTE_URI = Pattern.compile("(file|s3a?):/.*");
+
+  private final String tableUri;
+  private final Map<String, AddedFile> files = new LinkedHashMap<>();
+  private final Map<String, JsonNode> tombstones = new LinkedHashMap<>();
+  private final Map<String, JsonNode> transactions = new TreeMap<>();
+  private JsonNode protocol = DeltaJson.createObject();
+  private JsonNode metadata = DeltaJson.createObject();
+  private JsonNode schema = DeltaJson.createObject();
+  private long version = -1;
+
+  DeltaSnapshot(String tableUri) {
+    this.tableUri = tableUri;
+  }
+
+  /** Applies one line of a commit file or one row of a checkpoint. Ignores unknown actions. */
+  void applyEntry(JsonNode entry) {
+    for (Map.Entry<String, JsonNode> member : entry.properties()) {
+      JsonNode action = member.getValue();
+      switch (member.getKey()) {
+        case "protocol" -> protocol = action;
+        case "metaData" -> {
+          metadata = action;
+          schema =
+              DeltaJson.parseJson(
+                  action.path("schemaString").asText(), "The schema of " + tableUri);
+        }
+        case "txn" -> transactions.put(action.path("appId").asText(), action);
+        case "add" -> {
+          String uri = resolveUri(action);
+          files.put(uri, new AddedFile(uri, action));
+          tombstones.remove(uri);
+        }
+        case "remove" -> {
+          files.remove(resolveUri(action));
+          tombstones.put(resolveUri(action), action);
+        }
+        default -> {}
+      }
+    }
+  }
+
+  /** Returns entries whose replay gives this state. */
+  Stream<ObjectNode> streamEntries() {
+    return Stream.of(
+            Stream.of(
+                DeltaJson.createEntry("protocol", protocol),
+                DeltaJson.createEntry("metaData", metadata)),
+            transactions.values().stream().map(action -> DeltaJson.createEntry("txn", action)),
+            files.values().stream().map(AddedFile::createAddEntry),
+            tombstones.values().stream().map(action -> DeltaJson.createEntry("remove", action)))
+        .flatMap(Function.identity());
+  }
+
+  String getTableUri() {
+    return tableUri;
+  }
+
+  boolean exists() {
+    return version >= 0;
+  }
+
+  long getVersion() {
+    return version;
+  }
+
+  void setVersion(long version) {
+    this.version = version;
+  }
+
+  JsonNode getProtocol() {
+    return protocol;
+  }
+
+  JsonNode getMetadata() {
+    return metadata;
+  }
+
+  JsonNode getSchema() {
+    return schema;
+  }
+
+  List<String> getPartitionColumnNames() {
+    return DeltaJson.getStrings(metadata.path("partitionColumns"));
+  }
+
+  Optional<String> getProperty(String key) {
+    return Optional.ofNullable(metadata.path("configuration").path(key).textValue());
+  }
+
+  List<AddedFile> getFiles() {
+    return List.copyOf(files.values());
+  }
+
+  /** Returns the {@code remove} actions by file URI, oldest first. Callers may remove entries. */
+  Map<String, JsonNode> getTombstones() {
+    return tombstones;
+  }
+
+  Set<String> getTransactionIds() {
+    return Collections.unmodifiableSet(transactions.keySet());
+  }
+
+  /** Returns the version of an application's last {@code txn} action, or 0 if it has none. */
+  long getTransactionVersion(String applicationId) {
+    JsonNode action = transactions.get(applicationId);
+    return action == null ? 0 : action.path("version").asLong();
+  }
+
+  private String resolveUri(JsonNode action) {
+    String path = action.path("path").asText();
+    if (ABSOLUTE_URI.matcher(path).matches()) {
+      return PartitionPaths.decodePath(path)
+          .replaceFirst("^file:/+", "file:///")
+          .replaceFirst("^s3a:", "s3:");
+    }
+    return tableUri + "/" + PartitionPaths.decodePath(path);
+  }
+}

@@ -1,0 +1,61 @@
+package dev.keelson.connectors.delta;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.api.connector.FencingToken;
+import dev.keelson.api.connector.SinkCommit;
+import dev.keelson.connectors.commit.CommitMarker;
+import java.util.List;
+
+/**
+ * Keeps epochs and commit markers in {@code txn} actions, which every Delta writer carries through
+ * checkpoints and overwrites.
+ */
+final class DeltaTransactions {
+  private static final String EPOCH_PREFIX = "keelson/v1/epoch/";
+  private static final String STREAM_PREFIX = "keelson/v1/stream/";
+  private static final String BATCH_PREFIX = "keelson/v1/batch/";
+  private static final String DIGEST_PREFIX = "keelson/v1/digest/";
+
+  private DeltaTransactions() {}
+
+  static long getEpoch(DeltaSnapshot snapshot, FencingToken token) {
+    return snapshot.getTransactionVersion(EPOCH_PREFIX + token.clusterId());
+  }
+
+  static ObjectNode createEpochEntry(FencingToken token) {
+    return createEntry(EPOCH_PREFIX + token.clusterId(), token.epoch());
+  }
+
+  static CommitMarker getMarker(DeltaSnapshot snapshot, SinkCommit commit) {
+    return new CommitMarker(
+        snapshot.getTransactionVersion(getSequenceId(commit)),
+        snapshot.getTransactionVersion(DIGEST_PREFIX + commit.ownerId()));
+  }
+
+  static List<ObjectNode> createMarkerEntries(SinkCommit commit) {
+    return List.of(
+        createEntry(getSequenceId(commit), commit.sequenceNumber()),
+        createEntry(DIGEST_PREFIX + commit.ownerId(), CommitMarker.ofCommit(commit).digest()));
+  }
+
+  static List<String> getStreamOwnerIds(DeltaSnapshot snapshot) {
+    return snapshot.getTransactionIds().stream()
+        .filter(id -> id.startsWith(STREAM_PREFIX) && snapshot.getTransactionVersion(id) > 0)
+        .map(id -> id.substring(STREAM_PREFIX.length()))
+        .toList();
+  }
+
+  /** Records that the table no longer holds the results of a stream job. */
+  static ObjectNode createReleaseEntry(String streamOwnerId) {
+    return createEntry(STREAM_PREFIX + streamOwnerId, 0);
+  }
+
+  private static String getSequenceId(SinkCommit commit) {
+    return (commit.isStream() ? STREAM_PREFIX : BATCH_PREFIX) + commit.ownerId();
+  }
+
+  private static ObjectNode createEntry(String applicationId, long version) {
+    return DeltaJson.createEntry(
+        "txn", DeltaJson.createObject().put("appId", applicationId).put("version", version));
+  }
+}

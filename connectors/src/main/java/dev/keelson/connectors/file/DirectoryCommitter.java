@@ -1,0 +1,128 @@
+package dev.keelson.connectors.file;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.keelson.api.connector.SinkCommit;
+import dev.keelson.api.connector.SinkCommitter;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.proto.StagedFile;
+import dev.keelson.storage.LocalFiles;
+import dev.keelson.storage.ObjectStore;
+import dev.keelson.storage.ObjectUris;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+
+/**
+ * Links the decided files into a new directory and renames it to the output path.
+ *
+ * <p>It keeps no epoch: the rename succeeds once, and only a commit that the master log has decided
+ * is ever published, so a former leader can at most finish that same commit.
+ */
+final class DirectoryCommitter implements SinkCommitter {
+  /** Holds the id of the job that wrote the directory. */
+  private static final String MARKER_NAME = "_SUCCESS";
+
+  private final DirectorySink sink;
+  private final ObjectStore store;
+
+  DirectoryCommitter(DirectorySink sink) {
+    this.sink = sink;
+    this.store = sink.store();
+  }
+
+  @Override
+  public void fenceTable() {}
+
+  @Override
+  public void verifyCommit(SinkCommit commit) {
+    if (commit.isStream()) {
+      throw new KeelsonException(
+          ErrorCode.UNSUPPORTED,
+          "A stream job cannot add files to %s atomically; use 'connector' = 'delta'"
+              .formatted(sink.uri()));
+    }
+    if (!isPublished(commit.ownerId())) {
+      checkOutputIsAbsent();
+      StagedFiles.verifyWriteAccess(store, ObjectUris.getParentUri(sink.uri()));
+      StagedFiles.verifyFiles(store, StagedFiles.parseFiles(commit.pendingWrites()));
+    }
+  }
+
+  @Override
+  public void publishCommit(SinkCommit commit) {
+    if (isPublished(commit.ownerId())) {
+      return;
+    }
+    checkOutputIsAbsent();
+    Path output = ObjectUris.toPath(sink.uri());
+    try {
+      Files.move(assembleDirectory(commit), output, StandardCopyOption.ATOMIC_MOVE);
+      LocalFiles.syncDirectory(requireNonNull(output.getParent()));
+    } catch (IOException e) {
+      // The next call finds out whether this commit, or another one, is in place.
+      throw new KeelsonException(
+          ErrorCode.SERVICE_UNAVAILABLE, "Cannot publish %s: %s".formatted(sink.uri(), e), e);
+    }
+  }
+
+  @Override
+  public void deleteStagedData(String jobId, List<ByteString> decidedWrites) {
+    if (decidedWrites.isEmpty() || isPublished(jobId)) {
+      store.deleteDirectory(sink.getStagingUri(jobId), Set.of());
+    }
+  }
+
+  @Override
+  public void close() {}
+
+  private boolean isPublished(String jobId) {
+    return Arrays.equals(
+        store.readObject(sink.uri() + "/" + MARKER_NAME).orElse(null), jobId.getBytes(UTF_8));
+  }
+
+  private void checkOutputIsAbsent() {
+    File output = ObjectUris.toPath(sink.uri()).toFile();
+    String[] entries = output.list();
+    if (entries == null ? output.exists() : entries.length > 0) {
+      throw new KeelsonException(
+          ErrorCode.SINK_CONFLICT,
+          "%s already exists, and a plain directory cannot be changed atomically; delete it, or use 'connector' = 'delta'"
+              .formatted(sink.uri()));
+    }
+  }
+
+  private Path assembleDirectory(SinkCommit commit) throws IOException {
+    String directoryUri = sink.getStagingUri(commit.ownerId()) + "/output-" + UUID.randomUUID();
+    int prefixLength = sink.getAttemptsUri(commit.ownerId()).length();
+    store.writeObject(directoryUri + "/" + MARKER_NAME, commit.ownerId().getBytes(UTF_8));
+    Set<Path> directories = new HashSet<>();
+    for (StagedFile file : StagedFiles.parseFiles(commit.pendingWrites())) {
+      Path link = ObjectUris.toPath(directoryUri + file.getUri().substring(prefixLength));
+      Path directory = requireNonNull(link.getParent());
+      LocalFiles.createDirectories(directory);
+      Files.createLink(link, ObjectUris.toPath(file.getUri()));
+      directories.add(directory);
+    }
+    for (Path directory : directories) {
+      LocalFiles.syncDirectory(directory);
+    }
+    if (directories.isEmpty()) {
+      // A file without rows tells readers the columns.
+      String emptyFileUri = directoryUri + "/part-empty" + sink.format().getFileSuffix();
+      new DataFileWriter(store, sink.format(), sink.layout().columns(), emptyFileUri, List.of())
+          .completeFile();
+    }
+    return ObjectUris.toPath(directoryUri);
+  }
+}

@@ -1,0 +1,40 @@
+package dev.keelson.connectors.file;
+
+import dev.keelson.api.connector.FencingToken;
+import dev.keelson.api.connector.SinkCommitter;
+import dev.keelson.api.connector.SinkWriter;
+import dev.keelson.api.connector.TableSink;
+import dev.keelson.storage.ObjectStore;
+import dev.keelson.storage.ObjectUris;
+
+/**
+ * Writes a new directory of plain files, which appears by one rename. A rename cannot add to or
+ * replace a directory that has files, and object stores have none, so those cases are refused.
+ */
+record DirectorySink(ObjectStore store, String uri, FileFormat format, TableLayout layout)
+    implements TableSink {
+  @Override
+  public String getTableIdentity() {
+    return uri;
+  }
+
+  @Override
+  public SinkWriter createWriter(String jobId, String writerName) {
+    return new PartitionedWriter(store, format, layout, getAttemptsUri(jobId), writerName, _ -> {});
+  }
+
+  @Override
+  public SinkCommitter createCommitter(FencingToken token) {
+    return new DirectoryCommitter(this);
+  }
+
+  /** Returns a hidden sibling of the output directory, which is on the same file system. */
+  String getStagingUri(String jobId) {
+    return "%s/.%s.job-%s"
+        .formatted(ObjectUris.getParentUri(uri), ObjectUris.getFileName(uri), jobId);
+  }
+
+  String getAttemptsUri(String jobId) {
+    return getStagingUri(jobId) + "/attempts";
+  }
+}

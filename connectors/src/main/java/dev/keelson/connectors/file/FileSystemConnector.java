@@ -1,0 +1,60 @@
+package dev.keelson.connectors.file;
+
+import dev.keelson.api.connector.Connector;
+import dev.keelson.api.connector.ConnectorContext;
+import dev.keelson.api.connector.TableSink;
+import dev.keelson.api.connector.TableSource;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.TableOptions;
+import dev.keelson.connectors.parquet.ParquetFormat;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.SinkDefinition;
+import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.storage.ObjectStore;
+import dev.keelson.storage.ObjectUris;
+
+/** Plain files: one file, or a directory tree with Hive-style partitions. */
+public final class FileSystemConnector implements Connector {
+  @Override
+  public String getName() {
+    return "filesystem";
+  }
+
+  @Override
+  public TableSource createSource(TableDefinition table, ConnectorContext context) {
+    TableOptions options = new TableOptions(table, context);
+    ObjectStore store = context.objectStore();
+    String uri = options.getPathUri();
+    FileFormat format = createFormat(table, options, store);
+    options.rejectUnknownOptions();
+    return new FileTableSource(
+        TypeCodec.decodeFields(table.getColumnsList()),
+        format,
+        () -> new DirectoryListing(store, uri, format));
+  }
+
+  @Override
+  public TableSink createSink(SinkDefinition sink, ConnectorContext context) {
+    TableDefinition table = sink.getTable();
+    TableOptions options = new TableOptions(table, context);
+    String uri = options.getPathUri();
+    FileFormat format = createFormat(table, options, context.objectStore());
+    options.rejectUnknownOptions();
+    if (!ObjectUris.isFileUri(uri) || sink.getMode() == SinkDefinition.Mode.UPSERT) {
+      throw new KeelsonException(
+          ErrorCode.UNSUPPORTED,
+          "Table %s: a plain directory takes no upserts and appears atomically only on file://; use 'connector' = 'delta' for %s"
+              .formatted(table.getName(), uri));
+    }
+    TableLayout layout = TableLayout.createLayout(table);
+    format.validateWritableColumns(layout.getStoredColumns());
+    return new DirectorySink(context.objectStore(), uri, format, layout);
+  }
+
+  private static FileFormat createFormat(
+      TableDefinition table, TableOptions options, ObjectStore store) {
+    options.getChoice("format", "parquet");
+    return ParquetFormat.createFormat(store, options, false);
+  }
+}

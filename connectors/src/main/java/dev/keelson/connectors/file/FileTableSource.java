@@ -1,0 +1,130 @@
+package dev.keelson.connectors.file;
+
+import com.google.common.base.Suppliers;
+import com.google.protobuf.ByteString;
+import dev.keelson.api.connector.Split;
+import dev.keelson.api.connector.TableSource;
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.RowBatches;
+import dev.keelson.connectors.Messages;
+import dev.keelson.connectors.io.ParallelRequests;
+import dev.keelson.connectors.proto.FileSplit;
+import dev.keelson.connectors.proto.PartitionValue;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.storage.ObjectMetadata;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** A bounded table of files in one format. Partition columns come from the files' locations. */
+public final class FileTableSource implements TableSource.Bounded {
+  private final List<Field> declaredColumns;
+  private final FileFormat format;
+  private final Supplier<FileListing> listing;
+  private final Supplier<List<Field>> inferredColumns;
+
+  /** Calls {@code listing} at most once, which pins the table's version. */
+  public FileTableSource(
+      List<Field> declaredColumns, FileFormat format, Supplier<FileListing> listing) {
+    this.declaredColumns = declaredColumns;
+    this.format = format;
+    this.listing = Suppliers.memoize(listing::get);
+    this.inferredColumns = Suppliers.memoize(() -> this.listing.get().inferColumns());
+  }
+
+  @Override
+  public List<Field> getColumns() {
+    return declaredColumns.isEmpty() ? inferredColumns.get() : declaredColumns;
+  }
+
+  @Override
+  public List<Split> listSplits(int[] columns, List<Expression> conditions) {
+    RangeFilter filter = new ConditionFilter(getColumns(), conditions);
+    List<DataFile> files =
+        listing
+            .get()
+            .listFiles(
+                values ->
+                    filter.canMatch(
+                        column ->
+                            PartitionPaths.findConstant(values, column)
+                                .map(ValueRange::ofConstant)
+                                .orElse(ValueRange.UNKNOWN)));
+    return ParallelRequests.mapInParallel(files, file -> listFileSplits(file, columns, filter))
+        .stream()
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  @Override
+  public void readSplit(ByteString descriptor, int[] columns, BatchConsumer output) {
+    FileSplit split = Messages.parseMessage(FileSplit.parser(), descriptor);
+    List<PartitionValue> partitionValues = split.getPartitionValuesList();
+    List<Field> storedColumns = selectStoredColumns(columns, partitionValues);
+    List<Optional<Column>> constants =
+        Arrays.stream(columns)
+            .mapToObj(
+                index -> PartitionPaths.findConstant(partitionValues, getColumns().get(index)))
+            .toList();
+    format.readRange(
+        new ObjectMetadata(split.getUri(), split.getLength(), split.getVersion()),
+        split.getStart(),
+        split.getEnd(),
+        storedColumns,
+        storedColumns.size() == columns.length
+            ? output
+            : batch -> output.addBatch(addConstants(batch, constants)));
+  }
+
+  private List<Split> listFileSplits(DataFile file, int[] columns, RangeFilter filter) {
+    FileSplit.Builder split =
+        FileSplit.newBuilder()
+            .setUri(file.object().uri())
+            .setLength(file.object().length())
+            .setVersion(file.object().version())
+            .addAllPartitionValues(file.partitionValues());
+    // A partition value overrides a stored column of the same name, and so its statistics.
+    RangeFilter fileFilter =
+        ranges ->
+            filter.canMatch(
+                column ->
+                    PartitionPaths.findConstant(file.partitionValues(), column)
+                        .map(ValueRange::ofConstant)
+                        .orElseGet(() -> ranges.apply(column)));
+    List<Split> splits = new ArrayList<>();
+    for (FileRange range :
+        format.listRanges(
+            file.object(), selectStoredColumns(columns, file.partitionValues()), fileFilter)) {
+      ByteString descriptor =
+          split.setStart(range.start()).setEnd(range.end()).build().toByteString();
+      splits.add(new Split(descriptor, range.rowCount(), range.byteCount()));
+    }
+    return splits;
+  }
+
+  private List<Field> selectStoredColumns(int[] columns, List<PartitionValue> partitionValues) {
+    return Arrays.stream(columns)
+        .mapToObj(getColumns()::get)
+        .filter(column -> PartitionPaths.findConstant(partitionValues, column).isEmpty())
+        .toList();
+  }
+
+  private static RowBatch addConstants(RowBatch batch, List<Optional<Column>> constants) {
+    Iterator<Column> storedColumns = batch.getColumns().iterator();
+    Column[] columns = new Column[constants.size()];
+    for (int index = 0; index < columns.length; index++) {
+      columns[index] =
+          constants
+              .get(index)
+              .map(value -> RowBatches.repeatRow(value, 0, batch.getRowCount()))
+              .orElseGet(storedColumns::next);
+    }
+    return new RowBatch(batch.getRowCount(), columns);
+  }
+}

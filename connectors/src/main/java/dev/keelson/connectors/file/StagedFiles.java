@@ -1,0 +1,72 @@
+package dev.keelson.connectors.file;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.Messages;
+import dev.keelson.connectors.io.ParallelRequests;
+import dev.keelson.connectors.proto.StagedFile;
+import dev.keelson.storage.ObjectStore;
+import dev.keelson.storage.ObjectUris;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+
+/** Checks and deletes staged files, for every sink that writes files. */
+public final class StagedFiles {
+  private StagedFiles() {}
+
+  public static List<StagedFile> parseFiles(List<ByteString> pendingWrites) {
+    return Messages.parseMessages(StagedFile.parser(), pendingWrites);
+  }
+
+  /** Throws unless each of {@code files} exists with its recorded length. */
+  public static void verifyFiles(ObjectStore store, List<StagedFile> files) {
+    ParallelRequests.runInParallel(
+        files,
+        file -> {
+          if (store
+              .getMetadata(file.getUri())
+              .filter(object -> object.length() == file.getLength())
+              .isEmpty()) {
+            throw new KeelsonException(
+                ErrorCode.PATH_NOT_FOUND,
+                "Staged file %s of %d bytes is missing or has another length"
+                    .formatted(file.getUri(), file.getLength()));
+          }
+        });
+  }
+
+  /** Throws unless this node may create files below {@code directoryUri}. Leaves nothing behind. */
+  public static void verifyWriteAccess(ObjectStore store, String directoryUri) {
+    if (!ObjectUris.isFileUri(directoryUri)) {
+      String probeUri = directoryUri + "/.keelson-access-" + UUID.randomUUID();
+      store.putIfAbsent(probeUri, new byte[0]);
+      store.deleteObject(probeUri);
+      return;
+    }
+    Path ancestor = ObjectUris.toPath(directoryUri);
+    while (!Files.exists(ancestor)) {
+      ancestor = requireNonNull(ancestor.getParent());
+    }
+    if (!Files.isDirectory(ancestor) || !Files.isWritable(ancestor)) {
+      throw new KeelsonException(
+          ErrorCode.ACCESS_DENIED,
+          "Cannot write below %s: %s is not a writable directory"
+              .formatted(directoryUri, ancestor));
+    }
+  }
+
+  /** Deletes the local directory that staging created for a table that was never committed. */
+  public static void deleteEmptyDirectory(String directoryUri) {
+    if (ObjectUris.isFileUri(directoryUri)
+        && Files.isDirectory(ObjectUris.toPath(directoryUri), LinkOption.NOFOLLOW_LINKS)) {
+      // Does nothing unless the directory is empty.
+      ObjectUris.toPath(directoryUri).toFile().delete();
+    }
+  }
+}

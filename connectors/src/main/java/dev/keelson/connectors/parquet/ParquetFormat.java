@@ -1,0 +1,131 @@
+package dev.keelson.connectors.parquet;
+
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.TableOptions;
+import dev.keelson.connectors.file.FileFormat;
+import dev.keelson.connectors.file.FileRange;
+import dev.keelson.connectors.file.FormatWriter;
+import dev.keelson.connectors.file.RangeFilter;
+import dev.keelson.storage.ObjectMetadata;
+import dev.keelson.storage.ObjectStore;
+import dev.keelson.storage.ObjectUpload;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import org.apache.parquet.format.CompressionCodec;
+
+/** Parquet files. A split is a range of row groups. */
+public final class ParquetFormat implements FileFormat {
+  private final ObjectStore store;
+  private final CompressionCodec codec;
+  private final boolean allowsMissingColumns;
+
+  private ParquetFormat(ObjectStore store, CompressionCodec codec, boolean allowsMissingColumns) {
+    this.store = store;
+    this.codec = codec;
+    this.allowsMissingColumns = allowsMissingColumns;
+  }
+
+  /**
+   * Reads the {@code parquet.*} options.
+   *
+   * @param allowsMissingColumns whether a column that a file lacks is NULL, instead of an error
+   */
+  public static ParquetFormat createFormat(
+      ObjectStore store, TableOptions options, boolean allowsMissingColumns) {
+    String codec = options.getChoice("parquet.compression", "zstd", "snappy", "uncompressed");
+    return new ParquetFormat(
+        store, CompressionCodec.valueOf(codec.toUpperCase(Locale.ROOT)), allowsMissingColumns);
+  }
+
+  @Override
+  public String getFileSuffix() {
+    return ".parquet";
+  }
+
+  @Override
+  public List<Field> inferColumns(ObjectMetadata file) {
+    List<Field> columns = new ArrayList<>();
+    for (SchemaNode node : ParquetFooter.readFooter(store, file).root().children()) {
+      try {
+        columns.add(new Field(node.getName(), ColumnShape.resolveShape(node, null).type()));
+      } catch (KeelsonException e) {
+        throw ParquetFooter.addLocation(file, "column " + node.getName(), e);
+      }
+    }
+    return columns;
+  }
+
+  @Override
+  public List<FileRange> listRanges(ObjectMetadata file, List<Field> columns, RangeFilter filter) {
+    ParquetFooter footer = ParquetFooter.readFooter(store, file);
+    columns.forEach(column -> validateColumn(footer, column));
+    List<FileRange> ranges = new ArrayList<>();
+    for (int index = 0; index < footer.metadata().getRow_groupsSize(); index++) {
+      int rowGroupIndex = index;
+      long rowCount = footer.metadata().getRow_groups().get(index).getNum_rows();
+      if (rowCount > 0
+          && filter.canMatch(
+              column -> RowGroupStatistics.getRange(footer, rowGroupIndex, column))) {
+        // Encodings shrink pages even before compression, but a value in memory has at least 4
+        // bytes.
+        long byteCount =
+            Math.max(
+                footer.getUncompressedBytes(index, columns),
+                rowCount * columns.size() * Integer.BYTES);
+        ranges.add(new FileRange(index, index + 1, rowCount, byteCount));
+      }
+    }
+    return ranges;
+  }
+
+  @Override
+  public void readRange(
+      ObjectMetadata file, long start, long end, List<Field> columns, BatchConsumer output) {
+    ParquetFooter footer = ParquetFooter.readFooter(store, file);
+    columns.forEach(column -> validateColumn(footer, column));
+    for (long index = start;
+        index < Math.min(end, footer.metadata().getRow_groupsSize());
+        index++) {
+      try (RowGroupReader reader = new RowGroupReader(store, footer, (int) index)) {
+        reader.readColumns(columns, output);
+      }
+    }
+  }
+
+  public void readFile(ObjectMetadata file, List<Field> columns, BatchConsumer output) {
+    readRange(file, 0, Long.MAX_VALUE, columns, output);
+  }
+
+  @Override
+  public void validateWritableColumns(List<Field> columns) {
+    LogicalTypes.createSchema(columns);
+  }
+
+  @Override
+  public FormatWriter createWriter(List<Field> columns, ObjectUpload output) {
+    return new ParquetWriter(columns, codec, output);
+  }
+
+  private void validateColumn(ParquetFooter footer, Field column) {
+    Optional<SchemaNode> node = footer.root().findChild(column.name());
+    try {
+      if (node.isPresent()) {
+        for (ColumnShape leaf : ColumnShape.resolveShape(node.get(), column.type()).getLeaves()) {
+          LeafType.resolveType(leaf.node().element(), leaf.type());
+        }
+      } else if (!allowsMissingColumns) {
+        throw new KeelsonException(
+            ErrorCode.SCHEMA_MISMATCH,
+            "the file has only "
+                + footer.root().children().stream().map(SchemaNode::getName).toList());
+      }
+    } catch (KeelsonException e) {
+      throw ParquetFooter.addLocation(footer.file(), "column " + column.name(), e);
+    }
+  }
+}
