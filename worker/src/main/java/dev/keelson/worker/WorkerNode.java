@@ -6,6 +6,8 @@ import dev.keelson.execution.memory.MemoryManager;
 import dev.keelson.protocol.control.MasterMessage;
 import dev.keelson.protocol.control.Registration;
 import dev.keelson.protocol.control.WorkerDescriptor;
+import dev.keelson.protocol.control.WorkerMessage;
+import dev.keelson.protocol.transport.ConnectionKind;
 import dev.keelson.protocol.transport.NodeAddress;
 import dev.keelson.protocol.transport.Transport;
 import dev.keelson.protocol.transport.TransportServer;
@@ -17,6 +19,7 @@ import dev.keelson.worker.runtime.JobClassLoaders;
 import dev.keelson.worker.runtime.LocalDisk;
 import dev.keelson.worker.runtime.WorkerDirectory;
 import dev.keelson.worker.runtime.WorkerServices;
+import dev.keelson.worker.stream.StreamRuntime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,6 +37,7 @@ public final class WorkerNode implements AutoCloseable {
   private final Deque<AutoCloseable> resources;
   private final WorkerServices services;
   private final LeaderSession session;
+  private final StreamRuntime streamRuntime;
   private final WorkerDescriptor descriptor;
 
   private WorkerNode(WorkerConfiguration configuration, Deque<AutoCloseable> resources)
@@ -53,10 +57,22 @@ public final class WorkerNode implements AutoCloseable {
             configuration.masters(),
             stateFile,
             services.eventLoop());
+    streamRuntime =
+        addResource(
+            new StreamRuntime(
+                services,
+                report ->
+                    session.sendMessage(
+                        WorkerMessage.newBuilder().setStreamReport(report).build())));
     addResource(services.eventLoop());
     addResource(session);
     TransportServer server =
-        addResource(services.dataTransport().listen(configuration.dataBindAddress(), Map.of()));
+        addResource(
+            services
+                .dataTransport()
+                .listen(
+                    configuration.dataBindAddress(),
+                    Map.of(ConnectionKind.STREAM, streamRuntime.getConnectionAcceptor())));
     descriptor = createDescriptor(configuration, server.getPort());
     session.startSession(new ControlHandler());
   }
@@ -153,6 +169,7 @@ public final class WorkerNode implements AutoCloseable {
       services.workers().clearIndexes();
       return Registration.newBuilder()
           .setWorker(descriptor)
+          .addAllStreamState(streamRuntime.getState())
           .setKnownWorkerCount(services.workers().listAliveWorkers().size())
           .build();
     }
@@ -161,6 +178,7 @@ public final class WorkerNode implements AutoCloseable {
     public void handleMessage(MasterMessage message) {
       switch (message.getKindCase()) {
         case DIRECTORY_UPDATE -> services.workers().applyUpdate(message.getDirectoryUpdate());
+        case STREAM_COMMAND -> streamRuntime.handleCommand(message.getStreamCommand());
         case JOB_RETENTION ->
             message.getJobRetention().getEndedJobIdsList().forEach(this::removeJob);
         default -> logger.debug("Ignoring a message of kind {}", message.getKindCase());
@@ -168,6 +186,7 @@ public final class WorkerNode implements AutoCloseable {
     }
 
     private void removeJob(String jobId) {
+      streamRuntime.removeJob(jobId);
       services.classLoaders().removeJob(jobId);
     }
   }
