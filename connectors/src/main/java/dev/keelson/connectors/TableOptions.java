@@ -1,6 +1,7 @@
 package dev.keelson.connectors;
 
 import dev.keelson.api.connector.ConnectorContext;
+import dev.keelson.columnar.Durations;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.plan.TableDefinition;
@@ -26,7 +27,6 @@ public final class TableOptions {
   static final String PATH = "path";
   static final String VARIABLE_PREFIX = "${env:";
   private static final Pattern VARIABLE = Pattern.compile("\\$\\{env:([^}]*)}");
-  private static final Pattern DURATION = Pattern.compile("(\\d{1,9}) *(ms|s|min|h|d)");
 
   private final TableDefinition table;
   private final Map<String, String> environment;
@@ -128,18 +128,8 @@ public final class TableOptions {
   }
 
   private Duration parseDuration(String key, String value) {
-    Matcher matcher = DURATION.matcher(value.strip());
-    if (!matcher.matches()) {
-      throw createValueError(key, "an integer and a unit (ms, s, min, h or d), such as '500 ms'");
-    }
-    long count = Long.parseLong(matcher.group(1));
-    return switch (matcher.group(2)) {
-      case "ms" -> Duration.ofMillis(count);
-      case "s" -> Duration.ofSeconds(count);
-      case "min" -> Duration.ofMinutes(count);
-      case "h" -> Duration.ofHours(count);
-      default -> Duration.ofDays(count);
-    };
+    return Durations.parseDuration(value)
+        .orElseThrow(() -> createValueError(key, Durations.SYNTAX));
   }
 
   private String getVariable(String key, String name) {

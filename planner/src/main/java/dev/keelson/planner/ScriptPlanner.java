@@ -1,8 +1,8 @@
 package dev.keelson.planner;
 
 import dev.keelson.api.connector.ConnectorContext;
-import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.planner.job.JobCompiler;
 import dev.keelson.protocol.plan.JobPlan;
 
 /** Compiles a script into a job. */
@@ -17,6 +17,6 @@ public final class ScriptPlanner {
    */
   public static JobPlan planScript(
       ScriptRequest request, ConnectorContext context, ClusterShape cluster) {
-    throw new KeelsonException(ErrorCode.UNSUPPORTED, "This build has no SQL front end");
+    return new JobCompiler(request, context, cluster).compileJob();
   }
 }

@@ -6,7 +6,7 @@ import java.util.Map;
  * A script as a client submits it.
  *
  * @param definitions the client's {@code -D} arguments: job options and values of {@code ${key}}
- * @param baseDirectory the absolute path or URI against which relative paths are resolved
+ * @param baseDirectory the absolute path against which relative paths are resolved
  */
 public record ScriptRequest(
     String script,

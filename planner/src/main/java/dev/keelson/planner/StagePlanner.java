@@ -1,8 +1,8 @@
 package dev.keelson.planner;
 
 import com.google.protobuf.ByteString;
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.KeelsonException;
+import dev.keelson.planner.stage.RemainingPlan;
+import dev.keelson.planner.stage.StepPlanner;
 import dev.keelson.protocol.plan.ExchangeStatistics;
 import dev.keelson.protocol.plan.PlanStep;
 import java.util.Collection;
@@ -22,6 +22,6 @@ public final class StagePlanner {
    */
   public static Optional<PlanStep> planNextStep(
       ByteString plannerState, Collection<ExchangeStatistics> statistics, ClusterShape cluster) {
-    throw new KeelsonException(ErrorCode.UNSUPPORTED, "This build has no stage planner");
+    return StepPlanner.planStep(RemainingPlan.decodeState(plannerState, statistics), cluster);
   }
 }

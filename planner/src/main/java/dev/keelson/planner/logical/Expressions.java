@@ -160,6 +160,11 @@ public final class Expressions {
         : mapArguments(expression, argument -> substituteColumns(argument, replacements));
   }
 
+  public static List<Expression> substituteAll(
+      List<Expression> expressions, IntFunction<Expression> replacements) {
+    return expressions.stream().map(term -> substituteColumns(term, replacements)).toList();
+  }
+
   /** Replaces each column index by the one that {@code mapping} gives for it. */
   public static Expression remapColumns(Expression expression, IntUnaryOperator mapping) {
     return expression.hasColumnIndex()

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 
 /**
  * The DAG of nodes that {@code roots} read. In a job's plan the roots are its sinks and results,
@@ -56,6 +57,16 @@ public record LogicalPlan(List<LogicalNode> roots) {
       }
     }
     return nodes;
+  }
+
+  /** Returns a plan of new nodes, and reports each original with its copy to {@code listener}. */
+  public LogicalPlan copyPlan(BiConsumer<LogicalNode, LogicalNode> listener) {
+    List<LogicalNode> nodes = listNodes();
+    List<LogicalNode> copies = decodeNodes(encodeFragment());
+    for (int index = 0; index < nodes.size(); index++) {
+      listener.accept(nodes.get(index), copies.get(index).setName(nodes.get(index).getName()));
+    }
+    return new LogicalPlan(roots.stream().map(root -> copies.get(nodes.indexOf(root))).toList());
   }
 
   /** Returns the edges that leave each node. */

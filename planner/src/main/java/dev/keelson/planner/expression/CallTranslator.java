@@ -1,0 +1,177 @@
+package dev.keelson.planner.expression;
+
+import static dev.keelson.planner.logical.Expressions.BOOLEAN;
+import static dev.keelson.planner.logical.Expressions.createCall;
+import static dev.keelson.planner.logical.Expressions.createCast;
+
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.TypeKind;
+import dev.keelson.planner.logical.Expressions;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.TypeDescriptor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.type.SqlTypeUtil;
+
+/** Maps a Calcite operator to the function names and operand types of {@code expression.proto}. */
+public final class CallTranslator {
+  private static final Map<SqlKind, String> COMPARISON_NAMES =
+      Map.of(
+          SqlKind.EQUALS, "equal",
+          SqlKind.NOT_EQUALS, "not_equal",
+          SqlKind.LESS_THAN, "less",
+          SqlKind.LESS_THAN_OR_EQUAL, "less_or_equal",
+          SqlKind.GREATER_THAN, "greater",
+          SqlKind.GREATER_THAN_OR_EQUAL, "greater_or_equal",
+          SqlKind.IS_DISTINCT_FROM, "is_distinct_from");
+  private static final long MICROS_PER_DAY = TimeUnit.DAYS.toMicros(1);
+
+  private final long submissionTimeMicros;
+
+  CallTranslator(long submissionTimeMicros) {
+    this.submissionTimeMicros = submissionTimeMicros;
+  }
+
+  /** Returns a comparison whose operands are cast to one type. */
+  public static Expression createComparison(SqlKind kind, Expression left, Expression right) {
+    return createCall(
+        COMPARISON_NAMES.getOrDefault(kind, kind.lowerName),
+        BOOLEAN,
+        Coercions.castToCommonType(List.of(left, right)));
+  }
+
+  /** The result of DECIMAL arithmetic may have fewer digits than the type of {@code call}. */
+  Expression translateCall(RexCall call, List<Expression> arguments) {
+    TypeDescriptor type = TypeMapping.toDescriptor(call.getType());
+    SqlKind kind = call.getKind();
+    if (COMPARISON_NAMES.containsKey(kind)) {
+      return createComparison(kind, arguments.getFirst(), arguments.getLast());
+    }
+    return switch (kind) {
+      case AND, OR, NOT -> createCall(kind.lowerName, type, Coercions.castAll(arguments, BOOLEAN));
+      case IS_NULL, IS_NOT_NULL -> createCall(kind.lowerName, type, arguments);
+      case IS_NOT_DISTINCT_FROM -> createNotDistinct(arguments.getFirst(), arguments.getLast());
+      case IS_TRUE -> createNotDistinct(arguments.getFirst(), Expressions.TRUE);
+      case IS_FALSE -> createNotDistinct(arguments.getFirst(), Expressions.FALSE);
+      case IS_NOT_TRUE ->
+          createComparison(SqlKind.IS_DISTINCT_FROM, arguments.getFirst(), Expressions.TRUE);
+      case IS_NOT_FALSE ->
+          createComparison(SqlKind.IS_DISTINCT_FROM, arguments.getFirst(), Expressions.FALSE);
+      case PLUS -> translateArithmetic("add", type, arguments);
+      case MINUS -> translateArithmetic("subtract", type, arguments);
+      case TIMES -> translateArithmetic("multiply", type, arguments);
+      case DIVIDE -> translateArithmetic("divide", type, arguments);
+      case MOD -> createCast(translateModulo(arguments), type);
+      case MINUS_PREFIX -> createCall("negate", type, Coercions.castAll(arguments, type));
+      case CAST -> truncateString(call, createCast(arguments.getFirst(), type));
+      case SAFE_CAST -> truncateString(call, createCall("try_cast", type, arguments.getFirst()));
+      case CASE -> translateCase(type, arguments);
+      case COALESCE, NVL -> createCall("coalesce", type, Coercions.castAll(arguments, type));
+      case LEAST, LEAST_PG -> createCall("least", type, Coercions.castAll(arguments, type));
+      case GREATEST, GREATEST_PG ->
+          createCall("greatest", type, Coercions.castAll(arguments, type));
+      case NULLIF ->
+          translateCase(
+              type,
+              List.of(
+                  createComparison(SqlKind.EQUALS, arguments.getFirst(), arguments.getLast()),
+                  Expressions.createNull(type),
+                  arguments.getFirst()));
+      default ->
+          translateFunction(call.getOperator().getName().toLowerCase(Locale.ROOT), type, arguments);
+    };
+  }
+
+  private Expression translateFunction(
+      String name, TypeDescriptor type, List<Expression> arguments) {
+    return switch (name) {
+      case "current_timestamp", "localtimestamp" ->
+          Expressions.createLiteral(submissionTimeMicros, type);
+      case "current_date" ->
+          Expressions.createLiteral(Math.floorDiv(submissionTimeMicros, MICROS_PER_DAY), type);
+      case "current_time", "localtime" ->
+          Expressions.createLiteral(Math.floorMod(submissionTimeMicros, MICROS_PER_DAY), type);
+      case "abs" -> createCall(name, type, Coercions.castAll(arguments, type));
+      default -> createCall(name, type, arguments);
+    };
+  }
+
+  private static Expression createNotDistinct(Expression left, Expression right) {
+    return createCall("not", BOOLEAN, createComparison(SqlKind.IS_DISTINCT_FROM, left, right));
+  }
+
+  private static Expression translateArithmetic(
+      String name, TypeDescriptor type, List<Expression> arguments) {
+    DataType resultType = TypeCodec.decodeType(type);
+    if (resultType.kind() != TypeKind.DECIMAL) {
+      return createCall(
+          name,
+          type,
+          Coercions.isNumeric(resultType) ? Coercions.castAll(arguments, type) : arguments);
+    }
+    List<Expression> operands =
+        arguments.stream()
+            .map(Coercions::castIntegerToDecimal)
+            .map(
+                operand ->
+                    Coercions.getType(operand).kind() == TypeKind.DECIMAL
+                        ? operand
+                        : createCast(operand, type))
+            .toList();
+    // Calcite gives every INTEGER literal ten digits, which would often need 128-bit arithmetic.
+    DataType left = Coercions.getType(operands.getFirst());
+    DataType right = Coercions.getType(operands.getLast());
+    int precision =
+        switch (name) {
+          case "multiply" -> left.precision() + right.precision();
+          case "divide" -> resultType.precision();
+          default -> Coercions.findCommonDecimalType(left, right, 1).precision();
+        };
+    DataType narrowType =
+        DataType.ofDecimal(
+            Math.clamp(precision, resultType.scale(), resultType.precision()), resultType.scale());
+    return createCall(name, TypeCodec.encodeType(narrowType), operands);
+  }
+
+  /** Calcite gives a remainder the type of its divisor, which may not hold the dividend. */
+  private static Expression translateModulo(List<Expression> arguments) {
+    List<Expression> operands = Coercions.castToCommonType(arguments);
+    return createCall("modulo", operands.getFirst().getType(), operands);
+  }
+
+  private static Expression translateCase(TypeDescriptor type, List<Expression> arguments) {
+    List<Expression> castArguments = new ArrayList<>();
+    for (int index = 0; index < arguments.size(); index++) {
+      boolean isCondition = index % 2 == 0 && index < arguments.size() - 1;
+      castArguments.add(createCast(arguments.get(index), isCondition ? BOOLEAN : type));
+    }
+    return createCall("case", type, castArguments);
+  }
+
+  /** A cast to VARCHAR(n) keeps n characters, as in PostgreSQL. */
+  private static Expression truncateString(RexCall cast, Expression value) {
+    RelDataType target = cast.getType();
+    RelDataType source = cast.getOperands().getFirst().getType();
+    boolean alwaysFits =
+        target.getPrecision() < 0
+            || (SqlTypeUtil.isCharacter(source)
+                && source.getPrecision() >= 0
+                && source.getPrecision() <= target.getPrecision());
+    if (!SqlTypeUtil.isCharacter(target) || alwaysFits) {
+      return value;
+    }
+    return createCall(
+        "substring",
+        value.getType(),
+        value,
+        Expressions.createLiteral(1, Expressions.INTEGER),
+        Expressions.createLiteral(target.getPrecision(), Expressions.INTEGER));
+  }
+}

@@ -1,0 +1,95 @@
+package dev.keelson.planner.expression;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rex.RexLiteral;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIntervalQualifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlOperator;
+import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.sql.fun.SqlSumAggFunction;
+import org.apache.calcite.sql2rel.SqlRexContext;
+import org.apache.calcite.sql2rel.SqlRexConvertlet;
+import org.apache.calcite.sql2rel.SqlRexConvertletTable;
+import org.apache.calcite.sql2rel.StandardConvertletTable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the calls that Calcite would expand. Its expansions repeat operands, assume millisecond
+ * timestamps, or fold casts with other rounding than the kernels'.
+ */
+public final class Convertlets implements SqlRexConvertletTable {
+  /** Calcite rewrites its own SUM instance over a window into two calls and a CASE. */
+  private static final SqlOperator WINDOW_SUM =
+      new SqlSumAggFunction(TypeMapping.TYPE_FACTORY.createUnknownType());
+
+  @Override
+  public @Nullable SqlRexConvertlet get(SqlCall call) {
+    SqlOperator operator = call.getOperator();
+    if (call.getKind() == SqlKind.SUM) {
+      return (context, sum) -> convertCall(context, sum, WINDOW_SUM);
+    }
+    boolean isKept =
+        switch (call.getKind()) {
+          case COALESCE, NULLIF, NVL, LEAST, LEAST_PG, GREATEST, GREATEST_PG -> true;
+          case IS_DISTINCT_FROM, IS_NOT_DISTINCT_FROM, TIMESTAMP_ADD, TIMESTAMP_DIFF -> true;
+          default -> operator.isAggregator() || operator.equals(SqlStdOperatorTable.SQRT);
+        };
+    if (isKept && !operator.equals(SqlStdOperatorTable.COUNT)) {
+      return (context, keptCall) -> convertCall(context, keptCall, operator);
+    }
+    boolean isCast = call.getKind() == SqlKind.CAST || call.getKind() == SqlKind.SAFE_CAST;
+    return isCast && call.operandCount() == 2 && !(call.operand(1) instanceof SqlIntervalQualifier)
+        ? Convertlets::convertCast
+        : StandardConvertletTable.INSTANCE.get(call);
+  }
+
+  private static RexNode convertCall(SqlRexContext context, SqlCall call, SqlOperator operator) {
+    List<RexNode> operands =
+        call.getOperandList().stream().map(operand -> convertOperand(context, operand)).toList();
+    return context
+        .getRexBuilder()
+        .makeCall(call.getParserPosition(), getType(context, call), operator, operands);
+  }
+
+  private static RexNode convertOperand(SqlRexContext context, SqlNode operand) {
+    return operand instanceof SqlIntervalQualifier unit
+        ? context
+            .getRexBuilder()
+            .makeLiteral(
+                unit.timeFrameName == null
+                    ? unit.timeUnitRange.name()
+                    : unit.timeFrameName.toUpperCase(Locale.ROOT))
+        : context.convertExpression(operand);
+  }
+
+  private static RexNode convertCast(SqlRexContext context, SqlCall call) {
+    RelDataType type = getType(context, call);
+    if (SqlUtil.isNullLiteral(call.operand(0), false)) {
+      return context.getRexBuilder().makeNullLiteral(type);
+    }
+    RexNode operand = context.convertExpression(call.operand(0));
+    if (operand instanceof RexLiteral && operand.getType().equals(type)) {
+      return operand;
+    }
+    return context
+        .getRexBuilder()
+        .makeAbstractCast(
+            call.getParserPosition(), type, operand, call.getKind() == SqlKind.SAFE_CAST);
+  }
+
+  private static RelDataType getType(SqlRexContext context, SqlCall call) {
+    RelDataType type = context.getValidator().getValidatedNodeTypeIfKnown(call);
+    return type != null
+        ? type
+        : Objects.requireNonNull(StandardConvertletTable.INSTANCE.get(call))
+            .convertCall(context, call)
+            .getType();
+  }
+}

@@ -1,0 +1,34 @@
+package dev.keelson.planner.expression;
+
+import java.util.List;
+import org.apache.calcite.sql.SqlOperator;
+import org.apache.calcite.sql.SqlOperatorTable;
+import org.apache.calcite.sql.fun.SqlLibraryOperators;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.sql.util.SqlOperatorTables;
+
+/** The functions that the validator knows. The kernels decide which of them are supported. */
+public final class OperatorTable {
+  private static final List<SqlOperator> LIBRARY_OPERATORS =
+      List.of(
+          SqlLibraryOperators.ARRAY_AGG,
+          SqlLibraryOperators.BOOL_AND,
+          SqlLibraryOperators.BOOL_OR,
+          SqlLibraryOperators.GREATEST_PG,
+          SqlLibraryOperators.IF,
+          SqlLibraryOperators.IFNULL,
+          SqlLibraryOperators.ILIKE,
+          SqlLibraryOperators.INFIX_CAST,
+          SqlLibraryOperators.LEAST_PG,
+          SqlLibraryOperators.LENGTH,
+          SqlLibraryOperators.NOT_ILIKE,
+          SqlLibraryOperators.NVL,
+          SqlLibraryOperators.STRING_AGG,
+          SqlLibraryOperators.TRY_CAST);
+
+  public static final SqlOperatorTable BUILT_IN_OPERATORS =
+      SqlOperatorTables.chain(
+          SqlStdOperatorTable.instance(), SqlOperatorTables.of(LIBRARY_OPERATORS));
+
+  private OperatorTable() {}
+}

@@ -1,0 +1,116 @@
+package dev.keelson.planner.expression;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.execution.expression.ExpressionCompiler;
+import dev.keelson.planner.SqlException;
+import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.script.QueryText;
+import dev.keelson.protocol.plan.Expression;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.apache.calcite.rex.RexBuilder;
+import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexCorrelVariable;
+import org.apache.calcite.rex.RexFieldAccess;
+import org.apache.calcite.rex.RexInputRef;
+import org.apache.calcite.rex.RexLiteral;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexOver;
+import org.apache.calcite.rex.RexSubQuery;
+import org.apache.calcite.rex.RexUtil;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.parser.SqlParserPos;
+
+/** Translates the expressions of one query, and refuses those that no kernel implements. */
+public final class RexTranslator {
+  /** Supplies the values that depend on an expression's position in the query. */
+  public interface Scope {
+    /** Resolves an input reference, an outer reference, a subquery or a window call. */
+    Expression resolveReference(RexNode reference);
+  }
+
+  private record TranslatedCall(Expression expression, SqlParserPos position) {}
+
+  private final QueryText query;
+  private final CallTranslator callTranslator;
+  private final ClassLoader userClassLoader;
+
+  public RexTranslator(QueryText query, long submissionTimeMicros, ClassLoader userClassLoader) {
+    this.query = query;
+    this.callTranslator = new CallTranslator(submissionTimeMicros);
+    this.userClassLoader = userClassLoader;
+  }
+
+  /** Returns an expression that has the type of {@code node}. */
+  public Expression translateExpression(RexNode node, Scope scope) {
+    List<TranslatedCall> calls = new ArrayList<>();
+    Expression expression =
+        Simplifier.simplifyExpression(
+            Expressions.createCast(
+                translateNode(node, scope, calls), TypeMapping.toDescriptor(node.getType())));
+    try {
+      validateExpression(expression);
+    } catch (KeelsonException e) {
+      // Arguments precede their call, so this reports the innermost call that fails.
+      for (TranslatedCall call : calls) {
+        reportErrors(call.position(), () -> validateExpression(call.expression()));
+      }
+      throw e;
+    }
+    return expression;
+  }
+
+  /** Runs {@code action}, and adds {@code position} to an error that has none. */
+  public <T> T reportErrors(SqlParserPos position, Supplier<T> action) {
+    try {
+      return action.get();
+    } catch (SqlException e) {
+      throw e;
+    } catch (KeelsonException e) {
+      throw query.createError(
+          e.getErrorCode(), position.getLineNum(), position.getColumnNum(), e.getMessage(), e);
+    }
+  }
+
+  private Expression validateExpression(Expression expression) {
+    if (expression.hasCall()) {
+      new ExpressionCompiler(userClassLoader).compileProjection(List.of(expression));
+    }
+    return expression;
+  }
+
+  private Expression translateNode(RexNode node, Scope scope, List<TranslatedCall> calls) {
+    return switch (node) {
+      case RexLiteral literal -> LiteralTranslator.translateLiteral(literal);
+      case RexInputRef _, RexSubQuery _, RexOver _ -> scope.resolveReference(node);
+      case RexFieldAccess access when access.getReferenceExpr() instanceof RexCorrelVariable ->
+          scope.resolveReference(node);
+      case RexFieldAccess access ->
+          Expressions.createCall(
+              "field",
+              TypeMapping.toDescriptor(access.getType()),
+              translateNode(access.getReferenceExpr(), scope, calls),
+              Expressions.createLiteral(access.getField().getIndex(), Expressions.INTEGER));
+      case RexCall call when call.getKind() == SqlKind.SEARCH ->
+          translateNode(
+              RexUtil.expandSearch(new RexBuilder(TypeMapping.TYPE_FACTORY), null, call),
+              scope,
+              calls);
+      case RexCall call -> {
+        List<Expression> arguments = new ArrayList<>();
+        call.getOperands().forEach(operand -> arguments.add(translateNode(operand, scope, calls)));
+        Expression expression =
+            reportErrors(
+                call.getParserPosition(), () -> callTranslator.translateCall(call, arguments));
+        calls.add(new TranslatedCall(expression, call.getParserPosition()));
+        yield expression;
+      }
+      default ->
+          throw new KeelsonException(
+              ErrorCode.UNSUPPORTED,
+              "Expressions of kind %s are not supported".formatted(node.getKind()));
+    };
+  }
+}

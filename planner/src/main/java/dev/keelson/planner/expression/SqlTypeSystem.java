@@ -1,0 +1,104 @@
+package dev.keelson.planner.expression;
+
+import dev.keelson.columnar.DataType;
+import java.math.RoundingMode;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rel.type.RelDataTypeFactory;
+import org.apache.calcite.rel.type.RelDataTypeSystemImpl;
+import org.apache.calcite.sql.type.SqlTypeName;
+import org.apache.calcite.sql.type.SqlTypeUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Replaces the Calcite defaults that lose digits, pad strings or overflow. */
+final class SqlTypeSystem extends RelDataTypeSystemImpl {
+  private static final int MICROSECOND_PRECISION = 6;
+  private static final int MIN_QUOTIENT_SCALE = 6;
+  private static final int MAX_PRECISION = DataType.MAX_DECIMAL_PRECISION;
+
+  @Override
+  public int getMaxPrecision(SqlTypeName typeName) {
+    if (typeName == SqlTypeName.DECIMAL) {
+      return MAX_PRECISION;
+    }
+    return hasFractionalSeconds(typeName) ? MICROSECOND_PRECISION : super.getMaxPrecision(typeName);
+  }
+
+  @Override
+  public int getDefaultPrecision(SqlTypeName typeName) {
+    return hasFractionalSeconds(typeName)
+        ? MICROSECOND_PRECISION
+        : super.getDefaultPrecision(typeName);
+  }
+
+  private static boolean hasFractionalSeconds(SqlTypeName typeName) {
+    return SqlTypeName.DATETIME_TYPES.contains(typeName) && typeName != SqlTypeName.DATE;
+  }
+
+  @Override
+  public int getMaxScale(SqlTypeName typeName) {
+    return typeName == SqlTypeName.DECIMAL ? MAX_PRECISION : super.getMaxScale(typeName);
+  }
+
+  @Override
+  public RoundingMode roundingMode() {
+    return RoundingMode.HALF_UP;
+  }
+
+  @Override
+  public boolean shouldConvertRaggedUnionTypesToVarying() {
+    return true;
+  }
+
+  @Override
+  public RelDataType deriveSumType(RelDataTypeFactory factory, RelDataType argument) {
+    if (SqlTypeUtil.isDecimal(argument)) {
+      return createDecimal(factory, argument, argument.getScale());
+    }
+    return SqlTypeUtil.isIntType(argument)
+        ? createType(factory, argument, SqlTypeName.BIGINT)
+        : deriveAvgAggType(factory, argument);
+  }
+
+  @Override
+  public RelDataType deriveAvgAggType(RelDataTypeFactory factory, RelDataType argument) {
+    if (SqlTypeUtil.isDecimal(argument)) {
+      return createDecimal(factory, argument, Math.max(MIN_QUOTIENT_SCALE, argument.getScale()));
+    }
+    return SqlTypeUtil.isNumeric(argument)
+        ? createType(factory, argument, SqlTypeName.DOUBLE)
+        : argument;
+  }
+
+  @Override
+  public RelDataType deriveCovarType(
+      RelDataTypeFactory factory, RelDataType left, RelDataType right) {
+    return createType(factory, left, SqlTypeName.DOUBLE);
+  }
+
+  /** Keeps all integer digits, and at least six fractional digits. */
+  @Override
+  public @Nullable RelDataType deriveDecimalDivideType(
+      RelDataTypeFactory factory, RelDataType dividend, RelDataType divisor) {
+    if (super.deriveDecimalDivideType(factory, dividend, divisor) == null) {
+      return null;
+    }
+    int integerDigitCount = dividend.getPrecision() - dividend.getScale() + divisor.getScale();
+    int exactScale = dividend.getScale() + divisor.getPrecision() + 1;
+    int scale =
+        Math.max(MIN_QUOTIENT_SCALE, Math.min(exactScale, MAX_PRECISION - integerDigitCount));
+    return factory.createSqlType(
+        SqlTypeName.DECIMAL, Math.min(MAX_PRECISION, integerDigitCount + scale), scale);
+  }
+
+  private static RelDataType createType(
+      RelDataTypeFactory factory, RelDataType argument, SqlTypeName typeName) {
+    return factory.createTypeWithNullability(
+        factory.createSqlType(typeName), argument.isNullable());
+  }
+
+  private static RelDataType createDecimal(
+      RelDataTypeFactory factory, RelDataType argument, int scale) {
+    return factory.createTypeWithNullability(
+        factory.createSqlType(SqlTypeName.DECIMAL, MAX_PRECISION, scale), argument.isNullable());
+  }
+}

@@ -1,0 +1,216 @@
+package dev.keelson.planner.job;
+
+import dev.keelson.api.connector.ConnectorContext;
+import dev.keelson.api.connector.TableSource;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.ConnectorRegistry;
+import dev.keelson.planner.ClusterShape;
+import dev.keelson.planner.ScriptRequest;
+import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.logical.PlanPrinter;
+import dev.keelson.planner.optimizer.Optimizer;
+import dev.keelson.planner.script.JobOptions;
+import dev.keelson.planner.script.QueryText;
+import dev.keelson.planner.script.Statement;
+import dev.keelson.planner.script.Statement.ConflictPolicy;
+import dev.keelson.planner.script.StatementParser;
+import dev.keelson.planner.script.Token;
+import dev.keelson.planner.sql.Catalog;
+import dev.keelson.planner.sql.QueryCompiler;
+import dev.keelson.planner.sql.Relation.View;
+import dev.keelson.planner.stage.RemainingPlan;
+import dev.keelson.protocol.plan.JobPlan;
+import dev.keelson.protocol.plan.JobSettings;
+import dev.keelson.protocol.plan.SinkDefinition.Mode;
+import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.protocol.planner.PinnedSplit;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Applies the statements of one script in order, and plans the job that they define. */
+public final class JobCompiler {
+  private final ScriptRequest request;
+  private final ClusterShape cluster;
+  private final ConnectorRegistry connectors;
+  private final Catalog catalog = new Catalog();
+  private final List<Table> tables = new ArrayList<>();
+  private final Map<LogicalNode, TableSource> scanSources = new HashMap<>();
+  private final JobSettings.Builder settings = JobSettings.newBuilder();
+  private final JobOutputs outputs;
+
+  public JobCompiler(ScriptRequest request, ConnectorContext context, ClusterShape cluster) {
+    this.request = request;
+    this.cluster = cluster;
+    this.connectors = new ConnectorRegistry(context);
+    this.outputs = new JobOutputs(connectors);
+  }
+
+  public JobPlan compileJob() {
+    Set<String> variableKeys = new HashSet<>();
+    List<Statement> statements =
+        StatementParser.parseScript(
+            request.script(),
+            key -> {
+              variableKeys.add(key);
+              return Optional.ofNullable(request.definitions().get(key));
+            });
+    Map<String, String> overrides = new TreeMap<>(request.definitions());
+    overrides.keySet().removeIf(key -> variableKeys.contains(key) && !JobOptions.isOption(key));
+    overrides.forEach(JobOptions::validateOption);
+
+    statements.forEach(statement -> applyStatement(statement, outputs));
+    tables.forEach(Table::validateIfUnused);
+    settings.putAllOptions(overrides).setSubmissionTimeMicros(request.submissionTimeMicros());
+    return planJob();
+  }
+
+  private void applyStatement(Statement statement, JobOutputs target) {
+    Token subject = statement.subject();
+    switch (statement) {
+      case Statement.SetOption(Token key, String value) ->
+          settings.putOptions(
+              key.value(), key.reportErrors(() -> JobOptions.validateOption(key.value(), value)));
+      case Statement.CreateTable declaration -> {
+        if (acceptName(subject, declaration.conflictPolicy())) {
+          Table table = new Table(subject, resolvePaths(declaration), connectors, scanSources);
+          tables.add(table);
+          catalog.putRelation(subject.value(), table);
+        }
+      }
+      case Statement.CreateTableAs create -> createTableAs(create, target);
+      case Statement.CreateView view -> createView(view);
+      case Statement.Insert insert -> insertRows(insert, target);
+      case Statement.Select select -> target.addResult(compileQuery(select.query(), "query"));
+      case Statement.Explain explain -> target.addResult(explainStatement(explain.statement()));
+      case Statement.AddJar _, Statement.CreateFunction _ ->
+          throw subject.createError(ErrorCode.UNSUPPORTED, "Java functions are not supported");
+    }
+  }
+
+  /** Returns whether a CREATE statement takes effect, and throws if its name is taken. */
+  private boolean acceptName(Token name, ConflictPolicy policy) {
+    boolean isTaken = catalog.findRelation(name.value()).isPresent();
+    if (isTaken && policy == ConflictPolicy.FAIL) {
+      throw name.createError(ErrorCode.INVALID_SQL, name.value() + " is already defined");
+    }
+    return !isTaken || policy == ConflictPolicy.REPLACE;
+  }
+
+  private TableDefinition resolvePaths(Statement.CreateTable declaration) {
+    return declaration
+        .subject()
+        .reportErrors(
+            () ->
+                ConnectorRegistry.resolvePaths(
+                    declaration.table(), Path.of(request.baseDirectory())));
+  }
+
+  private View compileQuery(QueryText query, String name) {
+    return QueryCompiler.compileQuery(query, name, catalog, request.submissionTimeMicros());
+  }
+
+  private void createView(Statement.CreateView statement) {
+    Token name = statement.subject();
+    if (acceptName(name, statement.conflictPolicy())) {
+      View query = compileQuery(statement.query(), name.value());
+      catalog.putRelation(
+          name.value(), JobOutputs.nameColumns(name, statement.columnNames(), query));
+    }
+  }
+
+  /** Later statements read the table's new rows, although the job has not committed them. */
+  private void createTableAs(Statement.CreateTableAs statement, JobOutputs target) {
+    Token name = statement.subject();
+    ConflictPolicy policy = statement.declaration().conflictPolicy();
+    if (policy == ConflictPolicy.IGNORE) {
+      throw name.createError(
+          ErrorCode.UNSUPPORTED, "CREATE TABLE IF NOT EXISTS ... AS is not supported");
+    }
+    acceptName(name, policy);
+    View rows =
+        target.addSink(
+            name,
+            resolvePaths(statement.declaration()),
+            policy == ConflictPolicy.REPLACE ? Mode.REPLACE : Mode.CREATE,
+            List.of(),
+            compileQuery(statement.query(), name.value()));
+    if (target.equals(outputs)) {
+      catalog.putRelation(name.value(), rows);
+    }
+  }
+
+  private void insertRows(Statement.Insert insert, JobOutputs target) {
+    Token name = insert.subject();
+    if (!(catalog.findRelation(name.value()).orElse(null) instanceof Table table)) {
+      throw name.createError(
+          ErrorCode.INVALID_SQL,
+          "%s is not a table that CREATE TABLE ... WITH has declared".formatted(name.value()));
+    }
+    target.addSink(
+        name,
+        table.getSinkDefinition(),
+        insert.isOverwrite() ? Mode.OVERWRITE : Mode.APPEND,
+        insert.columnNames(),
+        compileQuery(insert.query(), name.value()));
+  }
+
+  private View explainStatement(Statement statement) {
+    JobOutputs explained = new JobOutputs(connectors);
+    applyStatement(statement, explained);
+    // The optimizer changes nodes in place, and the job may also use the statement's views.
+    LogicalPlan plan =
+        explained
+            .getPlan()
+            .copyPlan((node, copy) -> scanSources.compute(copy, (_, _) -> scanSources.get(node)));
+    optimizePlan(plan);
+    return new View(
+        List.of(new Field("plan", DataType.VARCHAR)),
+        Nodes.createValues(
+            List.of(Expressions.VARCHAR),
+            PlanPrinter.printPlan(plan).stream()
+                .map(line -> List.of(Expressions.createString(line).getLiteral()))
+                .toList()));
+  }
+
+  /** Returns the splits of each scan of a bounded table. */
+  private Map<LogicalNode, List<PinnedSplit>> optimizePlan(LogicalPlan plan) {
+    Optimizer.simplifyPlan(plan);
+    Map<LogicalNode, List<PinnedSplit>> splits = SplitListing.listSplits(plan, scanSources);
+    Optimizer.finishPlan(plan);
+    return splits;
+  }
+
+  private JobPlan planJob() {
+    LogicalPlan plan = outputs.getPlan();
+    Map<LogicalNode, List<PinnedSplit>> splits = optimizePlan(plan);
+    JobPlan.Builder job =
+        JobPlan.newBuilder().setSettings(settings).addAllResults(outputs.getResults());
+    if (plan.listNodes().stream()
+        .anyMatch(node -> scanSources.get(node) instanceof TableSource.Unbounded)) {
+      throw new KeelsonException(ErrorCode.UNSUPPORTED, "Unbounded sources: " + cluster);
+    }
+    outputs.applyPrimaryKeys();
+    RemainingPlan state =
+        new RemainingPlan(
+            plan,
+            splits,
+            Integer.parseInt(settings.getOptionsOrDefault(JobOptions.SHUFFLE_PARTITIONS, "0")),
+            Long.parseLong(
+                settings.getOptionsOrDefault(
+                    JobOptions.BROADCAST_MAX_ROWS, String.valueOf(Integer.MAX_VALUE))));
+    return job.addAllSinks(outputs.getSinks()).setBatchPlannerState(state.encodeState()).build();
+  }
+}

@@ -1,0 +1,210 @@
+package dev.keelson.planner.job;
+
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.connectors.ConnectorRegistry;
+import dev.keelson.planner.expression.Coercions;
+import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.optimizer.UniqueKeys;
+import dev.keelson.planner.script.Token;
+import dev.keelson.planner.sql.Relation.View;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.FieldDescriptor;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.ResultDefinition;
+import dev.keelson.protocol.plan.ResultNode;
+import dev.keelson.protocol.plan.SinkDefinition;
+import dev.keelson.protocol.plan.SinkDefinition.Mode;
+import dev.keelson.protocol.plan.SinkNode;
+import dev.keelson.protocol.plan.TableDefinition;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** The sinks and results of a job, which are the roots of its plan. */
+final class JobOutputs {
+  private record Sink(Token name, LogicalNode node) {
+    SinkDefinition getDefinition() {
+      return node.getOperator().getSink().getSink();
+    }
+  }
+
+  private final ConnectorRegistry connectors;
+  private final Map<String, Sink> sinks = new LinkedHashMap<>();
+  private final List<ResultDefinition> results = new ArrayList<>();
+  private final List<LogicalNode> roots = new ArrayList<>();
+
+  JobOutputs(ConnectorRegistry connectors) {
+    this.connectors = connectors;
+  }
+
+  LogicalPlan getPlan() {
+    return new LogicalPlan(roots);
+  }
+
+  List<SinkDefinition> getSinks() {
+    return sinks.values().stream().map(Sink::getDefinition).toList();
+  }
+
+  List<ResultDefinition> getResults() {
+    return results;
+  }
+
+  void addResult(View query) {
+    ResultNode.Builder result = ResultNode.newBuilder().setResultIndex(results.size());
+    results.add(
+        ResultDefinition.newBuilder()
+            .addAllColumns(TypeCodec.encodeFields(query.columns()))
+            .build());
+    roots.add(LogicalNode.create(PlanNode.newBuilder().setResult(result), List.of(), query.node()));
+  }
+
+  /**
+   * Writes {@code query} to a table, which takes the query's columns if it has none.
+   *
+   * @param columnNames the columns that the query supplies; empty for all
+   * @return the rows as they are written
+   */
+  View addSink(Token name, TableDefinition table, Mode mode, List<Token> columnNames, View query) {
+    List<Field> columns =
+        table.getColumnsCount() > 0
+            ? TypeCodec.decodeFields(table.getColumnsList())
+            : nameColumns(name, columnNames, query).columns();
+    List<String> allNames = columns.stream().map(Field::name).toList();
+    SinkDefinition definition =
+        SinkDefinition.newBuilder()
+            .setMode(mode)
+            .setTable(
+                Table.withColumns(table, columns).toBuilder()
+                    .clearPartitionColumns()
+                    .addAllPartitionColumns(
+                        table.getPartitionColumnsList().stream()
+                            .map(column -> allNames.get(findColumn(name, allNames, column)))
+                            .toList()))
+            .build();
+    LogicalNode rows = assignColumns(name, columns, columnNames, query);
+    String identity = name.reportErrors(() -> connectors.createSink(definition).getTableIdentity());
+    Sink earlier = sinks.get(identity);
+    if (earlier == null) {
+      SinkNode.Builder sink = SinkNode.newBuilder().setSinkIndex(sinks.size()).setSink(definition);
+      LogicalNode node = LogicalNode.create(PlanNode.newBuilder().setSink(sink), List.of(), rows);
+      sinks.put(identity, new Sink(name, node.setName(name.value())));
+      roots.add(node);
+    } else if (mode == Mode.APPEND
+        && earlier.getDefinition().getTable().equals(definition.getTable())) {
+      earlier.node().setInput(0, Nodes.createUnion(List.of(earlier.node().getInput(0), rows)));
+    } else {
+      throw name.createError(
+          ErrorCode.INVALID_SQL,
+          "Line %d already writes %s; only INSERT INTO the same table can follow"
+              .formatted(earlier.name().line(), identity));
+    }
+    return new View(columns, rows);
+  }
+
+  /** Applies a column list, if there is one, and refuses duplicate names. */
+  static View nameColumns(Token name, List<Token> columnNames, View query) {
+    View named =
+        columnNames.isEmpty()
+            ? query
+            : name.reportErrors(
+                () -> query.renameColumns(columnNames.stream().map(Token::value).toList()));
+    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    for (Field column : named.columns()) {
+      if (!names.add(column.name())) {
+        throw name.createError(
+            ErrorCode.INVALID_SQL,
+            "%s has more than one column named %s".formatted(name.value(), column.name()));
+      }
+    }
+    return named;
+  }
+
+  private static LogicalNode assignColumns(
+      Token name, List<Field> columns, List<Token> columnNames, View query) {
+    List<String> allNames = columns.stream().map(Field::name).toList();
+    List<Integer> targets =
+        columnNames.isEmpty()
+            ? Nodes.listRange(0, columns.size())
+            : columnNames.stream()
+                .map(column -> findColumn(column, allNames, column.value()))
+                .distinct()
+                .toList();
+    if (targets.size() != query.columns().size()) {
+      throw name.createError(
+          ErrorCode.SCHEMA_MISMATCH,
+          "The query has %d columns; expected %d for %s"
+              .formatted(query.columns().size(), targets.size(), name.value()));
+    }
+    List<Expression> values = new ArrayList<>();
+    for (Field column : columns) {
+      int sourceIndex = targets.indexOf(values.size());
+      values.add(
+          sourceIndex < 0
+              ? Expressions.createNull(TypeCodec.encodeType(column.type()))
+              : castToColumn(name, query.node().getColumn(sourceIndex), column));
+    }
+    return query.node().addProject(values);
+  }
+
+  private static Expression castToColumn(Token name, Expression value, Field column) {
+    DataType type = Coercions.getType(value);
+    if (!Coercions.isAssignable(type, column.type())) {
+      throw name.createError(
+          ErrorCode.SCHEMA_MISMATCH,
+          "Column %s of %s has type %s, but the query gives %s"
+              .formatted(column.name(), name.value(), column.type(), type));
+    }
+    return Expressions.createCast(value, TypeCodec.encodeType(column.type()));
+  }
+
+  private static int findColumn(Token position, List<String> names, String name) {
+    for (int index = 0; index < names.size(); index++) {
+      if (names.get(index).equalsIgnoreCase(name)) {
+        return index;
+      }
+    }
+    throw position.createError(
+        ErrorCode.INVALID_SQL, "Column %s is unknown; expected one of %s".formatted(name, names));
+  }
+
+  /** In an optimized batch job, makes INSERT INTO a table with a primary key an upsert. */
+  void applyPrimaryKeys() {
+    for (Sink sink : sinks.values()) {
+      TableDefinition table = sink.getDefinition().getTable();
+      if (table.getPrimaryKeyCount() == 0) {
+        continue;
+      }
+      LogicalNode rows = sink.node().getInput(0);
+      List<String> names = table.getColumnsList().stream().map(FieldDescriptor::getName).toList();
+      List<Integer> keyColumns =
+          table.getPrimaryKeyList().stream()
+              .map(key -> findColumn(sink.name(), names, key))
+              .toList();
+      if (!UniqueKeys.isUnique(rows, keyColumns)) {
+        throw sink.name()
+            .createError(
+                ErrorCode.INVALID_SQL,
+                "The query may give several rows for the primary key %s of %s; group by that key"
+                    .formatted(table.getPrimaryKeyList(), table.getName()));
+      }
+      if (sink.getDefinition().getMode() == Mode.APPEND) {
+        PlanNode.Builder operator = sink.node().getOperator().toBuilder();
+        operator.getSinkBuilder().getSinkBuilder().setMode(Mode.UPSERT);
+        sink.node().setOperator(operator);
+        sink.node()
+            .setInput(
+                0,
+                rows.addProject(Nodes.concatenate(rows.getColumns(), List.of(Expressions.FALSE))));
+      }
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package dev.keelson.planner.job;
+
+import com.google.common.primitives.Ints;
+import dev.keelson.api.connector.Split;
+import dev.keelson.api.connector.TableSource;
+import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.logical.Nodes;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.ScanNode;
+import dev.keelson.protocol.plan.ScanSplit;
+import dev.keelson.protocol.planner.PinnedSplit;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Pins the input of a job. */
+final class SplitListing {
+  private SplitListing() {}
+
+  /** Returns, for each scan of a bounded table, the splits that may pass the filter above it. */
+  static Map<LogicalNode, List<PinnedSplit>> listSplits(
+      LogicalPlan plan, Map<LogicalNode, TableSource> scanSources) {
+    LogicalPlan.Consumers consumers = plan.findConsumers();
+    Map<LogicalNode, List<PinnedSplit>> splits = new HashMap<>();
+    for (LogicalNode node : plan.listNodes()) {
+      if (!(scanSources.get(node) instanceof TableSource.Bounded source)) {
+        continue;
+      }
+      ScanNode scan = node.getOperator().getScan();
+      LogicalNode consumer = consumers.getEdges(node).getFirst().consumer();
+      List<Expression> conditions =
+          Nodes.listConjuncts(consumer.getOperator().getProject()).stream()
+              .filter(
+                  conjunct -> !consumers.isShared(node) && Expressions.isDeterministic(conjunct))
+              .map(conjunct -> Expressions.remapColumns(conjunct, scan::getColumns))
+              .toList();
+      splits.put(
+          node,
+          source.listSplits(Ints.toArray(scan.getColumnsList()), conditions).stream()
+              .map(SplitListing::pinSplit)
+              .toList());
+    }
+    return splits;
+  }
+
+  private static PinnedSplit pinSplit(Split split) {
+    return PinnedSplit.newBuilder()
+        .setSplit(ScanSplit.newBuilder().setSplit(split.descriptor()))
+        .setRowCount(split.rowCount())
+        .setByteCount(split.byteCount())
+        .build();
+  }
+}

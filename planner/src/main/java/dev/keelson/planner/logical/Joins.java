@@ -1,0 +1,131 @@
+package dev.keelson.planner.logical;
+
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.JoinNode;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.TypeDescriptor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+
+/** Builds and inspects joins. Their column indexes count probe columns, then build columns. */
+public final class Joins {
+  private Joins() {}
+
+  /** Returns a join that emits all columns and has no keys; the optimizer finds them. */
+  public static LogicalNode createJoin(
+      JoinNode.Type type, LogicalNode probe, LogicalNode build, List<Expression> conjuncts) {
+    JoinNode.Builder join = JoinNode.newBuilder().setType(type);
+    if (!conjuncts.isEmpty()) {
+      join.setResidualCondition(Expressions.combineConjuncts(conjuncts));
+    }
+    int columnCount = probe.getColumnCount() + (isFiltering(type) ? 0 : build.getColumnCount());
+    IntStream.range(0, columnCount).forEach(join::addOutputColumns);
+    return createJoin(join, probe, build);
+  }
+
+  public static LogicalNode createJoin(
+      JoinNode.Builder join, LogicalNode probe, LogicalNode build) {
+    List<Expression> columns = listInputColumns(probe, build);
+    List<TypeDescriptor> types =
+        join.getOutputColumnsList().stream().map(index -> columns.get(index).getType()).toList();
+    return LogicalNode.create(PlanNode.newBuilder().setJoin(join), types, probe, build);
+  }
+
+  /** Returns references to the columns of both inputs, as the join's condition sees them. */
+  public static List<Expression> listInputColumns(LogicalNode probe, LogicalNode build) {
+    List<Expression> columns = probe.getColumns();
+    for (TypeDescriptor type : build.getTypes()) {
+      columns.add(Expressions.createColumn(columns.size(), type));
+    }
+    return columns;
+  }
+
+  /** Returns the join's keys as equalities, then the conjuncts of its residual condition. */
+  public static List<Expression> listConjuncts(LogicalNode node) {
+    JoinNode join = node.getOperator().getJoin();
+    List<Expression> columns = listInputColumns(node.getInput(0), node.getInput(1));
+    List<Expression> conjuncts = new ArrayList<>();
+    for (int keyIndex = 0; keyIndex < join.getProbeKeyColumnsCount(); keyIndex++) {
+      Expression probeKey = columns.get(join.getProbeKeyColumns(keyIndex));
+      Expression buildKey =
+          columns.get(node.getInput(0).getColumnCount() + join.getBuildKeyColumns(keyIndex));
+      conjuncts.add(
+          matchesNulls(join, keyIndex)
+              ? createNullSafeEquality(probeKey, buildKey)
+              : Expressions.createCall("equal", Expressions.BOOLEAN, probeKey, buildKey));
+    }
+    if (join.hasResidualCondition()) {
+      conjuncts.addAll(Expressions.splitConjuncts(join.getResidualCondition()));
+    }
+    return conjuncts;
+  }
+
+  public static Expression createNullSafeEquality(Expression left, Expression right) {
+    return Expressions.createCall(
+        "not",
+        Expressions.BOOLEAN,
+        Expressions.createCall("is_distinct_from", Expressions.BOOLEAN, left, right));
+  }
+
+  public static List<Expression> createNullSafeEqualities(
+      List<Expression> left, List<Expression> right) {
+    return IntStream.range(0, left.size())
+        .mapToObj(index -> createNullSafeEquality(left.get(index), right.get(index)))
+        .toList();
+  }
+
+  public static boolean matchesNulls(JoinNode join, int keyIndex) {
+    return join.getNullsMatchCount() > 0 && join.getNullsMatch(keyIndex);
+  }
+
+  public static List<Integer> getKeyColumns(JoinNode join, int inputIndex) {
+    return inputIndex == 0 ? join.getProbeKeyColumnsList() : join.getBuildKeyColumnsList();
+  }
+
+  /** Returns whether the join emits a subset of the probe rows. */
+  public static boolean isFiltering(JoinNode.Type type) {
+    return type == JoinNode.Type.SEMI || type == JoinNode.Type.ANTI;
+  }
+
+  /** Returns whether the join emits the rows of an input that have no match. */
+  public static boolean emitsUnmatchedRows(JoinNode.Type type, int inputIndex) {
+    return switch (type) {
+      case FULL -> true;
+      case LEFT, SINGLE, ANTI -> inputIndex == 0;
+      case RIGHT -> inputIndex == 1;
+      case INNER, SEMI, UNRECOGNIZED -> false;
+    };
+  }
+
+  public static boolean canSwapInputs(JoinNode.Type type) {
+    return !isFiltering(type) && type != JoinNode.Type.SINGLE;
+  }
+
+  /** Exchanges the probe and build inputs of {@code node}, and keeps its output. */
+  public static void swapInputs(LogicalNode node) {
+    JoinNode join = node.getOperator().getJoin();
+    int probeCount = node.getInput(0).getColumnCount();
+    int buildCount = node.getInput(1).getColumnCount();
+    IntUnaryOperator mapping =
+        index -> index < probeCount ? index + buildCount : index - probeCount;
+    JoinNode.Builder swapped =
+        JoinNode.newBuilder()
+            .setType(
+                switch (join.getType()) {
+                  case LEFT -> JoinNode.Type.RIGHT;
+                  case RIGHT -> JoinNode.Type.LEFT;
+                  default -> join.getType();
+                })
+            .addAllProbeKeyColumns(join.getBuildKeyColumnsList())
+            .addAllBuildKeyColumns(join.getProbeKeyColumnsList())
+            .addAllNullsMatch(join.getNullsMatchList());
+    join.getOutputColumnsList()
+        .forEach(index -> swapped.addOutputColumns(mapping.applyAsInt(index)));
+    if (join.hasResidualCondition()) {
+      swapped.setResidualCondition(Expressions.remapColumns(join.getResidualCondition(), mapping));
+    }
+    node.replaceWith(createJoin(swapped, node.getInput(1), node.getInput(0)));
+  }
+}

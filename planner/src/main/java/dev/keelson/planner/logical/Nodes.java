@@ -1,0 +1,118 @@
+package dev.keelson.planner.logical;
+
+import dev.keelson.protocol.plan.AggregateCall;
+import dev.keelson.protocol.plan.AggregateNode;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.Literal;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.ProjectNode;
+import dev.keelson.protocol.plan.TypeDescriptor;
+import dev.keelson.protocol.plan.UnionNode;
+import dev.keelson.protocol.plan.ValuesNode;
+import dev.keelson.protocol.plan.WindowNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Builds and inspects nodes other than joins. */
+public final class Nodes {
+  private Nodes() {}
+
+  /** Returns the integers from {@code start} up to and excluding {@code end}. */
+  public static List<Integer> listRange(int start, int end) {
+    return IntStream.range(start, end).boxed().toList();
+  }
+
+  /** Returns a new, mutable list of the elements of {@code first}, then of {@code second}. */
+  public static <T> List<T> concatenate(List<T> first, List<T> second) {
+    List<T> elements = new ArrayList<>(first);
+    elements.addAll(second);
+    return elements;
+  }
+
+  /** Returns the index of {@code element}, which is appended unless {@code elements} has it. */
+  public static <T> int findOrAdd(List<T> elements, T element) {
+    int index = elements.indexOf(element);
+    if (index < 0) {
+      elements.add(element);
+    }
+    return index < 0 ? elements.size() - 1 : index;
+  }
+
+  public static LogicalNode createValues(List<TypeDescriptor> types, List<List<Literal>> rows) {
+    ValuesNode.Builder values = ValuesNode.newBuilder();
+    rows.forEach(row -> values.addRows(ValuesNode.Row.newBuilder().addAllValues(row)));
+    return LogicalNode.create(PlanNode.newBuilder().setValues(values), types);
+  }
+
+  /** Returns the rows of all inputs, which have the same types. */
+  public static LogicalNode createUnion(List<LogicalNode> inputs) {
+    if (inputs.size() == 1) {
+      return inputs.getFirst();
+    }
+    return LogicalNode.create(
+        PlanNode.newBuilder().setUnion(UnionNode.getDefaultInstance()),
+        inputs.getFirst().getTypes(),
+        inputs.toArray(LogicalNode[]::new));
+  }
+
+  public static LogicalNode createAggregate(
+      LogicalNode input, List<Integer> keyColumns, List<AggregateCall> calls) {
+    List<TypeDescriptor> types = new ArrayList<>();
+    keyColumns.forEach(column -> types.add(input.getTypes().get(column)));
+    calls.forEach(call -> types.add(call.getResultType()));
+    AggregateNode.Builder aggregate =
+        AggregateNode.newBuilder().addAllKeyColumns(keyColumns).addAllCalls(calls);
+    return LogicalNode.create(PlanNode.newBuilder().setAggregate(aggregate), types, input)
+        .setName(input.getName());
+  }
+
+  public static LogicalNode createDistinct(LogicalNode input) {
+    return createAggregate(input, listRange(0, input.getColumnCount()), List.of());
+  }
+
+  public static AggregateCall createAggregateCall(
+      String functionName, TypeDescriptor resultType, List<Expression> argumentColumns) {
+    return AggregateCall.newBuilder()
+        .setFunctionName(functionName)
+        .setResultType(resultType)
+        .addAllArgumentColumns(argumentColumns.stream().map(Expression::getColumnIndex).toList())
+        .addAllArgumentTypes(Expressions.getTypes(argumentColumns))
+        .build();
+  }
+
+  public static LogicalNode createWindow(LogicalNode input, WindowNode.Builder window) {
+    List<TypeDescriptor> types = new ArrayList<>(input.getTypes());
+    window.getCallsList().forEach(call -> types.add(call.getFunction().getResultType()));
+    return LogicalNode.create(PlanNode.newBuilder().setWindow(window), types, input)
+        .setName(input.getName());
+  }
+
+  /** Returns whether {@code node} only drops, repeats or reorders columns. */
+  public static boolean isColumnSelection(LogicalNode node) {
+    ProjectNode project = node.getOperator().getProject();
+    return node.getOperator().hasProject()
+        && !project.hasCondition()
+        && project.getProjectionsList().stream().allMatch(Expression::hasColumnIndex);
+  }
+
+  /** Returns the conjuncts of a projection's condition. */
+  public static List<Expression> listConjuncts(ProjectNode project) {
+    return project.hasCondition() ? Expressions.splitConjuncts(project.getCondition()) : List.of();
+  }
+
+  /** Returns the conjuncts of a projection, then its output expressions. */
+  public static List<Expression> listExpressions(ProjectNode project) {
+    return concatenate(listConjuncts(project), project.getProjectionsList());
+  }
+
+  /** Returns whether every run of {@code operator} on the same rows gives the same rows. */
+  public static boolean isDeterministic(PlanNode operator) {
+    return listExpressions(operator.getProject()).stream().allMatch(Expressions::isDeterministic)
+        && Expressions.isDeterministic(operator.getJoin().getResidualCondition())
+        && operator.getAggregate().getCallsList().stream()
+            .allMatch(call -> call.getClassName().isEmpty())
+        && operator.getWindow().getCallsList().stream()
+            .allMatch(call -> call.getFunction().getClassName().isEmpty());
+  }
+}

@@ -1,0 +1,113 @@
+package dev.keelson.planner.logical;
+
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.AggregateNode;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.JoinNode;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.SortNode;
+import dev.keelson.protocol.plan.TypeDescriptor;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * Estimates row counts from those of the leaves. The estimates only decide what is measured first
+ * and how many partitions an exchange gets, so they are simple and lean toward too many rows.
+ */
+public final class RowEstimator {
+  private static final double GROUPS_PER_ROW = 0.25;
+  private static final double EQUALITY_SELECTIVITY = 0.1;
+  private static final double DEFAULT_SELECTIVITY = 0.5;
+  private static final double MAX_ROW_COUNT = 1e15;
+  private static final int VARIABLE_WIDTH_BYTES = 24;
+
+  private final ToDoubleFunction<LogicalNode> leafRowCounts;
+  private final Map<LogicalNode, Double> rowCounts = new HashMap<>();
+
+  /** {@code leafRowCounts} gives the row count of a scan or an exchange read. */
+  public RowEstimator(ToDoubleFunction<LogicalNode> leafRowCounts) {
+    this.leafRowCounts = leafRowCounts;
+  }
+
+  public double estimateRows(LogicalNode node) {
+    Double rowCount = rowCounts.get(node);
+    if (rowCount == null) {
+      rowCount = Math.min(MAX_ROW_COUNT, computeRows(node));
+      rowCounts.put(node, rowCount);
+    }
+    return rowCount;
+  }
+
+  /** Returns the size of one row of {@code node} in memory. */
+  public static int estimateRowBytes(LogicalNode node) {
+    int byteCount = 0;
+    for (TypeDescriptor type : node.getTypes()) {
+      byteCount +=
+          switch (TypeCodec.decodeType(type).getLayout()) {
+            case LONG -> Long.BYTES;
+            case INT128 -> 2 * Long.BYTES;
+            case BYTES -> VARIABLE_WIDTH_BYTES;
+          };
+    }
+    return Math.max(Long.BYTES, byteCount);
+  }
+
+  /** Returns the estimated fraction of rows that satisfy {@code condition}. */
+  public static double estimateSelectivity(Expression condition) {
+    List<Expression> arguments = Expressions.getArguments(condition);
+    return switch (condition.getCall().getFunctionName()) {
+      case "and" ->
+          arguments.stream()
+              .mapToDouble(RowEstimator::estimateSelectivity)
+              .reduce(1, (a, b) -> a * b);
+      case "or" ->
+          Math.min(1, arguments.stream().mapToDouble(RowEstimator::estimateSelectivity).sum());
+      case "not" -> Math.max(EQUALITY_SELECTIVITY, 1 - estimateSelectivity(arguments.getFirst()));
+      case "equal", "like", "is_null" -> EQUALITY_SELECTIVITY;
+      case "in" -> Math.min(DEFAULT_SELECTIVITY, EQUALITY_SELECTIVITY * (arguments.size() - 1));
+      case "not_equal", "is_not_null", "is_distinct_from" -> 1 - EQUALITY_SELECTIVITY;
+      default -> DEFAULT_SELECTIVITY;
+    };
+  }
+
+  private double computeRows(LogicalNode node) {
+    PlanNode operator = node.getOperator();
+    double inputRows = node.getInputs().isEmpty() ? 0 : estimateRows(node.getInput(0));
+    return switch (node.getKind()) {
+      case SCAN, EXCHANGE_READ -> leafRowCounts.applyAsDouble(node);
+      case VALUES -> operator.getValues().getRowsCount();
+      case PROJECT ->
+          operator.getProject().hasCondition()
+              ? inputRows * estimateSelectivity(operator.getProject().getCondition())
+              : inputRows;
+      case EXPAND -> inputRows * operator.getExpand().getProjectionsCount();
+      case UNION -> node.getInputs().stream().mapToDouble(this::estimateRows).sum();
+      case AGGREGATE -> {
+        AggregateNode aggregate = operator.getAggregate();
+        double fraction =
+            aggregate.getStep() == AggregateNode.Step.SINGLE
+                ? GROUPS_PER_ROW
+                : Math.sqrt(GROUPS_PER_ROW);
+        yield aggregate.getKeyColumnsCount() == 0 ? 1 : inputRows * fraction;
+      }
+      case JOIN -> estimateJoinRows(operator.getJoin(), inputRows, estimateRows(node.getInput(1)));
+      case SORT -> {
+        SortNode sort = operator.getSort();
+        yield sort.hasLimit() ? Math.min(inputRows, (double) sort.getLimit()) : inputRows;
+      }
+      default -> inputRows;
+    };
+  }
+
+  /** Assumes that the smaller input is unique on the keys. */
+  private static double estimateJoinRows(JoinNode join, double probeRows, double buildRows) {
+    if (!Joins.canSwapInputs(join.getType())) {
+      return probeRows;
+    }
+    return join.getProbeKeyColumnsCount() == 0
+        ? Math.max(1, probeRows) * Math.max(1, buildRows)
+        : Math.max(probeRows, buildRows);
+  }
+}

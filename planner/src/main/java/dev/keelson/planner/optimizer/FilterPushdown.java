@@ -1,0 +1,185 @@
+package dev.keelson.planner.optimizer;
+
+import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.logical.Joins;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.logical.LogicalPlan.Edge;
+import dev.keelson.planner.logical.Nodes;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.ProjectNode;
+import dev.keelson.protocol.plan.TopRankNode;
+import dev.keelson.protocol.plan.WindowNode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+
+/**
+ * Moves conjuncts toward the scans. A node with several consumers takes the conjuncts that all of
+ * them have. A bound on a rank turns its window into a top-rank operator.
+ */
+final class FilterPushdown {
+  /** Substitution through a chain of views can grow an expression exponentially. */
+  private static final int MAX_CONJUNCT_BYTES = 1 << 16;
+
+  private static final Set<String> RANK_FUNCTIONS = Set.of("row_number", "rank", "dense_rank");
+
+  /** The consumer at {@code edge} needs only the rows that satisfy deterministic conjuncts. */
+  private record Request(Edge edge, Set<Expression> conjuncts) {}
+
+  private final Map<LogicalNode, List<Request>> requests = new HashMap<>();
+
+  private FilterPushdown() {}
+
+  static void pushFilters(LogicalPlan plan) {
+    FilterPushdown pushdown = new FilterPushdown();
+    plan.listNodes().reversed().forEach(pushdown::visitNode);
+  }
+
+  private void visitNode(LogicalNode node) {
+    List<Request> nodeRequests = requests.getOrDefault(node, List.of());
+    List<Expression> common =
+        new ArrayList<>(nodeRequests.isEmpty() ? List.of() : nodeRequests.getFirst().conjuncts());
+    nodeRequests.forEach(request -> common.retainAll(request.conjuncts()));
+    List<Expression> remaining = pushConjuncts(node, common);
+    LogicalNode filtered = node.addFilter(remaining);
+    for (Request request : nodeRequests) {
+      common.forEach(request.conjuncts()::remove);
+      request.edge().setInput(filtered.addFilter(List.copyOf(request.conjuncts())));
+    }
+  }
+
+  private void requestConjuncts(LogicalNode consumer, int inputIndex, List<Expression> conjuncts) {
+    requests
+        .computeIfAbsent(consumer.getInput(inputIndex), _ -> new ArrayList<>())
+        .add(new Request(new Edge(consumer, inputIndex), new LinkedHashSet<>(conjuncts)));
+  }
+
+  /** Passes conjuncts to the inputs of {@code node}, and returns those that it cannot pass. */
+  private List<Expression> pushConjuncts(LogicalNode node, List<Expression> conjuncts) {
+    PlanNode operator = node.getOperator();
+    return switch (node.getKind()) {
+      case PROJECT -> pushThroughProject(node, conjuncts);
+      case JOIN -> {
+        JoinConjuncts join = new JoinConjuncts(node, conjuncts);
+        node.replaceWith(
+            Joins.createJoin(join.buildOperator(), node.getInput(0), node.getInput(1)));
+        requestConjuncts(node, 0, join.getInputConjuncts(0));
+        requestConjuncts(node, 1, join.getInputConjuncts(1));
+        yield join.getRemainingConjuncts();
+      }
+      case AGGREGATE -> {
+        List<Integer> keys = operator.getAggregate().getKeyColumnsList();
+        yield pushOnKeys(node, conjuncts, Nodes.listRange(0, keys.size()), keys);
+      }
+      case WINDOW -> {
+        List<Integer> keys = operator.getWindow().getPartitionColumnsList();
+        yield convertToTopRank(node, pushOnKeys(node, conjuncts, keys, keys));
+      }
+      case TOP_RANK -> {
+        List<Integer> keys = operator.getTopRank().getPartitionColumnsList();
+        yield pushOnKeys(node, conjuncts, keys, keys);
+      }
+      default -> {
+        boolean isUnion = operator.hasUnion();
+        for (int inputIndex = 0; inputIndex < node.getInputs().size(); inputIndex++) {
+          requestConjuncts(node, inputIndex, isUnion ? conjuncts : List.of());
+        }
+        yield isUnion ? List.of() : conjuncts;
+      }
+    };
+  }
+
+  private List<Expression> pushThroughProject(LogicalNode node, List<Expression> conjuncts) {
+    ProjectNode project = node.getOperator().getProject();
+    List<Expression> pushed = new ArrayList<>();
+    List<Expression> retained = new ArrayList<>();
+    for (Expression conjunct : Nodes.listConjuncts(project)) {
+      (Expressions.isDeterministic(conjunct) ? pushed : retained).add(conjunct);
+    }
+    List<Expression> remaining = new ArrayList<>();
+    for (Expression conjunct : conjuncts) {
+      Expression substituted = Expressions.substituteColumns(conjunct, project::getProjections);
+      if (Expressions.isDeterministic(substituted)
+          && substituted.getSerializedSize() <= MAX_CONJUNCT_BYTES + conjunct.getSerializedSize()) {
+        pushed.addAll(Expressions.splitConjuncts(substituted));
+      } else {
+        remaining.add(conjunct);
+      }
+    }
+    node.replaceWith(node.getInput(0).addProject(retained, project.getProjectionsList()));
+    requestConjuncts(node, 0, pushed);
+    return remaining;
+  }
+
+  /** Pushes the conjuncts that keep or drop whole groups. */
+  private List<Expression> pushOnKeys(
+      LogicalNode node,
+      List<Expression> conjuncts,
+      List<Integer> outputKeys,
+      List<Integer> inputKeys) {
+    List<Expression> pushed = new ArrayList<>();
+    List<Expression> remaining = new ArrayList<>();
+    for (Expression conjunct : conjuncts) {
+      if (!outputKeys.isEmpty()
+          && Expressions.findColumns(conjunct).stream().allMatch(outputKeys::contains)) {
+        pushed.add(
+            Expressions.remapColumns(
+                conjunct, column -> inputKeys.get(outputKeys.indexOf(column))));
+      } else {
+        remaining.add(conjunct);
+      }
+    }
+    requestConjuncts(node, 0, pushed);
+    return remaining;
+  }
+
+  private static List<Expression> convertToTopRank(LogicalNode node, List<Expression> conjuncts) {
+    WindowNode window = node.getOperator().getWindow();
+    String function = window.getCalls(0).getFunction().getFunctionName();
+    if (window.getCallsCount() > 1 || !RANK_FUNCTIONS.contains(function)) {
+      return conjuncts;
+    }
+    Expression rank = node.getColumn(node.getColumnCount() - 1);
+    for (Expression conjunct : conjuncts) {
+      OptionalLong limit = findUpperBound(conjunct, rank);
+      if (limit.isPresent() && limit.getAsLong() >= 1) {
+        TopRankNode.Builder topRank =
+            TopRankNode.newBuilder()
+                .addAllPartitionColumns(window.getPartitionColumnsList())
+                .addAllOrder(window.getOrderList())
+                .setFunction(TopRankNode.Function.valueOf(function.toUpperCase(Locale.ROOT)))
+                .setLimit(limit.getAsLong());
+        node.setOperator(node.getOperator().toBuilder().setTopRank(topRank));
+        boolean isImplied = limit.getAsLong() == 1 || !Expressions.isCall(conjunct, "equal");
+        return conjuncts.stream().filter(term -> !isImplied || !term.equals(conjunct)).toList();
+      }
+    }
+    return conjuncts;
+  }
+
+  private static OptionalLong findUpperBound(Expression conjunct, Expression rank) {
+    List<Expression> arguments = Expressions.getArguments(conjunct);
+    int rankIndex = arguments.indexOf(rank);
+    if (arguments.size() != 2
+        || rankIndex < 0
+        || !arguments.get(1 - rankIndex).getLiteral().hasLongValue()) {
+      return OptionalLong.empty();
+    }
+    long bound = arguments.get(1 - rankIndex).getLiteral().getLongValue();
+    String comparison = rankIndex == 0 ? "less" : "greater";
+    if (Expressions.isCall(conjunct, comparison)) {
+      return OptionalLong.of(Math.max(bound, 1) - 1);
+    }
+    return Expressions.isCall(conjunct, "equal")
+            || Expressions.isCall(conjunct, comparison + "_or_equal")
+        ? OptionalLong.of(bound)
+        : OptionalLong.empty();
+  }
+}

@@ -1,0 +1,81 @@
+package dev.keelson.planner.optimizer;
+
+import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.logical.Joins;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.Nodes;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.JoinNode;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntUnaryOperator;
+
+/** Turns the equalities between a join's inputs into hash keys. */
+final class JoinKeys {
+  /** Two deterministic expressions that a conjunct requires to be equal. */
+  record Equality(Expression left, Expression right, boolean matchesNulls) {
+    static Optional<Equality> parseConjunct(Expression conjunct) {
+      boolean isNegated = Expressions.isCall(conjunct, "not");
+      Expression call = isNegated ? Expressions.getArguments(conjunct).getFirst() : conjunct;
+      List<Expression> operands = Expressions.getArguments(call);
+      return Expressions.isCall(call, isNegated ? "is_distinct_from" : "equal")
+              && Expressions.isDeterministic(call)
+          ? Optional.of(new Equality(operands.getFirst(), operands.getLast(), isNegated))
+          : Optional.empty();
+    }
+
+    Equality swapOperands() {
+      return new Equality(right, left, matchesNulls);
+    }
+  }
+
+  private JoinKeys() {}
+
+  static void extractKeys(LogicalNode node) {
+    LogicalNode probe = node.getInput(0);
+    LogicalNode build = node.getInput(1);
+    int probeCount = probe.getColumnCount();
+    List<Expression> probeColumns = probe.getColumns();
+    List<Expression> buildColumns = build.getColumns();
+    JoinNode original = node.getOperator().getJoin();
+    JoinNode.Builder join = JoinNode.newBuilder().setType(original.getType());
+    List<Expression> residual = new ArrayList<>();
+    for (Expression conjunct : Joins.listConjuncts(node)) {
+      Optional<Equality> parsed = Equality.parseConjunct(conjunct);
+      Optional<Equality> key =
+          parsed
+              .filter(equality -> isKey(equality, probeCount))
+              .or(() -> parsed.map(Equality::swapOperands).filter(pair -> isKey(pair, probeCount)));
+      if (key.isEmpty()) {
+        residual.add(conjunct);
+        continue;
+      }
+      Expression buildKey =
+          Expressions.remapColumns(key.get().right(), column -> column - probeCount);
+      join.addProbeKeyColumns(Nodes.findOrAdd(probeColumns, key.get().left()))
+          .addBuildKeyColumns(Nodes.findOrAdd(buildColumns, buildKey))
+          .addNullsMatch(key.get().matchesNulls());
+    }
+    IntUnaryOperator shift =
+        column -> column < probeCount ? column : column - probeCount + probeColumns.size();
+    original
+        .getOutputColumnsList()
+        .forEach(column -> join.addOutputColumns(shift.applyAsInt(column)));
+    if (!residual.isEmpty()) {
+      join.setResidualCondition(
+          Expressions.remapColumns(Expressions.combineConjuncts(residual), shift));
+    }
+    node.replaceWith(
+        Joins.createJoin(join, probe.addProject(probeColumns), build.addProject(buildColumns)));
+  }
+
+  private static boolean isKey(Equality equality, int probeColumnCount) {
+    BitSet left = Expressions.findColumns(equality.left());
+    BitSet right = Expressions.findColumns(equality.right());
+    return !left.isEmpty()
+        && left.length() <= probeColumnCount
+        && right.nextSetBit(0) >= probeColumnCount;
+  }
+}

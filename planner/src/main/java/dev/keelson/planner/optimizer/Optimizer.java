@@ -1,0 +1,90 @@
+package dev.keelson.planner.optimizer;
+
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.logical.Nodes;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.SortKey;
+import dev.keelson.protocol.plan.SortNode;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The rewrites that do not depend on measured sizes. Scan and root nodes keep their identity. */
+public final class Optimizer {
+  private Optimizer() {}
+
+  /** Brings each scan to the columns and the condition with which its splits can be listed. */
+  public static void simplifyPlan(LogicalPlan plan) {
+    removeUnobservableSorts(plan);
+    FilterPushdown.pushFilters(plan);
+    narrowPlan(plan);
+  }
+
+  /** Makes a simplified plan executable. */
+  public static void finishPlan(LogicalPlan plan) {
+    for (LogicalNode node : plan.listNodes()) {
+      if (node.getOperator().hasJoin()) {
+        JoinKeys.extractKeys(node);
+      }
+    }
+    narrowPlan(plan);
+    plan.listNodes().forEach(Optimizer::addTieBreakers);
+  }
+
+  private static void narrowPlan(LogicalPlan plan) {
+    ColumnPruning.pruneColumns(plan);
+    ProjectMerging.mergeProjects(plan);
+  }
+
+  /** Only the client can observe an order, and only through projections. */
+  private static void removeUnobservableSorts(LogicalPlan plan) {
+    Set<LogicalNode> observableNodes = new HashSet<>();
+    for (LogicalNode node : plan.listNodes().reversed()) {
+      PlanNode operator = node.getOperator();
+      boolean isObservable = observableNodes.contains(node);
+      if (operator.hasResult() || (isObservable && operator.hasProject())) {
+        observableNodes.add(node.getInput(0));
+      }
+      SortNode sort = operator.getSort();
+      if (operator.hasSort() && !isObservable && !sort.hasLimit() && sort.getOffset() == 0) {
+        node.replaceWith(node.getInput(0).addProject(List.of(), node.getColumns()));
+      }
+    }
+  }
+
+  /** Makes each order total, so that no result depends on the order in which rows arrive. */
+  private static void addTieBreakers(LogicalNode node) {
+    PlanNode.Builder operator = node.getOperator().toBuilder();
+    switch (node.getKind()) {
+      case SORT -> {
+        var sort = operator.getSortBuilder();
+        sort.addAllKeys(listOtherColumns(node, List.of(), sort.getKeysList()));
+      }
+      case WINDOW -> {
+        var window = operator.getWindowBuilder();
+        window.addAllTieBreakers(
+            listOtherColumns(node, window.getPartitionColumnsList(), window.getOrderList()));
+      }
+      case TOP_RANK -> {
+        var topRank = operator.getTopRankBuilder();
+        topRank.addAllTieBreakers(
+            listOtherColumns(node, topRank.getPartitionColumnsList(), topRank.getOrderList()));
+      }
+      default -> {
+        return;
+      }
+    }
+    node.setOperator(operator);
+  }
+
+  private static List<SortKey> listOtherColumns(
+      LogicalNode node, List<Integer> partitionColumns, List<SortKey> order) {
+    Set<Integer> usedColumns = new HashSet<>(partitionColumns);
+    order.forEach(key -> usedColumns.add(key.getColumnIndex()));
+    return Nodes.listRange(0, node.getInput(0).getColumnCount()).stream()
+        .filter(column -> !usedColumns.contains(column))
+        .map(column -> SortKey.newBuilder().setColumnIndex(column).build())
+        .toList();
+  }
+}

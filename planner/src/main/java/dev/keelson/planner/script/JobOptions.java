@@ -1,0 +1,77 @@
+package dev.keelson.planner.script;
+
+import dev.keelson.columnar.Durations;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/** The options that SET and {@code -D} accept. Their readers can rely on valid values. */
+public final class JobOptions {
+  public static final String SHUFFLE_PARTITIONS = "batch.shuffle.partitions";
+  public static final String BROADCAST_MAX_ROWS = "batch.join.broadcast.max-rows";
+
+  /** Table options that a WATERMARK clause sets. */
+  public static final String WATERMARK_COLUMN = "watermark.column";
+
+  public static final String WATERMARK_DELAY_MICROS = "watermark.delay-micros";
+
+  private record Rule(String expectation, Predicate<String> isValid) {}
+
+  private static final Rule POSITIVE_DURATION =
+      new Rule(
+          Durations.SYNTAX + ", above 0",
+          value -> Durations.parseDuration(value).filter(time -> !time.isZero()).isPresent());
+
+  private static final Map<String, Rule> RULES =
+      Map.ofEntries(
+          Map.entry(
+              "job.name", new Rule("1 to 200 characters", value -> value.matches(".{1,200}"))),
+          Map.entry("job.weight", requireInteger(1, 1000)),
+          Map.entry(SHUFFLE_PARTITIONS, requireInteger(1, 100_000)),
+          Map.entry(BROADCAST_MAX_ROWS, requireInteger(0, Integer.MAX_VALUE)),
+          Map.entry("batch.lineage-checkpoint.mode", requireChoice("storage", "replica", "off")),
+          Map.entry(
+              "batch.lineage-checkpoint.min-recomputation-seconds",
+              new Rule("a number of at least 0", value -> value.matches("\\d{1,9}(\\.\\d+)?"))),
+          Map.entry("batch.task.timeout", POSITIVE_DURATION),
+          Map.entry("execution.checkpointing.interval", POSITIVE_DURATION));
+
+  private JobOptions() {}
+
+  private static Rule requireInteger(long min, long max) {
+    return new Rule(
+        "an integer from %d to %d".formatted(min, max),
+        value ->
+            value.matches("[0-9]{1,18}")
+                && Long.parseLong(value) >= min
+                && Long.parseLong(value) <= max);
+  }
+
+  private static Rule requireChoice(String... choices) {
+    return new Rule("one of " + List.of(choices), List.of(choices)::contains);
+  }
+
+  public static boolean isOption(String key) {
+    return RULES.containsKey(key);
+  }
+
+  /** Returns {@code value}, or throws if {@code key} is no option or does not accept it. */
+  public static String validateOption(String key, String value) {
+    Rule rule = RULES.get(key);
+    if (rule == null) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_OPTION,
+          "Option '%s' is unknown; expected one of %s"
+              .formatted(key, new TreeSet<>(RULES.keySet())));
+    }
+    if (!rule.isValid().test(value)) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_OPTION,
+          "Option '%s' is '%s'; expected %s".formatted(key, value, rule.expectation()));
+    }
+    return value;
+  }
+}

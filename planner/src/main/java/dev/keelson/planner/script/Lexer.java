@@ -1,0 +1,149 @@
+package dev.keelson.planner.script;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.planner.SqlException;
+import dev.keelson.planner.script.Token.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Splits a script into tokens, and replaces {@code ${key}} in its string literals. */
+final class Lexer {
+  private static final Pattern VARIABLE = Pattern.compile("\\$\\{(?!env:)([\\w.-]+)}");
+  private static final char BYTE_ORDER_MARK = '\uFEFF';
+  private static final int MAX_NESTING_DEPTH = 200;
+
+  private final String script;
+  private final Function<String, Optional<String>> variables;
+  private int offset;
+  private int line = 1;
+  private int column = 1;
+  private int nestingDepth;
+
+  private Lexer(String script, Function<String, Optional<String>> variables) {
+    this.script = script;
+    this.variables = variables;
+    this.offset = !script.isEmpty() && script.charAt(0) == BYTE_ORDER_MARK ? 1 : 0;
+  }
+
+  /** Returns the tokens of {@code script}. The last has the kind END. */
+  static List<Token> readTokens(String script, Function<String, Optional<String>> variables) {
+    Lexer lexer = new Lexer(script, variables);
+    List<Token> tokens = new ArrayList<>();
+    while (lexer.offset < script.length()) {
+      tokens.add(lexer.readToken());
+    }
+    tokens.add(new Token(Kind.END, "", "", lexer.line, lexer.column));
+    return tokens;
+  }
+
+  private Token readToken() {
+    char first = script.charAt(offset);
+    if (first == '\'' || first == '"' || first == '`') {
+      return readQuoted(first);
+    }
+    if (script.startsWith("--", offset)) {
+      int end = offset;
+      while (end < script.length() && script.charAt(end) != '\n' && script.charAt(end) != '\r') {
+        end++;
+      }
+      return consumeTrivia(end);
+    }
+    if (script.startsWith("/*", offset)) {
+      int end = script.indexOf("*/", offset + 2);
+      if (end < 0) {
+        throw createError(ErrorCode.SYNTAX_ERROR, "The comment has no closing */");
+      }
+      return consumeTrivia(end + 2);
+    }
+    int end = offset + 1;
+    if (Character.isWhitespace(first)) {
+      while (end < script.length() && Character.isWhitespace(script.charAt(end))) {
+        end++;
+      }
+      return consumeTrivia(end);
+    }
+    while (isWordPart(first) && end < script.length() && isWordPart(script.charAt(end))) {
+      end++;
+    }
+    nestingDepth += first == '(' ? 1 : first == ')' ? -1 : 0;
+    if (nestingDepth > MAX_NESTING_DEPTH) {
+      throw createError(
+          ErrorCode.LIMIT_EXCEEDED,
+          "Parentheses are nested more than %d deep".formatted(MAX_NESTING_DEPTH));
+    }
+    String text = script.substring(offset, end);
+    return consumeToken(isWordPart(first) ? Kind.WORD : Kind.SYMBOL, text, text, end);
+  }
+
+  private static boolean isWordPart(char character) {
+    return Character.isLetterOrDigit(character) || character == '_' || character == '$';
+  }
+
+  private Token readQuoted(char quote) {
+    int end = offset;
+    do {
+      end = script.indexOf(quote, end + 1) + 1;
+      if (end == 0) {
+        throw createError(ErrorCode.SYNTAX_ERROR, "The opening " + quote + " is never closed");
+      }
+    } while (end < script.length() && script.charAt(end) == quote);
+    String delimiter = String.valueOf(quote);
+    String value = script.substring(offset + 1, end - 1).replace(delimiter.repeat(2), delimiter);
+    if (quote != '\'') {
+      return consumeToken(Kind.QUOTED_IDENTIFIER, value, addQuotes(value, "\""), end);
+    }
+    String resolvedValue = replaceVariables(value);
+    return consumeToken(Kind.STRING, resolvedValue, addQuotes(resolvedValue, "'"), end);
+  }
+
+  private static String addQuotes(String value, String quote) {
+    return quote + value.replace(quote, quote + quote) + quote;
+  }
+
+  private String replaceVariables(String value) {
+    return VARIABLE
+        .matcher(value)
+        .replaceAll(match -> Matcher.quoteReplacement(getVariable(match.group(1))));
+  }
+
+  private String getVariable(String key) {
+    return variables
+        .apply(key)
+        .orElseThrow(
+            () ->
+                createError(
+                    ErrorCode.INVALID_OPTION,
+                    "${%s} has no value; pass -D %s=VALUE".formatted(key, key)));
+  }
+
+  /** Blanks a comment, so that the query parser sees neither hints nor other positions. */
+  private Token consumeTrivia(int end) {
+    char[] text = script.substring(offset, end).toCharArray();
+    for (int index = 0; index < text.length; index++) {
+      text[index] = text[index] == '\n' || text[index] == '\r' ? text[index] : ' ';
+    }
+    return consumeToken(Kind.TRIVIA, "", new String(text), end);
+  }
+
+  private Token consumeToken(Kind kind, String value, String sqlText, int end) {
+    Token token = new Token(kind, value, sqlText, line, column);
+    for (; offset < end; offset++) {
+      char character = script.charAt(offset);
+      if (character == '\n' || (character == '\r' && !script.startsWith("\n", offset + 1))) {
+        line++;
+        column = 1;
+      } else {
+        column++;
+      }
+    }
+    return token;
+  }
+
+  private SqlException createError(ErrorCode errorCode, String reason) {
+    return new SqlException(errorCode, line, column, reason, null);
+  }
+}

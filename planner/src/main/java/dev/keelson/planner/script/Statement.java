@@ -1,0 +1,54 @@
+package dev.keelson.planner.script;
+
+import dev.keelson.protocol.plan.TableDefinition;
+import java.util.List;
+
+/** A statement of a script. Queries are not yet parsed. */
+public sealed interface Statement {
+  /** Returns the token at which errors about the statement as a whole are reported. */
+  Token subject();
+
+  /** What a CREATE statement does if its name is already defined. */
+  enum ConflictPolicy {
+    FAIL,
+    REPLACE,
+    IGNORE
+  }
+
+  /** {@code SET 'subject' = 'value'}. */
+  record SetOption(Token subject, String value) implements Statement {}
+
+  /** {@code CREATE TABLE}, which declares a table for this script and changes no data. */
+  record CreateTable(Token subject, ConflictPolicy conflictPolicy, TableDefinition table)
+      implements Statement {}
+
+  /** {@code CREATE [OR REPLACE] TABLE ... AS}. */
+  record CreateTableAs(CreateTable declaration, QueryText query) implements Statement {
+    @Override
+    public Token subject() {
+      return declaration.subject();
+    }
+  }
+
+  /** {@code CREATE VIEW}. Without {@code columnNames}, the query names the columns. */
+  record CreateView(
+      Token subject, ConflictPolicy conflictPolicy, List<Token> columnNames, QueryText query)
+      implements Statement {}
+
+  /** {@code INSERT INTO} or {@code INSERT OVERWRITE}. */
+  record Insert(Token subject, boolean isOverwrite, List<Token> columnNames, QueryText query)
+      implements Statement {}
+
+  /** A query whose rows go to the client. */
+  record Select(Token subject, QueryText query) implements Statement {}
+
+  /** {@code EXPLAIN}, of a statement that has a query. */
+  record Explain(Token subject, Statement statement) implements Statement {}
+
+  /** {@code ADD JAR 'subject'}. */
+  record AddJar(Token subject) implements Statement {}
+
+  /** {@code CREATE FUNCTION subject AS 'className'}. */
+  record CreateFunction(Token subject, ConflictPolicy conflictPolicy, String className)
+      implements Statement {}
+}

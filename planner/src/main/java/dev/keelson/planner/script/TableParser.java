@@ -1,0 +1,250 @@
+package dev.keelson.planner.script;
+
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.TypeKind;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.TableDefinition;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+
+/** Parses what follows the name in {@code CREATE TABLE}: columns, constraints and options. */
+final class TableParser {
+  private static final int MAX_TYPE_DEPTH = 32;
+  private static final int DEFAULT_DECIMAL_PRECISION = 10;
+  private static final Map<String, Duration> INTERVAL_UNITS =
+      Map.of(
+          "SECOND", Duration.ofSeconds(1),
+          "MINUTE", Duration.ofMinutes(1),
+          "HOUR", Duration.ofHours(1),
+          "DAY", Duration.ofDays(1));
+
+  private final TokenCursor cursor;
+  private final TableDefinition.Builder table = TableDefinition.newBuilder();
+  private final List<Field> columns = new ArrayList<>();
+  private List<Token> primaryKey = List.of();
+  private Optional<Token> watermarkColumn = Optional.empty();
+
+  TableParser(TokenCursor cursor) {
+    this.cursor = cursor;
+  }
+
+  TableDefinition parseTable(Token name) {
+    if (cursor.accept("(")) {
+      do {
+        parseElement();
+      } while (cursor.accept(","));
+      cursor.expect(")");
+    }
+    skipComment();
+    if (cursor.accept("PARTITIONED", "BY")) {
+      table.addAllPartitionColumns(resolveColumns(readColumnNames()));
+    }
+    watermarkColumn.ifPresent(
+        column -> table.putOptions(JobOptions.WATERMARK_COLUMN, resolveColumn(column)));
+    cursor.expect("WITH", "(");
+    do {
+      parseOption();
+    } while (cursor.accept(","));
+    cursor.expect(")");
+    return table
+        .setName(name.value())
+        .addAllColumns(TypeCodec.encodeFields(columns))
+        .addAllPrimaryKey(resolveColumns(primaryKey))
+        .build();
+  }
+
+  private void parseOption() {
+    Token key = cursor.readString();
+    cursor.expect("=");
+    if (table.containsOptions(key.value())) {
+      throw key.createError(
+          ErrorCode.INVALID_OPTION, "Option '%s' is set twice".formatted(key.value()));
+    }
+    table.putOptions(key.value(), cursor.readString().value());
+  }
+
+  private void parseElement() {
+    if (cursor.accept("CONSTRAINT")) {
+      cursor.readIdentifier();
+    }
+    if (cursor.accept("PRIMARY", "KEY")) {
+      setPrimaryKey(readColumnNames());
+    } else if (cursor.accept("WATERMARK", "FOR")) {
+      parseWatermark();
+    } else {
+      Token name = cursor.readIdentifier();
+      if (findColumn(name).isPresent()) {
+        throw name.createError(
+            ErrorCode.INVALID_SQL, "Column %s is declared twice".formatted(name.value()));
+      }
+      columns.add(new Field(name.value(), parseType(0)));
+      if (cursor.accept("PRIMARY", "KEY")) {
+        setPrimaryKey(List.of(name));
+      }
+      skipComment();
+    }
+  }
+
+  private void setPrimaryKey(List<Token> columnNames) {
+    if (!primaryKey.isEmpty()) {
+      throw columnNames
+          .getFirst()
+          .createError(ErrorCode.INVALID_SQL, "The table already has a primary key");
+    }
+    primaryKey = columnNames;
+    cursor.accept("NOT", "ENFORCED");
+  }
+
+  private void parseWatermark() {
+    Token column = cursor.readIdentifier();
+    cursor.expect("AS");
+    Token operand = cursor.readIdentifier();
+    if (watermarkColumn.isPresent() || !operand.value().equalsIgnoreCase(column.value())) {
+      throw operand.createError(
+          ErrorCode.UNSUPPORTED,
+          "Expected one watermark, of the form WATERMARK FOR c AS c - INTERVAL 'n' unit");
+    }
+    watermarkColumn = Optional.of(column);
+    long delayMicros = cursor.accept("-") ? parseIntervalMicros() : 0;
+    table.putOptions(JobOptions.WATERMARK_DELAY_MICROS, Long.toString(delayMicros));
+  }
+
+  private long parseIntervalMicros() {
+    cursor.expect("INTERVAL");
+    Token count = cursor.readString();
+    if (!count.value().matches("\\d{1,6}(\\.\\d{1,6})?")) {
+      throw count.createError(
+          ErrorCode.SYNTAX_ERROR,
+          "The interval is '%s'; expected a number from 0 to 999999".formatted(count.value()));
+    }
+    for (Map.Entry<String, Duration> unit : INTERVAL_UNITS.entrySet()) {
+      if (cursor.accept(unit.getKey()) || cursor.accept(unit.getKey() + "S")) {
+        return Math.round(Double.parseDouble(count.value()) * unit.getValue().toNanos() / 1000);
+      }
+    }
+    throw cursor.createSyntaxError("SECOND, MINUTE, HOUR or DAY");
+  }
+
+  private DataType parseType(int depth) {
+    Token name = cursor.readIdentifier();
+    if (depth > MAX_TYPE_DEPTH) {
+      throw name.createError(
+          ErrorCode.LIMIT_EXCEEDED, "Types are nested more than %d deep".formatted(MAX_TYPE_DEPTH));
+    }
+    DataType type =
+        switch (name.value().toUpperCase(Locale.ROOT)) {
+          case "BOOLEAN" -> DataType.BOOLEAN;
+          case "TINYINT" -> DataType.TINYINT;
+          case "SMALLINT" -> DataType.SMALLINT;
+          case "INT", "INTEGER" -> DataType.INTEGER;
+          case "BIGINT" -> DataType.BIGINT;
+          case "REAL", "FLOAT" -> DataType.REAL;
+          case "DOUBLE" -> {
+            cursor.accept("PRECISION");
+            yield DataType.DOUBLE;
+          }
+          case "DECIMAL", "DEC", "NUMERIC" -> parseDecimal(name);
+          case "STRING", "TEXT", "VARCHAR", "CHAR" -> skipLength(DataType.VARCHAR);
+          case "BYTES", "VARBINARY", "BINARY" -> skipLength(DataType.VARBINARY);
+          case "DATE" -> DataType.DATE;
+          case "TIME" -> skipLength(DataType.TIME);
+          case "TIMESTAMP" -> parseTimeZone(skipLength(DataType.TIMESTAMP));
+          case "TIMESTAMP_LTZ", "TIMESTAMPTZ" -> skipLength(DataType.TIMESTAMP_TZ);
+          case "ARRAY" -> parseCollection(TypeKind.ARRAY, List.of("element"), depth);
+          case "MAP" -> parseCollection(TypeKind.MAP, List.of("key", "value"), depth);
+          case "ROW" -> parseRow(depth);
+          default ->
+              throw name.createError(
+                  ErrorCode.UNSUPPORTED, "Type %s is not supported".formatted(name.value()));
+        };
+    if (!cursor.accept("NOT", "NULL")) {
+      cursor.accept("NULL");
+    }
+    return type;
+  }
+
+  private DataType parseDecimal(Token name) {
+    List<Integer> parameters =
+        cursor.isAt("(")
+            ? cursor.readList("(", cursor::readInteger, ")")
+            : List.of(DEFAULT_DECIMAL_PRECISION);
+    if (parameters.size() > 2) {
+      throw name.createError(ErrorCode.SYNTAX_ERROR, "Expected DECIMAL(precision, scale)");
+    }
+    return name.reportErrors(
+        () ->
+            DataType.ofDecimal(
+                parameters.getFirst(), parameters.size() == 2 ? parameters.getLast() : 0));
+  }
+
+  private DataType skipLength(DataType type) {
+    if (cursor.accept("(")) {
+      cursor.readInteger();
+      cursor.expect(")");
+    }
+    return type;
+  }
+
+  private DataType parseTimeZone(DataType type) {
+    cursor.accept("WITHOUT", "TIME", "ZONE");
+    return cursor.accept("WITH", "LOCAL", "TIME", "ZONE") || cursor.accept("WITH", "TIME", "ZONE")
+        ? DataType.TIMESTAMP_TZ
+        : type;
+  }
+
+  private DataType parseCollection(TypeKind kind, List<String> fieldNames, int depth) {
+    List<Field> fields = new ArrayList<>();
+    for (String fieldName : fieldNames) {
+      cursor.expect(fields.isEmpty() ? "<" : ",");
+      fields.add(new Field(fieldName, parseType(depth + 1)));
+    }
+    cursor.expect(">");
+    return new DataType(kind, 0, 0, fields);
+  }
+
+  private DataType parseRow(int depth) {
+    boolean hasParentheses = cursor.isAt("(");
+    List<Field> fields =
+        cursor.readList(
+            hasParentheses ? "(" : "<",
+            () -> new Field(cursor.readIdentifier().value(), parseType(depth + 1)),
+            hasParentheses ? ")" : ">");
+    return new DataType(TypeKind.ROW, 0, 0, fields);
+  }
+
+  private void skipComment() {
+    if (cursor.accept("COMMENT")) {
+      cursor.readString();
+    }
+  }
+
+  private List<Token> readColumnNames() {
+    return cursor.readList("(", cursor::readIdentifier, ")");
+  }
+
+  private List<String> resolveColumns(List<Token> names) {
+    return names.stream().map(this::resolveColumn).toList();
+  }
+
+  /** Returns the declared spelling of a column name, if the table declares columns. */
+  private String resolveColumn(Token name) {
+    if (columns.isEmpty()) {
+      return name.value();
+    }
+    return findColumn(name)
+        .orElseThrow(
+            () ->
+                name.createError(
+                    ErrorCode.INVALID_SQL, "The table has no column %s".formatted(name.value())));
+  }
+
+  private Optional<String> findColumn(Token name) {
+    return columns.stream().map(Field::name).filter(name.value()::equalsIgnoreCase).findFirst();
+  }
+}

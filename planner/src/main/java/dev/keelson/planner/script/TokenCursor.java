@@ -1,0 +1,131 @@
+package dev.keelson.planner.script;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.planner.SqlException;
+import dev.keelson.planner.script.Token.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** A position in a script's tokens, with the primitives of a recursive-descent parser. */
+final class TokenCursor {
+  private final List<Token> tokens;
+  private int index;
+
+  TokenCursor(List<Token> tokens) {
+    this.tokens = tokens;
+    skipTrivia();
+  }
+
+  Token peekToken() {
+    return tokens.get(index);
+  }
+
+  Token readToken() {
+    Token token = peekToken();
+    if (token.kind() != Kind.END) {
+      index++;
+      skipTrivia();
+    }
+    return token;
+  }
+
+  private void skipTrivia() {
+    while (peekToken().kind() == Kind.TRIVIA) {
+      index++;
+    }
+  }
+
+  boolean isAtStatementEnd() {
+    return peekToken().kind() == Kind.END || peekToken().matches(";");
+  }
+
+  /** Returns whether the next tokens are these keywords or symbols, without consuming them. */
+  boolean isAt(String... texts) {
+    int startIndex = index;
+    boolean isMatch = accept(texts);
+    index = startIndex;
+    return isMatch;
+  }
+
+  /** Consumes these keywords or symbols if all of them are next. */
+  boolean accept(String... texts) {
+    int startIndex = index;
+    for (String text : texts) {
+      if (!readToken().matches(text)) {
+        index = startIndex;
+        return false;
+      }
+    }
+    return true;
+  }
+
+  void expect(String... texts) {
+    for (String text : texts) {
+      if (!accept(text)) {
+        throw createSyntaxError(text);
+      }
+    }
+  }
+
+  Token readIdentifier() {
+    Token token = peekToken();
+    boolean isWord = token.kind() == Kind.WORD && !Character.isDigit(token.value().charAt(0));
+    boolean isQuoted = token.kind() == Kind.QUOTED_IDENTIFIER && !token.value().isEmpty();
+    if (!isWord && !isQuoted) {
+      throw createSyntaxError("an identifier");
+    }
+    return readToken();
+  }
+
+  Token readString() {
+    if (peekToken().kind() != Kind.STRING) {
+      throw createSyntaxError("a string in single quotes");
+    }
+    return readToken();
+  }
+
+  int readInteger() {
+    if (peekToken().kind() != Kind.WORD || !peekToken().value().matches("\\d{1,9}")) {
+      throw createSyntaxError("an integer");
+    }
+    return Integer.parseInt(readToken().value());
+  }
+
+  /** Reads one or more comma-separated elements between {@code opener} and {@code closer}. */
+  <T> List<T> readList(String opener, Supplier<T> elementReader, String closer) {
+    expect(opener);
+    List<T> elements = new ArrayList<>();
+    do {
+      elements.add(elementReader.get());
+    } while (accept(","));
+    expect(closer);
+    return elements;
+  }
+
+  /** Consumes the rest of the statement as a query. */
+  QueryText readQuery() {
+    if (isAtStatementEnd()) {
+      throw createSyntaxError("a query");
+    }
+    Token start = peekToken();
+    StringBuilder text = new StringBuilder();
+    for (; !isAtStatementEnd(); index++) {
+      text.append(peekToken().sqlText());
+    }
+    return new QueryText(text.toString().stripTrailing(), start.line(), start.column());
+  }
+
+  /** Does not quote a string, which may be a password. */
+  SqlException createSyntaxError(String expectation) {
+    Token token = peekToken();
+    String found =
+        switch (token.kind()) {
+          case END -> "the end of the script";
+          case STRING -> "a string";
+          default -> token.sqlText();
+        };
+    return token.createError(
+        ErrorCode.SYNTAX_ERROR, "Found %s; expected %s".formatted(found, expectation));
+  }
+}

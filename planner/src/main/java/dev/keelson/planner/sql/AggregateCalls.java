@@ -1,0 +1,59 @@
+package dev.keelson.planner.sql;
+
+import dev.keelson.execution.aggregation.AggregateFunctions;
+import dev.keelson.planner.expression.TypeMapping;
+import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.logical.Nodes;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.AggregateCall;
+import dev.keelson.protocol.plan.Expression;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.sql.SqlAggFunction;
+
+/** Maps Calcite's aggregate and window functions to the engine's. */
+final class AggregateCalls {
+  private static final Map<String, String> ALIASES =
+      Map.of(
+          "every", "bool_and",
+          "some", "bool_or",
+          "listagg", "string_agg",
+          "approx_count_distinct", "count",
+          "stddev", "stddev_samp",
+          "variance", "var_samp");
+  private static final Set<String> WINDOW_FUNCTIONS =
+      Set.of(
+          "row_number",
+          "rank",
+          "dense_rank",
+          "percent_rank",
+          "cume_dist",
+          "ntile",
+          "lag",
+          "lead",
+          "first_value",
+          "last_value",
+          "nth_value");
+
+  private AggregateCalls() {}
+
+  /** Returns a call on {@code argumentColumns}, or throws if the engine lacks the function. */
+  static AggregateCall createCall(
+      SqlAggFunction function,
+      RelDataType resultType,
+      List<Expression> argumentColumns,
+      boolean isOverWindow) {
+    String sqlName = function.getName().toLowerCase(Locale.ROOT);
+    String name = ALIASES.getOrDefault(sqlName, sqlName);
+    var argumentTypes = TypeCodec.decodeTypes(Expressions.getTypes(argumentColumns));
+    if (!(isOverWindow && WINDOW_FUNCTIONS.contains(name))
+        && !AggregateFunctions.isSupported(name, argumentTypes)) {
+      throw RelTranslator.createUnsupportedError(
+          "The aggregate function %s of %s".formatted(sqlName, argumentTypes));
+    }
+    return Nodes.createAggregateCall(name, TypeMapping.toDescriptor(resultType), argumentColumns);
+  }
+}

@@ -1,0 +1,203 @@
+package dev.keelson.planner.sql;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.planner.expression.TypeMapping;
+import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.logical.Joins;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.Nodes;
+import dev.keelson.protocol.plan.AggregateCall;
+import dev.keelson.protocol.plan.ExpandNode;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.JoinNode;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.ProjectNode;
+import dev.keelson.protocol.plan.TypeDescriptor;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.calcite.rel.core.Aggregate;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.util.ImmutableBitSet;
+
+/** Translates one GROUP BY, with its grouping sets. */
+final class AggregateTranslator {
+  private static final int MAX_GROUPING_SET_COUNT = 4096;
+
+  private final Aggregate aggregate;
+  private final Domain domain;
+  private final LogicalNode input;
+  private final List<Integer> keyColumns;
+  private final List<AggregateCall> calls = new ArrayList<>();
+
+  AggregateTranslator(RelTranslator translator, Aggregate aggregate, Domain domain) {
+    this.aggregate = aggregate;
+    this.domain = domain;
+    this.input = translator.translateRelation(aggregate.getInput(), domain);
+    this.keyColumns = aggregate.getGroupSet().asList();
+    for (var call : aggregate.getAggCallList()) {
+      if (!isGroupingCall(call)) {
+        calls.add(
+            translator
+                .getExpressions()
+                .reportErrors(call.getParserPosition(), () -> translateCall(call)));
+      }
+    }
+  }
+
+  /** An empty grouping set is a separate aggregation, because it has a row for empty input. */
+  LogicalNode translate() {
+    if (aggregate.getGroupSets().size() > MAX_GROUPING_SET_COUNT) {
+      throw new KeelsonException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The query has %d grouping sets; expected at most %d"
+              .formatted(aggregate.getGroupSets().size(), MAX_GROUPING_SET_COUNT));
+    }
+    List<LogicalNode> branches = new ArrayList<>();
+    List<ImmutableBitSet> sets = new ArrayList<>();
+    for (ImmutableBitSet set : aggregate.getGroupSets()) {
+      if (set.isEmpty()) {
+        branches.add(aggregateAllRows());
+      } else {
+        sets.add(set);
+      }
+    }
+    if (!sets.isEmpty()) {
+      branches.add(aggregateGroups(sets));
+    }
+    return Nodes.createUnion(branches);
+  }
+
+  private static boolean isGroupingCall(org.apache.calcite.rel.core.AggregateCall call) {
+    return call.getAggregation().getKind() == SqlKind.GROUPING;
+  }
+
+  private AggregateCall translateCall(org.apache.calcite.rel.core.AggregateCall call) {
+    if (call.distinctKeys != null) {
+      throw RelTranslator.createUnsupportedError("WITHIN DISTINCT");
+    }
+    List<Expression> arguments = call.getArgList().stream().map(input::getColumn).toList();
+    AggregateCall.Builder result =
+        AggregateCalls.createCall(call.getAggregation(), call.getType(), arguments, false)
+            .toBuilder();
+    result.setIsDistinct(
+        call.isDistinct() && !List.of("min", "max").contains(result.getFunctionName()));
+    if (call.hasFilter()) {
+      result.setFilterColumn(call.filterArg);
+    }
+    call.getCollation()
+        .getFieldCollations()
+        .forEach(key -> result.addOrder(RelTranslator.translateKey(key)));
+    return result.build();
+  }
+
+  private LogicalNode aggregateAllRows() {
+    LogicalNode node = Nodes.createAggregate(input, domain.listColumnIndexes(input), calls);
+    int domainColumnCount = domain.columns().size();
+    if (!domain.isEmpty()) {
+      // An outer row for which the input is empty still has a group.
+      List<Expression> columns = Joins.listInputColumns(domain.node(), node);
+      List<Expression> equalities =
+          Joins.createNullSafeEqualities(
+              domain.node().getColumns(), columns.subList(domainColumnCount, columns.size()));
+      node = Joins.createJoin(JoinNode.Type.LEFT, domain.node(), node, equalities);
+    }
+    List<Expression> results = new ArrayList<>();
+    for (AggregateCall call : calls) {
+      Expression result = node.getColumn(2 * domainColumnCount + results.size());
+      results.add(
+          !domain.isEmpty() && call.getFunctionName().equals("count")
+              ? Expressions.createCall(
+                  "coalesce",
+                  result.getType(),
+                  result,
+                  Expressions.createLiteral(0, result.getType()))
+              : result);
+    }
+    List<Expression> outputs = listKeys(ImmutableBitSet.of());
+    outputs.addAll(listResults(results, List.of(ImmutableBitSet.of()), Expressions.TRUE));
+    outputs.addAll(node.getColumns().subList(0, domainColumnCount));
+    return node.addProject(outputs);
+  }
+
+  private LogicalNode aggregateGroups(List<ImmutableBitSet> sets) {
+    boolean isExpanded = !sets.equals(List.of(aggregate.getGroupSet()));
+    LogicalNode rows = isExpanded ? expandRows(sets) : input;
+    List<Integer> groupColumns =
+        isExpanded ? Nodes.listRange(input.getColumnCount(), rows.getColumnCount()) : keyColumns;
+    LogicalNode node =
+        Nodes.createAggregate(
+            rows, Nodes.concatenate(groupColumns, domain.listColumnIndexes(input)), calls);
+    List<Expression> columns = node.getColumns();
+    int resultStart = columns.size() - calls.size();
+    List<Expression> outputs = new ArrayList<>(columns.subList(0, keyColumns.size()));
+    outputs.addAll(
+        listResults(
+            columns.subList(resultStart, columns.size()),
+            sets,
+            columns.get(groupColumns.size() - 1)));
+    outputs.addAll(columns.subList(groupColumns.size(), resultStart));
+    return node.addProject(outputs);
+  }
+
+  /** Emits each row once per set: its columns, the set's keys and the set's index. */
+  private LogicalNode expandRows(List<ImmutableBitSet> sets) {
+    ExpandNode.Builder expand = ExpandNode.newBuilder();
+    for (ImmutableBitSet set : sets) {
+      Expression setIndex =
+          Expressions.createLiteral(expand.getProjectionsCount(), Expressions.INTEGER);
+      expand.addProjections(
+          ProjectNode.newBuilder()
+              .addAllProjections(input.getColumns())
+              .addAllProjections(listKeys(set))
+              .addProjections(setIndex));
+    }
+    return LogicalNode.create(
+        PlanNode.newBuilder().setExpand(expand),
+        Expressions.getTypes(expand.getProjections(0).getProjectionsList()),
+        input);
+  }
+
+  /** Returns the input's key columns, with NULL for those that {@code set} lacks. */
+  private List<Expression> listKeys(ImmutableBitSet set) {
+    List<Expression> keys = new ArrayList<>();
+    for (int column : keyColumns) {
+      Expression key = input.getColumn(column);
+      keys.add(set.get(column) ? key : Expressions.createNull(key.getType()));
+    }
+    return keys;
+  }
+
+  /** Interleaves {@code results} with the values of GROUPING, in the order of the query. */
+  private List<Expression> listResults(
+      List<Expression> results, List<ImmutableBitSet> sets, Expression setIndex) {
+    List<Expression> outputs = new ArrayList<>();
+    var remainingResults = results.iterator();
+    for (var call : aggregate.getAggCallList()) {
+      outputs.add(
+          isGroupingCall(call)
+              ? computeGrouping(
+                  call.getArgList(), TypeMapping.toDescriptor(call.getType()), sets, setIndex)
+              : remainingResults.next());
+    }
+    return outputs;
+  }
+
+  private static Expression computeGrouping(
+      List<Integer> columns, TypeDescriptor type, List<ImmutableBitSet> sets, Expression setIndex) {
+    List<Expression> arguments = new ArrayList<>();
+    for (int index = 0; index < sets.size(); index++) {
+      if (index < sets.size() - 1) {
+        arguments.add(RelTranslator.compareWithInteger("equal", setIndex, index));
+      }
+      long bits = 0;
+      for (int column : columns) {
+        bits = bits << 1 | (sets.get(index).get(column) ? 0 : 1);
+      }
+      arguments.add(Expressions.createLiteral(bits, type));
+    }
+    return sets.size() == 1
+        ? arguments.getFirst()
+        : Expressions.createCall("case", type, arguments);
+  }
+}

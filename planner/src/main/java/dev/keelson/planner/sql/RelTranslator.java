@@ -1,0 +1,286 @@
+package dev.keelson.planner.sql;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.planner.expression.LiteralTranslator;
+import dev.keelson.planner.expression.RexTranslator;
+import dev.keelson.planner.expression.TypeMapping;
+import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.logical.Joins;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.Nodes;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.JoinNode;
+import dev.keelson.protocol.plan.Literal;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.SortKey;
+import dev.keelson.protocol.plan.SortNode;
+import dev.keelson.protocol.plan.TypeDescriptor;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.apache.calcite.plan.RelOptUtil;
+import org.apache.calcite.rel.RelFieldCollation;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.Aggregate;
+import org.apache.calcite.rel.core.Correlate;
+import org.apache.calcite.rel.core.Filter;
+import org.apache.calcite.rel.core.Join;
+import org.apache.calcite.rel.core.JoinRelType;
+import org.apache.calcite.rel.core.Project;
+import org.apache.calcite.rel.core.SetOp;
+import org.apache.calcite.rel.core.Sort;
+import org.apache.calcite.rel.core.TableScan;
+import org.apache.calcite.rel.core.Values;
+import org.apache.calcite.rex.RexLiteral;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexUtil;
+import org.apache.calcite.sql.SqlKind;
+
+/** Translates Calcite's relational algebra to logical nodes, and decorrelates it on the way. */
+final class RelTranslator {
+  private static final long MAX_ROW_COUNT = Long.MAX_VALUE / 2;
+
+  private final Catalog catalog;
+  private final RexTranslator expressions;
+
+  RelTranslator(Catalog catalog, RexTranslator expressions) {
+    this.catalog = catalog;
+    this.expressions = expressions;
+  }
+
+  RexTranslator getExpressions() {
+    return expressions;
+  }
+
+  /** Returns a node that emits the fields of {@code relation}, then the domain's columns. */
+  LogicalNode translateRelation(RelNode relation, Domain domain) {
+    if (!domain.isEmpty() && !Domain.isCorrelated(relation)) {
+      return Joins.createJoin(
+          JoinNode.Type.INNER, translateRelation(relation, Domain.EMPTY), domain.node(), List.of());
+    }
+    return switch (relation) {
+      case TableScan scan ->
+          catalog
+              .findRelation(scan.getTable().getQualifiedName().getLast())
+              .orElseThrow()
+              .getNode();
+      case Values values -> translateValues(values);
+      case Project project -> translateProject(project, domain);
+      case Filter filter -> {
+        RowScope scope = createScope(filter.getInput(), domain);
+        List<Expression> columns = scope.getNode().getColumns();
+        applyConjuncts(scope, RelOptUtil.conjunctions(filter.getCondition()));
+        yield scope.getNode().addProject(columns);
+      }
+      case Aggregate aggregate -> new AggregateTranslator(this, aggregate, domain).translate();
+      case Join join -> translateJoin(join, domain);
+      case Correlate correlate -> translateLateralJoin(correlate, domain);
+      case SetOp operation -> translateSetOperation(operation, domain);
+      case Sort sort -> translateSort(sort, domain);
+      default -> throw createUnsupportedError(relation.getRelTypeName().replace("Logical", ""));
+    };
+  }
+
+  RowScope createScope(RelNode input, Domain domain) {
+    return new RowScope(this, translateRelation(input, domain), domain);
+  }
+
+  /** Applies the conjuncts without subqueries first, which makes the subqueries' domains small. */
+  void applyConjuncts(RowScope scope, List<RexNode> conjuncts) {
+    List<Expression> simpleConjuncts =
+        scope.translateExpressions(conjuncts.stream().filter(term -> !hasSubquery(term)).toList());
+    scope.setNode(scope.getNode().addFilter(simpleConjuncts));
+    conjuncts.stream()
+        .filter(RelTranslator::hasSubquery)
+        .forEach(conjunct -> new SubqueryTranslator(this, scope).applyConjunct(conjunct));
+  }
+
+  static boolean hasSubquery(RexNode expression) {
+    return RexUtil.SubQueryFinder.find(expression) != null;
+  }
+
+  private static LogicalNode translateValues(Values values) {
+    List<TypeDescriptor> types = TypeMapping.toDescriptors(values.getRowType());
+    List<List<Literal>> rows = new ArrayList<>();
+    for (List<RexLiteral> tuple : values.getTuples()) {
+      List<Literal> row = new ArrayList<>();
+      for (RexLiteral literal : tuple) {
+        row.add(LiteralTranslator.encodeLiteral(literal, types.get(row.size())));
+      }
+      rows.add(row);
+    }
+    return Nodes.createValues(types, rows);
+  }
+
+  private LogicalNode translateProject(Project project, Domain domain) {
+    RowScope scope = createScope(project.getInput(), domain);
+    new WindowTranslator(expressions, scope).addWindows(project.getProjects());
+    return scope.projectRow(scope.translateExpressions(project.getProjects()));
+  }
+
+  private LogicalNode translateJoin(Join join, Domain domain) {
+    JoinNode.Type type = translateJoinType(join.getJoinType());
+    Domain rightDomain =
+        Joins.emitsUnmatchedRows(type, 1) || Domain.isCorrelated(join.getRight())
+            ? domain
+            : Domain.EMPTY;
+    LogicalNode left = translateRelation(join.getLeft(), domain);
+    LogicalNode right = translateRelation(join.getRight(), rightDomain);
+    List<Expression> columns = Joins.listInputColumns(left, right);
+    List<Expression> leftColumns = columns.subList(0, left.getColumnCount());
+    List<Expression> leftDomainColumns = domain.getDomainColumns(leftColumns);
+    List<Expression> rightDomainColumns = rightDomain.getDomainColumns(columns);
+    List<Expression> fields = new ArrayList<>(columns);
+    fields.removeAll(Nodes.concatenate(leftDomainColumns, rightDomainColumns));
+    List<Expression> conjuncts =
+        new ArrayList<>(Joins.createNullSafeEqualities(rightDomainColumns, leftDomainColumns));
+
+    LogicalNode innerJoin = Joins.createJoin(JoinNode.Type.INNER, left, right, conjuncts);
+    RowScope scope = new RowScope(this, innerJoin, domain, fields, leftDomainColumns);
+    if (type == JoinNode.Type.INNER) {
+      applyConjuncts(scope, RelOptUtil.conjunctions(join.getCondition()));
+      return scope.projectRow(fields);
+    }
+    if (hasSubquery(join.getCondition())) {
+      throw createUnsupportedError("A subquery in the condition of an outer join");
+    }
+    conjuncts.add(scope.translateExpression(join.getCondition()));
+    LogicalNode node = Joins.createJoin(type, left, right, conjuncts);
+    if (Joins.isFiltering(type)) {
+      return node;
+    }
+    for (int index = 0; index < leftDomainColumns.size(); index++) {
+      Expression column = leftDomainColumns.get(index);
+      fields.add(
+          rightDomain.isEmpty()
+              ? column
+              : Expressions.createCall(
+                  "coalesce", column.getType(), column, rightDomainColumns.get(index)));
+    }
+    return node.addProject(fields);
+  }
+
+  private LogicalNode translateLateralJoin(Correlate correlate, Domain domain) {
+    RowScope scope = createScope(correlate.getLeft(), domain);
+    int leftFieldCount = correlate.getLeft().getRowType().getFieldCount();
+    List<Expression> fields = scope.getNode().getColumns().subList(0, leftFieldCount);
+    List<Expression> rightFields =
+        new SubqueryTranslator(this, scope)
+            .joinRelation(translateJoinType(correlate.getJoinType()), correlate.getRight());
+    return scope.projectRow(Nodes.concatenate(fields, rightFields));
+  }
+
+  private static JoinNode.Type translateJoinType(JoinRelType type) {
+    return switch (type) {
+      case INNER, LEFT, RIGHT, FULL, SEMI, ANTI -> JoinNode.Type.valueOf(type.name());
+      default -> throw createUnsupportedError(type + " JOIN");
+    };
+  }
+
+  private LogicalNode translateSetOperation(SetOp operation, Domain domain) {
+    List<TypeDescriptor> types = TypeMapping.toDescriptors(operation.getRowType());
+    List<LogicalNode> inputs = new ArrayList<>();
+    for (RelNode input : operation.getInputs()) {
+      LogicalNode node = translateRelation(input, domain);
+      List<Expression> columns = node.getColumns();
+      for (int index = 0; index < types.size(); index++) {
+        columns.set(index, Expressions.createCast(columns.get(index), types.get(index)));
+      }
+      inputs.add(node.addProject(columns));
+    }
+    if (operation.kind == SqlKind.UNION) {
+      LogicalNode union = Nodes.createUnion(inputs);
+      return operation.all ? union : Nodes.createDistinct(union);
+    }
+    JoinNode.Type type =
+        operation.kind == SqlKind.INTERSECT ? JoinNode.Type.SEMI : JoinNode.Type.ANTI;
+    LogicalNode result = inputs.getFirst();
+    List<Integer> allColumns = Nodes.listRange(0, result.getColumnCount());
+    for (LogicalNode input : inputs.subList(1, inputs.size())) {
+      // With ALL, the n-th copy of a row matches the n-th copy in the other input.
+      LogicalNode probe = numberDuplicates(result, operation.all);
+      LogicalNode build = numberDuplicates(input, operation.all);
+      List<Expression> columns = Joins.listInputColumns(probe, build);
+      List<Expression> equalities =
+          Joins.createNullSafeEqualities(
+              probe.getColumns(), columns.subList(probe.getColumnCount(), columns.size()));
+      result = Joins.createJoin(type, probe, build, equalities).selectColumns(allColumns);
+    }
+    return result;
+  }
+
+  /** Makes the rows of {@code input} distinct, by numbering its duplicates or by dropping them. */
+  private static LogicalNode numberDuplicates(LogicalNode input, boolean keepsDuplicates) {
+    return keepsDuplicates
+        ? WindowTranslator.addRowNumber(
+            input, Nodes.listRange(0, input.getColumnCount()), List.of())
+        : Nodes.createDistinct(input);
+  }
+
+  private LogicalNode translateSort(Sort sort, Domain domain) {
+    LogicalNode input = translateRelation(sort.getInput(), domain);
+    SortNode.Builder operator = SortNode.newBuilder();
+    sort.getCollation().getFieldCollations().forEach(key -> operator.addKeys(translateKey(key)));
+    if (sort.offset != null) {
+      operator.setOffset(getRowCount(sort.offset));
+    }
+    if (sort.fetch != null) {
+      operator.setLimit(getRowCount(sort.fetch));
+    }
+    if (domain.isEmpty()) {
+      return LogicalNode.create(PlanNode.newBuilder().setSort(operator), input.getTypes(), input);
+    }
+    LogicalNode numbered =
+        WindowTranslator.addRowNumber(
+            input, domain.listColumnIndexes(input), operator.getKeysList());
+    Expression rowNumber = numbered.getColumn(input.getColumnCount());
+    long lastRowNumber = operator.hasLimit() ? operator.getLimit() : MAX_ROW_COUNT;
+    return numbered.addProject(
+        List.of(
+            compareWithInteger("less_or_equal", rowNumber, operator.getOffset() + lastRowNumber),
+            compareWithInteger("greater", rowNumber, operator.getOffset())),
+        input.getColumns());
+  }
+
+  static Expression compareWithInteger(String functionName, Expression operand, long value) {
+    return Expressions.createCall(
+        functionName,
+        Expressions.BOOLEAN,
+        operand,
+        Expressions.createLiteral(value, operand.getType()));
+  }
+
+  private static long getRowCount(RexNode count) {
+    if (!(count instanceof RexLiteral literal)) {
+      throw createUnsupportedError("A LIMIT or OFFSET that is not an integer literal");
+    }
+    return Objects.requireNonNull(literal.getValueAs(BigDecimal.class))
+        .min(BigDecimal.valueOf(MAX_ROW_COUNT))
+        .longValue();
+  }
+
+  static SortKey translateKey(RelFieldCollation key) {
+    return createSortKey(key.getFieldIndex(), key.getDirection(), key.nullDirection);
+  }
+
+  /** By default NULL is the largest value. */
+  static SortKey createSortKey(
+      int columnIndex,
+      RelFieldCollation.Direction direction,
+      RelFieldCollation.NullDirection nullDirection) {
+    return SortKey.newBuilder()
+        .setColumnIndex(columnIndex)
+        .setIsDescending(direction.isDescending())
+        .setNullsFirst(
+            nullDirection == RelFieldCollation.NullDirection.UNSPECIFIED
+                ? direction.isDescending()
+                : nullDirection == RelFieldCollation.NullDirection.FIRST)
+        .build();
+  }
+
+  static KeelsonException createUnsupportedError(String feature) {
+    return new KeelsonException(ErrorCode.UNSUPPORTED, feature + " is not supported");
+  }
+}

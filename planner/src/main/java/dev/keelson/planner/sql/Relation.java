@@ -1,0 +1,43 @@
+package dev.keelson.planner.sql;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.planner.logical.LogicalNode;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** What a name in a FROM clause refers to. */
+public interface Relation {
+  List<Field> getColumns();
+
+  /** Returns the node for one reference to the relation. */
+  LogicalNode getNode();
+
+  /** A planned query. Every reference gets the same node, so it is computed once. */
+  record View(List<Field> columns, LogicalNode node) implements Relation {
+    @Override
+    public List<Field> getColumns() {
+      return columns;
+    }
+
+    @Override
+    public LogicalNode getNode() {
+      return node;
+    }
+
+    public View renameColumns(List<String> names) {
+      if (names.size() != columns.size()) {
+        throw new KeelsonException(
+            ErrorCode.INVALID_SQL,
+            "The column list has %d names, but the query has %d columns"
+                .formatted(names.size(), columns.size()));
+      }
+      return new View(
+          IntStream.range(0, names.size())
+              .mapToObj(index -> new Field(names.get(index), columns.get(index).type()))
+              .toList(),
+          node);
+    }
+  }
+}

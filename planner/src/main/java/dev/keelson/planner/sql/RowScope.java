@@ -1,0 +1,105 @@
+package dev.keelson.planner.sql;
+
+import dev.keelson.planner.expression.RexTranslator;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.sql.Domain.OuterColumn;
+import dev.keelson.protocol.plan.Expression;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.calcite.rex.RexFieldAccess;
+import org.apache.calcite.rex.RexInputRef;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexSubQuery;
+
+/**
+ * The input row of one relational operator. Subqueries and window calls append columns to it, so a
+ * reference to one of its columns stays valid.
+ */
+final class RowScope implements RexTranslator.Scope {
+  private final RelTranslator translator;
+  private final Domain domain;
+  private final List<Expression> fields;
+  private final List<Expression> domainColumns;
+  private final Map<RexNode, Expression> computedValues = new HashMap<>();
+  private LogicalNode node;
+
+  /** Creates the scope of a node whose columns are its fields, then those of {@code domain}. */
+  RowScope(RelTranslator translator, LogicalNode node, Domain domain) {
+    this(translator, node, domain, node.getColumns(), domain.getDomainColumns(node.getColumns()));
+  }
+
+  RowScope(
+      RelTranslator translator,
+      LogicalNode node,
+      Domain domain,
+      List<Expression> fields,
+      List<Expression> domainColumns) {
+    this.translator = translator;
+    this.node = node;
+    this.domain = domain;
+    this.fields = fields;
+    this.domainColumns = domainColumns;
+  }
+
+  LogicalNode getNode() {
+    return node;
+  }
+
+  /** Replaces the node by one whose columns start with the current node's. */
+  void setNode(LogicalNode node) {
+    this.node = node;
+  }
+
+  List<Expression> getDomainColumns() {
+    return domainColumns;
+  }
+
+  Expression translateExpression(RexNode expression) {
+    return translator.getExpressions().translateExpression(expression, this);
+  }
+
+  List<Expression> translateExpressions(List<RexNode> expressions) {
+    return expressions.stream().map(this::translateExpression).toList();
+  }
+
+  /** Returns a column that has the value of {@code expression}, and appends it if needed. */
+  Expression addColumn(Expression expression) {
+    if (expression.hasColumnIndex()) {
+      return expression;
+    }
+    node = node.addProject(Nodes.concatenate(node.getColumns(), List.of(expression)));
+    return node.getColumn(node.getColumnCount() - 1);
+  }
+
+  void putComputedValue(RexNode expression, Expression value) {
+    computedValues.put(expression, value);
+  }
+
+  /** Returns a node that emits {@code outputs}, then the domain's columns. */
+  LogicalNode projectRow(List<Expression> outputs) {
+    return node.addProject(Nodes.concatenate(outputs, domainColumns));
+  }
+
+  /** An outer column that is not in the domain is a field of this row, read by a subquery. */
+  Expression resolveOuterColumn(OuterColumn column) {
+    int domainIndex = domain.columns().indexOf(column);
+    return domainIndex >= 0 ? domainColumns.get(domainIndex) : fields.get(column.fieldIndex());
+  }
+
+  @Override
+  public Expression resolveReference(RexNode reference) {
+    return switch (reference) {
+      case RexInputRef input -> fields.get(input.getIndex());
+      case RexFieldAccess access -> resolveOuterColumn(OuterColumn.of(access));
+      case RexSubQuery subquery when !computedValues.containsKey(subquery) -> {
+        Expression value = new SubqueryTranslator(translator, this).translateValue(subquery);
+        computedValues.put(subquery, value);
+        yield value;
+      }
+      default -> Objects.requireNonNull(computedValues.get(reference));
+    };
+  }
+}

@@ -1,0 +1,303 @@
+package dev.keelson.planner.sql;
+
+import static dev.keelson.planner.logical.Expressions.BIGINT;
+import static dev.keelson.planner.logical.Expressions.BOOLEAN;
+import static dev.keelson.planner.logical.Expressions.createCall;
+
+import dev.keelson.planner.expression.CallTranslator;
+import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.logical.Joins;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.sql.Domain.OuterColumn;
+import dev.keelson.protocol.plan.AggregateCall;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.JoinNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.apache.calcite.plan.RelOptUtil;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.Aggregate;
+import org.apache.calcite.rel.core.Filter;
+import org.apache.calcite.rel.core.Project;
+import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexSubQuery;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.fun.SqlQuantifyOperator;
+
+/** Turns the subqueries of one operator into joins with its input row. See {@link Domain}. */
+final class SubqueryTranslator {
+  /**
+   * A subquery's rows for all outer rows.
+   *
+   * @param node emits {@code fieldCount} fields, then one column per entry of {@code outerValues}
+   */
+  private record Subquery(LogicalNode node, List<Expression> outerValues) {
+    int getFieldCount() {
+      return node.getColumnCount() - outerValues.size();
+    }
+
+    List<Integer> listDomainColumns() {
+      return Nodes.listRange(getFieldCount(), node.getColumnCount());
+    }
+
+    /** Returns one row of {@code calls} per outer row for which the subquery has rows. */
+    Subquery aggregateRows(List<AggregateCall> calls) {
+      LogicalNode aggregate = Nodes.createAggregate(node, listDomainColumns(), calls);
+      int keyCount = outerValues.size();
+      return new Subquery(
+          aggregate.selectColumns(
+              Nodes.concatenate(
+                  Nodes.listRange(keyCount, aggregate.getColumnCount()),
+                  Nodes.listRange(0, keyCount))),
+          outerValues);
+    }
+  }
+
+  private final RelTranslator translator;
+  private final RowScope scope;
+
+  SubqueryTranslator(RelTranslator translator, RowScope scope) {
+    this.translator = translator;
+    this.scope = scope;
+  }
+
+  /** Keeps the rows that satisfy {@code conjunct}, with a semi or anti join where possible. */
+  void applyConjunct(RexNode conjunct) {
+    boolean isNegated = conjunct.isA(SqlKind.NOT);
+    RexNode operand = isNegated ? ((RexCall) conjunct).getOperands().getFirst() : conjunct;
+    if (operand instanceof RexSubQuery subquery
+        && (operand.isA(SqlKind.EXISTS) || (operand.isA(SqlKind.IN) && !isNegated))) {
+      applyFilteringJoin(isNegated ? JoinNode.Type.ANTI : JoinNode.Type.SEMI, subquery);
+    } else {
+      Expression condition = scope.translateExpression(conjunct);
+      scope.setNode(scope.getNode().addFilter(List.of(condition)));
+    }
+  }
+
+  private void applyFilteringJoin(JoinNode.Type type, RexSubQuery subquery) {
+    List<Expression> operands = scope.translateExpressions(subquery.getOperands());
+    RelNode body = subquery.rel;
+    List<RexNode> outputs = List.of();
+    if (body instanceof Project project
+        && !project.containsOver()
+        && project.getProjects().stream().noneMatch(RelTranslator::hasSubquery)) {
+      outputs = project.getProjects();
+      body = project.getInput();
+    }
+    if (body instanceof Filter filter
+        && !Domain.isCorrelated(filter.getInput())
+        && (operands.isEmpty() || !outputs.isEmpty())
+        && filter.getVariablesSet().isEmpty()
+        && RelOptUtil.conjunctions(filter.getCondition()).stream()
+            .noneMatch(term -> isCorrelated(term) && RelTranslator.hasSubquery(term))) {
+      joinFilter(type, filter, operands, outputs, Domain.findOuterColumns(subquery.rel));
+    } else {
+      joinSubquery(
+          type,
+          planSubquery(subquery.rel),
+          fields -> compareRows(SqlKind.EQUALS, operands, fields));
+    }
+  }
+
+  /** Joins without a domain: the correlated conjuncts of {@code filter} are the join condition. */
+  private void joinFilter(
+      JoinNode.Type type,
+      Filter filter,
+      List<Expression> operands,
+      List<RexNode> outputs,
+      List<OuterColumn> outerColumns) {
+    List<RexNode> conjuncts = RelOptUtil.conjunctions(filter.getCondition());
+    RowScope innerScope = translator.createScope(filter.getInput(), Domain.EMPTY);
+    translator.applyConjuncts(
+        innerScope, conjuncts.stream().filter(term -> !isCorrelated(term)).toList());
+    LogicalNode probe = scope.getNode();
+    LogicalNode build = innerScope.getNode();
+    List<Expression> columns = Joins.listInputColumns(probe, build);
+    RowScope joinScope =
+        new RowScope(
+            translator,
+            probe,
+            new Domain(outerColumns, probe),
+            columns.subList(probe.getColumnCount(), columns.size()),
+            outerColumns.stream().map(scope::resolveOuterColumn).toList());
+    List<Expression> condition =
+        Nodes.concatenate(
+            joinScope.translateExpressions(
+                conjuncts.stream().filter(SubqueryTranslator::isCorrelated).toList()),
+            compareRows(SqlKind.EQUALS, operands, joinScope.translateExpressions(outputs)));
+    scope.setNode(Joins.createJoin(type, probe, build, condition));
+  }
+
+  private static boolean isCorrelated(RexNode expression) {
+    return !Domain.findOuterColumns(expression).isEmpty();
+  }
+
+  /** Joins each row with its rows of {@code relation}, and returns that relation's fields. */
+  List<Expression> joinRelation(JoinNode.Type type, RelNode relation) {
+    return joinSubquery(type, planSubquery(relation), _ -> List.of());
+  }
+
+  /** Appends the columns from which the returned expression computes the subquery's value. */
+  Expression translateValue(RexSubQuery subquery) {
+    List<Expression> operands = scope.translateExpressions(subquery.getOperands());
+    return switch (subquery.getKind()) {
+      case SCALAR_QUERY ->
+          joinRelation(
+                  hasAtMostOneRow(subquery.rel) ? JoinNode.Type.LEFT : JoinNode.Type.SINGLE,
+                  subquery.rel)
+              .getFirst();
+      case EXISTS -> isPositive(joinAggregates(planSubquery(subquery.rel), countRows()).getFirst());
+      case IN ->
+          operands.size() == 1
+              ? translateIn(operands.getFirst(), planSubquery(subquery.rel))
+              : translateSome(SqlKind.EQUALS, operands, planSubquery(subquery.rel));
+      case SOME ->
+          translateSome(
+              ((SqlQuantifyOperator) subquery.getOperator()).comparisonKind,
+              operands,
+              planSubquery(subquery.rel));
+      default -> throw RelTranslator.createUnsupportedError(subquery.getOperator() + " (subquery)");
+    };
+  }
+
+  private static boolean hasAtMostOneRow(RelNode relation) {
+    return switch (relation) {
+      case Project _, Filter _ -> hasAtMostOneRow(relation.getInput(0));
+      case Aggregate aggregate ->
+          aggregate.getGroupCount() == 0 && aggregate.getGroupSets().size() == 1;
+      default -> false;
+    };
+  }
+
+  /** IN is unknown if there is no match, there are candidates, and a NULL is compared. */
+  private Expression translateIn(Expression operand, Subquery subquery) {
+    LogicalNode candidates = subquery.node();
+    AggregateCall countValues =
+        Nodes.createAggregateCall("count", BIGINT, List.of(candidates.getColumn(0)));
+    Expression match =
+        joinSubquery(
+                JoinNode.Type.LEFT,
+                new Subquery(
+                    Nodes.createDistinct(castCandidates(operand, candidates)),
+                    subquery.outerValues()),
+                fields -> compareRows(SqlKind.EQUALS, List.of(operand), fields))
+            .getFirst();
+    List<Expression> counts = joinAggregates(subquery, countRows(), countValues);
+    Expression comparesNull =
+        createCall(
+            "or",
+            BOOLEAN,
+            createCall("is_null", BOOLEAN, operand),
+            createCall("less", BOOLEAN, counts.getLast(), counts.getFirst()));
+    return createCall(
+        "case",
+        BOOLEAN,
+        createCall("is_not_null", BOOLEAN, match),
+        Expressions.TRUE,
+        createCall("and", BOOLEAN, isPositive(counts.getFirst()), comparesNull),
+        Expressions.createNull(BOOLEAN),
+        Expressions.FALSE);
+  }
+
+  /** Casts before DISTINCT, because a cast can make different candidates equal. */
+  private static LogicalNode castCandidates(Expression operand, LogicalNode candidates) {
+    List<Expression> columns = candidates.getColumns();
+    Expression equality =
+        CallTranslator.createComparison(SqlKind.EQUALS, operand, columns.getFirst());
+    columns.set(0, Expressions.getArguments(equality).getLast());
+    return candidates.addProject(columns);
+  }
+
+  /** Compares each distinct value of {@code operands} with every row of the subquery. */
+  private Expression translateSome(SqlKind kind, List<Expression> operands, Subquery subquery) {
+    List<Expression> outerValues = Nodes.concatenate(operands, subquery.outerValues());
+    LogicalNode outerRows = Nodes.createDistinct(scope.getNode().addProject(outerValues));
+    List<Expression> columns = Joins.listInputColumns(outerRows, subquery.node());
+    List<Expression> innerColumns = columns.subList(outerValues.size(), columns.size());
+    LogicalNode pairs =
+        Joins.createJoin(
+            JoinNode.Type.INNER,
+            outerRows,
+            subquery.node(),
+            Joins.createNullSafeEqualities(
+                columns.subList(operands.size(), outerValues.size()),
+                innerColumns.subList(operands.size(), innerColumns.size())));
+    Expression comparison =
+        Expressions.combineConjuncts(
+            compareRows(kind, columns.subList(0, operands.size()), innerColumns));
+    LogicalNode outcomes =
+        pairs.addProject(
+            Nodes.concatenate(
+                List.of(comparison, createCall("is_null", BOOLEAN, comparison)),
+                outerRows.getColumns()));
+    List<Expression> results =
+        joinAggregates(
+            new Subquery(outcomes, outerValues),
+            Nodes.createAggregateCall("bool_or", BOOLEAN, List.of(outcomes.getColumn(0))),
+            Nodes.createAggregateCall("bool_or", BOOLEAN, List.of(outcomes.getColumn(1))));
+    return createCall(
+        "case",
+        BOOLEAN,
+        results.getFirst(),
+        Expressions.TRUE,
+        results.getLast(),
+        Expressions.createNull(BOOLEAN),
+        Expressions.FALSE);
+  }
+
+  private static AggregateCall countRows() {
+    return Nodes.createAggregateCall("count", BIGINT, List.of());
+  }
+
+  private static Expression isPositive(Expression count) {
+    return createCall(
+        "coalesce",
+        BOOLEAN,
+        RelTranslator.compareWithInteger("greater", count, 0),
+        Expressions.FALSE);
+  }
+
+  private static List<Expression> compareRows(
+      SqlKind kind, List<Expression> operands, List<Expression> fields) {
+    return IntStream.range(0, operands.size())
+        .mapToObj(
+            index -> CallTranslator.createComparison(kind, operands.get(index), fields.get(index)))
+        .toList();
+  }
+
+  private Subquery planSubquery(RelNode relation) {
+    List<OuterColumn> outerColumns = Domain.findOuterColumns(relation);
+    List<Expression> outerValues = outerColumns.stream().map(scope::resolveOuterColumn).toList();
+    Domain domain =
+        outerColumns.isEmpty()
+            ? Domain.EMPTY
+            : new Domain(
+                outerColumns, Nodes.createDistinct(scope.getNode().addProject(outerValues)));
+    return new Subquery(translator.translateRelation(relation, domain), outerValues);
+  }
+
+  /** Returns the results of {@code calls}, which may be NULL if the subquery has no rows. */
+  private List<Expression> joinAggregates(Subquery subquery, AggregateCall... calls) {
+    return joinSubquery(JoinNode.Type.LEFT, subquery.aggregateRows(List.of(calls)), _ -> List.of());
+  }
+
+  private List<Expression> joinSubquery(
+      JoinNode.Type type,
+      Subquery subquery,
+      Function<List<Expression>, List<Expression>> createConjuncts) {
+    LogicalNode probe = scope.getNode();
+    List<Expression> columns = Joins.listInputColumns(probe, subquery.node());
+    int fieldEnd = probe.getColumnCount() + subquery.getFieldCount();
+    List<Expression> fields = columns.subList(probe.getColumnCount(), fieldEnd);
+    List<Expression> conjuncts = new ArrayList<>(createConjuncts.apply(fields));
+    conjuncts.addAll(
+        Joins.createNullSafeEqualities(
+            subquery.outerValues(), columns.subList(fieldEnd, columns.size())));
+    scope.setNode(Joins.createJoin(type, probe, subquery.node(), conjuncts));
+    return Joins.isFiltering(type) ? List.of() : fields;
+  }
+}

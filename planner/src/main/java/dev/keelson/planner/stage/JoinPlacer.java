@@ -1,0 +1,271 @@
+package dev.keelson.planner.stage;
+
+import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.logical.Joins;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.logical.RowEstimator;
+import dev.keelson.protocol.plan.JoinNode;
+import dev.keelson.protocol.plan.PlanNode;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * Chooses how one join runs. In order of preference: in the tasks that already hold matching rows,
+ * with a broadcast, or after a shuffle. Only a measured input is broadcast, so an input that may be
+ * small enough is stored first, and the choice is made in a later step.
+ */
+final class JoinPlacer {
+  /** The cost of shuffling a row, relative to inserting one into a hash table. */
+  private static final double SHUFFLE_COST = 2;
+
+  /** The factor by which the estimate of a filtered or aggregated input may be too high. */
+  private static final double ESTIMATE_ERROR = 16;
+
+  private final NodePlacer placer;
+  private final RemainingPlan plan;
+  private final Sizing sizing;
+  private final LogicalNode node;
+
+  JoinPlacer(NodePlacer placer, RemainingPlan plan, Sizing sizing, LogicalNode node) {
+    this.placer = placer;
+    this.plan = plan;
+    this.sizing = sizing;
+    this.node = node;
+  }
+
+  Optional<Placement> placeJoin() {
+    if (getJoin().getIsBuildShared()) {
+      return placer.placeNode(node.getInput(0)).map(_ -> placeWithInput(0));
+    }
+    if (node.getInputs().stream().anyMatch(input -> placer.placeNode(input).isEmpty())) {
+      storeSmallInput();
+      return Optional.empty();
+    }
+    if (isColocated()) {
+      getPlacement(0).getGroup().mergeGroup(getPlacement(1).getGroup());
+      return Optional.of(placeLocalJoin());
+    }
+    OptionalInt candidate = findBroadcastCandidate();
+    if (candidate.isPresent() && isMeasured(candidate.getAsInt())) {
+      return Optional.of(broadcastInput(candidate.getAsInt()));
+    }
+    if (placer.mergeIntoSingleTask(node.getInputs())) {
+      return Optional.of(placeLocalJoin());
+    }
+    if (candidate.isPresent()) {
+      placer.requestStorage(node.getInput(candidate.getAsInt()));
+    } else {
+      shuffleInputs();
+    }
+    return Optional.empty();
+  }
+
+  private JoinNode getJoin() {
+    return node.getOperator().getJoin();
+  }
+
+  private Placement getPlacement(int inputIndex) {
+    return placer.placeNode(node.getInput(inputIndex)).orElseThrow();
+  }
+
+  private double estimateRows(int inputIndex) {
+    return placer.estimateRows(node.getInput(inputIndex));
+  }
+
+  private int getSmallerInput() {
+    return estimateRows(0) < estimateRows(1) ? 0 : 1;
+  }
+
+  private boolean isMeasured(int inputIndex) {
+    return plan.isMeasured(skipColumnSelection(node.getInput(inputIndex)));
+  }
+
+  private static LogicalNode skipColumnSelection(LogicalNode input) {
+    return Nodes.isColumnSelection(input) && input.getInput(0).getOperator().hasExchangeRead()
+        ? input.getInput(0)
+        : input;
+  }
+
+  private boolean canBroadcast(int inputIndex) {
+    JoinNode.Type type = getJoin().getType();
+    return !Joins.emitsUnmatchedRows(type, inputIndex)
+        && (inputIndex == 1 || Joins.canSwapInputs(type));
+  }
+
+  /** Computes a small input while the other is blocked, which takes it off the critical path. */
+  private void storeSmallInput() {
+    for (int inputIndex = 0; inputIndex < 2; inputIndex++) {
+      Optional<Placement> placement = placer.placeNode(node.getInput(inputIndex));
+      if (placement.isPresent()
+          && canBroadcast(inputIndex)
+          && !isMeasured(inputIndex)
+          && sizing.isSmallStage(placement.get().getGroup().getRowCount())
+          && !node.getInput(1 - inputIndex).getOperator().hasExchangeWrite()
+          && !node.getInput(1 - inputIndex).getOperator().hasExchangeRead()) {
+        placer.requestStorage(node.getInput(inputIndex));
+      }
+    }
+  }
+
+  private boolean isColocated() {
+    TaskGroup probeGroup = getPlacement(0).getGroup();
+    TaskGroup buildGroup = getPlacement(1).getGroup();
+    return (probeGroup.isSingle() && buildGroup.isSingle())
+        || (probeGroup.isAlignedWith(buildGroup)
+            && getPlacement(0).keys().matchesBuildKeys(getJoin(), getPlacement(1).keys()));
+  }
+
+  private Placement placeLocalJoin() {
+    if (getSmallerInput() == 0 && Joins.canSwapInputs(getJoin().getType())) {
+      Joins.swapInputs(node);
+    }
+    return placeWithInput(getJoin().getType() == JoinNode.Type.RIGHT ? 1 : 0);
+  }
+
+  private Placement placeWithInput(int inputIndex) {
+    Placement input = getPlacement(inputIndex);
+    return input.withKeys(input.keys().mapThrough(node, inputIndex));
+  }
+
+  /** Returns an input that is worth a broadcast, or that may turn out to be once it is measured. */
+  private OptionalInt findBroadcastCandidate() {
+    int smallerInput = getSmallerInput();
+    for (int inputIndex : List.of(smallerInput, 1 - smallerInput)) {
+      if (canBroadcast(inputIndex)
+          && (getJoin().getProbeKeyColumnsCount() == 0 || mayBroadcastPay(inputIndex))) {
+        return OptionalInt.of(inputIndex);
+      }
+    }
+    return OptionalInt.empty();
+  }
+
+  private boolean mayBroadcastPay(int inputIndex) {
+    LogicalNode input = node.getInput(inputIndex);
+    double rowCount = estimateRows(inputIndex);
+    if (!hasKnownSize(input) && isPartitionedOnKeys(inputIndex)) {
+      // Storing this input keeps its partitioning, so a wrong guess costs no shuffle.
+      rowCount /= ESTIMATE_ERROR;
+    }
+    double byteCount = rowCount * RowEstimator.estimateRowBytes(input);
+    if (isMeasured(inputIndex)) {
+      byteCount = Math.max(byteCount, plan.getLeafByteCount(skipColumnSelection(input)));
+    }
+    int otherIndex = 1 - inputIndex;
+    double shuffledRowCount = isPartitionedOnKeys(inputIndex) ? 0 : rowCount;
+    if (!isPartitionedOnKeys(otherIndex)) {
+      // An input that is partitioned on other keys will probably have to be shuffled back.
+      shuffledRowCount +=
+          estimateRows(otherIndex) * (getPlacement(otherIndex).keys().isKnown() ? 2 : 1);
+    }
+    return sizing.fitsBroadcast(rowCount, byteCount)
+        && rowCount <= Math.max(1, estimateRows(otherIndex)) * ESTIMATE_ERROR
+        && sizing.isBroadcastFaster(rowCount, shuffledRowCount * SHUFFLE_COST);
+  }
+
+  private static boolean hasKnownSize(LogicalNode input) {
+    PlanNode operator = input.getOperator();
+    return input.getInputs().isEmpty()
+        || (operator.hasProject()
+            && !operator.getProject().hasCondition()
+            && hasKnownSize(input.getInput(0)));
+  }
+
+  private boolean isPartitionedOnKeys(int inputIndex) {
+    Placement placement = getPlacement(inputIndex);
+    return placement.getGroup().isPartitioned()
+        && placement.keys().isCoveredBy(Joins.getKeyColumns(getJoin(), inputIndex));
+  }
+
+  private Placement broadcastInput(int inputIndex) {
+    if (inputIndex == 0) {
+      Joins.swapInputs(node);
+    }
+    LogicalNode build = node.getInput(1);
+    LogicalNode read = skipColumnSelection(build).copyNode();
+    PlanNode.Builder readOperator = read.getOperator().toBuilder();
+    readOperator.getExchangeReadBuilder().setIsBroadcast(true);
+    read.setOperator(readOperator);
+
+    // A shared hash table is built from the exchange itself, so the join takes over the selection.
+    IntUnaryOperator buildMapping =
+        build.getOperator().hasProject()
+            ? column -> build.getOperator().getProject().getProjections(column).getColumnIndex()
+            : column -> column;
+    int probeCount = node.getInput(0).getColumnCount();
+    IntUnaryOperator mapping =
+        column ->
+            column < probeCount
+                ? column
+                : probeCount + buildMapping.applyAsInt(column - probeCount);
+    JoinNode original = getJoin();
+    JoinNode.Builder join =
+        original.toBuilder().setIsBuildShared(true).clearBuildKeyColumns().clearOutputColumns();
+    original
+        .getBuildKeyColumnsList()
+        .forEach(key -> join.addBuildKeyColumns(buildMapping.applyAsInt(key)));
+    original
+        .getOutputColumnsList()
+        .forEach(column -> join.addOutputColumns(mapping.applyAsInt(column)));
+    if (original.hasResidualCondition()) {
+      join.setResidualCondition(Expressions.remapColumns(original.getResidualCondition(), mapping));
+    }
+    node.replaceWith(Joins.createJoin(join, node.getInput(0), read));
+    return placeWithInput(0);
+  }
+
+  private void shuffleInputs() {
+    int smallerInput = getSmallerInput();
+    int largerInput = 1 - smallerInput;
+    if (getJoin().getProbeKeyColumnsCount() == 0) {
+      for (int inputIndex = 0; inputIndex < 2; inputIndex++) {
+        addExchange(inputIndex, List.of(), 1);
+      }
+    } else if (isPartitionedOnKeys(largerInput)) {
+      shuffleLike(smallerInput, largerInput);
+    } else if (isPartitionedOnKeys(smallerInput) && hasEnoughTasks(smallerInput)) {
+      shuffleLike(largerInput, smallerInput);
+    } else {
+      List<Integer> keyIndexes = Nodes.listRange(0, getJoin().getProbeKeyColumnsCount());
+      int partitionCount = choosePartitionCount();
+      // If the smaller input turns out to be small, the larger one is never shuffled.
+      boolean shufflesBoth =
+          hasKnownSize(node.getInput(smallerInput)) || !canBroadcast(smallerInput);
+      addExchange(smallerInput, keyIndexes, partitionCount);
+      if (shufflesBoth) {
+        addExchange(largerInput, keyIndexes, partitionCount);
+      }
+    }
+  }
+
+  private boolean hasEnoughTasks(int inputIndex) {
+    int maxTaskCount = getPlacement(inputIndex).getGroup().getBoundaries().length - 1;
+    return 4 * maxTaskCount >= choosePartitionCount();
+  }
+
+  private int choosePartitionCount() {
+    return sizing.choosePartitionCount(
+        estimateRows(0) + estimateRows(1),
+        RowEstimator.estimateRowBytes(node.getInput(getSmallerInput())));
+  }
+
+  private void shuffleLike(int inputIndex, int partitionedIndex) {
+    Placement partitioned = getPlacement(partitionedIndex);
+    addExchange(
+        inputIndex,
+        partitioned
+            .keys()
+            .findPositions(Joins.getKeyColumns(getJoin(), partitionedIndex))
+            .orElseThrow(),
+        partitioned.getGroup().getPartitionCount());
+  }
+
+  private void addExchange(int inputIndex, List<Integer> keyIndexes, int partitionCount) {
+    List<Integer> keyColumns =
+        keyIndexes.stream().map(Joins.getKeyColumns(getJoin(), inputIndex)::get).toList();
+    node.setInput(
+        inputIndex, Exchanges.addExchange(node.getInput(inputIndex), keyColumns, partitionCount));
+  }
+}

@@ -1,0 +1,157 @@
+package dev.keelson.planner.stage;
+
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.RowEstimator;
+import dev.keelson.protocol.plan.AggregateNode;
+import dev.keelson.protocol.plan.PlanNode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Finds the nodes that can be computed from the leaves that are ready, without another exchange.
+ * Where an operator needs its input divided differently, it inserts an exchange, and the nodes
+ * above it are blocked until a later step.
+ */
+final class NodePlacer {
+  private final RemainingPlan plan;
+  private final Sizing sizing;
+  private final RowEstimator estimator;
+  private final Map<LogicalNode, Optional<Placement>> placements = new HashMap<>();
+  private final Set<LogicalNode> nodesToStore = new HashSet<>();
+
+  NodePlacer(RemainingPlan plan, Sizing sizing) {
+    this.plan = plan;
+    this.sizing = sizing;
+    this.estimator = new RowEstimator(plan::getLeafRowCount);
+  }
+
+  double estimateRows(LogicalNode node) {
+    return estimator.estimateRows(node);
+  }
+
+  /** Asks that {@code node} be stored in this step, so that the next one knows its size. */
+  void requestStorage(LogicalNode node) {
+    nodesToStore.add(node);
+  }
+
+  boolean isStorageRequested(LogicalNode node) {
+    return nodesToStore.contains(node);
+  }
+
+  /** Returns where {@code node} can run, or nothing if it is blocked. May rewrite the node. */
+  Optional<Placement> placeNode(LogicalNode node) {
+    if (!placements.containsKey(node)) {
+      placements.put(node, computePlacement(node));
+    }
+    return placements.getOrDefault(node, Optional.empty());
+  }
+
+  private Optional<Placement> computePlacement(LogicalNode node) {
+    node.getInputs().forEach(this::placeNode);
+    PlanNode operator = node.getOperator();
+    return switch (node.getKind()) {
+      case SCAN, VALUES -> Optional.of(new Placement(new TaskGroup(node, plan), HashKeys.NONE));
+      case EXCHANGE_READ ->
+          plan.isMeasured(node)
+              ? Optional.of(
+                  new Placement(
+                      new TaskGroup(node, plan), HashKeys.decodeKeys(plan.getLayout(node))))
+              : Optional.empty();
+      case EXCHANGE_WRITE -> Optional.empty();
+      case JOIN -> new JoinPlacer(this, plan, sizing, node).placeJoin();
+      case UNION -> placeUnion(node);
+      case AGGREGATE ->
+          operator.getAggregate().getStep() == AggregateNode.Step.PARTIAL
+              ? placeWithInput(node)
+              : placeGrouped(node, operator.getAggregate().getKeyColumnsList());
+      case WINDOW -> placeGrouped(node, operator.getWindow().getPartitionColumnsList());
+      case TOP_RANK -> placeGrouped(node, operator.getTopRank().getPartitionColumnsList());
+      case SORT -> placeGrouped(node, List.of());
+      default -> placeWithInput(node);
+    };
+  }
+
+  private Optional<Placement> placeWithInput(LogicalNode node) {
+    return placeNode(node.getInput(0))
+        .map(input -> input.withKeys(input.keys().mapThrough(node, 0)));
+  }
+
+  /** Places an operator that needs all rows with equal {@code keyColumns} in one task. */
+  private Optional<Placement> placeGrouped(LogicalNode node, List<Integer> keyColumns) {
+    Optional<Placement> input = placeNode(node.getInput(0));
+    if (input.isEmpty()
+        || input.get().keys().isCoveredBy(keyColumns)
+        || input.get().getGroup().isSingle()
+        || mergeIntoSingleTask(node.getInputs())) {
+      return placeWithInput(node);
+    }
+    if (node.getOperator().hasAggregate() && Exchanges.splitDistinctAggregate(node)) {
+      return computePlacement(node);
+    }
+    LogicalNode originalInput = node.getInput(0);
+    Exchanges.distributeInput(node, keyColumns);
+    placeLocalSteps(node.getInput(0).getInput(0), originalInput);
+    return Optional.empty();
+  }
+
+  /** Places the operators between {@code input} and a new exchange, which need no grouping. */
+  private void placeLocalSteps(LogicalNode node, LogicalNode input) {
+    if (!node.equals(input)) {
+      placeLocalSteps(node.getInput(0), input);
+      placements.put(node, placeWithInput(node));
+    }
+  }
+
+  /** Makes one task compute all of the placed {@code nodes}, if they are small enough. */
+  boolean mergeIntoSingleTask(List<LogicalNode> nodes) {
+    List<TaskGroup> groups = listGroups(nodes);
+    if (!groups.stream().allMatch(TaskGroup::isSingle)) {
+      double rowCount =
+          Math.max(
+              groups.stream().mapToDouble(TaskGroup::getRowCount).sum(),
+              nodes.stream().mapToDouble(this::estimateRows).sum());
+      if (!sizing.fitsSingleTask(
+          rowCount, groups.stream().mapToDouble(TaskGroup::getByteCount).sum())) {
+        return false;
+      }
+    }
+    groups.forEach(TaskGroup::makeSingle);
+    groups.forEach(groups.getFirst()::mergeGroup);
+    return true;
+  }
+
+  private List<TaskGroup> listGroups(List<LogicalNode> nodes) {
+    return nodes.stream().map(node -> placeNode(node).orElseThrow().getGroup()).distinct().toList();
+  }
+
+  /** Unpartitioned groups can be concatenated, so the other inputs are stored unpartitioned. */
+  private Optional<Placement> placeUnion(LogicalNode node) {
+    if (node.getInputs().stream().anyMatch(input -> placeNode(input).isEmpty())) {
+      return Optional.empty();
+    }
+    List<TaskGroup> groups = listGroups(node.getInputs());
+    if (groups.size() == 1 || mergeIntoSingleTask(node.getInputs())) {
+      return Optional.of(new Placement(groups.getFirst(), HashKeys.NONE));
+    }
+    List<TaskGroup> freeGroups = new ArrayList<>();
+    for (int inputIndex = 0; inputIndex < node.getInputs().size(); inputIndex++) {
+      LogicalNode input = node.getInput(inputIndex);
+      TaskGroup group = placeNode(input).orElseThrow().getGroup();
+      if (group.isSingle() || group.isPartitioned()) {
+        node.setInput(inputIndex, Exchanges.addUnpartitionedExchange(input));
+      } else {
+        freeGroups.add(group);
+      }
+    }
+    if (freeGroups.size() < node.getInputs().size()) {
+      return Optional.empty();
+    }
+    groups.forEach(groups.getFirst()::mergeGroup);
+    return Optional.of(new Placement(groups.getFirst(), HashKeys.NONE));
+  }
+}

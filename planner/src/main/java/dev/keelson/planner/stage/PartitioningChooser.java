@@ -1,0 +1,124 @@
+package dev.keelson.planner.stage;
+
+import dev.keelson.planner.logical.Joins;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.logical.LogicalPlan.Edge;
+import dev.keelson.planner.logical.RowEstimator;
+import dev.keelson.protocol.plan.ExchangeWriteNode;
+import dev.keelson.protocol.plan.JoinNode;
+import dev.keelson.protocol.plan.PlanNode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Completes a hash exchange that may use any subset of its keys and any partition count, so that
+ * the next join or window above it needs no exchange of its own.
+ */
+final class PartitioningChooser {
+  private static final int MAX_SEARCH_DEPTH = 4;
+
+  /** Positions in the exchange's keys, and a partition count or 0. */
+  private record Preference(List<Integer> keyIndexes, int partitionCount) {}
+
+  private final NodePlacer placer;
+  private final Sizing sizing;
+  private final LogicalPlan.Consumers consumers;
+
+  PartitioningChooser(NodePlacer placer, Sizing sizing, LogicalPlan.Consumers consumers) {
+    this.placer = placer;
+    this.sizing = sizing;
+    this.consumers = consumers;
+  }
+
+  void completeExchange(LogicalNode exchange) {
+    List<Integer> keyColumns = exchange.getOperator().getExchangeWrite().getHashColumnsList();
+    int partitionCount =
+        sizing.choosePartitionCount(
+            placer.estimateRows(exchange), RowEstimator.estimateRowBytes(exchange));
+    LogicalNode consumer = consumers.getEdges(exchange).getFirst().consumer();
+    Optional<Preference> preference =
+        findPreference(consumer, HashKeys.ofColumns(keyColumns).mapThrough(consumer, 0), 0);
+    ExchangeWriteNode.Builder write =
+        ExchangeWriteNode.newBuilder()
+            .addAllHashColumns(
+                preference
+                    .map(choice -> choice.keyIndexes().stream().map(keyColumns::get).toList())
+                    .orElse(keyColumns))
+            .setPartitionCount(
+                preference
+                    .map(Preference::partitionCount)
+                    .filter(count -> 4 * count >= partitionCount)
+                    .orElse(partitionCount));
+    exchange.setOperator(exchange.getOperator().toBuilder().setExchangeWrite(write));
+  }
+
+  private Optional<Preference> findPreference(LogicalNode node, HashKeys keys, int depth) {
+    for (Edge edge : consumers.getEdges(node)) {
+      LogicalNode consumer = edge.consumer();
+      PlanNode operator = consumer.getOperator();
+      Optional<Preference> preference =
+          switch (consumer.getKind()) {
+            case JOIN -> matchOtherInput(edge, keys);
+            case WINDOW -> matchColumns(operator.getWindow().getPartitionColumnsList(), keys);
+            case TOP_RANK -> matchColumns(operator.getTopRank().getPartitionColumnsList(), keys);
+            case PROJECT ->
+                depth < MAX_SEARCH_DEPTH
+                    ? findPreference(consumer, keys.mapThrough(consumer, 0), depth + 1)
+                    : Optional.empty();
+            default -> Optional.empty();
+          };
+      if (preference.isPresent()) {
+        return preference;
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** One column alone often has too few values to keep all slots busy. */
+  private static Optional<Preference> matchColumns(List<Integer> columns, HashKeys keys) {
+    return columns.size() < 2
+        ? Optional.empty()
+        : findKeyIndexes(columns.stream().map(Set::of).toList(), keys)
+            .map(keyIndexes -> new Preference(keyIndexes, 0));
+  }
+
+  private Optional<Preference> matchOtherInput(Edge edge, HashKeys keys) {
+    JoinNode join = edge.consumer().getOperator().getJoin();
+    int otherIndex = 1 - edge.inputIndex();
+    Optional<Placement> other = placer.placeNode(edge.consumer().getInput(otherIndex));
+    if (other.isEmpty()
+        || join.getIsBuildShared()
+        || !other.get().getGroup().isPartitioned()
+        || !other.get().keys().isCoveredBy(Joins.getKeyColumns(join, otherIndex))) {
+      return Optional.empty();
+    }
+    List<Set<Integer>> requiredKeys =
+        other.get().keys().keys().stream()
+            .map(key -> HashKeys.findEqualColumns(key, join, otherIndex))
+            .toList();
+    int partitionCount = other.get().getGroup().getPartitionCount();
+    return findKeyIndexes(requiredKeys, keys)
+        .map(indexes -> new Preference(indexes, partitionCount));
+  }
+
+  private static Optional<List<Integer>> findKeyIndexes(
+      List<Set<Integer>> requiredKeys, HashKeys keys) {
+    List<Integer> keyIndexes = new ArrayList<>();
+    for (Set<Integer> required : requiredKeys) {
+      int keyIndex = 0;
+      while (keyIndex < keys.keys().size()
+          && Collections.disjoint(keys.keys().get(keyIndex), required)) {
+        keyIndex++;
+      }
+      if (keyIndex == keys.keys().size()) {
+        return Optional.empty();
+      }
+      keyIndexes.add(keyIndex);
+    }
+    return Optional.of(keyIndexes);
+  }
+}

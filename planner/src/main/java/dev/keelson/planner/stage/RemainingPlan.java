@@ -1,0 +1,178 @@
+package dev.keelson.planner.stage;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.protocol.plan.ExchangeId;
+import dev.keelson.protocol.plan.ExchangeReadNode;
+import dev.keelson.protocol.plan.ExchangeStatistics;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.TypeDescriptor;
+import dev.keelson.protocol.planner.ExchangeLayout;
+import dev.keelson.protocol.planner.NodeState;
+import dev.keelson.protocol.planner.PinnedSplit;
+import dev.keelson.protocol.planner.PlannerState;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** The nodes that no stage computes yet, and what is known about the leaves that they read. */
+public final class RemainingPlan {
+  private static final int STATE_VERSION = 1;
+
+  private final List<LogicalNode> roots;
+  private final Map<LogicalNode, List<PinnedSplit>> splits;
+  private final Map<ExchangeId, ExchangeLayout> layouts = new HashMap<>();
+  private final Map<ExchangeId, ExchangeStatistics> statistics = new HashMap<>();
+  private final int fixedPartitionCount;
+  private final long maxBroadcastRowCount;
+  private int nextStageId;
+
+  /**
+   * Creates the plan of a job that has no stage yet.
+   *
+   * @param fixedPartitionCount 0 to choose partition counts from sizes
+   */
+  public RemainingPlan(
+      LogicalPlan plan,
+      Map<LogicalNode, List<PinnedSplit>> splits,
+      int fixedPartitionCount,
+      long maxBroadcastRowCount) {
+    this.roots = new ArrayList<>(plan.roots());
+    this.splits = new HashMap<>(splits);
+    this.fixedPartitionCount = fixedPartitionCount;
+    this.maxBroadcastRowCount = maxBroadcastRowCount;
+  }
+
+  public static RemainingPlan decodeState(
+      ByteString stateBytes, Collection<ExchangeStatistics> statistics) {
+    PlannerState state = parseState(stateBytes);
+    List<LogicalNode> nodes = LogicalPlan.decodeNodes(state.getPlan());
+    RemainingPlan plan =
+        new RemainingPlan(
+            new LogicalPlan(nodes.stream().filter(RemainingPlan::isRoot).toList()),
+            Map.of(),
+            state.getFixedPartitionCount(),
+            state.getMaxBroadcastRowCount());
+    plan.nextStageId = state.getNextStageId();
+    for (int nodeIndex = 0; nodeIndex < nodes.size(); nodeIndex++) {
+      NodeState nodeState = state.getNodes(nodeIndex);
+      LogicalNode node = nodes.get(nodeIndex).setName(nodeState.getName());
+      if (nodeState.hasLayout()) {
+        plan.layouts.put(getExchangeId(node), nodeState.getLayout());
+      }
+      plan.splits.put(node, nodeState.getSplitsList());
+    }
+    statistics.forEach(entry -> plan.statistics.put(entry.getExchange(), entry));
+    return plan;
+  }
+
+  private static PlannerState parseState(ByteString stateBytes) {
+    PlannerState state;
+    try {
+      state = PlannerState.parseFrom(stateBytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new KeelsonException(ErrorCode.CORRUPT_DATA, "The planner state is malformed", e);
+    }
+    if (state.getVersion() != STATE_VERSION) {
+      throw new KeelsonException(
+          ErrorCode.UNSUPPORTED,
+          "The planner state has version %d; expected %d"
+              .formatted(state.getVersion(), STATE_VERSION));
+    }
+    return state;
+  }
+
+  public ByteString encodeState() {
+    PlannerState.Builder state =
+        PlannerState.newBuilder()
+            .setVersion(STATE_VERSION)
+            .setPlan(getPlan().encodeFragment())
+            .setNextStageId(nextStageId)
+            .setFixedPartitionCount(fixedPartitionCount)
+            .setMaxBroadcastRowCount(maxBroadcastRowCount);
+    for (LogicalNode node : getPlan().listNodes()) {
+      NodeState.Builder nodeState =
+          state.addNodesBuilder().setName(node.getName()).addAllSplits(getSplits(node));
+      if (node.getOperator().hasExchangeRead()) {
+        nodeState.setLayout(getLayout(node));
+      }
+    }
+    return state.build().toByteString();
+  }
+
+  static boolean isRoot(LogicalNode node) {
+    return node.getOperator().hasSink() || node.getOperator().hasResult();
+  }
+
+  static ExchangeId getExchangeId(LogicalNode read) {
+    return read.getOperator().getExchangeRead().getExchange();
+  }
+
+  LogicalPlan getPlan() {
+    return new LogicalPlan(roots);
+  }
+
+  void removeRoot(LogicalNode root) {
+    roots.remove(root);
+  }
+
+  int getFixedPartitionCount() {
+    return fixedPartitionCount;
+  }
+
+  long getMaxBroadcastRowCount() {
+    return maxBroadcastRowCount;
+  }
+
+  int allocateStageId() {
+    return nextStageId++;
+  }
+
+  List<PinnedSplit> getSplits(LogicalNode scan) {
+    return splits.getOrDefault(scan, List.of());
+  }
+
+  ExchangeLayout getLayout(LogicalNode read) {
+    return Objects.requireNonNull(layouts.get(getExchangeId(read)));
+  }
+
+  /** Returns a leaf that reads a newly planned exchange. */
+  LogicalNode addExchange(ExchangeId id, List<TypeDescriptor> types, ExchangeLayout layout) {
+    layouts.put(id, layout);
+    return LogicalNode.create(
+        PlanNode.newBuilder().setExchangeRead(ExchangeReadNode.newBuilder().setExchange(id)),
+        types);
+  }
+
+  /** Returns whether {@code node} reads an exchange whose stage has finished. */
+  boolean isMeasured(LogicalNode node) {
+    return node.getOperator().hasExchangeRead() && statistics.containsKey(getExchangeId(node));
+  }
+
+  ExchangeStatistics getStatistics(LogicalNode read) {
+    return Objects.requireNonNull(statistics.get(getExchangeId(read)));
+  }
+
+  double getLeafRowCount(LogicalNode leaf) {
+    if (!leaf.getOperator().hasExchangeRead()) {
+      return getSplits(leaf).stream().mapToDouble(PinnedSplit::getRowCount).sum();
+    }
+    return isMeasured(leaf)
+        ? (double) getStatistics(leaf).getRowCount()
+        : getLayout(leaf).getEstimatedRowCount();
+  }
+
+  /** Returns the measured or declared size of a leaf, or 0 if it has none. */
+  double getLeafByteCount(LogicalNode leaf) {
+    return isMeasured(leaf)
+        ? (double) getStatistics(leaf).getByteCount()
+        : getSplits(leaf).stream().mapToDouble(PinnedSplit::getByteCount).sum();
+  }
+}

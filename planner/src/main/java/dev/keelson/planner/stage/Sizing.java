@@ -1,0 +1,116 @@
+package dev.keelson.planner.stage;
+
+import dev.keelson.planner.ClusterShape;
+
+/** The thresholds that turn sizes into partition counts, task sizes and join strategies. */
+final class Sizing {
+  /** Up to this many rows, one task is faster than the extra stage that an exchange costs. */
+  private static final double MAX_SINGLE_TASK_ROWS = 200_000;
+
+  private static final double MIN_TASK_ROWS = 32_768;
+
+  /** Beyond this, the hash table or sort buffer of a task outgrows its share of the cache. */
+  private static final double CACHED_TASK_ROWS = 400_000;
+
+  /** Bounds the work that a lost scan task repeats. */
+  private static final double MAX_SCAN_TASK_ROWS = 2_000_000;
+
+  /** Stored outputs are merged only if they are tiny, because a merged read is not local. */
+  private static final double MIN_LOCAL_TASK_ROWS = 4096;
+
+  private static final int TASKS_PER_SLOT = 2;
+
+  /** Beyond this, shuffle blocks are so small that only memory justifies more partitions. */
+  private static final int MAX_CACHE_PARTITION_COUNT = 1024;
+
+  private static final int MAX_PARTITION_COUNT = 1 << 15;
+
+  /** An operator's memory per byte of its input. */
+  private static final double WORKING_SET_FACTOR = 3;
+
+  private static final double BROADCAST_MEMORY_FRACTION = 0.5;
+  private static final double ALWAYS_BROADCAST_ROWS = 65_536;
+
+  private final ClusterShape cluster;
+  private final int fixedPartitionCount;
+  private final long maxBroadcastRowCount;
+
+  Sizing(ClusterShape cluster, RemainingPlan plan) {
+    this.cluster = cluster;
+    this.fixedPartitionCount = plan.getFixedPartitionCount();
+    this.maxBroadcastRowCount = plan.getMaxBroadcastRowCount();
+  }
+
+  boolean hasFixedPartitionCount() {
+    return fixedPartitionCount > 0;
+  }
+
+  boolean fitsSingleTask(double rowCount, double byteCount) {
+    return !hasFixedPartitionCount()
+        && rowCount <= MAX_SINGLE_TASK_ROWS
+        && byteCount * WORKING_SET_FACTOR <= cluster.taskMemoryBytesPerSlot();
+  }
+
+  int choosePartitionCount(double rowCount, double rowBytes) {
+    if (hasFixedPartitionCount()) {
+      return fixedPartitionCount;
+    }
+    // Twice as many partitions as tasks let the reader balance uneven partitions.
+    double parallelCount = 2.0 * TASKS_PER_SLOT * cluster.slotCount();
+    double count = Math.min(parallelCount, 2 * rowCount / MIN_TASK_ROWS);
+    count = Math.max(count, Math.min(MAX_CACHE_PARTITION_COUNT, rowCount / CACHED_TASK_ROWS));
+    count = Math.max(count, rowCount / getMemoryRows(rowBytes));
+    return (int) Math.clamp(Math.ceil(count), 2, MAX_PARTITION_COUNT);
+  }
+
+  /** Returns the rows per task of a stage that reads hash or range partitions. */
+  double getShuffleTaskRows(double rowCount, double rowBytes) {
+    return getTaskRows(rowCount, Math.min(CACHED_TASK_ROWS, getMemoryRows(rowBytes)));
+  }
+
+  double getScanTaskRows(double rowCount, double byteCount) {
+    // Wide rows count as several, so that a few large values are still read in parallel.
+    double rowWeight = Math.max(1, byteCount / Math.max(1, rowCount) / 256);
+    return getTaskRows(rowCount * rowWeight, MAX_SCAN_TASK_ROWS) / rowWeight;
+  }
+
+  double getLocalTaskRows() {
+    return MIN_LOCAL_TASK_ROWS;
+  }
+
+  /** Aims at whole waves of tasks, so that no slot idles during the last one. */
+  private double getTaskRows(double rowCount, double maxTaskRows) {
+    double waveCount =
+        Math.max(
+            Math.min(
+                TASKS_PER_SLOT, Math.floor(rowCount / cluster.slotCount() / MIN_TASK_ROWS / 4)),
+            Math.ceil(rowCount / cluster.slotCount() / maxTaskRows));
+    double taskRows = rowCount / cluster.slotCount() / Math.max(1, waveCount);
+    return Math.max(Math.min(MIN_TASK_ROWS, maxTaskRows), taskRows);
+  }
+
+  private double getMemoryRows(double rowBytes) {
+    return Math.max(1, cluster.taskMemoryBytesPerSlot() / WORKING_SET_FACTOR / rowBytes);
+  }
+
+  /** Returns whether every worker can hold a hash table of this input. */
+  boolean fitsBroadcast(double rowCount, double byteCount) {
+    return rowCount <= maxBroadcastRowCount
+        && byteCount * WORKING_SET_FACTOR
+            <= cluster.getTaskMemoryBytesPerWorker() * BROADCAST_MEMORY_FRACTION;
+  }
+
+  /**
+   * Returns whether a broadcast is faster than shuffling {@code shuffledRowCount} rows. All slots
+   * of a worker wait while it builds its hash table, and share a shuffle.
+   */
+  boolean isBroadcastFaster(double buildRowCount, double shuffledRowCount) {
+    return buildRowCount <= ALWAYS_BROADCAST_ROWS
+        || buildRowCount * cluster.slotCount() <= shuffledRowCount;
+  }
+
+  /** Returns whether a stage of this size leaves slots idle, so that it should start early. */
+  boolean isSmallStage(double rowCount) {
+    return rowCount <= 2 * MIN_TASK_ROWS * cluster.slotCount();
+  }
+}

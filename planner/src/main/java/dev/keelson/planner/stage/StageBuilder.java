@@ -1,0 +1,244 @@
+package dev.keelson.planner.stage;
+
+import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.logical.LogicalPlan.Edge;
+import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.logical.RowEstimator;
+import dev.keelson.protocol.plan.ExchangeId;
+import dev.keelson.protocol.plan.ExchangeWriteNode;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.Fragment;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.ProjectNode;
+import dev.keelson.protocol.plan.Stage;
+import dev.keelson.protocol.planner.ExchangeLayout;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Cuts one stage out of the remaining plan. The stage computes what its outputs need. A node that
+ * it computes and that also has a consumer in a later stage is stored with its partitioning, so no
+ * node is computed twice.
+ */
+final class StageBuilder {
+  private static final int MAX_NAME_COUNT = 4;
+
+  /**
+   * An exchange that the stage writes.
+   *
+   * @param readers the edges of the remaining plan that will read it
+   * @param storedKeys the partitioning of the rows, if the exchange stores them as they are
+   */
+  private record Output(LogicalNode write, List<Edge> readers, Optional<HashKeys> storedKeys) {}
+
+  private final RemainingPlan plan;
+  private final Sizing sizing;
+  private final NodePlacer placer;
+  private final TaskGroup group;
+  private final LogicalPlan.Consumers consumers;
+  private final Set<LogicalNode> computedNodes = new HashSet<>();
+  private final List<Output> outputs = new ArrayList<>();
+
+  StageBuilder(RemainingPlan plan, Sizing sizing, NodePlacer placer, TaskGroup group) {
+    this.plan = plan;
+    this.sizing = sizing;
+    this.placer = placer;
+    this.group = group;
+    this.consumers = plan.getPlan().findConsumers();
+  }
+
+  /**
+   * Returns the stage that computes {@code targets}: exchange writes, roots, and nodes whose
+   * storage was requested. Replaces the computed nodes in the remaining plan by exchange reads.
+   */
+  Stage buildStage(List<LogicalNode> targets) {
+    List<LogicalNode> remainingNodes = plan.getPlan().listNodes();
+    Set<LogicalNode> requestedNodes = new HashSet<>();
+    for (LogicalNode target : targets) {
+      // Selections of one shared node would each store a copy of it.
+      boolean storesInput =
+          Nodes.isColumnSelection(target) && consumers.isShared(target.getInput(0));
+      LogicalNode node = storesInput ? target.getInput(0) : target;
+      requestedNodes.add(node);
+      addComputedNode(node);
+    }
+    remainingNodes.forEach(node -> extendToConsumer(node, requestedNodes));
+
+    List<LogicalNode> roots = new ArrayList<>();
+    for (LogicalNode node : remainingNodes) {
+      if (!computedNodes.contains(node)) {
+        continue;
+      }
+      if (RemainingPlan.isRoot(node)) {
+        roots.add(node);
+        plan.removeRoot(node);
+      } else if (node.getOperator().hasExchangeWrite()) {
+        outputs.add(new Output(node, consumers.getEdges(node), Optional.empty()));
+      } else if (needsStorage(node, requestedNodes)) {
+        storeNode(node);
+      }
+    }
+    outputs.forEach(output -> roots.add(output.write()));
+    return createStage(new LogicalPlan(roots));
+  }
+
+  private void addComputedNode(LogicalNode node) {
+    if (computedNodes.add(node)) {
+      node.getInputs().forEach(this::addComputedNode);
+    }
+  }
+
+  private List<Edge> listLaterEdges(LogicalNode node) {
+    return consumers.getEdges(node).stream()
+        .filter(edge -> !computedNodes.contains(edge.consumer()))
+        .toList();
+  }
+
+  private boolean needsStorage(LogicalNode node, Set<LogicalNode> requestedNodes) {
+    return computedNodes.contains(node)
+        && !listLaterEdges(node).isEmpty()
+        && (requestedNodes.contains(node) || !isCheapToRepeat(node));
+  }
+
+  /** Reading an exchange again is cheaper than storing a projection of it. */
+  private static boolean isCheapToRepeat(LogicalNode node) {
+    PlanNode operator = node.getOperator();
+    return operator.hasExchangeRead()
+        || (operator.hasProject()
+            && Nodes.isDeterministic(operator)
+            && isCheapToRepeat(node.getInput(0)));
+  }
+
+  /** Also computes the only later consumer of a node, if storing that one is no more expensive. */
+  private void extendToConsumer(LogicalNode node, Set<LogicalNode> requestedNodes) {
+    if (!needsStorage(node, requestedNodes)
+        || requestedNodes.contains(node)
+        || listLaterEdges(node).size() > 1) {
+      return;
+    }
+    LogicalNode consumer = listLaterEdges(node).getFirst().consumer();
+    if (placer.placeNode(consumer).filter(found -> found.getGroup().equals(group)).isPresent()
+        && placer.estimateRows(consumer) <= placer.estimateRows(node)) {
+      addComputedNode(consumer);
+    }
+  }
+
+  private void storeNode(LogicalNode node) {
+    List<Edge> readers = listLaterEdges(node);
+    BitSet usedColumns = new BitSet();
+    for (Edge edge : readers) {
+      PlanNode consumer = edge.consumer().getOperator();
+      if (consumer.hasProject()) {
+        usedColumns.or(Expressions.findColumns(Nodes.listExpressions(consumer.getProject())));
+      } else {
+        usedColumns.set(0, node.getColumnCount());
+      }
+    }
+    List<Integer> columns = usedColumns.stream().boxed().toList();
+    LogicalNode selection = node.selectColumns(columns);
+    for (Edge edge : readers) {
+      if (columns.size() < node.getColumnCount()) {
+        remapProject(edge.consumer(), columns);
+      }
+    }
+    HashKeys keys = placer.placeNode(node).orElseThrow().keys().mapToOutput(columns);
+    outputs.add(
+        new Output(Exchanges.addUnpartitionedExchange(selection), readers, Optional.of(keys)));
+  }
+
+  private static void remapProject(LogicalNode node, List<Integer> inputColumns) {
+    ProjectNode.Builder project = node.getOperator().getProject().toBuilder();
+    if (project.hasCondition()) {
+      project.setCondition(Expressions.remapColumns(project.getCondition(), inputColumns::indexOf));
+    }
+    for (int index = 0; index < project.getProjectionsCount(); index++) {
+      Expression projection = project.getProjections(index);
+      project.setProjections(index, Expressions.remapColumns(projection, inputColumns::indexOf));
+    }
+    node.setOperator(node.getOperator().toBuilder().setProject(project));
+  }
+
+  private Stage createStage(LogicalPlan fragmentPlan) {
+    List<LogicalNode> nodes = fragmentPlan.listNodes();
+    Map<LogicalNode, Integer> nodeIndexes = new HashMap<>();
+    Map<LogicalNode, Integer> leafIndexes = new LinkedHashMap<>();
+    for (LogicalNode node : nodes) {
+      if (node.getInputs().isEmpty() && !node.getOperator().getExchangeRead().getIsBroadcast()) {
+        leafIndexes.put(node, nodeIndexes.size());
+      }
+      nodeIndexes.put(node, nodeIndexes.size());
+    }
+    TaskLayout tasks = new TaskLayout(plan, sizing, group, leafIndexes);
+    RowEstimator estimator = new RowEstimator(plan::getLeafRowCount);
+    Fragment.Builder fragment = fragmentPlan.encodeFragment().toBuilder();
+    Stage.Builder stage =
+        Stage.newBuilder()
+            .setStageId(plan.allocateStageId())
+            .setName(createName(nodes))
+            .addAllTasks(tasks.getTasks())
+            .setEstimatedCost(CostModel.estimateSeconds(nodes, tasks.getTasks().size(), estimator))
+            .setIsNondeterministic(
+                nodes.stream().anyMatch(node -> !Nodes.isDeterministic(node.getOperator())));
+    for (Output output : outputs) {
+      LogicalNode write = output.write();
+      int nodeIndex = nodeIndexes.getOrDefault(write, -1);
+      ExchangeId id =
+          ExchangeId.newBuilder().setStageId(stage.getStageId()).setNodeIndex(nodeIndex).build();
+      ExchangeLayout layout =
+          createLayout(output, tasks).setEstimatedRowCount(estimator.estimateRows(write)).build();
+      if (layout.getKind() == ExchangeLayout.Kind.STORED) {
+        fragment.getNodesBuilder(nodeIndex).getExchangeWriteBuilder().setPartitionCount(1);
+      }
+      LogicalNode read = plan.addExchange(id, write.getTypes(), layout);
+      output.readers().forEach(edge -> edge.setInput(read));
+    }
+    return stage.setFragment(fragment).build();
+  }
+
+  private ExchangeLayout.Builder createLayout(Output output, TaskLayout tasks) {
+    ExchangeWriteNode write = output.write().getOperator().getExchangeWrite();
+    ExchangeLayout.Builder layout =
+        ExchangeLayout.newBuilder().setMapCount(tasks.getTasks().size());
+    if (write.getHashColumnsCount() > 0) {
+      return layout
+          .setKind(ExchangeLayout.Kind.HASH)
+          .setPartitionCount(write.getPartitionCount())
+          .addAllKeys(HashKeys.ofColumns(write.getHashColumnsList()).encodeKeys());
+    }
+    if (write.getHasPartitionColumn()) {
+      return layout.setKind(ExchangeLayout.Kind.RANGE).setPartitionCount(write.getPartitionCount());
+    }
+    if (!Exchanges.isUnpartitioned(write)) {
+      return layout.setKind(ExchangeLayout.Kind.GATHERED);
+    }
+    HashKeys keys = output.storedKeys().orElse(HashKeys.NONE);
+    if (keys.isKnown() && group.isPartitioned()) {
+      layout
+          .setPartitionCount(group.getPartitionCount())
+          .addAllKeys(keys.encodeKeys())
+          .addAllMapBoundaries(tasks.getBoundaries());
+    }
+    return layout.setKind(ExchangeLayout.Kind.STORED);
+  }
+
+  private static String createName(List<LogicalNode> nodes) {
+    List<String> names =
+        nodes.stream()
+            .map(LogicalNode::getName)
+            .filter(name -> !name.isEmpty())
+            .distinct()
+            .toList();
+    return names.stream().limit(MAX_NAME_COUNT).collect(Collectors.joining(", "))
+        + (names.size() > MAX_NAME_COUNT ? ", ..." : "");
+  }
+}

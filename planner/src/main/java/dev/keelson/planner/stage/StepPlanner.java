@@ -1,0 +1,70 @@
+package dev.keelson.planner.stage;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.planner.ClusterShape;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.RowEstimator;
+import dev.keelson.protocol.plan.ExchangeWriteNode;
+import dev.keelson.protocol.plan.PlanStep;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Plans every stage whose inputs have finished. */
+public final class StepPlanner {
+  private StepPlanner() {}
+
+  /** Removes the planned nodes from {@code plan}. Returns nothing if no stage can start. */
+  public static Optional<PlanStep> planStep(RemainingPlan plan, ClusterShape cluster) {
+    Sizing sizing = new Sizing(cluster, plan);
+    NodePlacer placer = new NodePlacer(plan, sizing);
+    plan.getPlan().listNodes().forEach(placer::placeNode);
+
+    PartitioningChooser chooser =
+        new PartitioningChooser(placer, sizing, plan.getPlan().findConsumers());
+    Map<TaskGroup, List<LogicalNode>> targets = new LinkedHashMap<>();
+    for (LogicalNode node : plan.getPlan().listNodes()) {
+      ExchangeWriteNode write = node.getOperator().getExchangeWrite();
+      if (write.getHashColumnsCount() > 0 && write.getPartitionCount() == 0) {
+        chooser.completeExchange(node);
+      }
+      boolean isWrite = node.getOperator().hasExchangeWrite();
+      if (isWrite || RemainingPlan.isRoot(node) || placer.isStorageRequested(node)) {
+        placer
+            .placeNode(isWrite ? node.getInput(0) : node)
+            .map(placement -> targets.computeIfAbsent(placement.getGroup(), _ -> new ArrayList<>()))
+            .ifPresent(groupTargets -> groupTargets.add(node));
+      }
+    }
+    PlanStep.Builder step = PlanStep.newBuilder();
+    targets.forEach(
+        (group, nodes) ->
+            step.addStages(new StageBuilder(plan, sizing, placer, group).buildStage(nodes)));
+
+    List<LogicalNode> remainingNodes = plan.getPlan().listNodes();
+    List<LogicalNode> reads =
+        remainingNodes.stream().filter(node -> node.getOperator().hasExchangeRead()).toList();
+    if (targets.isEmpty() && !remainingNodes.isEmpty()) {
+      if (reads.stream().allMatch(plan::isMeasured)) {
+        throw new KeelsonException(
+            ErrorCode.INTERNAL_ERROR, "No stage can start, and no stage is running");
+      }
+      return Optional.empty();
+    }
+    reads.stream()
+        .map(read -> RemainingPlan.getExchangeId(read).getStageId())
+        .distinct()
+        .sorted()
+        .forEach(step::addRetainedStageIds);
+    return Optional.of(
+        step.setPlannerState(plan.encodeState())
+            .setIsLast(remainingNodes.isEmpty())
+            .setRemainingCost(
+                CostModel.estimateSeconds(
+                    remainingNodes, 0, new RowEstimator(plan::getLeafRowCount)))
+            .build());
+  }
+}

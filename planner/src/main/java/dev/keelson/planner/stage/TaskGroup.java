@@ -1,0 +1,109 @@
+package dev.keelson.planner.stage;
+
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.protocol.planner.ExchangeLayout;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Leaves that the same tasks read, and the constraints on how those tasks divide them. A group
+ * becomes a stage once a node above its leaves has to write something.
+ *
+ * <p>A group is in one of three states. A <em>single</em> group has one task. A
+ * <em>partitioned</em> group gives each task the same range of partitions of every leaf. Otherwise
+ * any task can read any split or map output.
+ */
+final class TaskGroup {
+  private final List<LogicalNode> leaves = new ArrayList<>();
+
+  /** The partitions at which a task may start, and {@code partitionCount}. */
+  private final BitSet boundaries = new BitSet();
+
+  private int partitionCount;
+  private boolean isSingle;
+  private double rowCount;
+  private double byteCount;
+
+  /** The group that this one has been merged into, or itself. */
+  private TaskGroup parent = this;
+
+  TaskGroup(LogicalNode leaf, RemainingPlan plan) {
+    leaves.add(leaf);
+    rowCount = plan.getLeafRowCount(leaf);
+    byteCount = plan.getLeafByteCount(leaf);
+    if (leaf.getOperator().hasExchangeRead()) {
+      ExchangeLayout layout = plan.getLayout(leaf);
+      isSingle = layout.getKind() == ExchangeLayout.Kind.GATHERED;
+      partitionCount = layout.getPartitionCount();
+      if (layout.getKind() == ExchangeLayout.Kind.STORED) {
+        layout.getMapBoundariesList().forEach(boundaries::set);
+      } else {
+        boundaries.set(0, partitionCount + 1);
+      }
+    }
+  }
+
+  /** Returns the group that now represents this one. All other methods expect that group. */
+  TaskGroup findRoot() {
+    TaskGroup group = this;
+    while (!group.parent.equals(group)) {
+      group = group.parent;
+    }
+    return group;
+  }
+
+  List<LogicalNode> getLeaves() {
+    return leaves;
+  }
+
+  boolean isSingle() {
+    return isSingle;
+  }
+
+  boolean isPartitioned() {
+    return !isSingle && partitionCount > 0;
+  }
+
+  int getPartitionCount() {
+    return partitionCount;
+  }
+
+  int[] getBoundaries() {
+    return boundaries.stream().toArray();
+  }
+
+  double getRowCount() {
+    return rowCount;
+  }
+
+  double getByteCount() {
+    return byteCount;
+  }
+
+  /** Returns whether merging the partitioned groups keeps most of their parallelism. */
+  boolean isAlignedWith(TaskGroup other) {
+    BitSet common = (BitSet) boundaries.clone();
+    common.and(other.boundaries);
+    int taskCount = Math.min(boundaries.cardinality(), other.boundaries.cardinality()) - 1;
+    return isPartitioned()
+        && other.isPartitioned()
+        && partitionCount == other.partitionCount
+        && 2 * (common.cardinality() - 1) >= taskCount;
+  }
+
+  void makeSingle() {
+    isSingle = true;
+  }
+
+  /** Absorbs {@code other}, which is in the same state, and aligned if it is partitioned. */
+  void mergeGroup(TaskGroup other) {
+    if (!other.equals(this)) {
+      other.parent = this;
+      leaves.addAll(other.leaves);
+      boundaries.and(other.boundaries);
+      rowCount += other.rowCount;
+      byteCount += other.byteCount;
+    }
+  }
+}

@@ -1,0 +1,279 @@
+package dev.keelson.planner;
+
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import dev.keelson.api.connector.ConnectorContext;
+import dev.keelson.api.connector.TableSource;
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.RowHasher;
+import dev.keelson.connectors.ConnectorRegistry;
+import dev.keelson.execution.FragmentRunner;
+import dev.keelson.execution.Operator;
+import dev.keelson.execution.OperatorSpecification;
+import dev.keelson.execution.TaskContext;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.logical.PlanPrinter;
+import dev.keelson.protocol.plan.ExchangeId;
+import dev.keelson.protocol.plan.ExchangeSlice;
+import dev.keelson.protocol.plan.ExchangeStatistics;
+import dev.keelson.protocol.plan.ExchangeWriteNode;
+import dev.keelson.protocol.plan.JobPlan;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.PlanStep;
+import dev.keelson.protocol.plan.ScanSplit;
+import dev.keelson.protocol.plan.Stage;
+import dev.keelson.protocol.plan.Task;
+import dev.keelson.storage.ObjectStores;
+import dev.keelson.storage.ObjectUris;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Runs a batch script on one thread, with the real planner and operators and in-memory exchanges. A
+ * seed chooses the order in which stages finish and in which a task receives its blocks.
+ */
+final class LocalJobRunner {
+  static final ClusterShape DEFAULT_CLUSTER = new ClusterShape(2, 4, 256 << 20);
+
+  /** The rows of each result and sink by index, and the stages in the order of their ids. */
+  record JobResult(
+      JobPlan plan,
+      Map<Integer, List<List<Object>>> results,
+      Map<Integer, List<List<Object>>> sinks,
+      List<Stage> stages,
+      List<ExchangeStatistics> statistics) {
+    List<List<Object>> getRows() {
+      return results.getOrDefault(0, List.of());
+    }
+
+    List<PlanNode> listNodes(PlanNode.KindCase kind) {
+      return stages.stream()
+          .flatMap(stage -> stage.getFragment().getNodesList().stream())
+          .filter(node -> node.getKindCase() == kind)
+          .toList();
+    }
+
+    String describeStages() {
+      StringBuilder text = new StringBuilder();
+      for (Stage stage : stages) {
+        text.append(
+            "stage %d, %d tasks: %s%n"
+                .formatted(stage.getStageId(), stage.getTasksCount(), stage.getName()));
+        List<LogicalNode> nodes = LogicalPlan.decodeNodes(stage.getFragment());
+        PlanPrinter.printPlan(new LogicalPlan(nodes))
+            .forEach(line -> text.append("  ").append(line).append('\n'));
+      }
+      return text.toString();
+    }
+  }
+
+  private record Block(int mapIndex, int partition, RowBatch batch) {}
+
+  private final Path directory;
+  private final ClusterShape cluster;
+  private final Random random;
+  private final ConnectorContext context;
+  private final Map<ExchangeId, List<Block>> exchanges = new HashMap<>();
+  private final Map<Integer, List<List<Object>>> results = new HashMap<>();
+  private final Map<Integer, List<List<Object>>> sinks = new HashMap<>();
+
+  private LocalJobRunner(Path directory, ClusterShape cluster, long seed) {
+    this.directory = directory;
+    this.cluster = cluster;
+    this.random = new Random(seed);
+    this.context = createContext(directory);
+  }
+
+  private static ConnectorContext createContext(Path directory) {
+    return new ConnectorContext(
+        new ObjectStores(), ObjectUris.toUri(directory.resolve("storage")), Map.of());
+  }
+
+  static JobPlan planScript(
+      String script, Map<String, String> definitions, Path directory, ClusterShape cluster) {
+    return ScriptPlanner.planScript(
+        new ScriptRequest(script, definitions, directory.toString(), 0),
+        createContext(directory),
+        cluster);
+  }
+
+  static JobResult runScript(String script, Path directory) {
+    return runScript(script, Map.of(), directory, DEFAULT_CLUSTER, 0);
+  }
+
+  static JobResult runScript(
+      String script,
+      Map<String, String> definitions,
+      Path directory,
+      ClusterShape cluster,
+      long seed) {
+    return new LocalJobRunner(directory, cluster, seed)
+        .runJob(planScript(script, definitions, directory, cluster));
+  }
+
+  private JobResult runJob(JobPlan plan) {
+    List<Stage> stages = new ArrayList<>();
+    List<Stage> pendingStages = new ArrayList<>();
+    List<ExchangeStatistics> statistics = new ArrayList<>();
+    ByteString state = plan.getBatchPlannerState();
+    Set<Integer> retainedStageIds = Set.of();
+    boolean isPlanned = false;
+    while (true) {
+      PlanStep step =
+          isPlanned ? null : StagePlanner.planNextStep(state, statistics, cluster).orElse(null);
+      if (step != null) {
+        requireRetainedInputs(step, retainedStageIds);
+        retainedStageIds = Set.copyOf(step.getRetainedStageIdsList());
+        state = step.getPlannerState();
+        isPlanned = step.getIsLast();
+        stages.addAll(step.getStagesList());
+        pendingStages.addAll(step.getStagesList());
+      }
+      if (isPlanned && pendingStages.isEmpty()) {
+        return new JobResult(plan, results, sinks, stages, statistics);
+      }
+      statistics.addAll(runStage(pendingStages.remove(random.nextInt(pendingStages.size()))));
+    }
+  }
+
+  private static void requireRetainedInputs(PlanStep step, Set<Integer> retainedStageIds) {
+    for (Stage stage : step.getStagesList()) {
+      for (PlanNode node : stage.getFragment().getNodesList()) {
+        int inputStageId = node.getExchangeRead().getExchange().getStageId();
+        if (node.hasExchangeRead() && !retainedStageIds.contains(inputStageId)) {
+          throw new AssertionError(
+              "Stage %d reads the released stage %d".formatted(stage.getStageId(), inputStageId));
+        }
+      }
+    }
+  }
+
+  private List<ExchangeStatistics> runStage(Stage stage) {
+    List<ExchangeId> outputIds =
+        IntStream.range(0, stage.getFragment().getNodesCount())
+            .filter(nodeIndex -> stage.getFragment().getNodes(nodeIndex).hasExchangeWrite())
+            .mapToObj(nodeIndex -> createExchangeId(stage, nodeIndex))
+            .toList();
+    outputIds.forEach(id -> exchanges.put(id, new ArrayList<>()));
+    for (int index = 0; index < stage.getTasksCount(); index++) {
+      int taskIndex = index;
+      try (TaskContext taskContext =
+              TaskContext.createStandalone(cluster.taskMemoryBytesPerSlot(), directory);
+          FragmentRunner runner =
+              new FragmentRunner(
+                  stage.getFragment(),
+                  taskIndex,
+                  taskContext,
+                  specification -> createOutput(stage, taskIndex, specification),
+                  null)) {
+        runner.runToCompletion(
+            (nodeIndex, output) -> readLeaf(stage, stage.getTasks(taskIndex), nodeIndex, output));
+      }
+    }
+    return outputIds.stream().map(id -> measureExchange(stage, id)).toList();
+  }
+
+  private static ExchangeId createExchangeId(Stage stage, int nodeIndex) {
+    return ExchangeId.newBuilder().setStageId(stage.getStageId()).setNodeIndex(nodeIndex).build();
+  }
+
+  private ExchangeStatistics measureExchange(Stage stage, ExchangeId id) {
+    int partitionCount =
+        stage.getFragment().getNodes(id.getNodeIndex()).getExchangeWrite().getPartitionCount();
+    ExchangeStatistics.Builder statistics =
+        ExchangeStatistics.newBuilder()
+            .setExchange(id)
+            .addAllPartitionRowCounts(Collections.nCopies(partitionCount, 0L))
+            .addAllMapRowCounts(Collections.nCopies(stage.getTasksCount(), 0L));
+    for (Block block : exchanges.get(id)) {
+      int rowCount = block.batch().getRowCount();
+      statistics
+          .setRowCount(statistics.getRowCount() + rowCount)
+          .setByteCount(statistics.getByteCount() + 4L * rowCount * block.batch().getColumnCount())
+          .setPartitionRowCounts(
+              block.partition(), statistics.getPartitionRowCounts(block.partition()) + rowCount)
+          .setMapRowCounts(
+              block.mapIndex(), statistics.getMapRowCounts(block.mapIndex()) + rowCount);
+    }
+    return (partitionCount == 1 ? statistics : statistics.clearMapRowCounts()).build();
+  }
+
+  private void readLeaf(Stage stage, Task task, int nodeIndex, BatchConsumer output) {
+    PlanNode node = stage.getFragment().getNodes(nodeIndex);
+    if (node.hasScan()) {
+      TableSource.Bounded source =
+          (TableSource.Bounded)
+              new ConnectorRegistry(context).createSource(node.getScan().getTable());
+      for (ScanSplit split : task.getSplitsList()) {
+        if (split.getNodeIndex() == nodeIndex) {
+          source.readSplit(split.getSplit(), Ints.toArray(node.getScan().getColumnsList()), output);
+        }
+      }
+      return;
+    }
+    List<Block> blocks = new ArrayList<>(exchanges.get(node.getExchangeRead().getExchange()));
+    if (!node.getExchangeRead().getIsBroadcast()) {
+      ExchangeSlice slice =
+          task.getSlicesList().stream()
+              .filter(candidate -> candidate.getNodeIndex() == nodeIndex)
+              .findFirst()
+              .orElse(ExchangeSlice.getDefaultInstance());
+      blocks.removeIf(
+          block ->
+              block.mapIndex() < slice.getMapStart()
+                  || block.mapIndex() >= slice.getMapEnd()
+                  || block.partition() < slice.getPartitionStart()
+                  || block.partition() >= slice.getPartitionEnd());
+    }
+    Collections.shuffle(blocks, random);
+    blocks.forEach(block -> output.addBatch(block.batch()));
+  }
+
+  private Operator createOutput(Stage stage, int taskIndex, OperatorSpecification specification) {
+    PlanNode node = specification.node();
+    if (node.hasExchangeWrite()) {
+      List<Block> blocks = exchanges.get(createExchangeId(stage, specification.nodeIndex()));
+      return (_, batch) -> blocks.addAll(partitionBatch(node.getExchangeWrite(), taskIndex, batch));
+    }
+    List<List<Object>> rows =
+        node.hasResult()
+            ? results.computeIfAbsent(node.getResult().getResultIndex(), _ -> new ArrayList<>())
+            : sinks.computeIfAbsent(node.getSink().getSinkIndex(), _ -> new ArrayList<>());
+    return (_, batch) ->
+        rows.addAll(ColumnValues.getRows(specification.inputTypes().getFirst(), batch));
+  }
+
+  private static List<Block> partitionBatch(ExchangeWriteNode write, int mapIndex, RowBatch batch) {
+    int storedColumnCount = batch.getColumnCount() - (write.getHasPartitionColumn() ? 1 : 0);
+    RowBatch storedRows = batch.selectColumns(IntStream.range(0, storedColumnCount).toArray());
+    long[] hashes = new long[batch.getRowCount()];
+    RowHasher.hashRows(batch, Ints.toArray(write.getHashColumnsList()), hashes);
+    Map<Integer, List<Integer>> partitionRows =
+        IntStream.range(0, batch.getRowCount())
+            .boxed()
+            .collect(
+                Collectors.groupingBy(
+                    row ->
+                        write.getHasPartitionColumn()
+                            ? (int) batch.getLongColumn(storedColumnCount).getValues()[row]
+                            : RowHasher.getPartition(hashes[row], write.getPartitionCount())));
+    List<Block> blocks = new ArrayList<>();
+    partitionRows.forEach(
+        (partition, rows) ->
+            blocks.add(
+                new Block(
+                    mapIndex, partition, storedRows.gather(Ints.toArray(rows), 0, rows.size()))));
+    return blocks;
+  }
+}
