@@ -1,9 +1,8 @@
 package dev.keelson.master.raft;
 
 import dev.keelson.protocol.raft.PositionReport;
-import io.netty.channel.ConnectTimeoutException;
+import dev.keelson.protocol.transport.Transport;
 import java.io.IOException;
-import java.net.ConnectException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -62,8 +61,7 @@ final class EarlyElection {
       try {
         peers.requestPosition(leader).get(REPORT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
       } catch (ExecutionException | TimeoutException e) {
-        if (e.getCause() instanceof ConnectException
-            && !(e.getCause() instanceof ConnectTimeoutException)) {
+        if (Transport.isRefusedConnection(e.getCause())) {
           return true;
         }
       }

@@ -167,6 +167,18 @@ public final class BatchScheduler {
     return drainedWorkers.get(workerIndex);
   }
 
+  /** Returns whether the worker gets no tasks because of its failures. */
+  public boolean isWorkerExcluded(int workerIndex) {
+    ScheduledWorker worker = workers.findWorker(workerIndex);
+    return worker != null && worker.exclusionReason != null;
+  }
+
+  /** Returns the number of unfinished attempts on the worker, queued ones included. */
+  public int getAttemptCount(int workerIndex) {
+    ScheduledWorker worker = workers.findWorker(workerIndex);
+    return worker == null ? 0 : worker.attempts.size();
+  }
+
   public Optional<JobProgress> getProgress(String jobId) {
     return Optional.ofNullable(jobs.get(jobId)).map(progressReporter::createProgress);
   }

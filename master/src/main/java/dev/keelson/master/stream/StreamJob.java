@@ -372,6 +372,10 @@ final class StreamJob {
   StreamJobStatus getStatus(long nowMillis) {
     return new StreamJobStatus(
         lastPlacement.getSlotsCount(),
+        lastPlacement.getSlotsList().stream()
+            .map(StreamPlacement.Slot::getWorkerId)
+            .distinct()
+            .toList(),
         checkpoint.getCheckpointId(),
         publishedCheckpointId,
         checkpoint.getRecordCount(),

@@ -1,5 +1,6 @@
 package dev.keelson.master.stream;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record StreamJobStatus(
     int parallelism,
+    List<String> workerIds,
     long checkpointId,
     long publishedCheckpointId,
     long recordCount,

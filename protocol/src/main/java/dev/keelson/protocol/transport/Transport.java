@@ -21,12 +21,14 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A pool of I/O threads that opens and accepts authenticated connections between nodes. Traffic
@@ -130,6 +132,14 @@ public final class Transport implements AutoCloseable {
           return null;
         });
     return result;
+  }
+
+  /**
+   * Returns whether {@code error}, from {@link #connect}, shows that nothing listens on the port.
+   */
+  public static boolean isRefusedConnection(@Nullable Throwable error) {
+    return error instanceof ConnectException
+        && String.valueOf(error.getMessage()).contains("refused");
   }
 
   private ChannelHandler createInitializer(

@@ -1,0 +1,124 @@
+package dev.keelson.master;
+
+import dev.keelson.api.connector.ConnectorContext;
+import dev.keelson.master.leader.LeaderHost;
+import dev.keelson.master.leader.PlannerWarmup;
+import dev.keelson.master.raft.RaftConfiguration;
+import dev.keelson.master.raft.ReplicatedLog;
+import dev.keelson.master.rest.RestServer;
+import dev.keelson.master.state.ReplicatedState;
+import dev.keelson.protocol.log.LeaderDescriptor;
+import dev.keelson.protocol.transport.ConnectionKind;
+import dev.keelson.protocol.transport.Transport;
+import dev.keelson.storage.ObjectStores;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One master: a member of the Raft group, the REST server, and the leader's work while it leads.
+ */
+public final class MasterNode implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(MasterNode.class);
+  private static final int IO_THREAD_COUNT = 2;
+
+  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+  private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private int restPort;
+
+  private MasterNode() {}
+
+  /** Returns once both ports accept connections; the group may not have a leader yet. */
+  public static MasterNode start(MasterConfiguration configuration) throws IOException {
+    MasterNode node = new MasterNode();
+    try {
+      node.startServices(configuration, new MasterOptions(configuration.options()));
+    } catch (IOException | RuntimeException e) {
+      node.close();
+      throw e;
+    }
+    return node;
+  }
+
+  private void startServices(MasterConfiguration configuration, MasterOptions options)
+      throws IOException {
+    String nodeId = configuration.nodeId();
+    String clusterId = configuration.credentials().clusterId();
+    ConnectorContext connectorContext =
+        new ConnectorContext(
+            addResource(new ObjectStores()),
+            configuration.storageUri(),
+            configuration.environment());
+    Thread.ofPlatform()
+        .name("planner-warmup")
+        .daemon()
+        .start(() -> PlannerWarmup.planSampleJobs(connectorContext));
+
+    Transport transport =
+        addResource(
+            new Transport(configuration.credentials(), nodeId, "master-io", IO_THREAD_COUNT));
+    ReplicatedState state = new ReplicatedState();
+    RaftConfiguration raftConfiguration =
+        new RaftConfiguration(
+            clusterId,
+            nodeId,
+            configuration.directory().resolve("raft"),
+            configuration.masters(),
+            options.skipsVoteGate,
+            options.snapshotIntervalEntries);
+    ReplicatedLog log = addResource(new ReplicatedLog(raftConfiguration, transport, state));
+    LeaderHost leaderHost =
+        new LeaderHost(
+            clusterId, options.leaderSettings, state, transport, connectorContext, termination);
+    addResource(
+        transport.listen(
+            configuration.nodeBindAddress(),
+            Map.of(
+                ConnectionKind.RAFT, _ -> log.getCallHandler(),
+                ConnectionKind.CONTROL, _ -> leaderHost.createControlHandler(),
+                ConnectionKind.HEARTBEAT, _ -> leaderHost.createHeartbeatHandler())));
+    RestServer restServer = addResource(new RestServer(configuration, log, state, leaderHost));
+    restPort = restServer.getPort();
+    leaderHost.setDescriptor(
+        LeaderDescriptor.newBuilder()
+            .setNodeId(nodeId)
+            .setRestUrl(restServer.getAdvertisedUrl())
+            .build());
+    log.start(leaderHost);
+    logger.info(
+        "Master {} listens on {} and serves {}",
+        nodeId,
+        configuration.nodeBindAddress(),
+        restServer.getAdvertisedUrl());
+  }
+
+  private synchronized <R extends AutoCloseable> R addResource(R resource) {
+    resources.push(resource);
+    return resource;
+  }
+
+  public int getRestPort() {
+    return restPort;
+  }
+
+  /** Completes when the node is closed, or fails when its log does. The process must then exit. */
+  public CompletableFuture<Void> getTermination() {
+    return termination;
+  }
+
+  @Override
+  public synchronized void close() {
+    while (!resources.isEmpty()) {
+      try {
+        resources.pop().close();
+      } catch (Exception e) {
+        logger.warn("Cannot release a resource of the master", e);
+      }
+    }
+    termination.complete(null);
+  }
+}

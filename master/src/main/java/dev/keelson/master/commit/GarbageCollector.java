@@ -1,0 +1,172 @@
+package dev.keelson.master.commit;
+
+import com.google.protobuf.ByteString;
+import dev.keelson.master.state.JobRecords;
+import dev.keelson.protocol.control.SinkWrites;
+import dev.keelson.protocol.log.Garbage;
+import dev.keelson.protocol.log.JobRecord;
+import dev.keelson.protocol.log.LogRecord;
+import dev.keelson.protocol.log.Sweep;
+import dev.keelson.storage.ObjectStore;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes what the log names as garbage, and bounds the job history. One thread calls it.
+ *
+ * <p>Invariant: it acts only on applied records, and garbage never becomes live again, so a deposed
+ * leader that keeps sweeping deletes nothing that is needed.
+ */
+public final class GarbageCollector {
+  private static final Logger logger = LoggerFactory.getLogger(GarbageCollector.class);
+
+  // A cancelled attempt can still write for a moment, and one on a paused worker for much longer.
+  private static final List<Long> DIRECTORY_SWEEP_DELAYS_MILLIS = List.of(0L, 3_000L, 120_000L);
+  private static final List<Long> FILE_SWEEP_DELAYS_MILLIS = List.of(0L);
+  private static final long RETRY_DELAY_MILLIS = 10_000;
+  // A finished job whose sink is gone for good must still leave the history.
+  private static final int MAX_JOB_FAILURE_COUNT = 360;
+  private static final int MAX_EXPIRED_JOBS_PER_SWEEP = 1000;
+
+  /** The soft state of one garbage entry or job. A new leader starts its sweeps again. */
+  private static final class SweepProgress {
+    int sweepCount;
+    int failureCount;
+    long nextSweepMillis = Long.MIN_VALUE;
+  }
+
+  private final LeaderContext context;
+  private final ObjectStore objectStore;
+  private final int maxHistoryJobCount;
+  private final Map<String, SweepProgress> progressByName = new HashMap<>();
+
+  public GarbageCollector(LeaderContext context, int maxHistoryJobCount) {
+    this.context = context;
+    this.objectStore = context.connectorContext().objectStore();
+    this.maxHistoryJobCount = maxHistoryJobCount;
+  }
+
+  /** Performs the sweeps that are due at {@code nowMillis}, and logs those that are complete. */
+  public void collectGarbage(long nowMillis) throws InterruptedException {
+    Sweep.Builder sweep = Sweep.newBuilder();
+    for (Garbage garbage : context.state().listGarbage()) {
+      List<Long> delaysMillis =
+          garbage.getDirectoryUrisCount() > 0
+              ? DIRECTORY_SWEEP_DELAYS_MILLIS
+              : FILE_SWEEP_DELAYS_MILLIS;
+      if (advanceSweeps(
+          "garbage " + garbage.getGarbageId(),
+          delaysMillis,
+          Integer.MAX_VALUE,
+          nowMillis,
+          () -> deleteGarbage(garbage))) {
+        sweep.addDeletedGarbageIds(garbage.getGarbageId());
+      }
+    }
+    List<JobRecord> finishedJobs =
+        context.state().listJobs().stream().filter(JobRecords::isFinished).toList();
+    for (JobRecord job : finishedJobs) {
+      if (!job.getIsSwept()
+          && advanceSweeps(
+              "job " + job.getJobId(),
+              DIRECTORY_SWEEP_DELAYS_MILLIS,
+              MAX_JOB_FAILURE_COUNT,
+              nowMillis,
+              () -> deleteJobData(job))) {
+        sweep.addSweptJobIds(job.getJobId());
+      }
+    }
+    // Separate limits, so that many small batch jobs cannot expire a stream's last checkpoint.
+    addExpiredJobs(sweep, finishedJobs.stream().filter(JobRecords::isResumable).toList());
+    addExpiredJobs(
+        sweep, finishedJobs.stream().filter(job -> !JobRecords.isResumable(job)).toList());
+    if (!sweep.build().equals(Sweep.getDefaultInstance())) {
+      context.log().appendRecord(LogRecord.newBuilder().setSweep(sweep));
+    }
+  }
+
+  private void addExpiredJobs(Sweep.Builder sweep, List<JobRecord> jobs) {
+    jobs.stream()
+        .sorted(Comparator.comparingLong(JobRecord::getEndTimeMillis))
+        .limit(Math.clamp(jobs.size() - maxHistoryJobCount, 0, MAX_EXPIRED_JOBS_PER_SWEEP))
+        .filter(JobRecord::getIsSwept)
+        .forEach(job -> sweep.addExpiredJobIds(job.getJobId()));
+  }
+
+  /** Runs {@code deletion} if it is due, and returns whether that was its last run. */
+  private boolean advanceSweeps(
+      String name, List<Long> delaysMillis, int maxFailureCount, long nowMillis, Runnable deletion)
+      throws InterruptedException {
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
+    }
+    SweepProgress progress = progressByName.computeIfAbsent(name, _ -> new SweepProgress());
+    if (nowMillis < progress.nextSweepMillis) {
+      return false;
+    }
+    try {
+      deletion.run();
+      progress.sweepCount++;
+    } catch (RuntimeException e) {
+      if (progress.failureCount++ == 0) {
+        logger.warn("Cannot delete the files of {}; retrying: {}", name, e.toString());
+      }
+      if (progress.failureCount < maxFailureCount) {
+        progress.nextSweepMillis = nowMillis + RETRY_DELAY_MILLIS;
+        return false;
+      }
+      logger.warn(
+          "Leaving the files of {} after {} failures: {}", name, maxFailureCount, e.toString());
+      progress.sweepCount = delaysMillis.size();
+    }
+    if (progress.sweepCount < delaysMillis.size()) {
+      progress.nextSweepMillis = nowMillis + delaysMillis.get(progress.sweepCount);
+      return false;
+    }
+    progressByName.remove(name);
+    return true;
+  }
+
+  private void deleteGarbage(Garbage garbage) {
+    garbage.getFileUrisList().forEach(objectStore::deleteObject);
+    Set<String> retainedUris = Set.copyOf(garbage.getRetainedUrisList());
+    garbage.getDirectoryUrisList().forEach(uri -> objectStore.deleteDirectory(uri, retainedUris));
+    garbage
+        .getBlobJobIdsList()
+        .forEach(
+            jobId -> objectStore.deleteDirectory(context.blobs().getDirectory(jobId), Set.of()));
+    garbage
+        .getDirectoryJobIdsList()
+        .forEach(
+            jobId ->
+                objectStore.deleteDirectory(
+                    context.connectorContext().getJobDirectory(jobId), Set.of()));
+  }
+
+  private void deleteJobData(JobRecord job) {
+    CommitContent commit = CommitContent.readCommit(context.blobs(), job, job.getLastCommit());
+    objectStore.deleteDirectory(
+        context.connectorContext().getJobDirectory(job.getJobId()), commit.retainedUris());
+    objectStore.deleteDirectory(
+        context.blobs().getDirectory(job.getJobId()),
+        Set.of(job.getLastCommit().getContent().getUri()));
+    if (job.getIsResolved()) {
+      return; // A publication with an unknown outcome may still refer to the staged files.
+    }
+    try (JobSinks sinks = new JobSinks(context, job.getSubmission().getSinksList())) {
+      for (int sinkIndex = 0; sinkIndex < job.getSubmission().getSinksCount(); sinkIndex++) {
+        List<ByteString> decidedWrites =
+            (sinkIndex < commit.sinks().size()
+                    ? commit.sinks().get(sinkIndex)
+                    : SinkWrites.getDefaultInstance())
+                .getPendingWritesList();
+        sinks.getCommitter(sinkIndex).deleteStagedData(job.getJobId(), decidedWrites);
+      }
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package dev.keelson.master.commit;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.master.raft.LeadershipLostException;
+import dev.keelson.protocol.FailureCodec;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Repeats a job's call to storage or to a sink with exponential backoff, and shows the last error
+ * as the job's wait cause meanwhile. Throws {@link CancellationException} once the result is no
+ * longer needed.
+ */
+public final class Retrier {
+  private static final Logger logger = LoggerFactory.getLogger(Retrier.class);
+  private static final long INITIAL_DELAY_MILLIS = 20;
+  private static final long MAX_DELAY_MILLIS = 1000;
+
+  private final LeaderContext context;
+  private final String jobId;
+  private final Predicate<RuntimeException> isRetryable;
+  private final BooleanSupplier isNeeded;
+
+  /** {@code isNeeded} depends only on the replicated state. */
+  Retrier(
+      LeaderContext context,
+      String jobId,
+      Predicate<RuntimeException> isRetryable,
+      BooleanSupplier isNeeded) {
+    this.context = context;
+    this.jobId = jobId;
+    this.isRetryable = isRetryable;
+    this.isNeeded = isNeeded;
+  }
+
+  /** Returns a retrier that waits out unavailable services for as long as the job is live. */
+  public static Retrier createForOutages(LeaderContext context, String jobId) {
+    return new Retrier(context, jobId, Retrier::isOutage, () -> context.state().isJobLive(jobId));
+  }
+
+  private static boolean isOutage(RuntimeException error) {
+    // A sink reports a stale epoch to a deposed leader, which must not fail the job for it.
+    return error instanceof KeelsonException known
+        && (known.getErrorCode().getCategory() == ErrorCode.Category.EXTERNAL
+            || known.getErrorCode() == ErrorCode.STALE_EPOCH);
+  }
+
+  public void run(String description, Runnable action) throws InterruptedException {
+    var _ =
+        call(
+            description,
+            () -> {
+              action.run();
+              return Optional.empty();
+            });
+  }
+
+  /** {@code description} starts the wait cause, as in "Publishing to table t". */
+  public <T> T call(String description, Supplier<T> action) throws InterruptedException {
+    try (WaitCauses.Wait wait = context.waitCauses().startWait(jobId)) {
+      for (long delayMillis = INITIAL_DELAY_MILLIS;
+          ;
+          delayMillis = Math.min(2 * delayMillis, MAX_DELAY_MILLIS)) {
+        try {
+          return action.get();
+        } catch (RuntimeException e) {
+          if (Thread.interrupted()) {
+            throw new InterruptedException();
+          }
+          if (e instanceof LeadershipLostException || !isRetryable.test(e)) {
+            throw e;
+          }
+          String cause =
+              "%s failed and is being retried: %s"
+                  .formatted(description, FailureCodec.encodeFailure(e).getMessage());
+          wait.setCause(cause);
+          if (delayMillis == INITIAL_DELAY_MILLIS) {
+            logger.warn("Job {}: {}", jobId, cause);
+            context.log().appendWarning(jobId, cause);
+          }
+        }
+        if (context
+            .state()
+            .waitUntil(() -> !isNeeded.getAsBoolean(), Duration.ofMillis(delayMillis))) {
+          throw new CancellationException(description + " is no longer needed");
+        }
+      }
+    }
+  }
+}

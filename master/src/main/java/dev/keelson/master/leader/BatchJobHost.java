@@ -1,0 +1,210 @@
+package dev.keelson.master.leader;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import dev.keelson.master.commit.BatchCommitter;
+import dev.keelson.master.commit.LeaderContext;
+import dev.keelson.master.commit.Retrier;
+import dev.keelson.master.scheduler.BatchScheduler;
+import dev.keelson.master.scheduler.SchedulerCommand;
+import dev.keelson.master.state.BlobStore;
+import dev.keelson.master.state.JobRecords;
+import dev.keelson.planner.ClusterShape;
+import dev.keelson.planner.StagePlanner;
+import dev.keelson.protocol.control.MasterMessage;
+import dev.keelson.protocol.control.SchedulerDecision;
+import dev.keelson.protocol.log.Blob;
+import dev.keelson.protocol.log.JobEnd;
+import dev.keelson.protocol.log.JobOutcome;
+import dev.keelson.protocol.log.LogRecord;
+import dev.keelson.protocol.plan.JobPlan;
+import dev.keelson.protocol.plan.PlanStep;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Admits batch jobs to the scheduler and performs its commands. Only the event loop calls it; the
+ * blocking part of a command runs in the {@link JobExecutor}.
+ */
+final class BatchJobHost {
+  /** The logged state of a live batch job, with its blobs read. */
+  record BatchJob(JobPlan plan, List<PlanStep> steps, List<SchedulerDecision> decisions) {}
+
+  private static final class AdmittedJob {
+    ByteString plannerState;
+    // The last figures, for the time between the scheduler's last command and the job's end.
+    JobSummary finalSummary = JobSummary.EMPTY;
+
+    AdmittedJob(ByteString plannerState) {
+      this.plannerState = plannerState;
+    }
+  }
+
+  private final LeaderContext context;
+  private final EventLoop loop;
+  private final BatchScheduler scheduler;
+  private final WorkerSessions sessions;
+  private final JobExecutor executor;
+  private final BatchCommitter committer;
+  private final int maxRunningJobCount;
+  private final Map<String, AdmittedJob> admittedJobs = new HashMap<>();
+  private final LinkedHashMap<String, BatchJob> queuedJobs = new LinkedHashMap<>();
+
+  BatchJobHost(
+      LeaderContext context,
+      StateMachines machines,
+      JobExecutor executor,
+      BatchCommitter committer,
+      int maxRunningJobCount) {
+    this.context = context;
+    this.loop = machines.loop();
+    this.scheduler = machines.scheduler();
+    this.sessions = machines.sessions();
+    this.executor = executor;
+    this.committer = committer;
+    this.maxRunningJobCount = maxRunningJobCount;
+  }
+
+  void addJob(String jobId, BatchJob job) {
+    if (admittedJobs.size() < maxRunningJobCount || !job.steps().isEmpty()) {
+      admitJob(jobId, job);
+    } else {
+      queuedJobs.put(jobId, job);
+    }
+  }
+
+  private void admitJob(String jobId, BatchJob job) {
+    ByteString plannerState =
+        job.steps().isEmpty()
+            ? job.plan().getBatchPlannerState()
+            : job.steps().getLast().getPlannerState();
+    admittedJobs.put(jobId, new AdmittedJob(plannerState));
+    scheduler.startJob(jobId, job.plan().getSettings(), job.steps(), job.decisions());
+  }
+
+  void removeJob(String jobId) {
+    queuedJobs.remove(jobId);
+    admittedJobs.remove(jobId);
+    scheduler.removeJob(jobId);
+    while (admittedJobs.size() < maxRunningJobCount && !queuedJobs.isEmpty()) {
+      Map.Entry<String, BatchJob> next = queuedJobs.pollFirstEntry();
+      admitJob(next.getKey(), next.getValue());
+    }
+  }
+
+  boolean isQueued(String jobId) {
+    return queuedJobs.containsKey(jobId);
+  }
+
+  JobSummary getSummary(String jobId) {
+    AdmittedJob job = admittedJobs.get(jobId);
+    return scheduler
+        .getProgress(jobId)
+        .map(JobSummary::createForBatch)
+        .orElse(job != null ? job.finalSummary : JobSummary.EMPTY);
+  }
+
+  void runScheduler(long nowMillis) {
+    for (SchedulerCommand command : scheduler.schedule(nowMillis)) {
+      switch (command) {
+        case SchedulerCommand.SendCommand send ->
+            sessions.sendMessage(
+                send.workerIndex(), MasterMessage.newBuilder().setBatchCommand(send.command()));
+        case SchedulerCommand.RequestPlanStep request -> requestPlanStep(request);
+        case SchedulerCommand.LogDecision request ->
+            executor.executeSequentially(request.jobId(), () -> logDecision(request));
+        case SchedulerCommand.CompleteJob completion -> completeJob(completion);
+        case SchedulerCommand.FailJob failure -> failJob(failure);
+      }
+    }
+  }
+
+  private void requestPlanStep(SchedulerCommand.RequestPlanStep request) {
+    AdmittedJob job = admittedJobs.get(request.jobId());
+    if (job != null) {
+      ByteString plannerState = job.plannerState;
+      executor.executeSequentially(request.jobId(), () -> planStep(request, job, plannerState));
+    }
+  }
+
+  private void planStep(
+      SchedulerCommand.RequestPlanStep request, AdmittedJob job, ByteString plannerState)
+      throws InterruptedException {
+    String jobId = request.jobId();
+    ClusterShape shape =
+        new ClusterShape(
+            request.workerCount(), request.slotCount(), request.taskMemoryBytesPerSlot());
+    Optional<PlanStep> step = StagePlanner.planNextStep(plannerState, request.statistics(), shape);
+    if (step.isEmpty()) {
+      loop.execute(() -> scheduler.skipPlanStep(jobId));
+      return;
+    }
+    context
+        .log()
+        .appendRecord(
+            LogRecord.newBuilder().setJobId(jobId).setPlanStep(writeBlob(jobId, step.get())));
+    loop.execute(
+        () -> {
+          job.plannerState = step.get().getPlannerState();
+          scheduler.addPlanStep(jobId, step.get());
+        });
+  }
+
+  private void logDecision(SchedulerCommand.LogDecision request) throws InterruptedException {
+    String jobId = request.jobId();
+    context
+        .log()
+        .appendRecord(
+            LogRecord.newBuilder()
+                .setJobId(jobId)
+                .setSchedulerDecision(writeBlob(jobId, request.decision())));
+    loop.execute(() -> scheduler.applyDecision(jobId, request.decision()));
+  }
+
+  private Blob writeBlob(String jobId, MessageLite message) throws InterruptedException {
+    return Retrier.createForOutages(context, jobId)
+        .call(
+            "Storing a scheduling decision",
+            () -> context.blobs().writeBlob(jobId, message, BlobStore.MAX_TRANSIENT_INLINE_BYTES));
+  }
+
+  private void completeJob(SchedulerCommand.CompleteJob completion) {
+    JobSummary summary =
+        retainSummary(completion.jobId(), JobSummary.createForBatch(completion.progress()));
+    context
+        .state()
+        .findJob(completion.jobId())
+        .filter(JobRecords::isLive)
+        .ifPresent(
+            job ->
+                executor.executeSequentially(
+                    job.getJobId(),
+                    () ->
+                        committer.commitJob(
+                            job,
+                            completion.sinkOutputs(),
+                            completion.resultOutputs(),
+                            summary.encode())));
+  }
+
+  private void failJob(SchedulerCommand.FailJob failure) {
+    JobSummary summary =
+        retainSummary(failure.jobId(), JobSummary.createForBatch(failure.progress()));
+    JobEnd.Builder end =
+        JobEnd.newBuilder().setOutcome(JobOutcome.FAILED).setFailure(failure.failure());
+    executor.executeConcurrently(
+        failure.jobId(),
+        () -> context.log().appendJobEnd(failure.jobId(), end.setSummaryJson(summary.encode())));
+  }
+
+  private JobSummary retainSummary(String jobId, JobSummary summary) {
+    AdmittedJob job = admittedJobs.get(jobId);
+    if (job != null) {
+      job.finalSummary = summary;
+    }
+    return summary;
+  }
+}

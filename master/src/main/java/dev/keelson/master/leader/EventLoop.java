@@ -1,0 +1,88 @@
+package dev.keelson.master.leader;
+
+import dev.keelson.master.raft.LeadershipLostException;
+import java.util.Queue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/** The one thread that calls the state machines of an epoch. Events must not block. */
+final class EventLoop implements Executor {
+  // Bounds the delay of timers and assignments while reports keep arriving.
+  private static final int MAX_EVENTS_PER_ITERATION = 2000;
+
+  private final long epoch;
+  private final long startMillis = System.currentTimeMillis();
+  private final long startNanos = System.nanoTime();
+  private final Queue<Runnable> events = new ConcurrentLinkedQueue<>();
+  private final Queue<CompletableFuture<?>> pendingCalls = new ConcurrentLinkedQueue<>();
+  private final Thread thread;
+  private volatile boolean stopped;
+
+  /** The caller invokes {@link #runEvents} on {@code thread}. */
+  EventLoop(long epoch, Thread thread) {
+    this.epoch = epoch;
+    this.thread = thread;
+  }
+
+  /** Returns a monotonic time that started at the wall clock's. Thread-safe. */
+  long getNowMillis() {
+    return startMillis + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+  }
+
+  /** Queues {@code event}. It never runs if the loop stops first. */
+  @Override
+  public void execute(Runnable event) {
+    if (!stopped) {
+      events.add(event);
+      LockSupport.unpark(thread);
+    }
+  }
+
+  /** Blocks another thread until the loop has evaluated {@code query}, which must not throw. */
+  <T> T call(Supplier<T> query) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    pendingCalls.add(result);
+    try {
+      execute(() -> result.complete(query.get()));
+      if (stopped) {
+        result.cancel(false);
+      }
+      return result.join();
+    } catch (CancellationException _) {
+      throw new LeadershipLostException(epoch);
+    } finally {
+      pendingCalls.remove(result);
+    }
+  }
+
+  /**
+   * Runs events until {@link #stop}. After each group of events it calls {@code iterationEnd},
+   * which returns the longest time in milliseconds until its next call.
+   */
+  void runEvents(LongSupplier iterationEnd) {
+    while (!stopped) {
+      Runnable event;
+      for (int eventCount = 0;
+          eventCount < MAX_EVENTS_PER_ITERATION && (event = events.poll()) != null;
+          eventCount++) {
+        event.run();
+      }
+      long timeoutMillis = iterationEnd.getAsLong();
+      if (events.isEmpty()) {
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
+      }
+    }
+  }
+
+  void stop() {
+    stopped = true;
+    pendingCalls.forEach(call -> call.cancel(false));
+    LockSupport.unpark(thread);
+  }
+}

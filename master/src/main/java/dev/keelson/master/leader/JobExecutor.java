@@ -1,0 +1,100 @@
+package dev.keelson.master.leader;
+
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.master.raft.LeadershipLostException;
+import dev.keelson.master.state.DecisionLog;
+import dev.keelson.protocol.FailureCodec;
+import dev.keelson.protocol.log.JobEnd;
+import dev.keelson.protocol.log.JobOutcome;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the blocking work of an epoch's jobs: planning, log appends, storage and sink calls. An
+ * exception fails the job. The admission limits bound the number of threads. Thread-safe.
+ */
+final class JobExecutor {
+  private static final Logger logger = LoggerFactory.getLogger(JobExecutor.class);
+
+  /** Blocking work, which the end of the epoch interrupts. */
+  interface JobTask {
+    void run() throws InterruptedException;
+  }
+
+  private final DecisionLog log;
+  private final Map<String, CompletableFuture<Void>> lastTaskByJobId = new ConcurrentHashMap<>();
+  private final ExecutorService threads =
+      new ThreadPoolExecutor(
+          0,
+          Integer.MAX_VALUE,
+          1,
+          TimeUnit.MINUTES,
+          new SynchronousQueue<>(),
+          Thread.ofPlatform().name("leader-job-", 0).daemon().factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
+
+  JobExecutor(DecisionLog log) {
+    this.log = log;
+  }
+
+  /**
+   * Runs {@code task} after the job's earlier sequential tasks, which keeps its records in order.
+   */
+  void executeSequentially(String jobId, JobTask task) {
+    CompletableFuture<Void> completion = new CompletableFuture<>();
+    CompletableFuture<Void> previous = lastTaskByJobId.put(jobId, completion);
+    var _ =
+        (previous != null ? previous : CompletableFuture.completedFuture(null))
+            .thenRunAsync(
+                () -> {
+                  runTask(jobId, task);
+                  var _ = lastTaskByJobId.remove(jobId, completion);
+                  completion.complete(null);
+                },
+                threads);
+  }
+
+  void executeConcurrently(String jobId, JobTask task) {
+    threads.execute(() -> runTask(jobId, task));
+  }
+
+  private void runTask(String jobId, JobTask task) {
+    try {
+      task.run();
+    } catch (InterruptedException | LeadershipLostException | CancellationException _) {
+      // The epoch or the job has ended.
+    } catch (RuntimeException | Error e) {
+      if (!threads.isShutdown()) {
+        failJob(jobId, e);
+      }
+    }
+  }
+
+  /** Blocks. */
+  void failJob(String jobId, Throwable error) {
+    if (!(error instanceof KeelsonException)) {
+      logger.error("Job {} failed in the leader", jobId, error);
+    }
+    try {
+      log.appendJobEnd(
+          jobId,
+          JobEnd.newBuilder()
+              .setOutcome(JobOutcome.FAILED)
+              .setFailure(FailureCodec.encodeFailure(error)));
+    } catch (LeadershipLostException _) {
+      // The next leader repeats the work.
+    }
+  }
+
+  void stop() {
+    threads.shutdownNow();
+  }
+}

@@ -1,0 +1,151 @@
+package dev.keelson.master.leader;
+
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.master.commit.BatchCommitter;
+import dev.keelson.master.commit.CommitPublisher;
+import dev.keelson.master.commit.JobSinks;
+import dev.keelson.master.commit.LeaderContext;
+import dev.keelson.master.commit.ReadIsolation;
+import dev.keelson.master.commit.Retrier;
+import dev.keelson.master.state.BlobStore;
+import dev.keelson.master.state.JobRecords;
+import dev.keelson.protocol.control.SchedulerDecision;
+import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.log.JobRecord;
+import dev.keelson.protocol.plan.JobPlan;
+import dev.keelson.protocol.plan.PlanStep;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+
+/**
+ * Starts logged jobs, new or inherited, in the batch or stream host. Only the event loop calls it.
+ */
+final class JobHost {
+  private final LeaderContext context;
+  private final JobExecutor executor;
+  private final ReadIsolation readIsolation;
+  private final CommitPublisher publisher;
+  private final BatchJobHost batchJobs;
+  private final StreamJobHost streamJobs;
+
+  JobHost(
+      LeaderContext context,
+      StateMachines machines,
+      JobExecutor executor,
+      ReadIsolation readIsolation,
+      int maxRunningJobCount) {
+    this.context = context;
+    this.executor = executor;
+    this.readIsolation = readIsolation;
+    publisher = new CommitPublisher(context, readIsolation);
+    batchJobs =
+        new BatchJobHost(
+            context,
+            machines,
+            executor,
+            new BatchCommitter(context, publisher),
+            maxRunningJobCount);
+    streamJobs = new StreamJobHost(context, machines, executor, publisher);
+  }
+
+  /** Continues the jobs of earlier epochs. Blocks on storage, and precedes all events. */
+  void recoverJobs() throws InterruptedException {
+    List<JobRecord> jobs = context.state().listUnfinishedJobs();
+    for (JobRecord job : jobs) {
+      if (job.getPendingCommitsCount() > 0) {
+        readIsolation.beginPublication(job);
+      }
+    }
+    for (JobRecord job : jobs) {
+      try {
+        if (JobRecords.isLive(job)) {
+          Retrier.createForOutages(context, job.getJobId())
+              .run("Reading the job's plan", () -> recoverLiveJob(job));
+          continue;
+        }
+      } catch (CancellationException _) {
+        // The job was cancelled during a storage outage.
+      } catch (KeelsonException e) {
+        executor.failJob(job.getJobId(), e);
+      }
+      publishRemainingCommits(job);
+    }
+  }
+
+  private void recoverLiveJob(JobRecord job) {
+    BlobStore blobs = context.blobs();
+    JobPlan plan = blobs.readBlob(job.getSubmission().getPlan(), JobPlan.parser());
+    if (JobRecords.isStream(job)) {
+      streamJobs.addJob(
+          job,
+          plan,
+          blobs.readBlob(job.getLastCommit().getContent(), StreamCheckpoint.parser()),
+          true);
+    } else {
+      batchJobs.addJob(
+          job.getJobId(),
+          new BatchJobHost.BatchJob(
+              plan,
+              job.getPlanStepsList().stream()
+                  .map(step -> blobs.readBlob(step, PlanStep.parser()))
+                  .toList(),
+              job.getSchedulerDecisionsList().stream()
+                  .map(decision -> blobs.readBlob(decision, SchedulerDecision.parser()))
+                  .toList()));
+    }
+  }
+
+  private void publishRemainingCommits(JobRecord job) {
+    executor.executeConcurrently(
+        job.getJobId(),
+        () -> {
+          try (JobSinks sinks = new JobSinks(context, job.getSubmission().getSinksList())) {
+            publisher.publishCommits(job.getJobId(), sinks, _ -> {});
+          }
+        });
+  }
+
+  /** Starts a job that this leader has logged, unless it was cancelled meanwhile. */
+  void startJob(String jobId, JobPlan plan, StreamCheckpoint resumedCheckpoint) {
+    context
+        .state()
+        .findJob(jobId)
+        .filter(JobRecords::isLive)
+        .ifPresent(
+            job -> {
+              if (plan.hasStream()) {
+                streamJobs.addJob(job, plan, resumedCheckpoint, false);
+              } else {
+                batchJobs.addJob(jobId, new BatchJobHost.BatchJob(plan, List.of(), List.of()));
+              }
+            });
+  }
+
+  void removeJob(String jobId) {
+    batchJobs.removeJob(jobId);
+    streamJobs.removeJob(jobId);
+  }
+
+  void requestStop(String jobId) {
+    streamJobs.requestStop(jobId);
+  }
+
+  boolean isQueued(String jobId) {
+    return batchJobs.isQueued(jobId);
+  }
+
+  boolean hasStreamJobs() {
+    return streamJobs.hasJobs();
+  }
+
+  JobSummary getSummary(JobRecord job) {
+    return JobRecords.isStream(job)
+        ? streamJobs.getSummary(job.getJobId())
+        : batchJobs.getSummary(job.getJobId());
+  }
+
+  void advanceTime(long nowMillis) {
+    streamJobs.runCoordinator(nowMillis);
+    batchJobs.runScheduler(nowMillis);
+  }
+}

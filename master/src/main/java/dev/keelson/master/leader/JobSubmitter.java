@@ -1,0 +1,291 @@
+package dev.keelson.master.leader;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import dev.keelson.api.client.ApiJson;
+import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.api.connector.ConnectorContext;
+import dev.keelson.api.connector.SinkCommit;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.master.commit.JobSinks;
+import dev.keelson.master.commit.LeaderContext;
+import dev.keelson.master.commit.ReadIsolation;
+import dev.keelson.master.leader.RequestRefusedException.Reason;
+import dev.keelson.master.raft.LeadershipLostException;
+import dev.keelson.master.state.BlobStore;
+import dev.keelson.master.state.JobRecords;
+import dev.keelson.planner.ClusterShape;
+import dev.keelson.planner.ScriptPlanner;
+import dev.keelson.planner.ScriptRequest;
+import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.log.Commit;
+import dev.keelson.protocol.log.JobRecord;
+import dev.keelson.protocol.log.LogRecord;
+import dev.keelson.protocol.log.Submission;
+import dev.keelson.protocol.plan.JobPlan;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Plans, verifies and logs submissions, on the caller's thread. Thread-safe. */
+public final class JobSubmitter {
+  private static final Logger logger = LoggerFactory.getLogger(JobSubmitter.class);
+  private static final DateTimeFormatter JOB_ID_TIME =
+      DateTimeFormatter.ofPattern("yyyyMMdd-HHmmss").withZone(ZoneOffset.UTC);
+  // Bounds the memory and the CPU that planning takes from the rest of the leader.
+  private static final int MAX_CONCURRENT_PLAN_COUNT = 8;
+  private static final SecureRandom random = new SecureRandom();
+
+  private final LeaderContext context;
+  private final EventLoop loop;
+  private final WorkerHost workers;
+  private final JobHost jobs;
+  private final ReadIsolation readIsolation;
+  private final int maxUnfinishedJobCount;
+  private final Semaphore planPermits = new Semaphore(MAX_CONCURRENT_PLAN_COUNT, true);
+  private final Map<String, CompletableFuture<Void>> submissionsByRequestId =
+      new ConcurrentHashMap<>();
+  // Makes the checks of a stream job against other stream jobs atomic with its log record.
+  private final Object streamSubmissionLock = new Object();
+
+  JobSubmitter(
+      LeaderContext context,
+      EventLoop loop,
+      WorkerHost workers,
+      JobHost jobs,
+      ReadIsolation readIsolation,
+      int maxUnfinishedJobCount) {
+    this.context = context;
+    this.loop = loop;
+    this.workers = workers;
+    this.jobs = jobs;
+    this.readIsolation = readIsolation;
+    this.maxUnfinishedJobCount = maxUnfinishedJobCount;
+  }
+
+  /**
+   * Returns the id of the request's job once its submission is durable.
+   *
+   * @throws LeadershipLostException if it is unknown whether the job exists
+   */
+  public String submitJob(SubmitJobRequest request) {
+    CompletableFuture<Void> submission = new CompletableFuture<>();
+    CompletableFuture<Void> concurrentSubmission;
+    while ((concurrentSubmission =
+            submissionsByRequestId.putIfAbsent(request.requestId(), submission))
+        != null) {
+      concurrentSubmission.join();
+    }
+    try {
+      if (context.state().findJobByRequestId(request.requestId()).isEmpty()) {
+        createJob(request);
+      }
+      return getSubmittedJobId(request);
+    } finally {
+      var _ = submissionsByRequestId.remove(request.requestId());
+      submission.complete(null);
+    }
+  }
+
+  private String getSubmittedJobId(SubmitJobRequest request) {
+    JobRecord job =
+        context
+            .state()
+            .findJobByRequestId(request.requestId())
+            .orElseThrow(
+                () ->
+                    new RequestRefusedException(
+                        Reason.NOT_FOUND,
+                        "Job %s has left the history".formatted(request.resumeJobId())));
+    if (job.getSubmission().getRequestDigest() != computeDigest(request)) {
+      throw new RequestRefusedException(
+          Reason.INVALID_REQUEST,
+          "Request id '%s' belongs to job %s, which has another script or other options"
+              .formatted(request.requestId(), job.getJobId()));
+    }
+    return job.getJobId();
+  }
+
+  private static long computeDigest(SubmitJobRequest request) {
+    String text =
+        ApiJson.format(
+            Arrays.asList(
+                request.script(), new TreeMap<>(request.options()), request.resumeJobId()));
+    return Hashing.sha256().hashString(text, UTF_8).asLong();
+  }
+
+  private void createJob(SubmitJobRequest request) {
+    int unfinishedJobCount =
+        context.state().listUnfinishedJobs().size() + submissionsByRequestId.size() - 1;
+    if (unfinishedJobCount >= maxUnfinishedJobCount) {
+      throw new RequestRefusedException(
+          Reason.TOO_MANY_JOBS,
+          "%d jobs are unfinished; the master option jobs.max-unfinished is %d"
+              .formatted(unfinishedJobCount, maxUnfinishedJobCount));
+    }
+    Instant now = Instant.now();
+    String jobId = "%s-%010x".formatted(JOB_ID_TIME.format(now), random.nextLong(1L << 40));
+    JobPlan plan = planJob(request, now);
+    Submission.Builder submission =
+        Submission.newBuilder()
+            .setRequestId(request.requestId())
+            .setRequestDigest(computeDigest(request))
+            .setIsStream(plan.hasStream())
+            .addAllSinks(plan.getSinksList())
+            .addAllResults(plan.getResultsList());
+    plan.getSinksList()
+        .forEach(
+            sink ->
+                submission.addTableIdentities(
+                    context.sinkFactory().apply(sink).getTableIdentity()));
+    StreamCheckpoint checkpoint =
+        request.resumeJobId() == null
+            ? StreamCheckpoint.getDefaultInstance()
+            : addResumedCommit(jobId, request.resumeJobId(), submission);
+    verifySinks(jobId, plan, checkpoint);
+    submission.setPlan(
+        context.blobs().writeBlob(jobId, plan, BlobStore.MAX_TRANSIENT_INLINE_BYTES));
+    LogRecord.Builder record = LogRecord.newBuilder().setJobId(jobId).setSubmission(submission);
+    if (plan.hasStream()) {
+      synchronized (streamSubmissionLock) {
+        checkStreamExclusivity(submission.build());
+        context.log().appendRecord(record);
+      }
+    } else {
+      context.log().appendRecord(record);
+    }
+    logger.info("Job {} is submitted", jobId);
+    loop.execute(() -> jobs.startJob(jobId, plan, checkpoint));
+  }
+
+  private JobPlan planJob(SubmitJobRequest request, Instant now) {
+    ConnectorContext shared = context.connectorContext();
+    ScriptRequest script =
+        new ScriptRequest(
+            request.script(),
+            request.options(),
+            Objects.requireNonNullElse(request.baseDirectory(), "/"),
+            ChronoUnit.MICROS.between(Instant.EPOCH, now));
+    // The loop runs only after recovery, so this call also waits for the inherited publications to
+    // be registered with `readIsolation`.
+    ClusterShape shape = loop.call(workers::getClusterShape);
+    planPermits.acquireUninterruptibly();
+    try (ReadIsolation.ReadSession session = readIsolation.openSession()) {
+      ObservedObjectStore store = new ObservedObjectStore(shared.objectStore(), session::beginRead);
+      return ScriptPlanner.planScript(
+          script, new ConnectorContext(store, shared.storageUri(), shared.environment()), shape);
+    } finally {
+      planPermits.release();
+    }
+  }
+
+  private StreamCheckpoint addResumedCommit(
+      String jobId, String resumedJobId, Submission.Builder submission) {
+    JobRecord resumed = getResumableJob(resumedJobId);
+    if (!submission.getIsStream()) {
+      throw new RequestRefusedException(
+          Reason.INVALID_REQUEST,
+          "The script is a batch job; only a stream job can resume another");
+    }
+    if (!submission
+        .getTableIdentitiesList()
+        .equals(resumed.getSubmission().getTableIdentitiesList())) {
+      throw new RequestRefusedException(
+          Reason.INVALID_REQUEST,
+          "The script writes %s; expected the sinks of job %s in the same order: %s"
+              .formatted(
+                  submission.getTableIdentitiesList(),
+                  resumedJobId,
+                  resumed.getSubmission().getTableIdentitiesList()));
+    }
+    StreamCheckpoint checkpoint =
+        context.blobs().readBlob(resumed.getLastCommit().getContent(), StreamCheckpoint.parser());
+    submission
+        .setResumedJobId(resumedJobId)
+        .setResumedCommit(
+            Commit.newBuilder()
+                .setCheckpointId(checkpoint.getCheckpointId())
+                .setContent(
+                    context
+                        .blobs()
+                        .writeBlob(jobId, checkpoint, BlobStore.MAX_TRANSIENT_INLINE_BYTES)));
+    return checkpoint;
+  }
+
+  private JobRecord getResumableJob(String jobId) {
+    JobRecord job = StatusReporter.getJob(context, jobId);
+    findResumeObstacle(job)
+        .ifPresent(
+            obstacle -> {
+              throw new RequestRefusedException(
+                  Reason.INVALID_STATE, "Job %s cannot be resumed: %s".formatted(jobId, obstacle));
+            });
+    return job;
+  }
+
+  private static Optional<String> findResumeObstacle(JobRecord job) {
+    if (!JobRecords.isStream(job)) {
+      return Optional.of("it is a batch job");
+    } else if (!JobRecords.isFinished(job)) {
+      return Optional.of("it is " + JobRecords.getState(job));
+    } else if (!job.getSuccessorJobId().isEmpty()) {
+      return Optional.of("job %s has resumed it".formatted(job.getSuccessorJobId()));
+    } else if (job.getIsResolved()) {
+      return Optional.of("its last checkpoint was never published");
+    }
+    return job.hasLastCommit() ? Optional.empty() : Optional.of("it has no checkpoint");
+  }
+
+  /** Refuses a job whose first commit could not be published, before it does any work. */
+  private void verifySinks(String jobId, JobPlan plan, StreamCheckpoint checkpoint) {
+    String ownerId = checkpoint.getOwnerId().isEmpty() ? jobId : checkpoint.getOwnerId();
+    try (JobSinks sinks = new JobSinks(context, plan.getSinksList())) {
+      for (int sinkIndex = 0; sinkIndex < plan.getSinksCount(); sinkIndex++) {
+        long commitCount =
+            sinkIndex < checkpoint.getSinksCount()
+                ? checkpoint.getSinks(sinkIndex).getSequenceNumber()
+                : 0;
+        sinks
+            .getCommitter(sinkIndex)
+            .verifyCommit(new SinkCommit(ownerId, commitCount + 1, plan.hasStream(), List.of()));
+      }
+    }
+  }
+
+  /**
+   * A sink learns its owner from the first commit, so the log must keep two owners apart until
+   * then.
+   */
+  private void checkStreamExclusivity(Submission submission) {
+    if (submission.hasResumedCommit()) {
+      var _ = getResumableJob(submission.getResumedJobId());
+    }
+    for (JobRecord other : context.state().listUnfinishedJobs()) {
+      if (JobRecords.isStream(other)
+          && !Collections.disjoint(
+              other.getSubmission().getTableIdentitiesList(),
+              submission.getTableIdentitiesList())) {
+        throw new KeelsonException(
+            ErrorCode.SINK_CONFLICT,
+            "Stream job %s is writing %s; stop it, and resume it to take over its sinks"
+                .formatted(other.getJobId(), other.getSubmission().getTableIdentitiesList()));
+      }
+    }
+  }
+}

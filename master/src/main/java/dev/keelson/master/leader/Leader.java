@@ -1,0 +1,142 @@
+package dev.keelson.master.leader;
+
+import dev.keelson.master.commit.GarbageCollector;
+import dev.keelson.master.commit.LeaderContext;
+import dev.keelson.master.commit.ReadIsolation;
+import dev.keelson.master.membership.Membership;
+import dev.keelson.master.raft.LeadershipLostException;
+import dev.keelson.master.stream.StreamCoordinator;
+import dev.keelson.protocol.log.JobRecord;
+import dev.keelson.protocol.transport.Transport;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Everything that a master does only while it leads. It lives for one epoch, and rebuilds its state
+ * from the log and the workers' registrations.
+ */
+public final class Leader {
+  private static final Logger logger = LoggerFactory.getLogger(Leader.class);
+  private static final long IDLE_TICK_MILLIS = Membership.TICK_INTERVAL_MILLIS / 4;
+  private static final Duration GARBAGE_INTERVAL = Duration.ofMillis(500);
+  private static final Duration ISOLATED_READ_TIMEOUT = Duration.ofSeconds(20);
+
+  private final LeaderContext context;
+  private final Runnable resignation;
+  private final Thread loopThread =
+      Thread.ofPlatform().name("leader-loop").daemon().unstarted(this::runLoop);
+  private final Thread garbageThread =
+      Thread.ofPlatform().name("leader-garbage").daemon().unstarted(this::collectGarbage);
+  private final EventLoop loop;
+  private final JobExecutor executor;
+  private final WorkerHost workers;
+  private final WorkerConnections connections;
+  private final JobHost jobs;
+  private final GarbageCollector garbageCollector;
+  private final JobSubmitter submitter;
+  private final StatusReporter statusReporter;
+  private final OperatorCommands commands;
+  private final ResultReader resultReader;
+
+  /** {@code resignation} ends the epoch. */
+  Leader(
+      LeaderContext context, LeaderSettings settings, Transport transport, Runnable resignation) {
+    this.context = context;
+    this.resignation = resignation;
+    long epoch = context.fencingToken().epoch();
+    loop = new EventLoop(epoch, loopThread);
+    executor = new JobExecutor(context.log());
+    StateMachines machines = StateMachines.createForEpoch(epoch, loop, settings.membership());
+    ClusterTimeline timeline = new ClusterTimeline();
+    timeline.addEntry(loop.getNowMillis(), "INFO", "A leader was elected for epoch " + epoch);
+    ReadIsolation readIsolation = new ReadIsolation(ISOLATED_READ_TIMEOUT);
+    workers = new WorkerHost(machines, context.state(), timeline, new ExitProbe(transport));
+    connections = new WorkerConnections(epoch, loop, workers);
+    jobs = new JobHost(context, machines, executor, readIsolation, settings.maxRunningJobCount());
+    garbageCollector = new GarbageCollector(context, settings.maxHistoryJobCount());
+    submitter =
+        new JobSubmitter(
+            context, loop, workers, jobs, readIsolation, settings.maxUnfinishedJobCount());
+    statusReporter = new StatusReporter(context, loop, workers, jobs, timeline);
+    commands = new OperatorCommands(context, loop, workers, jobs, statusReporter);
+    resultReader = new ResultReader(context);
+  }
+
+  void start() {
+    context.state().setOutcomeListener(job -> loop.execute(() -> retireJob(job)));
+    loopThread.start();
+    garbageThread.start();
+  }
+
+  void stop() {
+    loop.stop();
+    connections.close();
+    executor.stop();
+    loopThread.interrupt();
+    garbageThread.interrupt();
+  }
+
+  private void retireJob(JobRecord job) {
+    logger.info("Job {} has ended as {}", job.getJobId(), job.getOutcome());
+    jobs.removeJob(job.getJobId());
+    workers.releaseJob(job.getJobId());
+  }
+
+  private void runLoop() {
+    try {
+      jobs.recoverJobs();
+      loop.runEvents(this::endIteration);
+    } catch (InterruptedException | LeadershipLostException _) {
+      // The epoch has ended.
+    } catch (RuntimeException | Error e) {
+      logger.error(
+          "The event loop failed; resigning, so that the next leader rebuilds its state", e);
+    } finally {
+      loop.stop();
+      resignation.run();
+    }
+  }
+
+  private long endIteration() {
+    long nowMillis = loop.getNowMillis();
+    workers.advanceTime(nowMillis);
+    jobs.advanceTime(nowMillis);
+    return jobs.hasStreamJobs() ? StreamCoordinator.TICK_MILLIS : IDLE_TICK_MILLIS;
+  }
+
+  private void collectGarbage() {
+    try {
+      while (true) {
+        Thread.sleep(GARBAGE_INTERVAL);
+        garbageCollector.collectGarbage(loop.getNowMillis());
+      }
+    } catch (InterruptedException | LeadershipLostException _) {
+      // The epoch has ended.
+    }
+  }
+
+  WorkerConnections getConnections() {
+    return connections;
+  }
+
+  public long getEpoch() {
+    return context.fencingToken().epoch();
+  }
+
+  public JobSubmitter getSubmitter() {
+    return submitter;
+  }
+
+  public StatusReporter getStatusReporter() {
+    return statusReporter;
+  }
+
+  public OperatorCommands getCommands() {
+    return commands;
+  }
+
+  public ResultReader getResultReader() {
+    return resultReader;
+  }
+}

@@ -1,0 +1,105 @@
+package dev.keelson.master.leader;
+
+import dev.keelson.api.connector.ConnectorContext;
+import dev.keelson.api.connector.FencingToken;
+import dev.keelson.connectors.ConnectorRegistry;
+import dev.keelson.master.commit.LeaderContext;
+import dev.keelson.master.commit.WaitCauses;
+import dev.keelson.master.raft.LeaderLog;
+import dev.keelson.master.raft.LeadershipListener;
+import dev.keelson.master.state.BlobStore;
+import dev.keelson.master.state.DecisionLog;
+import dev.keelson.master.state.ReplicatedState;
+import dev.keelson.protocol.log.LeaderDescriptor;
+import dev.keelson.protocol.log.LogRecord;
+import dev.keelson.protocol.transport.FrameHandler;
+import dev.keelson.protocol.transport.Transport;
+import java.time.InstantSource;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a {@link Leader} for each epoch that this master leads. Thread-safe. */
+public final class LeaderHost implements LeadershipListener {
+  private static final Logger logger = LoggerFactory.getLogger(LeaderHost.class);
+
+  private final String clusterId;
+  private final LeaderSettings settings;
+  private final ReplicatedState state;
+  private final Transport transport;
+  private final ConnectorContext connectorContext;
+  private final CompletableFuture<Void> termination;
+  private volatile LeaderDescriptor descriptor = LeaderDescriptor.getDefaultInstance();
+  private volatile @Nullable Leader leader;
+
+  /** {@code termination} fails when the log does. */
+  public LeaderHost(
+      String clusterId,
+      LeaderSettings settings,
+      ReplicatedState state,
+      Transport transport,
+      ConnectorContext connectorContext,
+      CompletableFuture<Void> termination) {
+    this.clusterId = clusterId;
+    this.settings = settings;
+    this.state = state;
+    this.transport = transport;
+    this.connectorContext = connectorContext;
+    this.termination = termination;
+  }
+
+  /** Sets what this master logs when it leads, so that the others can redirect clients to it. */
+  public void setDescriptor(LeaderDescriptor newDescriptor) {
+    descriptor = newDescriptor;
+  }
+
+  public Optional<Leader> findLeader() {
+    return Optional.ofNullable(leader);
+  }
+
+  public FrameHandler<?> createControlHandler() {
+    return findLeader()
+        .map(current -> current.getConnections().createControlHandler())
+        .orElse(WorkerConnections.REFUSING_HANDLER);
+  }
+
+  public FrameHandler<?> createHeartbeatHandler() {
+    return findLeader()
+        .map(current -> current.getConnections().createHeartbeatHandler())
+        .orElse(WorkerConnections.REFUSING_HANDLER);
+  }
+
+  @Override
+  public void handleLeadershipGained(LeaderLog leaderLog) {
+    DecisionLog log = new DecisionLog(leaderLog::append, InstantSource.system());
+    LeaderContext context =
+        new LeaderContext(
+            new FencingToken(clusterId, leaderLog.getEpoch()),
+            state,
+            log,
+            new BlobStore(connectorContext.objectStore(), connectorContext.storageUri()),
+            connectorContext,
+            new ConnectorRegistry(connectorContext)::createSink,
+            new WaitCauses());
+    Leader newLeader = new Leader(context, settings, transport, leaderLog::close);
+    newLeader.start();
+    leader = newLeader;
+    log.startAppend(
+        LogRecord.newBuilder().setLeader(descriptor.toBuilder().setEpoch(leaderLog.getEpoch())));
+  }
+
+  @Override
+  public void handleLeadershipLost() {
+    Optional<Leader> previous = findLeader();
+    leader = null;
+    previous.ifPresent(Leader::stop);
+  }
+
+  @Override
+  public void handleLogFailure(Throwable cause) {
+    logger.error("The replicated log has failed", cause);
+    termination.completeExceptionally(cause);
+  }
+}

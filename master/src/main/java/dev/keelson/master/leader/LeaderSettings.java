@@ -1,0 +1,16 @@
+package dev.keelson.master.leader;
+
+import dev.keelson.master.membership.MembershipSettings;
+
+/**
+ * The operator's settings for the leader.
+ *
+ * @param maxRunningJobCount further batch jobs are queued
+ * @param maxUnfinishedJobCount further submissions are refused
+ * @param maxHistoryJobCount older finished jobs are forgotten, with their results and request ids
+ */
+public record LeaderSettings(
+    MembershipSettings membership,
+    int maxRunningJobCount,
+    int maxUnfinishedJobCount,
+    int maxHistoryJobCount) {}

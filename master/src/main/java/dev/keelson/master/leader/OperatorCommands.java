@@ -1,0 +1,108 @@
+package dev.keelson.master.leader;
+
+import dev.keelson.api.client.JobState;
+import dev.keelson.api.client.JobStatus;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.master.commit.LeaderContext;
+import dev.keelson.master.leader.RequestRefusedException.Reason;
+import dev.keelson.master.membership.Member;
+import dev.keelson.master.state.JobRecords;
+import dev.keelson.protocol.FailureCodec;
+import dev.keelson.protocol.log.JobEnd;
+import dev.keelson.protocol.log.JobOutcome;
+import dev.keelson.protocol.log.JobRecord;
+import dev.keelson.protocol.log.LogRecord;
+import dev.keelson.protocol.log.WorkerDrain;
+import java.time.Duration;
+
+/**
+ * Cancels, stops and resolves jobs and drains workers. Each command is idempotent. Thread-safe;
+ * blocks.
+ */
+public final class OperatorCommands {
+  // Long enough for a last checkpoint, so that the response usually shows the final state.
+  private static final Duration STOP_WAIT = Duration.ofSeconds(10);
+
+  private final LeaderContext context;
+  private final EventLoop loop;
+  private final WorkerHost workers;
+  private final JobHost jobs;
+  private final StatusReporter statusReporter;
+
+  OperatorCommands(
+      LeaderContext context,
+      EventLoop loop,
+      WorkerHost workers,
+      JobHost jobs,
+      StatusReporter statusReporter) {
+    this.context = context;
+    this.loop = loop;
+    this.workers = workers;
+    this.jobs = jobs;
+    this.statusReporter = statusReporter;
+  }
+
+  /** Has no effect if the log already has an outcome for the job, such as its commit. */
+  public JobStatus cancelJob(String jobId) throws InterruptedException {
+    JobRecord job = statusReporter.getJob(jobId);
+    if (JobRecords.isLive(job)) {
+      JobSummary summary = loop.call(() -> jobs.getSummary(job));
+      context
+          .log()
+          .appendJobEnd(
+              jobId,
+              JobEnd.newBuilder()
+                  .setOutcome(JobOutcome.CANCELLED)
+                  .setSummaryJson(summary.encode()));
+    }
+    return statusReporter.awaitJobStatus(jobId, Duration.ZERO);
+  }
+
+  public JobStatus stopJob(String jobId) throws InterruptedException {
+    if (!JobRecords.isStream(statusReporter.getJob(jobId))) {
+      throw new RequestRefusedException(
+          Reason.INVALID_REQUEST, "Job %s is a batch job; cancel it instead".formatted(jobId));
+    }
+    context.log().appendRecord(LogRecord.newBuilder().setJobId(jobId).setIsStopRequested(true));
+    loop.execute(() -> jobs.requestStop(jobId));
+    return statusReporter.awaitJobStatus(jobId, STOP_WAIT);
+  }
+
+  public JobStatus resolveJob(String jobId) throws InterruptedException {
+    JobRecord job = statusReporter.getJob(jobId);
+    JobState state = JobRecords.getState(job);
+    if (state != JobState.COMMITTING && !job.getIsResolved()) {
+      throw new RequestRefusedException(
+          Reason.INVALID_STATE, "Job %s is %s; expected COMMITTING".formatted(jobId, state));
+    }
+    String message =
+        "The operator gave up the job's decided commit, so only some of %s may have changed. %s"
+            .formatted(
+                job.getSubmission().getTableIdentitiesList(),
+                String.join("; ", context.waitCauses().listCauses(jobId)));
+    context
+        .log()
+        .appendRecord(
+            LogRecord.newBuilder()
+                .setJobId(jobId)
+                .setResolution(
+                    FailureCodec.createFailure(ErrorCode.SINK_CONFLICT, message.strip())));
+    return statusReporter.awaitJobStatus(jobId, Duration.ZERO);
+  }
+
+  /** Drains the worker's current incarnation; a restart ends the drain. */
+  public void drainWorker(String workerId) {
+    Member member =
+        loop.call(() -> workers.findMember(workerId))
+            .orElseThrow(
+                () ->
+                    new RequestRefusedException(
+                        Reason.NOT_FOUND, "Worker '%s' is not registered".formatted(workerId)));
+    WorkerDrain.Builder drain =
+        WorkerDrain.newBuilder()
+            .setWorkerId(workerId)
+            .setIncarnation(member.descriptor().getIncarnation());
+    context.log().appendRecord(LogRecord.newBuilder().setWorkerDrain(drain));
+    loop.execute(() -> workers.findMember(workerId).ifPresent(workers::updateDraining));
+  }
+}

@@ -1,0 +1,24 @@
+package dev.keelson.master.leader;
+
+import dev.keelson.master.membership.Membership;
+import dev.keelson.master.membership.MembershipSettings;
+import dev.keelson.master.scheduler.BatchScheduler;
+import dev.keelson.master.stream.StreamCoordinator;
+
+/** The soft state of one epoch. Only {@code loop} accesses the other components. */
+record StateMachines(
+    EventLoop loop,
+    WorkerSessions sessions,
+    Membership membership,
+    BatchScheduler scheduler,
+    StreamCoordinator coordinator) {
+
+  static StateMachines createForEpoch(long epoch, EventLoop loop, MembershipSettings settings) {
+    return new StateMachines(
+        loop,
+        new WorkerSessions(epoch),
+        new Membership(settings, loop.getNowMillis()),
+        new BatchScheduler(epoch, loop.getNowMillis()),
+        new StreamCoordinator(epoch));
+  }
+}

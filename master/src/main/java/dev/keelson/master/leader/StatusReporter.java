@@ -1,0 +1,168 @@
+package dev.keelson.master.leader;
+
+import dev.keelson.api.client.ApiError;
+import dev.keelson.api.client.JobLog;
+import dev.keelson.api.client.JobState;
+import dev.keelson.api.client.JobStatus;
+import dev.keelson.api.client.NodeStatus;
+import dev.keelson.master.commit.LeaderContext;
+import dev.keelson.master.leader.RequestRefusedException.Reason;
+import dev.keelson.master.state.JobRecords;
+import dev.keelson.protocol.log.JobRecord;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Answers status requests from the replicated state and the state machines. Thread-safe; blocks.
+ */
+public final class StatusReporter {
+  private final LeaderContext context;
+  private final EventLoop loop;
+  private final WorkerHost workers;
+  private final JobHost jobs;
+  private final ClusterTimeline timeline;
+
+  StatusReporter(
+      LeaderContext context,
+      EventLoop loop,
+      WorkerHost workers,
+      JobHost jobs,
+      ClusterTimeline timeline) {
+    this.context = context;
+    this.loop = loop;
+    this.workers = workers;
+    this.jobs = jobs;
+    this.timeline = timeline;
+  }
+
+  /** A deposed leader must not deny a job that its successor has acknowledged. */
+  static JobRecord getJob(LeaderContext context, String jobId) {
+    return context
+        .state()
+        .findJob(jobId)
+        .orElseThrow(
+            () -> {
+              context.log().confirmLeadership();
+              return new RequestRefusedException(
+                  Reason.NOT_FOUND,
+                  "Job '%s' does not exist or has left the history".formatted(jobId));
+            });
+  }
+
+  public JobRecord getJob(String jobId) {
+    return getJob(context, jobId);
+  }
+
+  /** Returns the job's status when it is finished, or after {@code maxWait}. */
+  public JobStatus awaitJobStatus(String jobId, Duration maxWait) throws InterruptedException {
+    var _ =
+        context
+            .state()
+            .waitUntil(
+                () -> context.state().findJob(jobId).map(JobRecords::isFinished).orElse(true),
+                maxWait);
+    JobRecord job = getJob(jobId);
+    return JobRecords.isLive(job)
+        ? loop.call(() -> createCurrentStatus(job, true))
+        : createEndedStatus(job, true);
+  }
+
+  public List<JobStatus> listJobs() {
+    context.log().confirmLeadership();
+    return context.state().listJobs().stream()
+        .map(
+            job ->
+                JobRecords.isLive(job)
+                    ? loop.call(() -> createCurrentStatus(job, false))
+                    : createEndedStatus(job, false))
+        .toList();
+  }
+
+  /** Returns the status of the jobs that are not finished, without confirming the leadership. */
+  public List<JobStatus> listUnfinishedJobs() {
+    return loop.call(
+        () ->
+            context.state().listUnfinishedJobs().stream()
+                .map(job -> createCurrentStatus(job, false))
+                .toList());
+  }
+
+  /** Runs on the event loop, by when the job may have ended and left the state machines. */
+  private JobStatus createCurrentStatus(JobRecord earlierRecord, boolean includesStages) {
+    JobRecord job = context.state().findJob(earlierRecord.getJobId()).orElse(earlierRecord);
+    if (!JobRecords.isLive(job)) {
+      return createEndedStatus(job, includesStages);
+    }
+    return createStatus(
+        job,
+        jobs.isQueued(job.getJobId()) ? JobState.QUEUED : JobState.RUNNING,
+        jobs.getSummary(job),
+        includesStages);
+  }
+
+  private JobStatus createEndedStatus(JobRecord job, boolean includesStages) {
+    return createStatus(
+        job, JobRecords.getState(job), JobSummary.decode(job.getSummaryJson()), includesStages);
+  }
+
+  private JobStatus createStatus(
+      JobRecord job, JobState state, JobSummary summary, boolean includesStages) {
+    List<String> waitCauses = new ArrayList<>();
+    if (!state.isTerminal()) {
+      waitCauses.addAll(context.waitCauses().listCauses(job.getJobId()));
+      waitCauses.addAll(summary.waitCauses());
+    }
+    if (state == JobState.QUEUED) {
+      waitCauses.add(
+          "The cluster runs as many batch jobs as the master option jobs.max-running allows");
+    }
+    boolean isStream = JobRecords.isStream(job);
+    return new JobStatus(
+        job.getJobId(),
+        state,
+        isStream ? null : Double.valueOf(state == JobState.SUCCEEDED ? 1 : summary.progress()),
+        job.getSubmitTimeMillis(),
+        state.isTerminal() ? job.getEndTimeMillis() : null,
+        job.hasFailure()
+            ? new ApiError(job.getFailure().getCode(), job.getFailure().getMessage())
+            : null,
+        waitCauses,
+        job.getSubmission().getResultsCount() > 0,
+        summary.tasks(),
+        includesStages ? summary.stages() : List.of(),
+        isStream ? summary.getStreamOrEmpty() : null);
+  }
+
+  /**
+   * Returns the job's logged events, and the cluster's faults that this leader saw while it ran.
+   */
+  public JobLog getJobLog(String jobId) {
+    JobRecord job = getJob(jobId);
+    long endMillis = JobRecords.isFinished(job) ? job.getEndTimeMillis() : Long.MAX_VALUE;
+    return new JobLog(
+        Stream.concat(
+                job.getEventsList().stream()
+                    .map(
+                        event ->
+                            new JobLog.Entry(
+                                event.getTimeMillis(), event.getLevel(), event.getMessage())),
+                timeline.listEntries().stream()
+                    .filter(
+                        entry ->
+                            entry.timeMillis() > job.getSubmitTimeMillis()
+                                && entry.timeMillis() <= endMillis))
+            .sorted(Comparator.comparingLong(JobLog.Entry::timeMillis))
+            .toList());
+  }
+
+  public JobLog getTimeline() {
+    return new JobLog(timeline.listEntries());
+  }
+
+  public List<NodeStatus> listWorkers() {
+    return loop.call(workers::listWorkers);
+  }
+}

@@ -1,0 +1,202 @@
+package dev.keelson.master.leader;
+
+import dev.keelson.api.client.StreamStatus;
+import dev.keelson.api.client.TaskTotals;
+import dev.keelson.master.commit.CommitPublisher;
+import dev.keelson.master.commit.JobSinks;
+import dev.keelson.master.commit.LeaderContext;
+import dev.keelson.master.commit.Retrier;
+import dev.keelson.master.state.BlobStore;
+import dev.keelson.master.stream.CheckpointAssembler;
+import dev.keelson.master.stream.StreamAction;
+import dev.keelson.master.stream.StreamCoordinator;
+import dev.keelson.master.stream.StreamJobDefinition;
+import dev.keelson.master.stream.StreamJobStatus;
+import dev.keelson.protocol.control.MasterMessage;
+import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.log.Blob;
+import dev.keelson.protocol.log.Commit;
+import dev.keelson.protocol.log.CommitDecision;
+import dev.keelson.protocol.log.Garbage;
+import dev.keelson.protocol.log.JobEnd;
+import dev.keelson.protocol.log.JobOutcome;
+import dev.keelson.protocol.log.JobRecord;
+import dev.keelson.protocol.log.LogRecord;
+import dev.keelson.protocol.plan.JobPlan;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Gives stream jobs to the coordinator and performs its actions. Only the event loop calls it; the
+ * blocking part of an action runs in the {@link JobExecutor}.
+ */
+final class StreamJobHost {
+  /** The figures that the host keeps beside the coordinator's, which end with its last action. */
+  private static final class HostedJob {
+    long publicationTimeMillis;
+    int loggedRestartCount;
+    JobSummary lastSummary = JobSummary.EMPTY;
+  }
+
+  private final LeaderContext context;
+  private final EventLoop loop;
+  private final StreamCoordinator coordinator;
+  private final WorkerSessions sessions;
+  private final JobExecutor executor;
+  private final CommitPublisher publisher;
+  private final Map<String, HostedJob> jobs = new HashMap<>();
+
+  StreamJobHost(
+      LeaderContext context,
+      StateMachines machines,
+      JobExecutor executor,
+      CommitPublisher publisher) {
+    this.context = context;
+    this.loop = machines.loop();
+    this.coordinator = machines.coordinator();
+    this.sessions = machines.sessions();
+    this.executor = executor;
+    this.publisher = publisher;
+  }
+
+  /** Starts a live job. {@code checkpoint} is the content of its last commit. */
+  void addJob(JobRecord job, JobPlan plan, StreamCheckpoint checkpoint, boolean isRecovered) {
+    String jobId = job.getJobId();
+    String directory = context.connectorContext().getJobDirectory(jobId);
+    long publishedCheckpointId = checkpoint.getCheckpointId() - job.getPendingCommitsCount();
+    jobs.put(jobId, new HostedJob());
+    coordinator.addJob(
+        new StreamJobDefinition(
+            jobId, plan, directory, checkpoint, publishedCheckpointId, isRecovered),
+        loop.getNowMillis());
+    if (job.getIsStopRequested()) {
+      requestStop(jobId);
+    }
+    executor.executeConcurrently(
+        jobId,
+        () -> {
+          try (JobSinks sinks = new JobSinks(context, plan.getSinksList())) {
+            publisher.publishCommits(
+                jobId,
+                sinks,
+                checkpointId -> loop.execute(() -> handlePublication(jobId, checkpointId)));
+          }
+        });
+  }
+
+  void removeJob(String jobId) {
+    jobs.remove(jobId);
+    coordinator.removeJob(jobId);
+  }
+
+  void requestStop(String jobId) {
+    coordinator.requestStop(jobId, loop.getNowMillis());
+  }
+
+  boolean hasJobs() {
+    return !jobs.isEmpty();
+  }
+
+  private void handlePublication(String jobId, long checkpointId) {
+    coordinator.handlePublication(jobId, checkpointId, loop.getNowMillis());
+    HostedJob job = jobs.get(jobId);
+    if (job == null) {
+      return;
+    }
+    job.publicationTimeMillis = loop.getNowMillis();
+    Optional<StreamJobStatus> status = coordinator.getStatus(jobId, loop.getNowMillis());
+    if (status.isPresent()) {
+      job.lastSummary = createSummary(job, status.get());
+      if (status.get().restartCount() > job.loggedRestartCount) {
+        job.loggedRestartCount = status.get().restartCount();
+        context
+            .log()
+            .appendWarning(
+                jobId,
+                "The tasks were restored from a checkpoint: " + status.get().lastRestartCause());
+      }
+    }
+  }
+
+  JobSummary getSummary(String jobId) {
+    HostedJob job = jobs.get(jobId);
+    return job == null
+        ? JobSummary.EMPTY
+        : coordinator
+            .getStatus(jobId, loop.getNowMillis())
+            .map(status -> createSummary(job, status))
+            .orElse(job.lastSummary);
+  }
+
+  private static JobSummary createSummary(HostedJob job, StreamJobStatus status) {
+    StreamStatus stream =
+        new StreamStatus(
+            status.publishedCheckpointId(),
+            job.publicationTimeMillis,
+            status.checkpointDurationMillis(),
+            status.recordCount(),
+            status.recordsPerSecond(),
+            status.lagMillis(),
+            status.restartCount(),
+            status.workerIds());
+    return new JobSummary(
+        0, Stream.ofNullable(status.waitCause()).toList(), TaskTotals.EMPTY, List.of(), stream);
+  }
+
+  void runCoordinator(long nowMillis) {
+    for (StreamAction action : coordinator.advanceTime(nowMillis)) {
+      switch (action) {
+        case StreamAction.SendCommand send ->
+            sessions.sendMessage(
+                send.workerId(), MasterMessage.newBuilder().setStreamCommand(send.command()));
+        case StreamAction.DecideCheckpoint decision ->
+            executor.executeSequentially(decision.jobId(), () -> decideCheckpoint(decision));
+        case StreamAction.FailJob failure ->
+            endJob(
+                failure.jobId(),
+                JobEnd.newBuilder().setOutcome(JobOutcome.FAILED).setFailure(failure.failure()));
+        case StreamAction.StopJob stop ->
+            endJob(stop.jobId(), JobEnd.newBuilder().setOutcome(JobOutcome.STOPPED));
+      }
+    }
+  }
+
+  private void decideCheckpoint(StreamAction.DecideCheckpoint action) throws InterruptedException {
+    String jobId = action.jobId();
+    StreamCheckpoint checkpoint = action.checkpoint();
+    Blob content =
+        Retrier.createForOutages(context, jobId)
+            .call(
+                "Storing the checkpoint",
+                () ->
+                    context
+                        .blobs()
+                        .writeBlob(jobId, checkpoint, BlobStore.MAX_TRANSIENT_INLINE_BYTES));
+    Garbage.Builder garbage =
+        Garbage.newBuilder()
+            .addAllFileUris(action.garbageFiles())
+            .addAllDirectoryUris(action.garbageDirectories());
+    CheckpointAssembler.listStateFiles(checkpoint).keySet().stream()
+        .filter(uri -> action.garbageDirectories().stream().anyMatch(uri::startsWith))
+        .forEach(garbage::addRetainedUris);
+    Commit.Builder commit =
+        Commit.newBuilder().setCheckpointId(checkpoint.getCheckpointId()).setContent(content);
+    context
+        .log()
+        .appendRecord(
+            LogRecord.newBuilder()
+                .setJobId(jobId)
+                .setCommitDecision(
+                    CommitDecision.newBuilder().setCommit(commit).setGarbage(garbage)));
+    loop.execute(() -> coordinator.handleDecision(jobId, checkpoint.getCheckpointId()));
+  }
+
+  private void endJob(String jobId, JobEnd.Builder end) {
+    JobSummary summary = getSummary(jobId);
+    executor.executeSequentially(
+        jobId, () -> context.log().appendJobEnd(jobId, end.setSummaryJson(summary.encode())));
+  }
+}

@@ -1,0 +1,236 @@
+package dev.keelson.master.leader;
+
+import dev.keelson.api.client.NodeStatus;
+import dev.keelson.master.membership.Member;
+import dev.keelson.master.membership.Membership;
+import dev.keelson.master.scheduler.BatchScheduler;
+import dev.keelson.master.state.ReplicatedState;
+import dev.keelson.master.stream.StreamCoordinator;
+import dev.keelson.planner.ClusterShape;
+import dev.keelson.protocol.control.BatchReport;
+import dev.keelson.protocol.control.Heartbeat;
+import dev.keelson.protocol.control.JobRetention;
+import dev.keelson.protocol.control.MasterMessage;
+import dev.keelson.protocol.control.Registration;
+import dev.keelson.protocol.control.WorkerDescriptor;
+import dev.keelson.protocol.control.WorkerMessage;
+import dev.keelson.protocol.control.WorkerState;
+import dev.keelson.protocol.transport.Connection;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Turns the workers' messages into events of the failure detector, the batch scheduler and the
+ * stream coordinator. Only the event loop calls it.
+ */
+final class WorkerHost {
+  private final EventLoop loop;
+  private final ReplicatedState state;
+  private final Membership membership;
+  private final WorkerSessions sessions;
+  private final BatchScheduler scheduler;
+  private final StreamCoordinator coordinator;
+  private final ClusterTimeline timeline;
+  private final ExitProbe exitProbe;
+  private long nextTickMillis;
+
+  WorkerHost(
+      StateMachines machines,
+      ReplicatedState state,
+      ClusterTimeline timeline,
+      ExitProbe exitProbe) {
+    this.loop = machines.loop();
+    this.membership = machines.membership();
+    this.sessions = machines.sessions();
+    this.scheduler = machines.scheduler();
+    this.coordinator = machines.coordinator();
+    this.state = state;
+    this.timeline = timeline;
+    this.exitProbe = exitProbe;
+  }
+
+  void handleControlMessage(Connection connection, WorkerMessage message) {
+    if (message.hasRegistration()) {
+      registerWorker(connection, message.getRegistration());
+      return;
+    }
+    WorkerSessions.Session session = sessions.findSession(connection);
+    if (session == null) {
+      connection.close();
+    } else if (message.hasBatchReport()) {
+      scheduler.applyReport(session.workerIndex, message.getBatchReport());
+    } else if (message.hasStreamReport()) {
+      coordinator.handleReport(
+          connection.getPeerId(), message.getStreamReport(), loop.getNowMillis());
+    }
+  }
+
+  private void registerWorker(Connection connection, Registration registration) {
+    WorkerDescriptor worker = registration.getWorker();
+    Optional<Member> previous = membership.findMember(worker.getWorkerId());
+    Optional<Member> registered =
+        worker.getWorkerId().equals(connection.getPeerId())
+            ? membership.registerWorker(worker, loop.getNowMillis())
+            : Optional.empty();
+    if (registered.isEmpty()) {
+      connection.close();
+      return;
+    }
+    Member member = registered.get();
+    if (previous.isPresent()) {
+      boolean hasRestarted =
+          previous.get().descriptor().getIncarnation() != worker.getIncarnation();
+      recordEvent(member, "INFO", hasRestarted ? "has restarted" : "has reconnected");
+    }
+    sessions.addDirectoryChange(member);
+    sessions.openSession(member, connection, membership.getMembers());
+    List<String> endedJobIds =
+        listJobIds(registration).distinct().filter(jobId -> !state.isJobLive(jobId)).toList();
+    if (!endedJobIds.isEmpty()) {
+      sessions.sendMessage(member.index(), createRetention(endedJobIds));
+    }
+    scheduler.registerWorker(member, registration);
+    coordinator.handleRegistration(worker, registration.getStreamStateList(), loop.getNowMillis());
+    updateDraining(member);
+  }
+
+  private static Stream<String> listJobIds(Registration registration) {
+    BatchReport batchState = registration.getBatchState();
+    return Stream.of(
+            batchState.getStatusesList().stream()
+                .map(status -> status.getAttempt().getStage().getJobId()),
+            batchState.getResultsList().stream()
+                .map(result -> result.getAttempt().getStage().getJobId()),
+            registration.getStreamStateList().stream()
+                .map(report -> report.getExecution().getJobId()))
+        .flatMap(jobIds -> jobIds);
+  }
+
+  private static MasterMessage.Builder createRetention(List<String> endedJobIds) {
+    return MasterMessage.newBuilder()
+        .setJobRetention(JobRetention.newBuilder().addAllEndedJobIds(endedJobIds));
+  }
+
+  /** Tells all workers to stop the job's tasks and delete its local data. */
+  void releaseJob(String jobId) {
+    sessions.broadcastMessage(createRetention(List.of(jobId)));
+  }
+
+  /** Returns whether the worker has a session. */
+  boolean handleHeartbeat(Heartbeat heartbeat) {
+    membership
+        .recordHeartbeat(heartbeat.getWorkerId(), heartbeat.getIncarnation(), loop.getNowMillis())
+        .ifPresent(this::applyChange);
+    return sessions.hasSession(heartbeat.getWorkerId());
+  }
+
+  void handleDisconnection(Connection connection) {
+    if (sessions.findSession(connection) == null) {
+      return;
+    }
+    WorkerDescriptor worker =
+        membership.findMember(connection.getPeerId()).orElseThrow().descriptor();
+    sessions.closeSession(worker.getWorkerId());
+    coordinator.handleDisconnection(worker.getWorkerId(), loop.getNowMillis());
+    membership
+        .recordDisconnection(worker.getWorkerId(), worker.getIncarnation(), loop.getNowMillis())
+        .ifPresent(this::applyChange);
+    exitProbe.probeWorker(worker, () -> loop.execute(() -> handleExit(worker)));
+  }
+
+  private void handleExit(WorkerDescriptor worker) {
+    membership
+        .recordRefusedConnection(worker.getWorkerId(), worker.getIncarnation(), loop.getNowMillis())
+        .ifPresent(this::applyChange);
+  }
+
+  void advanceTime(long nowMillis) {
+    if (nowMillis >= nextTickMillis) {
+      nextTickMillis = nowMillis + Membership.TICK_INTERVAL_MILLIS / 2;
+      membership.advanceTime(nowMillis).forEach(this::applyChange);
+    }
+    sessions.broadcastDirectoryChanges(nowMillis);
+  }
+
+  private void applyChange(Member member) {
+    recordEvent(
+        member,
+        member.state() == WorkerState.ALIVE ? "INFO" : "WARN",
+        "is " + member.state() + (member.hasExited() ? ": its process has ended" : ""));
+    if (member.state() == WorkerState.LOST) {
+      sessions.closeSession(member.getWorkerId());
+    }
+    sessions.addDirectoryChange(member);
+    scheduler.updateWorker(member);
+    coordinator.handleWorkerState(member.getWorkerId(), member.state(), loop.getNowMillis());
+  }
+
+  private void recordEvent(Member member, String level, String predicate) {
+    timeline.addEntry(
+        loop.getNowMillis(),
+        level,
+        "Worker %s in rack %s %s"
+            .formatted(member.getWorkerId(), member.descriptor().getRack(), predicate));
+  }
+
+  Optional<Member> findMember(String workerId) {
+    return membership.findMember(workerId);
+  }
+
+  /** Applies the log's drain request for the worker's current incarnation, or its absence. */
+  void updateDraining(Member member) {
+    boolean isDraining = isDraining(member);
+    coordinator.setWorkerDraining(member.getWorkerId(), isDraining);
+    if (isDraining) {
+      scheduler.drainWorker(member.index());
+      recordEvent(member, "INFO", "is draining");
+    }
+  }
+
+  private boolean isDraining(Member member) {
+    return state.isWorkerDraining(member.getWorkerId(), member.descriptor().getIncarnation());
+  }
+
+  ClusterShape getClusterShape() {
+    List<WorkerDescriptor> workers =
+        membership.getMembers().stream()
+            .filter(member -> member.state() != WorkerState.LOST)
+            .map(Member::descriptor)
+            .toList();
+    return new ClusterShape(
+        workers.size(),
+        workers.stream().mapToInt(WorkerDescriptor::getSlotCount).sum(),
+        workers.stream()
+            .mapToLong(worker -> worker.getTaskMemoryBytes() / Math.max(1, worker.getSlotCount()))
+            .min()
+            .orElse(0));
+  }
+
+  List<NodeStatus> listWorkers() {
+    return membership.getMembers().stream().map(this::createStatus).toList();
+  }
+
+  private NodeStatus createStatus(Member member) {
+    WorkerDescriptor worker = member.descriptor();
+    int streamTaskCount = coordinator.getReservedSlotCount(worker.getWorkerId());
+    String stateName = member.state().name();
+    if (member.state() == WorkerState.ALIVE && isDraining(member)) {
+      stateName =
+          scheduler.isWorkerDrained(member.index()) && streamTaskCount == 0
+              ? "DRAINED"
+              : "DRAINING";
+    } else if (member.state() == WorkerState.ALIVE && scheduler.isWorkerExcluded(member.index())) {
+      stateName = "EXCLUDED";
+    }
+    return new NodeStatus(
+        worker.getWorkerId(),
+        NodeStatus.WORKER_ROLE,
+        worker.getRack(),
+        worker.getDataAddress(),
+        stateName,
+        false,
+        worker.getSlotCount(),
+        scheduler.getAttemptCount(member.index()) + streamTaskCount);
+  }
+}

@@ -1,0 +1,119 @@
+package dev.keelson.master.rest;
+
+import dev.keelson.api.client.ClusterStatus;
+import dev.keelson.api.client.JobList;
+import dev.keelson.api.client.JobStatus;
+import dev.keelson.api.client.ReplaceMasterRequest;
+import dev.keelson.api.client.ResultPage;
+import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.api.client.SubmitJobResponse;
+import dev.keelson.master.leader.Leader;
+import dev.keelson.master.leader.RequestRefusedException;
+import dev.keelson.master.leader.RequestRefusedException.Reason;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** The operations under {@code /api/v1}, all of which the leader serves; see openapi.yaml. */
+final class ApiRoutes {
+  private static final long MAX_WAIT_MILLIS = 30_000;
+  private static final int MAX_REQUEST_ID_LENGTH = 200;
+
+  private final MasterGroup masters;
+
+  ApiRoutes(MasterGroup masters) {
+    this.masters = masters;
+  }
+
+  List<Route> listRoutes() {
+    return List.of(
+        new Route("POST", "/api/v1/jobs", Role.SUBMITTER, this::submitJob),
+        new Route(
+            "GET",
+            "/api/v1/jobs",
+            Role.VIEWER,
+            _ -> new JobList(masters.getLeader().getStatusReporter().listJobs())),
+        new Route("GET", "/api/v1/jobs/{id}", Role.VIEWER, this::getJobStatus),
+        new Route(
+            "GET",
+            "/api/v1/jobs/{id}/logs",
+            Role.VIEWER,
+            request -> masters.getLeader().getStatusReporter().getJobLog(request.id())),
+        new Route("GET", "/api/v1/jobs/{id}/result", Role.SUBMITTER, this::readResult),
+        new Route(
+            "POST",
+            "/api/v1/jobs/{id}/cancel",
+            Role.SUBMITTER,
+            request -> masters.getLeader().getCommands().cancelJob(request.id())),
+        new Route(
+            "POST",
+            "/api/v1/jobs/{id}/stop",
+            Role.SUBMITTER,
+            request -> masters.getLeader().getCommands().stopJob(request.id())),
+        new Route(
+            "POST",
+            "/api/v1/jobs/{id}/resolve",
+            Role.OPERATOR,
+            request -> masters.getLeader().getCommands().resolveJob(request.id())),
+        new Route("GET", "/api/v1/cluster", Role.VIEWER, _ -> masters.getClusterStatus()),
+        new Route(
+            "GET",
+            "/api/v1/cluster/events",
+            Role.VIEWER,
+            _ -> masters.getLeader().getStatusReporter().getTimeline()),
+        new Route("POST", "/api/v1/nodes/{id}/drain", Role.OPERATOR, this::drainWorker),
+        new Route("POST", "/api/v1/nodes/{id}/replace", Role.OPERATOR, this::replaceMaster));
+  }
+
+  private SubmitJobResponse submitJob(Request request) throws IOException {
+    SubmitJobRequest body = request.readBody(SubmitJobRequest.class);
+    // JSON can omit any property, whatever the record's annotations say.
+    String requestId = Objects.requireNonNullElse(body.requestId(), "");
+    Map<String, String> options = Objects.requireNonNullElse(body.options(), Map.of());
+    checkRequest(
+        !requestId.isBlank() && requestId.length() <= MAX_REQUEST_ID_LENGTH,
+        "requestId has %d characters; expected 1 to %d"
+            .formatted(requestId.length(), MAX_REQUEST_ID_LENGTH));
+    checkRequest(Objects.nonNull(body.script()), "script is missing");
+    checkRequest(
+        options.values().stream().allMatch(Objects::nonNull),
+        "options has a null value; expected strings");
+    return new SubmitJobResponse(
+        masters.getLeader().getSubmitter().submitJob(body.withOptions(options)));
+  }
+
+  private JobStatus getJobStatus(Request request) throws InterruptedException {
+    String waitMillis = request.findParameter("waitMillis").orElse("0");
+    checkRequest(
+        waitMillis.matches("\\d{1,18}"),
+        "waitMillis is malformed; expected a non-negative integer");
+    Duration maxWait = Duration.ofMillis(Math.min(Long.parseLong(waitMillis), MAX_WAIT_MILLIS));
+    return masters.getLeader().getStatusReporter().awaitJobStatus(request.id(), maxWait);
+  }
+
+  private ResultPage readResult(Request request) {
+    Leader leader = masters.getLeader();
+    return leader
+        .getResultReader()
+        .readPage(
+            leader.getStatusReporter().getJob(request.id()),
+            request.findParameter("pageToken").orElse(null));
+  }
+
+  private ClusterStatus drainWorker(Request request) {
+    masters.getLeader().getCommands().drainWorker(request.id());
+    return masters.getClusterStatus();
+  }
+
+  private ClusterStatus replaceMaster(Request request) throws IOException {
+    return masters.replaceMaster(request.id(), request.readBody(ReplaceMasterRequest.class));
+  }
+
+  static void checkRequest(boolean isValid, String message) {
+    if (!isValid) {
+      throw new RequestRefusedException(Reason.INVALID_REQUEST, message);
+    }
+  }
+}

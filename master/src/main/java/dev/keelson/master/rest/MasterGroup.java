@@ -1,0 +1,142 @@
+package dev.keelson.master.rest;
+
+import dev.keelson.api.client.ClusterStatus;
+import dev.keelson.api.client.NodeStatus;
+import dev.keelson.api.client.ReplaceMasterRequest;
+import dev.keelson.master.leader.Leader;
+import dev.keelson.master.leader.LeaderHost;
+import dev.keelson.master.leader.RequestRefusedException;
+import dev.keelson.master.leader.RequestRefusedException.Reason;
+import dev.keelson.master.raft.RaftMember;
+import dev.keelson.master.raft.ReplicatedLog;
+import dev.keelson.master.state.ReplicatedState;
+import dev.keelson.protocol.log.LeaderDescriptor;
+import dev.keelson.protocol.transport.NodeAddress;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** The master group as the REST API of one member sees it. Thread-safe. */
+record MasterGroup(
+    String clusterId,
+    String nodeId,
+    ReplicatedLog log,
+    ReplicatedState state,
+    LeaderHost leaderHost) {
+  private static final long MAX_FOLLOWER_SILENCE_MILLIS = 2000;
+
+  /** Returns this master's leader, or refuses the request. */
+  Leader getLeader() {
+    return leaderHost
+        .findLeader()
+        .orElseThrow(
+            () ->
+                log.getWaitCause()
+                    .map(cause -> new RequestRefusedException(Reason.NO_QUORUM, cause))
+                    .orElseGet(
+                        () ->
+                            new RequestRefusedException(
+                                Reason.NOT_LEADER,
+                                "Master %s is not the leader".formatted(nodeId))));
+  }
+
+  /** Returns the REST URL of the leader, if it is another master and known. */
+  Optional<String> findLeaderUrl() {
+    LeaderDescriptor announced = state.getLeader();
+    return log.findLeader()
+        .map(RaftMember::nodeId)
+        .filter(leaderId -> leaderId.equals(announced.getNodeId()) && !leaderId.equals(nodeId))
+        .map(_ -> announced.getRestUrl());
+  }
+
+  ClusterStatus getClusterStatus() {
+    Leader leader = getLeader();
+    List<String> responsiveIds = log.getResponsiveFollowerIds(MAX_FOLLOWER_SILENCE_MILLIS);
+    List<NodeStatus> nodes = new ArrayList<>();
+    for (RaftMember master : log.getMembers()) {
+      boolean isLeader = master.nodeId().equals(nodeId);
+      String nodeState =
+          isLeader || responsiveIds.contains(master.nodeId()) ? NodeStatus.ALIVE_STATE : "SUSPECT";
+      nodes.add(
+          new NodeStatus(
+              master.nodeId(),
+              NodeStatus.MASTER_ROLE,
+              null,
+              master.address().toString(),
+              nodeState,
+              isLeader,
+              0,
+              0));
+    }
+    nodes.addAll(leader.getStatusReporter().listWorkers());
+    return new ClusterStatus(clusterId, leader.getEpoch(), nodes);
+  }
+
+  /**
+   * Removes the old master and then adds the new one, whose vote gate would otherwise wait for the
+   * old one. A repeated request completes the missing steps.
+   */
+  ClusterStatus replaceMaster(String oldNodeId, ReplaceMasterRequest request) {
+    var _ = getLeader();
+    List<RaftMember> members = log.getMembers();
+    Optional<RaftMember> oldMember =
+        members.stream().filter(member -> member.nodeId().equals(oldNodeId)).findFirst();
+    if (oldMember.isEmpty() && request.newAddress() == null) {
+      throw new RequestRefusedException(
+          Reason.NOT_FOUND, "Master '%s' is not in the group %s".formatted(oldNodeId, members));
+    }
+    RaftMember newMember =
+        new RaftMember(
+            Objects.requireNonNullElse(request.newNodeId(), oldNodeId),
+            request.newAddress() != null
+                ? parseAddress(request.newAddress())
+                : oldMember.orElseThrow().address());
+    if (members.contains(newMember) && (oldMember.isEmpty() || oldMember.get().equals(newMember))) {
+      return getClusterStatus(); // A member with an empty disk catches up by itself.
+    }
+    List<RaftMember> remainingMembers =
+        members.stream().filter(member -> !member.nodeId().equals(oldNodeId)).toList();
+    ApiRoutes.checkRequest(
+        !oldNodeId.equals(nodeId),
+        "Master %s is the leader; stop it before you replace it".formatted(nodeId));
+    ApiRoutes.checkRequest(
+        remainingMembers.stream().noneMatch(member -> member.nodeId().equals(newMember.nodeId())),
+        "Master %s is already in the group".formatted(newMember.nodeId()));
+    if (oldMember.isEmpty() && members.size() % 2 == 1) {
+      throw new RequestRefusedException(
+          Reason.NOT_FOUND, "Master '%s' is not in the group %s".formatted(oldNodeId, members));
+    }
+    List<String> responsiveIds = log.getResponsiveFollowerIds(MAX_FOLLOWER_SILENCE_MILLIS);
+    if (remainingMembers.stream()
+        .anyMatch(
+            member ->
+                !member.nodeId().equals(nodeId) && !responsiveIds.contains(member.nodeId()))) {
+      throw new RequestRefusedException(
+          Reason.INVALID_STATE,
+          "All masters except %s must be running; only %s answer"
+              .formatted(oldNodeId, responsiveIds));
+    }
+    try {
+      log.setMembers(remainingMembers);
+      log.setMembers(Stream.concat(remainingMembers.stream(), Stream.of(newMember)).toList());
+    } catch (IOException e) {
+      throw new RequestRefusedException(
+          Reason.INVALID_STATE,
+          "The group is now %s, and %s has not joined it. Check that it is running and repeat the request. Cause: %s"
+              .formatted(log.getMembers(), newMember, e.getMessage()));
+    }
+    return getClusterStatus();
+  }
+
+  private static NodeAddress parseAddress(String text) {
+    try {
+      return NodeAddress.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw new RequestRefusedException(
+          Reason.INVALID_REQUEST, "newAddress is '%s'; expected HOST:PORT".formatted(text));
+    }
+  }
+}

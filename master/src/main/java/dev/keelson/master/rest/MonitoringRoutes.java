@@ -1,0 +1,156 @@
+package dev.keelson.master.rest;
+
+import dev.keelson.api.client.JobState;
+import dev.keelson.api.client.JobStatus;
+import dev.keelson.api.client.NodeStatus;
+import dev.keelson.api.client.StreamStatus;
+import dev.keelson.master.leader.Leader;
+import dev.keelson.master.leader.RequestRefusedException.Reason;
+import dev.keelson.master.state.JobRecords;
+import dev.keelson.protocol.http.MetricsPage;
+import dev.keelson.protocol.log.JobRecord;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Health checks and Prometheus metrics, which every master serves. */
+final class MonitoringRoutes {
+  private static final double MILLIS_PER_SECOND = 1000;
+
+  private final MasterGroup masters;
+
+  MonitoringRoutes(MasterGroup masters) {
+    this.masters = masters;
+  }
+
+  List<Route> listRoutes() {
+    return List.of(
+        new Route(
+            "GET", "/health", Role.ANONYMOUS, _ -> Response.createText(Response.OK_STATUS, "ok\n")),
+        new Route("GET", "/ready", Role.ANONYMOUS, _ -> checkReadiness()),
+        new Route(
+            "GET",
+            "/metrics",
+            Role.VIEWER,
+            _ -> Response.createText(Response.OK_STATUS, formatMetrics())));
+  }
+
+  private Response checkReadiness() {
+    return masters
+        .log()
+        .getWaitCause()
+        .map(cause -> Response.createText(Reason.NO_QUORUM.getHttpStatus(), cause + "\n"))
+        .orElseGet(() -> Response.createText(Response.OK_STATUS, "ready\n"));
+  }
+
+  private String formatMetrics() {
+    Optional<Leader> leader = masters.leaderHost().findLeader();
+    MetricsPage page = new MetricsPage().addProcessMetrics();
+    page.addGauge("keelson_master_leader", "1 if this master leads", leader.isPresent() ? 1 : 0);
+    page.addGauge(
+        "keelson_master_ready",
+        "1 if this master votes and knows the leader",
+        masters.log().getWaitCause().isEmpty() ? 1 : 0);
+    page.addGauge(
+        "keelson_master_epoch",
+        "The last epoch in this master's log",
+        masters.state().getLeader().getEpoch());
+    page.addGauge(
+        "keelson_garbage_entries",
+        "Logged garbage that awaits its last sweep",
+        masters.state().listGarbage().size());
+    if (leader.isPresent()) {
+      addWorkerMetrics(page, leader.get().getStatusReporter().listWorkers());
+      addJobMetrics(page, leader.get().getStatusReporter().listUnfinishedJobs());
+    }
+    return page.format();
+  }
+
+  private static void addWorkerMetrics(MetricsPage page, List<NodeStatus> workers) {
+    for (String state : List.of("ALIVE", "SUSPECT", "LOST", "DRAINING", "DRAINED", "EXCLUDED")) {
+      long workerCount = workers.stream().filter(worker -> worker.state().equals(state)).count();
+      page.addGauge(
+          "keelson_workers", "Registered workers by state", Map.of("state", state), workerCount);
+    }
+    page.addGauge(
+        "keelson_slots",
+        "Slots of ALIVE workers",
+        workers.stream()
+            .filter(worker -> worker.state().equals(NodeStatus.ALIVE_STATE))
+            .mapToInt(NodeStatus::slotCount)
+            .sum());
+    page.addGauge(
+        "keelson_assigned_tasks",
+        "Attempts that are queued or running on workers",
+        workers.stream().mapToInt(NodeStatus::runningTaskCount).sum());
+  }
+
+  private void addJobMetrics(MetricsPage page, List<JobStatus> unfinishedJobs) {
+    List<JobRecord> history = masters.state().listJobs();
+    List<JobState> states =
+        Stream.concat(
+                unfinishedJobs.stream().map(JobStatus::state),
+                history.stream().filter(JobRecords::isFinished).map(JobRecords::getState))
+            .toList();
+    for (JobState state : JobState.values()) {
+      page.addGauge(
+          "keelson_jobs",
+          "Jobs in the history by state",
+          Map.of("state", state.name()),
+          states.stream().filter(state::equals).count());
+    }
+    for (JobStatus job : unfinishedJobs) {
+      Map<String, String> labels = Map.of("job_id", job.id());
+      page.addGauge(
+          "keelson_job_wait_causes",
+          "Conditions that delay the job",
+          labels,
+          job.waitCauses().size());
+      StreamStatus stream = job.stream();
+      if (stream != null) {
+        page.addGauge(
+            "keelson_stream_lag_seconds",
+            "Age of the committed view",
+            labels,
+            stream.lagMillis() / MILLIS_PER_SECOND);
+        page.addGauge(
+            "keelson_stream_checkpoint_seconds",
+            "Barrier to publication, last checkpoint",
+            labels,
+            stream.checkpointDurationMillis() / MILLIS_PER_SECOND);
+        page.addCounter(
+            "keelson_stream_events_total",
+            "Input events in decided checkpoints",
+            labels,
+            stream.eventCount());
+        page.addCounter(
+            "keelson_stream_restarts_total",
+            "Restores under this leader",
+            labels,
+            stream.restartCount());
+      } else if (job.progress() != null) {
+        page.addGauge(
+            "keelson_job_progress_ratio",
+            "Estimated fraction of the work that is done",
+            labels,
+            job.progress());
+        page.addCounter(
+            "keelson_job_task_seconds_total",
+            "Run time of all attempts",
+            labels,
+            job.tasks().taskSeconds());
+        page.addCounter(
+            "keelson_job_recomputed_seconds_total",
+            "Run time of recomputations",
+            labels,
+            job.tasks().recomputedTaskSeconds());
+        page.addCounter(
+            "keelson_job_failed_attempts_total",
+            "Attempts that failed",
+            labels,
+            job.tasks().failedAttemptCount());
+      }
+    }
+  }
+}

@@ -1,0 +1,190 @@
+package dev.keelson.master.rest;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.keelson.api.client.ApiError;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.master.MasterConfiguration;
+import dev.keelson.master.leader.LeaderHost;
+import dev.keelson.master.leader.RequestRefusedException;
+import dev.keelson.master.leader.RequestRefusedException.Reason;
+import dev.keelson.master.raft.LeadershipLostException;
+import dev.keelson.master.raft.RaftMember;
+import dev.keelson.master.raft.ReplicatedLog;
+import dev.keelson.master.state.ReplicatedState;
+import dev.keelson.protocol.http.HttpServers;
+import dev.keelson.protocol.transport.NodeAddress;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves the REST API, the web UI, metrics and health checks, with one thread per request. */
+public final class RestServer implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(RestServer.class);
+  private static final int UNPROCESSABLE_STATUS = 422;
+  private static final int INTERNAL_ERROR_STATUS = 500;
+  // The planner recurses over the nesting of a script.
+  private static final long THREAD_STACK_BYTES = 16 << 20;
+
+  private final MasterGroup masters;
+  private final Authorizer authorizer;
+  private final List<Route> routes;
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().name("rest-", 0).daemon().stackSize(THREAD_STACK_BYTES).factory());
+  private final HttpServer server;
+  private final String advertisedUrl;
+
+  public RestServer(
+      MasterConfiguration configuration,
+      ReplicatedLog log,
+      ReplicatedState state,
+      LeaderHost leaderHost)
+      throws IOException {
+    masters =
+        new MasterGroup(
+            configuration.credentials().clusterId(),
+            configuration.nodeId(),
+            log,
+            state,
+            leaderHost);
+    authorizer =
+        new Authorizer(configuration.credentials().nodeToken(), configuration.clientTokens());
+    routes = listRoutes(masters);
+    server =
+        HttpServers.createServer(
+            configuration.restBindAddress(), configuration.credentials().tlsFiles());
+    server.createContext("/", this::handleExchange);
+    server.setExecutor(threads);
+    server.start();
+    advertisedUrl =
+        (configuration.credentials().tlsFiles().isPresent() ? "https://" : "http://")
+            + new NodeAddress(getAdvertisedHost(configuration), getPort());
+  }
+
+  static List<Route> listRoutes(MasterGroup masters) {
+    return Stream.of(
+            new ApiRoutes(masters).listRoutes(),
+            new MonitoringRoutes(masters).listRoutes(),
+            StaticFiles.listRoutes())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private String getAdvertisedHost(MasterConfiguration configuration) {
+    if (!server.getAddress().getAddress().isAnyLocalAddress()) {
+      return configuration.restBindAddress().host();
+    }
+    RaftMember self =
+        configuration.masters().stream()
+            .filter(master -> master.nodeId().equals(configuration.nodeId()))
+            .findFirst()
+            .orElseThrow();
+    return self.address().host();
+  }
+
+  public int getPort() {
+    return server.getAddress().getPort();
+  }
+
+  public String getAdvertisedUrl() {
+    return advertisedUrl;
+  }
+
+  private void handleExchange(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      Response response;
+      try {
+        response = dispatchRequest(exchange);
+      } catch (InterruptedException e) {
+        return; // The server is closing.
+      } catch (RuntimeException | StackOverflowError e) {
+        response = createErrorResponse(exchange, e);
+      }
+      exchange.getResponseHeaders().set("Content-Type", response.contentType());
+      exchange
+          .getResponseHeaders()
+          .set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'");
+      exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
+      exchange.getResponseHeaders().set("Cache-Control", "no-store");
+      exchange.sendResponseHeaders(response.status(), response.body().size());
+      response.body().writeTo(exchange.getResponseBody());
+    }
+  }
+
+  private Response dispatchRequest(HttpExchange exchange) throws IOException, InterruptedException {
+    String path = String.valueOf(exchange.getRequestURI().getPath());
+    for (Route route : routes) {
+      Optional<String> id = route.matchRequest(exchange.getRequestMethod(), path);
+      if (id.isPresent()) {
+        authorizer.checkRole(
+            exchange.getRequestHeaders().getFirst("Authorization"), route.requiredRole());
+        Object result = route.handler().handleRequest(new Request(exchange, id.get()));
+        return result instanceof Response response
+            ? response
+            : Response.createJson(Response.OK_STATUS, result);
+      }
+    }
+    throw new RequestRefusedException(
+        Reason.NOT_FOUND, "No such operation; see /api/v1/openapi.yaml");
+  }
+
+  private Response createErrorResponse(HttpExchange exchange, Throwable error) {
+    return switch (error) {
+      case RequestRefusedException refusal ->
+          Response.createJson(
+              refusal.getReason().getHttpStatus(),
+              new ApiError(
+                  refusal.getReason().name(),
+                  refusal.getMessage(),
+                  refusal.getReason() == Reason.NOT_LEADER
+                      ? masters.findLeaderUrl().orElse(null)
+                      : null));
+      case LeadershipLostException lost when exchange.getRequestMethod().equals("GET") ->
+          Response.createJson(
+              ApiError.NO_QUORUM_STATUS,
+              new ApiError(Reason.NO_QUORUM.name(), String.valueOf(lost.getMessage())));
+      case LeadershipLostException lost ->
+          Response.createJson(
+              ApiError.OUTCOME_UNKNOWN_STATUS,
+              new ApiError("OUTCOME_UNKNOWN", String.valueOf(lost.getMessage())));
+      // A sink that has seen a later epoch: this leader is deposed and has logged nothing.
+      case KeelsonException stale when stale.getErrorCode() == ErrorCode.STALE_EPOCH ->
+          Response.createJson(
+              ApiError.NO_QUORUM_STATUS,
+              new ApiError(stale.getErrorCode().name(), stale.getMessage()));
+      case KeelsonException known ->
+          Response.createJson(
+              getStatus(known), new ApiError(known.getErrorCode().name(), known.getMessage()));
+      default -> {
+        logger.error(
+            "{} {} failed",
+            exchange.getRequestMethod(),
+            exchange.getRequestURI().getRawPath(),
+            error);
+        yield Response.createJson(
+            INTERNAL_ERROR_STATUS, new ApiError(ErrorCode.INTERNAL_ERROR.name(), error.toString()));
+      }
+    };
+  }
+
+  private static int getStatus(KeelsonException error) {
+    return switch (error.getErrorCode().getCategory()) {
+      case REQUEST -> ApiError.INVALID_REQUEST_STATUS;
+      case DATA, RESOURCE, EXTERNAL -> UNPROCESSABLE_STATUS;
+      case INTERNAL -> INTERNAL_ERROR_STATUS;
+    };
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+    threads.shutdownNow();
+  }
+}

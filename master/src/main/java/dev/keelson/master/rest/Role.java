@@ -1,0 +1,13 @@
+package dev.keelson.master.rest;
+
+/** What a token allows. Each role includes the ones before it. */
+enum Role {
+  /** No token: health checks and the web UI's static files. */
+  ANONYMOUS,
+  /** Reads status, logs and metrics, but no query results. */
+  VIEWER,
+  /** Runs, cancels and stops jobs, and reads results. */
+  SUBMITTER,
+  /** The node token: also resolves jobs, and drains and replaces nodes. */
+  OPERATOR
+}

@@ -1,0 +1,51 @@
+package dev.keelson.master.rest;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Serves the web UI and the OpenAPI description from this package's resources. They hold no cluster
+ * data.
+ */
+final class StaticFiles {
+  private static final List<String> UI_FILE_NAMES =
+      List.of("style.css", "app.js", "dom.js", "cluster.js", "job.js", "charts.js");
+  private static final Map<String, String> CONTENT_TYPES =
+      Map.of(
+          "html",
+          "text/html",
+          "css",
+          "text/css",
+          "js",
+          "text/javascript",
+          "yaml",
+          "application/yaml");
+
+  private StaticFiles() {}
+
+  static List<Route> listRoutes() {
+    List<Route> routes = new ArrayList<>();
+    routes.add(createRoute("/", "ui/index.html"));
+    routes.add(createRoute("/api/v1/openapi.yaml", "openapi.yaml"));
+    UI_FILE_NAMES.forEach(name -> routes.add(createRoute("/ui/" + name, "ui/" + name)));
+    return routes;
+  }
+
+  private static Route createRoute(String path, String resourceName) {
+    return new Route("GET", path, Role.ANONYMOUS, _ -> readResource(resourceName));
+  }
+
+  private static Response readResource(String name) throws IOException {
+    try (InputStream content =
+        Objects.requireNonNull(StaticFiles.class.getResourceAsStream(name), name)) {
+      String contentType = CONTENT_TYPES.get(name.substring(name.lastIndexOf('.') + 1));
+      return new Response(
+          Response.OK_STATUS, contentType + "; charset=utf-8", ByteString.readFrom(content));
+    }
+  }
+}

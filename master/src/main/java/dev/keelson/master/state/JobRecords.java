@@ -1,0 +1,44 @@
+package dev.keelson.master.state;
+
+import dev.keelson.api.client.JobState;
+import dev.keelson.protocol.log.JobOutcome;
+import dev.keelson.protocol.log.JobRecord;
+
+/** Properties that derive from a {@link JobRecord}. */
+public final class JobRecords {
+  private JobRecords() {}
+
+  /** Returns whether the job has no outcome yet, so that its tasks may run. */
+  public static boolean isLive(JobRecord job) {
+    return job.getOutcome() == JobOutcome.UNDECIDED;
+  }
+
+  /** Returns whether the job has an outcome and nothing left to publish. */
+  public static boolean isFinished(JobRecord job) {
+    return !isLive(job) && job.getPendingCommitsCount() == 0;
+  }
+
+  public static boolean isStream(JobRecord job) {
+    return job.getSubmission().getIsStream();
+  }
+
+  /**
+   * Returns whether the job holds the last checkpoint of a stream that another job can continue.
+   */
+  public static boolean isResumable(JobRecord job) {
+    return isStream(job)
+        && job.hasLastCommit()
+        && !job.getIsResolved()
+        && job.getSuccessorJobId().isEmpty();
+  }
+
+  /**
+   * Returns the state that clients see, except that only the leader knows which jobs are queued.
+   */
+  public static JobState getState(JobRecord job) {
+    if (isLive(job)) {
+      return JobState.RUNNING;
+    }
+    return isFinished(job) ? JobState.valueOf(job.getOutcome().name()) : JobState.COMMITTING;
+  }
+}

@@ -1,0 +1,152 @@
+package dev.keelson.master.state;
+
+import com.google.protobuf.ByteString;
+import dev.keelson.protocol.log.Commit;
+import dev.keelson.protocol.log.CommitDecision;
+import dev.keelson.protocol.log.JobEnd;
+import dev.keelson.protocol.log.JobEvent;
+import dev.keelson.protocol.log.JobOutcome;
+import dev.keelson.protocol.log.JobRecord;
+import dev.keelson.protocol.log.LogRecord;
+import dev.keelson.protocol.log.Submission;
+import dev.keelson.protocol.plan.Failure;
+import java.util.List;
+
+/**
+ * The effect of a log record on its job: pure functions. The first record that gives a job an
+ * outcome wins, which orders a cancellation against a commit.
+ *
+ * <pre>
+ * live       batch commit decision, job end  -> ended
+ * ended      last publication, resolution    -> finished (at once if nothing is pending)
+ * </pre>
+ */
+final class JobTransitions {
+  private static final int MAX_EVENT_COUNT = 50;
+
+  private JobTransitions() {}
+
+  static JobRecord createJob(LogRecord record) {
+    Submission submission = record.getSubmission();
+    JobRecord.Builder job =
+        JobRecord.newBuilder()
+            .setJobId(record.getJobId())
+            .setSubmission(submission.toBuilder().clearResumedCommit())
+            .setSubmitTimeMillis(record.getTimeMillis());
+    addEvent(job, record, "INFO", "Submitted with request id " + submission.getRequestId());
+    if (submission.hasResumedCommit()) {
+      job.setLastCommit(submission.getResumedCommit());
+      addEvent(
+          job,
+          record,
+          "INFO",
+          "Resumes job %s from checkpoint %d"
+              .formatted(submission.getResumedJobId(), job.getLastCommit().getCheckpointId()));
+    }
+    return job.build();
+  }
+
+  /** Returns the changed job, or {@code job} itself if {@code record} has no effect. */
+  static JobRecord applyRecord(JobRecord job, LogRecord record, long sequenceNumber) {
+    if (!isApplicable(job, record)) {
+      return job;
+    }
+    JobRecord.Builder next = job.toBuilder();
+    switch (record.getKindCase()) {
+      case PLAN_STEP -> next.addPlanSteps(record.getPlanStep());
+      case SCHEDULER_DECISION -> next.addSchedulerDecisions(record.getSchedulerDecision());
+      case COMMIT_DECISION -> decideCommit(next, record, sequenceNumber);
+      case PUBLISHED_CHECKPOINT_ID -> {
+        List<Commit> pendingCommits =
+            job.getPendingCommitsList().stream()
+                .filter(commit -> commit.getCheckpointId() > record.getPublishedCheckpointId())
+                .toList();
+        next.clearPendingCommits().addAllPendingCommits(pendingCommits);
+      }
+      case IS_STOP_REQUESTED -> {
+        next.setIsStopRequested(true);
+        addEvent(next, record, "INFO", "Stopping after one more checkpoint");
+      }
+      case JOB_END -> endJob(next, record);
+      case RESOLUTION -> {
+        next.clearPendingCommits()
+            .setIsResolved(true)
+            .setOutcome(JobOutcome.FAILED)
+            .setFailure(record.getResolution());
+        addEvent(next, record, "ERROR", record.getResolution().getMessage());
+      }
+      case JOB_EVENT ->
+          addEvent(
+              next, record, record.getJobEvent().getLevel(), record.getJobEvent().getMessage());
+      default ->
+          throw new IllegalArgumentException(
+              "record kind " + record.getKindCase() + " does not change a job");
+    }
+    if (!JobRecords.isFinished(job) && JobRecords.isFinished(next.build())) {
+      next.setEndTimeMillis(record.getTimeMillis());
+      addEvent(next, record, "INFO", "Finished as " + next.getOutcome());
+    }
+    return next.build();
+  }
+
+  private static boolean isApplicable(JobRecord job, LogRecord record) {
+    return switch (record.getKindCase()) {
+      case COMMIT_DECISION ->
+          JobRecords.isLive(job)
+              && record.getCommitDecision().getCommit().getCheckpointId()
+                  == job.getLastCommit().getCheckpointId() + 1;
+      case IS_STOP_REQUESTED -> JobRecords.isLive(job) && !job.getIsStopRequested();
+      case PUBLISHED_CHECKPOINT_ID, JOB_EVENT -> !JobRecords.isFinished(job);
+      case RESOLUTION -> !JobRecords.isLive(job) && !JobRecords.isFinished(job);
+      default -> JobRecords.isLive(job);
+    };
+  }
+
+  private static void decideCommit(JobRecord.Builder job, LogRecord record, long sequenceNumber) {
+    CommitDecision decision = record.getCommitDecision();
+    Commit commit = decision.getCommit().toBuilder().setOrder(sequenceNumber).build();
+    job.setLastCommit(commit);
+    boolean isStream = job.getSubmission().getIsStream();
+    if (isStream || job.getSubmission().getSinksCount() > 0) {
+      job.addPendingCommits(commit);
+    }
+    if (!isStream) {
+      setOutcome(job, JobOutcome.SUCCEEDED, decision.getSummaryJson());
+      addEvent(job, record, "INFO", "All tasks have finished and the commit is decided");
+    }
+  }
+
+  private static void endJob(JobRecord.Builder job, LogRecord record) {
+    JobEnd end = record.getJobEnd();
+    setOutcome(job, end.getOutcome(), end.getSummaryJson());
+    if (end.hasFailure()) {
+      Failure failure = end.getFailure();
+      job.setFailure(failure.toBuilder().clearStackTrace());
+      addEvent(
+          job,
+          record,
+          "ERROR",
+          "%s: %s\n%s"
+              .formatted(failure.getCode(), failure.getMessage(), failure.getStackTrace())
+              .strip());
+    }
+  }
+
+  private static void setOutcome(
+      JobRecord.Builder job, JobOutcome outcome, ByteString summaryJson) {
+    job.setOutcome(outcome).setSummaryJson(summaryJson).clearPlanSteps().clearSchedulerDecisions();
+    job.getSubmissionBuilder().clearPlan();
+  }
+
+  private static void addEvent(
+      JobRecord.Builder job, LogRecord record, String level, String message) {
+    if (job.getEventsCount() == MAX_EVENT_COUNT) {
+      job.removeEvents(1); // Keeps the submission.
+    }
+    job.addEvents(
+        JobEvent.newBuilder()
+            .setTimeMillis(record.getTimeMillis())
+            .setLevel(level)
+            .setMessage(message));
+  }
+}

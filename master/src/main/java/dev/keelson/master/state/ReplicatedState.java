@@ -1,0 +1,250 @@
+package dev.keelson.master.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.keelson.master.raft.LogApplication;
+import dev.keelson.protocol.log.Blob;
+import dev.keelson.protocol.log.Commit;
+import dev.keelson.protocol.log.Garbage;
+import dev.keelson.protocol.log.JobRecord;
+import dev.keelson.protocol.log.LeaderDescriptor;
+import dev.keelson.protocol.log.LogRecord;
+import dev.keelson.protocol.log.StateSnapshot;
+import dev.keelson.protocol.log.Sweep;
+import dev.keelson.protocol.log.WorkerDrain;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The state that every master derives from the log: jobs and garbage. Leader and followers apply
+ * records in the same way. Thread-safe; all returned values are immutable.
+ */
+public final class ReplicatedState implements LogApplication {
+  static final int FORMAT_VERSION = 1;
+
+  private final Map<String, JobRecord> jobs = new LinkedHashMap<>();
+  private final Map<String, JobRecord> unfinishedJobs = new LinkedHashMap<>();
+  private final Map<String, String> jobIdsByRequestId = new HashMap<>();
+  private final Map<Long, Garbage> garbage = new LinkedHashMap<>();
+  private final Map<String, WorkerDrain> workerDrains = new LinkedHashMap<>();
+  private LeaderDescriptor leader = LeaderDescriptor.getDefaultInstance();
+  // Numbers commits and garbage in log order.
+  private long lastSequenceNumber;
+  private Consumer<JobRecord> outcomeListener = _ -> {};
+
+  /** Sets the listener that gets each job whose outcome is decided. It must not block. */
+  public synchronized void setOutcomeListener(Consumer<JobRecord> listener) {
+    outcomeListener = listener;
+  }
+
+  public synchronized Optional<JobRecord> findJob(String jobId) {
+    return Optional.ofNullable(jobs.get(jobId));
+  }
+
+  public synchronized Optional<JobRecord> findJobByRequestId(String requestId) {
+    return Optional.ofNullable(jobIdsByRequestId.get(requestId)).map(jobs::get);
+  }
+
+  public boolean isJobLive(String jobId) {
+    return findJob(jobId).filter(JobRecords::isLive).isPresent();
+  }
+
+  /** Returns the jobs in the order of submission. */
+  public synchronized List<JobRecord> listJobs() {
+    return List.copyOf(jobs.values());
+  }
+
+  /** Returns the jobs that are live or have pending commits, in the order of submission. */
+  public synchronized List<JobRecord> listUnfinishedJobs() {
+    return List.copyOf(unfinishedJobs.values());
+  }
+
+  public synchronized List<Garbage> listGarbage() {
+    return List.copyOf(garbage.values());
+  }
+
+  /** Returns the last leader that has announced itself. */
+  public synchronized LeaderDescriptor getLeader() {
+    return leader;
+  }
+
+  public synchronized boolean isWorkerDraining(String workerId, long incarnation) {
+    WorkerDrain drain = workerDrains.get(workerId);
+    return drain != null && drain.getIncarnation() == incarnation;
+  }
+
+  /** Blocks until {@code condition}, which is evaluated after each record, holds. */
+  public synchronized void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      wait();
+    }
+  }
+
+  /**
+   * Evaluates {@code condition} after each record, and returns whether it held within {@code
+   * timeout}.
+   */
+  public synchronized boolean waitUntil(BooleanSupplier condition, Duration timeout)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!condition.getAsBoolean()) {
+      long remainingNanos = deadlineNanos - System.nanoTime();
+      if (remainingNanos <= 0) {
+        return false;
+      }
+      TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+    }
+    return true;
+  }
+
+  @Override
+  public synchronized void applyRecord(ByteString content) {
+    LogRecord record;
+    try {
+      record = LogRecord.parseFrom(content);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalArgumentException("the log record is malformed", e);
+    }
+    checkFormatVersion(record.getFormatVersion());
+    switch (record.getKindCase()) {
+      case SUBMISSION -> addJob(record);
+      case SWEEP -> applySweep(record.getSweep());
+      case LEADER -> leader = record.getLeader();
+      case WORKER_DRAIN ->
+          workerDrains.put(record.getWorkerDrain().getWorkerId(), record.getWorkerDrain());
+      default -> findJob(record.getJobId()).ifPresent(job -> updateJob(job, record));
+    }
+    notifyAll();
+  }
+
+  private void addJob(LogRecord record) {
+    if (jobIdsByRequestId.containsKey(record.getSubmission().getRequestId())) {
+      return;
+    }
+    JobRecord job = JobTransitions.createJob(record);
+    JobRecord predecessor = jobs.get(record.getSubmission().getResumedJobId());
+    if (predecessor != null) {
+      putJob(predecessor.toBuilder().setSuccessorJobId(job.getJobId()).build());
+      job =
+          job.toBuilder()
+              .addAllPredecessorJobIds(predecessor.getPredecessorJobIdsList())
+              .addPredecessorJobIds(predecessor.getJobId())
+              .build();
+    } else if (record.getSubmission().hasResumedCommit()) {
+      return; // The resumed job has expired, so its state files are garbage.
+    }
+    putJob(job);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // JobTransitions returns its argument for no change.
+  private void updateJob(JobRecord job, LogRecord record) {
+    JobRecord next = JobTransitions.applyRecord(job, record, ++lastSequenceNumber);
+    if (next == job) {
+      return;
+    }
+    putJob(next);
+    addGarbage(record.getCommitDecision().getGarbage().toBuilder());
+    Set<String> supersededUris = listCommitUris(job);
+    supersededUris.removeAll(listCommitUris(next));
+    addGarbage(Garbage.newBuilder().addAllFileUris(supersededUris.stream().sorted().toList()));
+    if (JobRecords.isLive(job) && !JobRecords.isLive(next)) {
+      outcomeListener.accept(next);
+    }
+  }
+
+  private static Set<String> listCommitUris(JobRecord job) {
+    return Stream.concat(Stream.of(job.getLastCommit()), job.getPendingCommitsList().stream())
+        .map(Commit::getContent)
+        .map(Blob::getUri)
+        .filter(uri -> !uri.isEmpty())
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  private void applySweep(Sweep sweep) {
+    sweep.getDeletedGarbageIdsList().forEach(garbage::remove);
+    for (String jobId : sweep.getSweptJobIdsList()) {
+      findJob(jobId).ifPresent(job -> putJob(job.toBuilder().setIsSwept(true).build()));
+    }
+    Garbage.Builder expiredFiles = Garbage.newBuilder();
+    for (String jobId : sweep.getExpiredJobIdsList()) {
+      JobRecord job = jobs.remove(jobId);
+      if (job != null) {
+        jobIdsByRequestId.remove(job.getSubmission().getRequestId());
+        expiredFiles.addBlobJobIds(jobId);
+        // A successor owns the directories of its chain.
+        if (job.getSuccessorJobId().isEmpty()) {
+          expiredFiles
+              .addDirectoryJobIds(jobId)
+              .addAllDirectoryJobIds(job.getPredecessorJobIdsList());
+        }
+      }
+    }
+    addGarbage(expiredFiles);
+  }
+
+  private void addGarbage(Garbage.Builder entry) {
+    if (entry.getFileUrisCount() + entry.getDirectoryUrisCount() + entry.getBlobJobIdsCount() > 0) {
+      garbage.put(++lastSequenceNumber, entry.setGarbageId(lastSequenceNumber).build());
+    }
+  }
+
+  private void putJob(JobRecord job) {
+    jobs.put(job.getJobId(), job);
+    jobIdsByRequestId.put(job.getSubmission().getRequestId(), job.getJobId());
+    if (JobRecords.isFinished(job)) {
+      unfinishedJobs.remove(job.getJobId());
+    } else {
+      unfinishedJobs.put(job.getJobId(), job);
+    }
+  }
+
+  @Override
+  public ByteString createSnapshot() {
+    StateSnapshot.Builder snapshot = StateSnapshot.newBuilder().setFormatVersion(FORMAT_VERSION);
+    synchronized (this) {
+      snapshot
+          .addAllJobs(jobs.values())
+          .addAllGarbage(garbage.values())
+          .setLastSequenceNumber(lastSequenceNumber)
+          .setLeader(leader)
+          .addAllWorkerDrains(workerDrains.values());
+    }
+    return snapshot.build().toByteString();
+  }
+
+  @Override
+  public synchronized void restoreSnapshot(ByteString content) {
+    StateSnapshot snapshot;
+    try {
+      snapshot = StateSnapshot.parseFrom(content);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalArgumentException("the log snapshot is malformed", e);
+    }
+    checkFormatVersion(snapshot.getFormatVersion());
+    Stream.of(jobs, unfinishedJobs, jobIdsByRequestId, garbage, workerDrains).forEach(Map::clear);
+    snapshot.getJobsList().forEach(this::putJob);
+    snapshot.getGarbageList().forEach(entry -> garbage.put(entry.getGarbageId(), entry));
+    snapshot.getWorkerDrainsList().forEach(drain -> workerDrains.put(drain.getWorkerId(), drain));
+    lastSequenceNumber = snapshot.getLastSequenceNumber();
+    leader = snapshot.getLeader();
+  }
+
+  private static void checkFormatVersion(int formatVersion) {
+    if (formatVersion != FORMAT_VERSION) {
+      throw new IllegalArgumentException(
+          "the log has format version %d; this build reads version %d"
+              .formatted(formatVersion, FORMAT_VERSION));
+    }
+  }
+}
