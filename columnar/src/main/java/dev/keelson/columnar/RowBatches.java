@@ -24,6 +24,13 @@ public final class RowBatches {
     return builder.build();
   }
 
+  public static RowBatch appendColumns(RowBatch batch, Column... columns) {
+    int columnCount = batch.getColumnCount();
+    Column[] result = batch.getColumns().toArray(new Column[columnCount + columns.length]);
+    System.arraycopy(columns, 0, result, columnCount, columns.length);
+    return new RowBatch(batch.getRowCount(), result);
+  }
+
   public static RowBatch createEmpty(List<DataType> types) {
     return RowBatchBuilder.forTypes(types, 0).build();
   }

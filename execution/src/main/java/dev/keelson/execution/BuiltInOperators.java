@@ -10,6 +10,10 @@ import dev.keelson.execution.expression.ProjectOperator;
 import dev.keelson.execution.expression.ValuesOperator;
 import dev.keelson.execution.join.JoinOperator;
 import dev.keelson.execution.join.SharedJoinBuilds;
+import dev.keelson.execution.sort.RangeIndexOperator;
+import dev.keelson.execution.sort.SortOperator;
+import dev.keelson.execution.sort.TopRankOperator;
+import dev.keelson.execution.window.WindowOperator;
 import dev.keelson.protocol.plan.PlanNode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +43,12 @@ final class BuiltInOperators {
       case AGGREGATE ->
           AggregateOperator.create(node.getAggregate(), inputTypes.getFirst(), context, output);
       case JOIN -> new JoinOperator(specification, sharedBuilds);
+      case SORT -> new SortOperator(node.getSort(), inputTypes.getFirst(), context, output);
+      case WINDOW -> new WindowOperator(node.getWindow(), inputTypes.getFirst(), context, output);
+      case TOP_RANK ->
+          new TopRankOperator(node.getTopRank(), inputTypes.getFirst(), context, output);
+      case RANGE_INDEX ->
+          new RangeIndexOperator(node.getRangeIndex(), inputTypes.getFirst(), context, output);
       case UNION -> (_, batch) -> output.addBatch(batch);
 
       default ->

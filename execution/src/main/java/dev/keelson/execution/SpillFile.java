@@ -11,6 +11,9 @@ public interface SpillFile extends BatchConsumer, AutoCloseable {
   /** Returns the batches added so far, in order. Several iterators may be in use at once. */
   Iterator<RowBatch> readBatches();
 
+  /** Returns one of the batches added so far, not counting empty ones. */
+  RowBatch readBatch(int batchIndex);
+
   @Override
   void close();
 }

@@ -80,7 +80,8 @@ public final class LocalSpillFile implements SpillFile {
     return IntStream.range(0, batchCount).mapToObj(this::readBatch).iterator();
   }
 
-  private RowBatch readBatch(int batchIndex) {
+  @Override
+  public RowBatch readBatch(int batchIndex) {
     long offset = batchOffsets[batchIndex];
     byte[] bytes = new byte[(int) (batchOffsets[batchIndex + 1] - offset)];
     try {

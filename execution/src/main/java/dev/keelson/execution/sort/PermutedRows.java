@@ -1,0 +1,43 @@
+package dev.keelson.execution.sort;
+
+import dev.keelson.columnar.RowBatch;
+
+/** An unsorted batch and the permutation that sorts it. */
+final class PermutedRows implements SortedRows {
+  private final RowBatch batch;
+  private final int[] permutation;
+
+  PermutedRows(RowBatch batch, int[] permutation) {
+    this.batch = batch;
+    this.permutation = permutation;
+  }
+
+  @Override
+  public int getRowCount() {
+    return batch.getRowCount();
+  }
+
+  @Override
+  public int getChunkRowCount() {
+    return RowBatch.TARGET_ROW_COUNT;
+  }
+
+  @Override
+  public RowBatch readRange(int[] columnIndexes, int offset, int count) {
+    return batch.selectColumns(columnIndexes).gather(permutation, offset, count);
+  }
+
+  @Override
+  public RowBatch gatherRows(int[] columnIndexes, int[] rowIndexes, int count) {
+    int[] batchRows = new int[count];
+    for (int index = 0; index < count; index++) {
+      batchRows[index] = permutation[rowIndexes[index]];
+    }
+    return batch.selectColumns(columnIndexes).gather(batchRows, 0, count);
+  }
+
+  /** Returns all columns of the rows {@code [offset, offset + count)}. */
+  RowBatch readRows(int offset, int count) {
+    return batch.gather(permutation, offset, count);
+  }
+}

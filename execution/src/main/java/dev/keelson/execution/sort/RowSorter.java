@@ -1,0 +1,156 @@
+package dev.keelson.execution.sort;
+
+import dev.keelson.columnar.RowBatch;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+
+/**
+ * Sorts the rows of a batch in memory. It reuses its buffers, so one thread uses it.
+ *
+ * <p>It packs a prefix of each row's normalized key and the row's index into one long, and
+ * radix-sorts those. A word takes only the bits of its observed range, so a prefix usually spans
+ * several keys. Each range of rows with equal prefixes is then sorted in the same way by the rest
+ * of the key.
+ */
+public final class RowSorter {
+  /** The size of the buffers per row. */
+  static final int BYTES_PER_ROW = Integer.BYTES + 2 * Long.BYTES;
+
+  private static final int MAX_PREFIX_BITS = 4 * RadixSort.MAX_DIGIT_BITS;
+  private static final int MAX_INSERTION_SORT_COUNT = 8;
+
+  /** Rows that are equal before {@code position}. */
+  private record Range(int from, int to, KeyWords.Position position) {}
+
+  private final SortOrder order;
+  private final RadixSort radixSort = new RadixSort();
+
+  /** Not recursion, whose depth would grow with the length of the keys. */
+  private final Deque<Range> pendingRanges = new ArrayDeque<>();
+
+  private int[] rows = {};
+  private long[] prefixes = {};
+  private long[] words = {};
+
+  public RowSorter(SortOrder order) {
+    this.order = order;
+  }
+
+  /** Returns an array that starts with the row indexes in order. The next call overwrites it. */
+  public int[] sortRows(RowBatch batch) {
+    int rowCount = batch.getRowCount();
+    if (rows.length < rowCount) {
+      int capacity = rows.length == 0 ? rowCount : rowCount + rowCount / 8;
+      rows = new int[capacity];
+      prefixes = new long[capacity];
+      words = new long[capacity];
+    }
+    for (int index = 0; index < rowCount; index++) {
+      rows[index] = index;
+    }
+    KeyWords keyWords = new KeyWords(order, batch);
+    sortTies(batch, 0, rowCount, KeyWords.Position.FIRST);
+    while (!pendingRanges.isEmpty()) {
+      sortRange(batch, keyWords, pendingRanges.pop());
+    }
+    return rows;
+  }
+
+  private void sortRange(RowBatch batch, KeyWords keyWords, Range range) {
+    int from = range.from();
+    int to = range.to();
+    int indexBits = Integer.SIZE - Integer.numberOfLeadingZeros(batch.getRowCount() - 1);
+    int maxBits = Math.min(MAX_PREFIX_BITS, Long.SIZE - 1 - indexBits);
+    int usedBits = 0;
+    Arrays.fill(prefixes, from, to, 0);
+    KeyWords.Position position = range.position();
+    while (usedBits < maxBits && !keyWords.isEnd(position)) {
+      position = keyWords.skipConstantWord(position);
+      KeyWords.Position next = keyWords.loadWords(position, rows, from, to, words);
+      int wordBits = appendWords(from, to, maxBits - usedBits);
+      usedBits += wordBits;
+      // A word that does not fit is loaded again for the ties, whose range is narrower.
+      position = usedBits <= maxBits ? next : position;
+    }
+    if (usedBits == 0) {
+      return;
+    }
+    appendRowIndexes(from, to, indexBits);
+    radixSort.sortValues(
+        prefixes, words, from, to, indexBits, indexBits + Math.min(usedBits, maxBits));
+    extractRowIndexes(from, to, indexBits);
+    if (!keyWords.isEnd(position)) {
+      findTies(batch, from, to, indexBits, position);
+    }
+  }
+
+  /** Appends at most {@code freeBits} leading bits of each word; returns the words' bit count. */
+  private int appendWords(int from, int to, int freeBits) {
+    long[] source = words;
+    long[] target = prefixes;
+    long minimum = Long.MAX_VALUE;
+    long maximum = Long.MIN_VALUE;
+    long differingBits = 0;
+    long first = source[from];
+    for (int index = from; index < to; index++) {
+      minimum = Math.min(minimum, source[index]);
+      maximum = Math.max(maximum, source[index]);
+      differingBits |= source[index] ^ first;
+    }
+    if (differingBits == 0) {
+      return 0;
+    }
+    int rangeBits = Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum);
+    int wordBits = rangeBits - Long.numberOfTrailingZeros(differingBits);
+    int keptBits = Math.min(wordBits, freeBits);
+    int shift = rangeBits - keptBits;
+    for (int index = from; index < to; index++) {
+      target[index] = (target[index] << keptBits) | ((source[index] - minimum) >>> shift);
+    }
+    return wordBits;
+  }
+
+  private void appendRowIndexes(int from, int to, int indexBits) {
+    for (int index = from; index < to; index++) {
+      prefixes[index] = (prefixes[index] << indexBits) | rows[index];
+    }
+  }
+
+  private void extractRowIndexes(int from, int to, int indexBits) {
+    long mask = (1L << indexBits) - 1;
+    for (int index = from; index < to; index++) {
+      rows[index] = (int) (prefixes[index] & mask);
+    }
+  }
+
+  private void findTies(
+      RowBatch batch, int from, int to, int indexBits, KeyWords.Position position) {
+    int start = from;
+    for (int index = from + 1; index <= to; index++) {
+      if (index == to || (prefixes[index] ^ prefixes[index - 1]) >>> indexBits != 0) {
+        if (index - start > 1) {
+          sortTies(batch, start, index, position);
+        }
+        start = index;
+      }
+    }
+  }
+
+  private void sortTies(RowBatch batch, int from, int to, KeyWords.Position position) {
+    if (to - from > MAX_INSERTION_SORT_COUNT) {
+      pendingRanges.push(new Range(from, to, position));
+      return;
+    }
+    for (int index = from + 1; index < to; index++) {
+      int row = rows[index];
+      int target = index;
+      while (target > from
+          && order.compareRows(batch, rows[target - 1], batch, row, position.keyIndex()) > 0) {
+        rows[target] = rows[target - 1];
+        target--;
+      }
+      rows[target] = row;
+    }
+  }
+}

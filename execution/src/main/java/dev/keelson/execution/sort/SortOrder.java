@@ -1,0 +1,97 @@
+package dev.keelson.execution.sort;
+
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.ValueOrder;
+import dev.keelson.protocol.plan.SortKey;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A list of sort keys, resolved against the types of the rows. Immutable. */
+public final class SortOrder {
+  /** One key. {@code flipMask} is that of {@link ValueOrder}. */
+  record Key(int columnIndex, boolean isDescending, boolean nullsFirst, long flipMask) {}
+
+  private final Key[] keys;
+
+  public SortOrder(List<SortKey> sortKeys, List<DataType> types) {
+    keys = new Key[sortKeys.size()];
+    for (int index = 0; index < keys.length; index++) {
+      SortKey key = sortKeys.get(index);
+      long flipMask = ValueOrder.getFlipMask(types.get(key.getColumnIndex()));
+      keys[index] =
+          new Key(key.getColumnIndex(), key.getIsDescending(), key.getNullsFirst(), flipMask);
+    }
+  }
+
+  /** Returns the order that makes partitions adjacent and sorts the rows of each. */
+  public static SortOrder forPartitions(
+      List<Integer> partitionColumns,
+      List<SortKey> order,
+      List<SortKey> tieBreakers,
+      List<DataType> types) {
+    List<SortKey> sortKeys = new ArrayList<>();
+    for (int columnIndex : partitionColumns) {
+      sortKeys.add(SortKey.newBuilder().setColumnIndex(columnIndex).build());
+    }
+    sortKeys.addAll(order);
+    sortKeys.addAll(tieBreakers);
+    return new SortOrder(sortKeys, types);
+  }
+
+  /** Returns the column of each of {@code sortKeys}. */
+  public static int[] getColumnIndexes(List<SortKey> sortKeys) {
+    int[] columnIndexes = new int[sortKeys.size()];
+    for (int index = 0; index < columnIndexes.length; index++) {
+      columnIndexes[index] = sortKeys.get(index).getColumnIndex();
+    }
+    return columnIndexes;
+  }
+
+  int getKeyCount() {
+    return keys.length;
+  }
+
+  Key getKey(int keyIndex) {
+    return keys[keyIndex];
+  }
+
+  public int compareRows(RowBatch left, int leftRow, RowBatch right, int rightRow) {
+    return compareRows(left, leftRow, right, rightRow, 0);
+  }
+
+  /** Compares rows whose keys before {@code firstKeyIndex} are equal. */
+  int compareRows(RowBatch left, int leftRow, RowBatch right, int rightRow, int firstKeyIndex) {
+    for (int index = firstKeyIndex; index < keys.length; index++) {
+      Key key = keys[index];
+      Column leftColumn = left.getColumn(key.columnIndex());
+      Column rightColumn = right.getColumn(key.columnIndex());
+      boolean isLeftNull = leftColumn.isNull(leftRow);
+      if (isLeftNull != rightColumn.isNull(rightRow)) {
+        return isLeftNull == key.nullsFirst() ? -1 : 1;
+      }
+      int order =
+          ValueOrder.compareValues(leftColumn, leftRow, rightColumn, rightRow, key.flipMask());
+      if (order != 0) {
+        return key.isDescending() ? -order : order;
+      }
+    }
+    return 0;
+  }
+
+  /** Returns the index of the first row of {@code sorted}, from {@code start}, after the bound. */
+  int findUpperBound(RowBatch sorted, int start, RowBatch bound, int boundRow) {
+    int low = start;
+    int high = sorted.getRowCount();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (compareRows(sorted, middle, bound, boundRow) <= 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}

@@ -1,0 +1,17 @@
+package dev.keelson.execution.sort;
+
+import dev.keelson.columnar.RowBatch;
+
+/** Random access to sorted rows, which may be on disk. Nearby accesses are cheap. */
+public interface SortedRows {
+  int getRowCount();
+
+  /** Returns how many rows one read should ask for. */
+  int getChunkRowCount();
+
+  /** Returns the given columns of the rows {@code [offset, offset + count)}. */
+  RowBatch readRange(int[] columnIndexes, int offset, int count);
+
+  /** Returns the given columns of the rows {@code rowIndexes[0..count)}. */
+  RowBatch gatherRows(int[] columnIndexes, int[] rowIndexes, int count);
+}

@@ -1,0 +1,225 @@
+package dev.keelson.execution.sort;
+
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.RowBatches;
+import dev.keelson.execution.ColumnIndexes;
+import dev.keelson.execution.Operator;
+import dev.keelson.execution.OperatorContext;
+import dev.keelson.execution.SpillFile;
+import dev.keelson.execution.memory.PartitionedSpill;
+import dev.keelson.protocol.plan.TopRankNode;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Emits the rows of each partition up to a rank.
+ *
+ * <p>It keeps its input batches as they are. A hash filter identifies the rows that are alone in
+ * their partition, which is most of them in a deduplication; these have rank 1, and only the others
+ * are sorted. While most rows exceed the limit, it reduces the buffer early. If the remaining rows
+ * exceed memory, it divides them by hash among spill files, each of which is processed in the same
+ * way.
+ */
+public final class TopRankOperator implements Operator {
+  private static final int MIN_REDUCTION_ROW_COUNT = 1 << 14;
+
+  /**
+   * Rows that still exceed memory after this many divisions have few partitions, and are sorted.
+   */
+  private static final int MAX_SPILL_LEVEL = 2;
+
+  /** For the key hash and the filter. */
+  private static final int OVERHEAD_BYTES_PER_ROW = 12;
+
+  private final TopRankNode node;
+  private final List<DataType> types;
+  private final int[] partitionColumns;
+  private final OperatorContext context;
+  private final BatchConsumer output;
+  private final int spillLevel;
+  private final MemoryReservation reservation;
+  private final RankFilter rankFilter;
+  private final SortOrder order;
+  private Deque<RowBatch> batches = new ArrayDeque<>();
+  private long rowCount;
+  private long retainedBytes;
+  private long reductionRowCount = MIN_REDUCTION_ROW_COUNT;
+
+  // At most one of these exists. It then receives all input.
+  private @Nullable PartitionedSpill spill;
+  private @Nullable PartitionSorter overflowSorter;
+
+  private long[] firstRanks = {};
+
+  public TopRankOperator(
+      TopRankNode node, List<DataType> inputTypes, OperatorContext context, BatchConsumer output) {
+    this(node, inputTypes, context, output, 0);
+  }
+
+  private TopRankOperator(
+      TopRankNode node,
+      List<DataType> types,
+      OperatorContext context,
+      BatchConsumer output,
+      int spillLevel) {
+    this.node = node;
+    this.types = types;
+    this.partitionColumns = ColumnIndexes.toArray(node.getPartitionColumnsList());
+    this.context = context;
+    this.output = output;
+    this.spillLevel = spillLevel;
+    this.reservation = context.createReservation("Top rank");
+    this.rankFilter = new RankFilter(node, types.size(), context);
+    this.order =
+        SortOrder.forPartitions(
+            node.getPartitionColumnsList(), node.getOrderList(), node.getTieBreakersList(), types);
+  }
+
+  @Override
+  public void addBatch(int inputIndex, RowBatch batch) {
+    if (node.getLimit() < 1) {
+      return;
+    }
+    bufferBatch(batch);
+    if (rowCount >= reductionRowCount) {
+      reduceBuffer();
+    }
+  }
+
+  private void bufferBatch(RowBatch batch) {
+    BatchConsumer overflow = spill != null ? spill : overflowSorter;
+    if (overflow != null) {
+      overflow.addBatch(batch);
+      return;
+    }
+    RowBatch compactBatch = RetainedBatches.compactIfSparse(batch);
+    batches.add(compactBatch);
+    rowCount += batch.getRowCount();
+    retainedBytes +=
+        compactBatch.getRetainedBytes() + (long) OVERHEAD_BYTES_PER_ROW * batch.getRowCount();
+    if (!reservation.tryResize(retainedBytes)) {
+      if (spillLevel < MAX_SPILL_LEVEL && partitionColumns.length > 0) {
+        spill = new PartitionedSpill(types, partitionColumns, spillLevel, context);
+      } else {
+        overflowSorter = createSorter();
+      }
+      Deque<RowBatch> buffered = takeBatches();
+      while (!buffered.isEmpty()) {
+        bufferBatch(buffered.remove());
+      }
+    }
+  }
+
+  private Deque<RowBatch> takeBatches() {
+    Deque<RowBatch> result = batches;
+    batches = new ArrayDeque<>();
+    rowCount = 0;
+    retainedBytes = 0;
+    return result;
+  }
+
+  /** Drops the buffered rows that exceed the limit, and backs off if those are few. */
+  private void reduceBuffer() {
+    long previousRowCount = rowCount;
+    int[] inputColumns = IntStream.range(0, types.size()).toArray();
+    emitBufferedRows(batch -> bufferBatch(batch.selectColumns(inputColumns)));
+    boolean isEffective = rowCount <= previousRowCount / 2;
+    reductionRowCount = Math.max(MIN_REDUCTION_ROW_COUNT, rowCount * (isEffective ? 4 : 256));
+  }
+
+  @Override
+  public void finishInput(int inputIndex) {
+    reservation.resize(retainedBytes);
+    if (spill != null) {
+      for (int partition = 0; partition < PartitionedSpill.PARTITION_COUNT; partition++) {
+        emitSpilledRows(spill.getFile(partition));
+      }
+    } else if (overflowSorter != null) {
+      overflowSorter.drainBuckets(rows -> rankFilter.emitTopRows(rows, output));
+    } else {
+      emitBufferedRows(output);
+    }
+    close();
+  }
+
+  private void emitSpilledRows(SpillFile file) {
+    try (file;
+        TopRankOperator child = new TopRankOperator(node, types, context, output, spillLevel + 1)) {
+      PartitionedSpill.readCombinedBatches(file, context)
+          .forEachRemaining(batch -> child.addBatch(0, batch));
+      child.finishInput(0);
+    }
+  }
+
+  private void emitBufferedRows(BatchConsumer consumer) {
+    DuplicateFilter filter = new DuplicateFilter(rowCount);
+    Deque<RowBatch> buffered = takeBatches();
+    Deque<int[]> batchHashes = new ArrayDeque<>();
+    for (RowBatch batch : buffered) {
+      batchHashes.add(DuplicateFilter.hashKeys(batch, partitionColumns));
+      filter.addRows(batchHashes.getLast());
+    }
+    try (PartitionSorter sorter = createSorter()) {
+      while (!buffered.isEmpty()) {
+        context.checkCancellation();
+        // Each batch is released as it is processed, which makes room for the consumers.
+        reservation.resize(
+            Math.max(
+                retainedBytes,
+                reservation.getReservedBytes() / buffered.size() * (buffered.size() - 1)));
+        divideBatch(buffered.remove(), batchHashes.remove(), filter, consumer, sorter);
+      }
+      sorter.drainBuckets(rows -> rankFilter.emitTopRows(rows, consumer));
+    }
+  }
+
+  private void divideBatch(
+      RowBatch batch,
+      int[] hashes,
+      DuplicateFilter filter,
+      BatchConsumer consumer,
+      PartitionSorter sorter) {
+    int[] uniqueRows = new int[hashes.length];
+    int[] candidateRows = new int[hashes.length];
+    int uniqueCount = filter.divideRows(hashes, uniqueRows, candidateRows);
+    if (uniqueCount == 0) {
+      sorter.addBatch(batch);
+      return;
+    }
+    if (uniqueCount < hashes.length) {
+      sorter.addBatch(batch.gather(candidateRows, 0, hashes.length - uniqueCount));
+    }
+    if (firstRanks.length < uniqueCount) {
+      firstRanks = new long[hashes.length];
+      Arrays.fill(firstRanks, 1);
+    }
+    consumer.addBatch(
+        RowBatches.appendColumns(
+            batch.gather(uniqueRows, 0, uniqueCount),
+            new LongColumn(uniqueCount, firstRanks, null)));
+  }
+
+  private PartitionSorter createSorter() {
+    return new PartitionSorter("Top rank", types, partitionColumns, order, context);
+  }
+
+  @Override
+  public void close() {
+    batches.clear();
+    reservation.close();
+    if (spill != null) {
+      spill.close();
+    }
+    if (overflowSorter != null) {
+      overflowSorter.close();
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package dev.keelson.execution.window;
+
+import dev.keelson.columnar.DataType;
+import dev.keelson.execution.sort.RowSet;
+import dev.keelson.protocol.plan.FrameBound;
+import dev.keelson.protocol.plan.SortKey;
+import dev.keelson.protocol.plan.WindowCall;
+import java.util.List;
+
+/** Computes the frames of one call. It receives every chunk, in order. */
+final class FrameLocator {
+  /** Computes one bound of each row's frame, within the row's partition. */
+  @FunctionalInterface
+  interface Bound {
+    int[] locateBounds(Chunk chunk);
+  }
+
+  private final WindowCall call;
+  private final WindowRows window;
+  private final boolean isWholePartition;
+  private final Bound start;
+  private final Bound end;
+
+  FrameLocator(WindowCall call, List<SortKey> order, List<DataType> types, WindowRows window) {
+    this.call = call;
+    this.window = window;
+    boolean isPeerPartition = order.isEmpty() && call.getFrameUnit() != WindowCall.FrameUnit.ROWS;
+    FrameBound.Kind startKind = call.getFrameStart().getKind();
+    FrameBound.Kind endKind = call.getFrameEnd().getKind();
+    this.isWholePartition =
+        (startKind == FrameBound.Kind.UNBOUNDED_PRECEDING
+                || (isPeerPartition && startKind == FrameBound.Kind.CURRENT_ROW))
+            && (endKind == FrameBound.Kind.UNBOUNDED_FOLLOWING
+                || (isPeerPartition && endKind == FrameBound.Kind.CURRENT_ROW));
+    this.start = createBound(call.getFrameStart(), false, order, types);
+    this.end = createBound(call.getFrameEnd(), true, order, types);
+  }
+
+  boolean isWholePartition() {
+    return isWholePartition;
+  }
+
+  boolean hasFixedStart() {
+    return call.getFrameStart().getKind() == FrameBound.Kind.UNBOUNDED_PRECEDING;
+  }
+
+  Frames locateFrames(Chunk chunk) {
+    if (isWholePartition) {
+      return new Frames(chunk.getPartitionStarts(), chunk.getPartitionEnds());
+    }
+    int[] starts = start.locateBounds(chunk);
+    int[] rawEnds = end.locateBounds(chunk);
+    int[] ends = new int[starts.length];
+    for (int index = 0; index < ends.length; index++) {
+      ends[index] = Math.max(starts[index], rawEnds[index]);
+    }
+    return new Frames(starts, ends);
+  }
+
+  private Bound createBound(
+      FrameBound bound, boolean isEnd, List<SortKey> order, List<DataType> types) {
+    FrameBound.Kind kind = bound.getKind();
+    if (kind == FrameBound.Kind.UNBOUNDED_PRECEDING) {
+      return Chunk::getPartitionStarts;
+    }
+    if (kind == FrameBound.Kind.UNBOUNDED_FOLLOWING) {
+      return Chunk::getPartitionEnds;
+    }
+    if (call.getFrameUnit() == WindowCall.FrameUnit.ROWS) {
+      long shift = getDistance(bound) + (isEnd ? 1 : 0);
+      return chunk -> locateRowBounds(chunk, shift);
+    }
+    if (kind == FrameBound.Kind.CURRENT_ROW) {
+      return isEnd ? Chunk::getPeerEnds : Chunk::getPeerStarts;
+    }
+    if (call.getFrameUnit() == WindowCall.FrameUnit.GROUPS) {
+      long shift = getDistance(bound) + (isEnd ? 1 : 0);
+      return chunk -> locateGroupBounds(chunk, shift);
+    }
+    SortKey key = order.getFirst();
+    return new RangeBound(bound, isEnd, key, types.get(key.getColumnIndex()), window.getRows());
+  }
+
+  /** Returns the signed number of rows or groups from the current one. */
+  private static long getDistance(FrameBound bound) {
+    long distance = Math.min(Integer.MAX_VALUE, bound.getOffset().getLiteral().getLongValue());
+    return switch (bound.getKind()) {
+      case PRECEDING -> -distance;
+      case FOLLOWING -> distance;
+      default -> 0;
+    };
+  }
+
+  private static int[] locateRowBounds(Chunk chunk, long shift) {
+    int[] starts = chunk.getPartitionStarts();
+    int[] ends = chunk.getPartitionEnds();
+    int[] bounds = new int[starts.length];
+    for (int index = 0; index < bounds.length; index++) {
+      bounds[index] = Math.clamp(shift + chunk.getOffset() + index, starts[index], ends[index]);
+    }
+    return bounds;
+  }
+
+  private int[] locateGroupBounds(Chunk chunk, long shift) {
+    RowSet peers = window.getPeerStarts();
+    int[] starts = chunk.getPartitionStarts();
+    int[] ends = chunk.getPartitionEnds();
+    int[] bounds = new int[starts.length];
+    for (int index = 0; index < bounds.length; index++) {
+      long ordinal = shift + peers.countMembersBefore(chunk.getOffset() + index + 1) - 1;
+      int groupStart = peers.findMember(Math.clamp(ordinal, 0, Integer.MAX_VALUE));
+      bounds[index] = Math.clamp(groupStart, starts[index], ends[index]);
+    }
+    return bounds;
+  }
+}

@@ -1,0 +1,81 @@
+package dev.keelson.execution.window;
+
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.LongColumn;
+import dev.keelson.execution.sort.RowSet;
+import dev.keelson.protocol.plan.AggregateCall;
+import java.util.Arrays;
+import java.util.Set;
+
+/** The functions of a row's position in its partition. */
+final class RankingFunction implements WindowFunction {
+  static final Set<String> NAMES =
+      Set.of("row_number", "rank", "dense_rank", "percent_rank", "cume_dist", "ntile");
+
+  private final AggregateCall call;
+  private final WindowRows window;
+
+  RankingFunction(AggregateCall call, WindowRows window) {
+    this.call = call;
+    this.window = window;
+  }
+
+  @Override
+  public Column computeChunk(Chunk chunk) {
+    int[] starts = chunk.getPartitionStarts();
+    int offset = chunk.getOffset();
+    long[] values = new long[chunk.getRowCount()];
+    switch (call.getFunctionName()) {
+      case "row_number" -> Arrays.setAll(values, index -> offset + index - starts[index] + 1L);
+      case "rank" -> {
+        int[] peerStarts = chunk.getPeerStarts();
+        Arrays.setAll(values, index -> peerStarts[index] - starts[index] + 1L);
+      }
+      case "dense_rank" -> {
+        RowSet peers = window.getPeerStarts();
+        Arrays.setAll(
+            values,
+            index ->
+                peers.countMembersBefore(offset + index + 1)
+                    - peers.countMembersBefore(starts[index]));
+      }
+      case "percent_rank" -> computeFractions(chunk, chunk.getPeerStarts(), 1, values);
+      case "cume_dist" -> computeFractions(chunk, chunk.getPeerEnds(), 0, values);
+      default -> {
+        return computeTiles(chunk, values);
+      }
+    }
+    return new LongColumn(values.length, values, null);
+  }
+
+  /** Divides each position in the partition by the partition's size less {@code excludedCount}. */
+  private static void computeFractions(
+      Chunk chunk, int[] positions, int excludedCount, long[] values) {
+    int[] starts = chunk.getPartitionStarts();
+    int[] ends = chunk.getPartitionEnds();
+    for (int index = 0; index < values.length; index++) {
+      double divisor = Math.max(1, ends[index] - starts[index] - excludedCount);
+      values[index] = LongColumn.encodeDouble((positions[index] - starts[index]) / divisor);
+    }
+  }
+
+  private Column computeTiles(Chunk chunk, long[] values) {
+    LongColumn tileCounts = chunk.getBatch().getLongColumn(call.getArgumentColumns(0));
+    int[] starts = chunk.getPartitionStarts();
+    int[] ends = chunk.getPartitionEnds();
+    for (int index = 0; index < values.length; index++) {
+      if (!tileCounts.isNull(index)) {
+        long tileCount = ValueFunction.checkPositive(tileCounts.getLong(index), "ntile");
+        long position = chunk.getOffset() + index - starts[index];
+        long smallSize = (ends[index] - starts[index]) / tileCount;
+        // The first tiles have one row more than the others.
+        long largeCount = (ends[index] - starts[index]) % tileCount;
+        values[index] =
+            position < largeCount * (smallSize + 1)
+                ? position / (smallSize + 1) + 1
+                : (position - largeCount) / smallSize + 1;
+      }
+    }
+    return new LongColumn(values.length, values, tileCounts.getNulls());
+  }
+}

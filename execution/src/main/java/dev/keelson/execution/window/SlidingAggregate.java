@@ -1,0 +1,143 @@
+package dev.keelson.execution.window;
+
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnLayout;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.aggregation.Accumulator;
+import dev.keelson.execution.aggregation.Accumulators;
+import dev.keelson.execution.aggregation.AggregateFunctions;
+import dev.keelson.execution.hash.GroupTable;
+import dev.keelson.execution.sort.SortedRows;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.AggregateCall;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * COUNT, and SUM, AVG, MIN and MAX of 64-bit values, over a moving frame. Each row enters and
+ * leaves the state once. The states become results through the function's {@link Accumulator}.
+ */
+final class SlidingAggregate implements WindowFunction {
+  private final AggregateCall call;
+  private final FrameLocator frames;
+  private final RowCursor enteringRows;
+  private final RowCursor leavingRows;
+
+  /** For MIN and MAX; otherwise the state is the sum. */
+  private final @Nullable ExtremumQueue extrema;
+
+  // The state covers the rows [start, end). The sum is sum + wrapCount * 2^64.
+  private int start;
+  private int end;
+  private long valueCount;
+  private long sum;
+  private long wrapCount;
+
+  SlidingAggregate(AggregateCall call, FrameLocator frames, SortedRows rows) {
+    FrameArguments arguments = new FrameArguments(call);
+    this.call = call;
+    this.frames = frames;
+    this.enteringRows =
+        new RowCursor(rows, arguments.getColumnIndexes(), arguments::selectArguments);
+    this.leavingRows =
+        new RowCursor(rows, arguments.getColumnIndexes(), arguments::selectArguments);
+    boolean isMaximum = call.getFunctionName().equals("max");
+    this.extrema =
+        isMaximum || call.getFunctionName().equals("min")
+            ? new ExtremumQueue(
+                isMaximum, TypeCodec.decodeType(call.getArgumentTypes(0)), frames.hasFixedStart())
+            : null;
+  }
+
+  static boolean isSupported(AggregateCall call) {
+    if (!AggregateFunctions.isDecomposable(call) || call.getArgumentTypesCount() > 1) {
+      return false;
+    }
+    DataType type =
+        call.getArgumentTypesCount() == 0
+            ? DataType.BIGINT
+            : TypeCodec.decodeType(call.getArgumentTypes(0));
+    return switch (call.getFunctionName()) {
+      case "count" -> true;
+      case "sum", "avg" -> type.getLayout() == ColumnLayout.LONG && !type.isFloatingPoint();
+      case "min", "max" -> type.getLayout() == ColumnLayout.LONG;
+      default -> false;
+    };
+  }
+
+  @Override
+  public Column computeChunk(Chunk chunk) {
+    Frames located = frames.locateFrames(chunk);
+    int rowCount = chunk.getRowCount();
+    long[] values = new long[rowCount];
+    long[] wrapCounts = new long[rowCount];
+    long[] valueCounts = new long[rowCount];
+    boolean[] nulls = new boolean[rowCount];
+    for (int index = 0; index < rowCount; index++) {
+      moveFrame(located.starts()[index], located.ends()[index]);
+      values[index] = extrema == null ? sum : extrema.getExtremum();
+      nulls[index] = extrema == null ? valueCount == 0 : extrema.isEmpty();
+      wrapCounts[index] = wrapCount;
+      valueCounts[index] = valueCount;
+    }
+    Column counts = new LongColumn(rowCount, valueCounts, null);
+    Column results = new LongColumn(rowCount, values, nulls);
+    Column wraps = new LongColumn(rowCount, wrapCounts, null);
+    return switch (call.getFunctionName()) {
+      case "count" -> counts;
+      case "sum" -> finishStates(new RowBatch(rowCount, results, wraps));
+      case "avg" -> finishStates(new RowBatch(rowCount, results, wraps, counts));
+      default -> results;
+    };
+  }
+
+  private Column finishStates(RowBatch states) {
+    int[] groupIndexes = GroupTable.createSequence(0, states.getRowCount());
+    Accumulator accumulator = Accumulators.createAccumulator(call);
+    accumulator.ensureCapacity(groupIndexes.length);
+    accumulator.mergeStates(groupIndexes, states);
+    return accumulator.gatherResults(groupIndexes, groupIndexes.length);
+  }
+
+  private void moveFrame(int newStart, int newEnd) {
+    if (newStart >= end) {
+      start = newStart;
+      end = newStart;
+      valueCount = 0;
+      sum = 0;
+      wrapCount = 0;
+    }
+    if (extrema != null) {
+      extrema.removeRowsBefore(newStart);
+      start = newStart;
+    }
+    for (; start < newStart; start++) {
+      updateState(leavingRows, start, false);
+    }
+    for (; end < newEnd; end++) {
+      updateState(enteringRows, end, true);
+    }
+  }
+
+  private void updateState(RowCursor cursor, int rowIndex, boolean isEntering) {
+    int batchRow = cursor.seekRow(rowIndex);
+    RowBatch arguments = cursor.getBatch();
+    Column column = arguments.getColumnCount() == 0 ? null : arguments.getColumn(0);
+    if (column != null && column.isNull(batchRow)) {
+      return;
+    }
+    valueCount += isEntering ? 1 : -1;
+    long value = column instanceof LongColumn longs ? longs.getLong(batchRow) : 0;
+    if (extrema != null) {
+      extrema.addRow(rowIndex, value);
+      return;
+    }
+    long newSum = isEntering ? sum + value : sum - value;
+    boolean shouldIncrease = (value > 0) == isEntering;
+    if (newSum != sum && (newSum > sum) != shouldIncrease) {
+      wrapCount += shouldIncrease ? 1 : -1;
+    }
+    sum = newSum;
+  }
+}

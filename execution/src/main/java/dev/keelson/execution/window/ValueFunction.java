@@ -1,0 +1,168 @@
+package dev.keelson.execution.window;
+
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnBuilder;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.LongColumn;
+import dev.keelson.execution.sort.RowSet;
+import dev.keelson.execution.sort.SortedRows;
+import dev.keelson.protocol.plan.AggregateCall;
+import dev.keelson.protocol.plan.WindowCall;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The functions that return another row's value: LAG, LEAD, FIRST_VALUE, LAST_VALUE, NTH_VALUE. */
+final class ValueFunction implements WindowFunction {
+  static final Set<String> NAMES = Set.of("lag", "lead", "first_value", "last_value", "nth_value");
+
+  private static final int NO_ROW = -1;
+
+  private final AggregateCall call;
+  private final FrameLocator frames;
+  private final SortedRows rows;
+
+  /** The rows that count, for IGNORE NULLS. */
+  private final @Nullable RowSet countedRows;
+
+  ValueFunction(WindowCall call, FrameLocator frames, WindowRows window) {
+    this.call = call.getFunction();
+    this.frames = frames;
+    this.rows = window.getRows();
+    this.countedRows =
+        call.getIgnoresNulls()
+            ? RowSet.findNonNullRows(rows, this.call.getArgumentColumns(0))
+            : null;
+  }
+
+  static long checkPositive(long value, String functionName) {
+    if (value < 1) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The argument of %s is %d; expected at least 1".formatted(functionName, value));
+    }
+    return value;
+  }
+
+  @Override
+  public Column computeChunk(Chunk chunk) {
+    String name = call.getFunctionName();
+    LongColumn distances = (LongColumn) findArgument(chunk, 1);
+    int[] targets = new int[chunk.getRowCount()];
+    if (name.equals("lag") || name.equals("lead")) {
+      if (distances == null && countedRows == null) {
+        findAdjacentRows(chunk, name.equals("lag"), targets);
+      } else {
+        findDistantRows(chunk, distances, name.equals("lag") ? -1 : 1, targets);
+      }
+    } else {
+      findFrameRows(frames.locateFrames(chunk), distances, name.equals("last_value"), targets);
+    }
+    int[] readRows = new int[targets.length];
+    for (int index = 0; index < targets.length; index++) {
+      readRows[index] = targets[index] == NO_ROW ? chunk.getOffset() + index : targets[index];
+    }
+    Column values =
+        rows.gatherRows(new int[] {call.getArgumentColumns(0)}, readRows, targets.length)
+            .getColumn(0);
+    Column defaults = findArgument(chunk, 2);
+    if (values instanceof LongColumn longs && defaults == null) {
+      return maskMissingRows(longs, targets);
+    }
+    ColumnBuilder builder = ColumnBuilder.create(values.getLayout(), targets.length);
+    for (int index = 0; index < targets.length; index++) {
+      if (targets[index] != NO_ROW) {
+        builder.appendRow(values, index);
+      } else if (defaults == null || (distances != null && distances.isNull(index))) {
+        builder.appendNull();
+      } else {
+        builder.appendRow(defaults, index);
+      }
+    }
+    return builder.build();
+  }
+
+  private @Nullable Column findArgument(Chunk chunk, int argumentIndex) {
+    return argumentIndex < call.getArgumentColumnsCount()
+        ? chunk.getBatch().getColumn(call.getArgumentColumns(argumentIndex))
+        : null;
+  }
+
+  private static void findAdjacentRows(Chunk chunk, boolean isLag, int[] targets) {
+    int[] limits = isLag ? chunk.getPartitionStarts() : chunk.getPartitionEnds();
+    int firstTarget = chunk.getOffset() + (isLag ? -1 : 1);
+    int limitAdjustment = isLag ? -1 : 0;
+    for (int index = 0; index < targets.length; index++) {
+      int target = firstTarget + index;
+      int difference = target ^ (limits[index] + limitAdjustment);
+      // All bits are set, which is NO_ROW, if the target is just outside the partition.
+      targets[index] = target | ~((difference | -difference) >> 31);
+    }
+  }
+
+  private void findDistantRows(
+      Chunk chunk, @Nullable LongColumn distances, int direction, int[] targets) {
+    int[] starts = chunk.getPartitionStarts();
+    int[] ends = chunk.getPartitionEnds();
+    for (int index = 0; index < targets.length; index++) {
+      int row = chunk.getOffset() + index;
+      long distance =
+          distances == null
+              ? 1
+              : Math.clamp(distances.getLong(index), -Integer.MAX_VALUE, Integer.MAX_VALUE);
+      distance *= direction;
+      if (distances != null && distances.isNull(index)) {
+        targets[index] = NO_ROW;
+      } else if (distance == 0) {
+        targets[index] = row;
+      } else {
+        targets[index] =
+            distance > 0
+                ? findNthRow(row + 1, ends[index], distance)
+                : findNthRow(starts[index], row, distance);
+      }
+    }
+  }
+
+  private void findFrameRows(
+      Frames located, @Nullable LongColumn ordinals, boolean isLast, int[] targets) {
+    for (int index = 0; index < targets.length; index++) {
+      if (ordinals != null && ordinals.isNull(index)) {
+        targets[index] = NO_ROW;
+      } else {
+        long ordinal = ordinals == null ? 1 : checkPositive(ordinals.getLong(index), "nth_value");
+        targets[index] =
+            findNthRow(located.starts()[index], located.ends()[index], isLast ? -1 : ordinal);
+      }
+    }
+  }
+
+  /**
+   * Returns the counted row of {@code [start, end)} at {@code ordinal}: 1 is the first, -1 the
+   * last.
+   */
+  private int findNthRow(int start, int end, long ordinal) {
+    int low = countedRows == null ? start : countedRows.countMembersBefore(start);
+    int high = countedRows == null ? end : countedRows.countMembersBefore(end);
+    if (Math.abs(ordinal) > high - low) {
+      return NO_ROW;
+    }
+    int position = (int) (ordinal > 0 ? low + ordinal - 1 : high + ordinal);
+    return countedRows == null ? position : countedRows.findMember(position);
+  }
+
+  private static Column maskMissingRows(LongColumn column, int[] targets) {
+    long[] input = column.getValues();
+    long[] values = new long[targets.length];
+    boolean[] nulls = new boolean[targets.length];
+    for (int index = 0; index < targets.length; index++) {
+      values[index] = input[index] & ~(targets[index] >> 31);
+      nulls[index] = targets[index] == NO_ROW;
+    }
+    boolean[] inputNulls = column.getNulls();
+    for (int index = 0; inputNulls != null && index < targets.length; index++) {
+      nulls[index] |= inputNulls[index];
+    }
+    return new LongColumn(targets.length, values, nulls);
+  }
+}

@@ -1,0 +1,105 @@
+package dev.keelson.execution.window;
+
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.RowBatches;
+import dev.keelson.execution.ColumnIndexes;
+import dev.keelson.execution.Operator;
+import dev.keelson.execution.OperatorContext;
+import dev.keelson.execution.hash.GroupTable;
+import dev.keelson.execution.sort.PartitionSorter;
+import dev.keelson.execution.sort.SortOrder;
+import dev.keelson.execution.sort.SortedRows;
+import dev.keelson.protocol.plan.AggregateCall;
+import dev.keelson.protocol.plan.WindowCall;
+import dev.keelson.protocol.plan.WindowNode;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Computes window functions. It sorts its input into buckets of whole partitions, and computes a
+ * bucket in chunks that span many small partitions or a part of a large one.
+ */
+public final class WindowOperator implements Operator {
+  private final WindowNode node;
+  private final List<DataType> types;
+  private final int[] partitionColumns;
+  private final OperatorContext context;
+  private final BatchConsumer output;
+  private final PartitionSorter sorter;
+
+  public WindowOperator(
+      WindowNode node, List<DataType> inputTypes, OperatorContext context, BatchConsumer output) {
+    this.node = node;
+    this.types = inputTypes;
+    this.partitionColumns = ColumnIndexes.toArray(node.getPartitionColumnsList());
+    this.context = context;
+    this.output = output;
+    SortOrder order =
+        SortOrder.forPartitions(
+            node.getPartitionColumnsList(),
+            node.getOrderList(),
+            node.getTieBreakersList(),
+            inputTypes);
+    this.sorter = new PartitionSorter("Window", inputTypes, partitionColumns, order, context);
+  }
+
+  /** Returns whether the lower-case {@code functionName} is a window function and no aggregate. */
+  public static boolean isWindowFunction(String functionName) {
+    return RankingFunction.NAMES.contains(functionName)
+        || ValueFunction.NAMES.contains(functionName);
+  }
+
+  @Override
+  public void addBatch(int inputIndex, RowBatch batch) {
+    sorter.addBatch(batch);
+  }
+
+  @Override
+  public void finishInput(int inputIndex) {
+    sorter.drainBuckets(this::computeBucket);
+    close();
+  }
+
+  private void computeBucket(SortedRows rows) {
+    WindowRows window =
+        new WindowRows(rows, partitionColumns, SortOrder.getColumnIndexes(node.getOrderList()));
+    List<WindowFunction> functions = new ArrayList<>();
+    for (WindowCall call : node.getCallsList()) {
+      functions.add(createFunction(call, window));
+    }
+    int[] allColumns = GroupTable.createSequence(0, types.size());
+    for (int offset = 0; offset < rows.getRowCount(); offset += rows.getChunkRowCount()) {
+      context.checkCancellation();
+      int count = Math.min(rows.getChunkRowCount(), rows.getRowCount() - offset);
+      Chunk chunk = new Chunk(window, offset, rows.readRange(allColumns, offset, count));
+      Column[] results = new Column[functions.size()];
+      for (int index = 0; index < results.length; index++) {
+        results[index] = functions.get(index).computeChunk(chunk);
+      }
+      output.addBatch(RowBatches.appendColumns(chunk.getBatch(), results));
+    }
+    functions.forEach(WindowFunction::close);
+  }
+
+  private WindowFunction createFunction(WindowCall call, WindowRows window) {
+    AggregateCall function = call.getFunction();
+    if (RankingFunction.NAMES.contains(function.getFunctionName())) {
+      return new RankingFunction(function, window);
+    }
+    FrameLocator frames = new FrameLocator(call, node.getOrderList(), types, window);
+    if (ValueFunction.NAMES.contains(function.getFunctionName())) {
+      return new ValueFunction(call, frames, window);
+    }
+    return !frames.isWholePartition() && SlidingAggregate.isSupported(function)
+        ? new SlidingAggregate(function, frames, window.getRows())
+        : new FrameAggregate(function, frames, window.getRows(), types, context);
+  }
+
+  @Override
+  public void close() {
+    sorter.close();
+  }
+}
