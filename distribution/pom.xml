@@ -12,10 +12,56 @@
   <artifactId>keelson-distribution</artifactId>
   <description>The installable archive</description>
 
+  <properties>
+    <!-- ./keelson runs the same files from an unpacked directory. -->
+    <distribution.format>tar.gz</distribution.format>
+    <distribution.name>keelson-${project.version}</distribution.name>
+    <distribution.hasBaseDirectory>true</distribution.hasBaseDirectory>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.keelson</groupId>
       <artifactId>keelson-examples</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <forceCreation>true</forceCreation>
+          <archive>
+            <manifest>
+              <addClasspath>true</addClasspath>
+              <useUniqueVersions>false</useUniqueVersions>
+            </manifest>
+          </archive>
+        </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-assembly-plugin</artifactId>
+        <version>3.8.0</version>
+        <configuration>
+          <descriptors>
+            <descriptor>src/main/assembly/keelson.xml</descriptor>
+          </descriptors>
+          <formats>${distribution.format}</formats>
+          <finalName>${distribution.name}</finalName>
+          <appendAssemblyId>false</appendAssemblyId>
+          <attach>false</attach>
+          <tarLongFileMode>posix</tarLongFileMode>
+        </configuration>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>single</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -1,0 +1,144 @@
+package dev.keelson.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.keelson.cli.client.JobCommand;
+import dev.keelson.cli.client.NodeCommand;
+import dev.keelson.cli.client.RunCommand;
+import dev.keelson.cli.client.SqlCommand;
+import dev.keelson.cli.cluster.ClusterCommand;
+import dev.keelson.cli.node.MasterCommand;
+import dev.keelson.cli.node.MemorySize;
+import dev.keelson.cli.node.WorkerCommand;
+import dev.keelson.cli.security.CredentialsCommand;
+import dev.keelson.protocol.transport.NodeAddress;
+import java.io.PrintWriter;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.ServiceLoader;
+import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import picocli.AutoComplete;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The entry point of the {@code keelson} command. */
+@Command(
+    name = "keelson",
+    description = "Runs batch and stream SQL jobs on a fault-tolerant cluster.",
+    mixinStandardHelpOptions = true,
+    scope = CommandLine.ScopeType.INHERIT,
+    versionProvider = KeelsonCommand.VersionProvider.class)
+public final class KeelsonCommand {
+  /** Adds a subcommand from another module, through {@link ServiceLoader}. */
+  public interface Extension extends Callable<Integer> {}
+
+  @Option(
+      names = "--debug",
+      scope = CommandLine.ScopeType.INHERIT,
+      description = "Print the stack trace of an error.")
+  private boolean debug;
+
+  private KeelsonCommand() {}
+
+  public static void main(String[] arguments) {
+    System.exit(
+        execute(
+            new PrintWriter(System.out, false, UTF_8),
+            new PrintWriter(System.err, true, UTF_8),
+            arguments));
+  }
+
+  /** Runs one command and returns its exit status. */
+  public static int execute(PrintWriter output, PrintWriter errorOutput, String... arguments) {
+    KeelsonCommand root = new KeelsonCommand();
+    CommandLine commandLine = new CommandLine(root);
+    addSubcommands(commandLine, arguments.length == 0 ? "" : arguments[0]);
+    return execute(commandLine, () -> root.debug, output, errorOutput, arguments);
+  }
+
+  /**
+   * Runs {@code commandLine} with the parsing rules, error messages and exit statuses of Keelson.
+   */
+  public static int execute(
+      CommandLine commandLine,
+      BooleanSupplier debug,
+      PrintWriter output,
+      PrintWriter errorOutput,
+      String... arguments) {
+    int exitStatus =
+        commandLine
+            .setOut(output)
+            .setErr(errorOutput)
+            .setExpandAtFiles(false)
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .registerConverter(MemorySize.class, text -> convertValue(text, MemorySize::parse))
+            .registerConverter(NodeAddress.class, text -> convertValue(text, NodeAddress::parse))
+            .setParameterExceptionHandler(
+                (exception, _) -> {
+                  errorOutput.println("error: " + exception.getMessage());
+                  CommandLine.UnmatchedArgumentException.printSuggestions(exception, errorOutput);
+                  errorOutput.printf(
+                      "Run '%s --help' for the usage.%n",
+                      exception.getCommandLine().getCommandSpec().qualifiedName());
+                  return CommandException.USAGE_STATUS;
+                })
+            .setExecutionExceptionHandler(
+                (exception, _, _) -> {
+                  if (debug.getAsBoolean()) {
+                    exception.printStackTrace(errorOutput);
+                  }
+                  CommandException failure = CommandException.translate(exception);
+                  errorOutput.println("error: " + failure.getMessage());
+                  return failure.getExitStatus();
+                })
+            .execute(arguments);
+    output.flush();
+    errorOutput.flush();
+    return exitStatus;
+  }
+
+  /** Adds only {@code selectedName} if it is a built-in command, which shortens the start-up. */
+  private static void addSubcommands(CommandLine commandLine, String selectedName) {
+    Map<String, Supplier<Object>> factories = new LinkedHashMap<>();
+    factories.put("run", RunCommand::new);
+    factories.put("sql", SqlCommand::new);
+    factories.put("job", JobCommand::new);
+    factories.put("cluster", ClusterCommand::new);
+    factories.put("node", NodeCommand::new);
+    factories.put("master", MasterCommand::new);
+    factories.put("worker", WorkerCommand::new);
+    factories.put("credentials", CredentialsCommand::new);
+    Supplier<Object> selected = factories.get(selectedName);
+    if (selected != null) {
+      commandLine.addSubcommand(selected.get());
+      return;
+    }
+    ServiceLoader.load(Extension.class).forEach(commandLine::addSubcommand);
+    factories.values().forEach(factory -> commandLine.addSubcommand(factory.get()));
+    commandLine.addSubcommand("completion", new AutoComplete.GenerateCompletion());
+  }
+
+  private static <T> T convertValue(String text, Function<String, T> parser) {
+    try {
+      return parser.apply(text);
+    } catch (IllegalArgumentException e) {
+      throw new CommandLine.TypeConversionException(e.getMessage());
+    }
+  }
+
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {
+        "keelson "
+            + Objects.requireNonNullElse(
+                KeelsonCommand.class.getPackage().getImplementationVersion(), "(development build)")
+      };
+    }
+  }
+}

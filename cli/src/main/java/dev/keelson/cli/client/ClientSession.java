@@ -1,0 +1,134 @@
+package dev.keelson.cli.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.keelson.api.client.JobState;
+import dev.keelson.api.client.JobStatus;
+import dev.keelson.api.client.KeelsonClient;
+import dev.keelson.cli.CommandException;
+import dev.keelson.cli.cluster.ClusterSettings;
+import dev.keelson.cli.cluster.LocalCluster;
+import dev.keelson.cli.cluster.TemporaryCluster;
+import dev.keelson.cli.node.MemorySize;
+import dev.keelson.cli.output.JobReport;
+import dev.keelson.cli.output.OutputFormat;
+import dev.keelson.cli.output.ProgressLine;
+import dev.keelson.cli.output.ResultPrinter;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+
+/** A connection to the cluster that the options name, or else to a temporary local cluster. */
+final class ClientSession implements AutoCloseable {
+  private static final Pattern VARIABLE_REFERENCE = Pattern.compile("\\$\\{env:(\\w+)}");
+  private static final int MAX_SCRIPT_BYTES = 16 << 20;
+
+  private final KeelsonClient client;
+  private final @Nullable TemporaryCluster temporaryCluster;
+  private final PrintWriter output;
+  private final PrintWriter errorOutput;
+
+  /**
+   * A temporary cluster may read the variables that {@code script} names: its user is its operator.
+   */
+  ClientSession(ConnectionOptions connection, String script, CommandLine commandLine)
+      throws IOException {
+    output = commandLine.getOut();
+    errorOutput = commandLine.getErr();
+    if (connection.hasCluster()) {
+      temporaryCluster = null;
+      client = connection.createClient();
+    } else {
+      List<String> variableNames =
+          VARIABLE_REFERENCE
+              .matcher(script)
+              .results()
+              .map(match -> match.group(1))
+              .distinct()
+              .toList();
+      temporaryCluster =
+          new TemporaryCluster(
+              createTemporarySettings().withAllowedVariableNames(variableNames),
+              LocalCluster.LaunchOptions.ATTACHED);
+      client = temporaryCluster.getCluster().createClient(KeelsonClient.DEFAULT_RETRY_TIMEOUT);
+    }
+  }
+
+  /** Reads a UTF-8 script from {@code file}, or from standard input if it is {@code -}. */
+  static String readScript(Path file) throws IOException {
+    if (Files.isDirectory(file)) {
+      throw CommandException.createUsageError(file + " is a directory; expected a SQL file");
+    }
+    try (InputStream input = file.toString().equals("-") ? System.in : Files.newInputStream(file)) {
+      byte[] content = input.readNBytes(MAX_SCRIPT_BYTES + 1);
+      if (content.length > MAX_SCRIPT_BYTES) {
+        throw CommandException.createUsageError(
+            "%s is larger than %d bytes; expected a SQL script".formatted(file, MAX_SCRIPT_BYTES));
+      }
+      String script = UTF_8.newDecoder().decode(ByteBuffer.wrap(content)).toString();
+      return script.startsWith("\uFEFF") ? script.substring(1) : script;
+    } catch (CharacterCodingException e) {
+      throw CommandException.createUsageError(file + " is not UTF-8 text");
+    }
+  }
+
+  KeelsonClient getClient() {
+    return client;
+  }
+
+  /**
+   * Waits for a job while showing its progress, prints its rows if it has any, and returns its
+   * final status.
+   */
+  JobStatus followJob(String jobId, OutputFormat format) {
+    JobStatus job = waitForJob(client, jobId, errorOutput);
+    if (job.state() == JobState.SUCCEEDED && job.hasResult()) {
+      client.readResult(jobId, new ResultPrinter(format, output));
+    }
+    return job;
+  }
+
+  static JobStatus waitForJob(KeelsonClient client, String jobId, PrintWriter errorOutput) {
+    try (ProgressLine progressLine = new ProgressLine(errorOutput)) {
+      return client.waitForJob(jobId, progressLine);
+    }
+  }
+
+  /** Throws unless {@code job} succeeded or was stopped. */
+  static void requireSuccess(JobStatus job) {
+    if (job.state() != JobState.SUCCEEDED && job.state() != JobState.STOPPED) {
+      throw CommandException.createFailure(JobReport.formatOutcome(job));
+    }
+  }
+
+  /**
+   * One worker with all cores and a quarter of the machine's memory starts fastest and shuffles
+   * least.
+   */
+  private static ClusterSettings createTemporarySettings() {
+    long machineBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return ClusterSettings.create(1, 1)
+        .withWorkerSize(
+            ClusterSettings.computeDefaultSlotCount(1),
+            new MemorySize(Math.clamp(machineBytes / 4, 512L << 20, 30L << 30)));
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    if (temporaryCluster != null) {
+      temporaryCluster.close();
+    }
+  }
+}

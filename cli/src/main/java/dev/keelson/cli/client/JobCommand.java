@@ -1,0 +1,149 @@
+package dev.keelson.cli.client;
+
+import dev.keelson.api.client.ApiJson;
+import dev.keelson.api.client.JobList;
+import dev.keelson.api.client.JobLog;
+import dev.keelson.api.client.JobState;
+import dev.keelson.api.client.JobStatus;
+import dev.keelson.api.client.KeelsonClient;
+import dev.keelson.cli.CommandException;
+import dev.keelson.cli.output.JobReport;
+import dev.keelson.cli.output.TextTable;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code keelson job}. */
+@Command(name = "job", description = "Inspects and controls jobs.")
+public final class JobCommand {
+  @Spec
+  @SuppressWarnings("NullAway.Init")
+  private CommandSpec spec;
+
+  static final class ListOptions {
+    @Option(names = "--json", description = "Print JSON.")
+    boolean json;
+
+    @Mixin ConnectionOptions connection = new ConnectionOptions();
+  }
+
+  @Command(name = "list", description = "Lists the running jobs and the job history.")
+  void listJobs(@Mixin ListOptions options) throws IOException {
+    try (KeelsonClient client = options.connection.createClient()) {
+      List<JobStatus> jobs = client.listJobs();
+      print(options, new JobList(jobs), output -> JobReport.printList(jobs, output));
+    }
+  }
+
+  @Command(
+      name = "status",
+      description = "Shows a job's progress, its stages and what it waits for.")
+  void showStatus(@Parameters(paramLabel = "JOB_ID") String jobId, @Mixin ListOptions options)
+      throws IOException {
+    try (KeelsonClient client = options.connection.createClient()) {
+      JobStatus job = client.getJob(jobId);
+      print(options, job, output -> JobReport.printDetails(job, output));
+    }
+  }
+
+  @Command(
+      name = "wait",
+      description = "Waits until a job ends. The exit status is 1 if it failed or was cancelled.")
+  void waitForJob(@Parameters(paramLabel = "JOB_ID") String jobId, @Mixin ListOptions options)
+      throws IOException {
+    endJob(jobId, options, _ -> {}, Set.of(JobState.SUCCEEDED, JobState.STOPPED));
+  }
+
+  @Command(name = "logs", description = "Prints a job's events.")
+  void printLog(@Parameters(paramLabel = "JOB_ID") String jobId, @Mixin ListOptions options)
+      throws IOException {
+    try (KeelsonClient client = options.connection.createClient()) {
+      List<JobLog.Entry> entries = client.getJobLog(jobId);
+      print(
+          options,
+          new JobLog(entries),
+          output ->
+              entries.forEach(
+                  entry ->
+                      output.printf(
+                          "%s %-5s %s%n",
+                          Instant.ofEpochMilli(entry.timeMillis()),
+                          entry.level(),
+                          TextTable.escapeControlCharacters(entry.message()))));
+    }
+  }
+
+  @Command(
+      name = "cancel",
+      description = "Cancels a job. The exit status is 1 if its commit was already decided.")
+  void cancelJob(@Parameters(paramLabel = "JOB_ID") String jobId, @Mixin ListOptions options)
+      throws IOException {
+    endJob(
+        jobId,
+        options,
+        client -> {
+          if (client.cancelJob(jobId).state() == JobState.COMMITTING) {
+            throw CommandException.createFailure(
+                "Job %s cannot be cancelled: its commit is decided".formatted(jobId));
+          }
+        },
+        Set.of(JobState.CANCELLED));
+  }
+
+  @Command(
+      name = "stop",
+      description = "Stops a stream job. 'run --resume' continues from its last checkpoint.")
+  void stopJob(@Parameters(paramLabel = "JOB_ID") String jobId, @Mixin ListOptions options)
+      throws IOException {
+    endJob(jobId, options, client -> client.stopJob(jobId), Set.of(JobState.STOPPED));
+  }
+
+  @Command(
+      name = "resolve",
+      description = "Ends a COMMITTING job whose sink keeps refusing the commit.")
+  void resolveJob(@Parameters(paramLabel = "JOB_ID") String jobId, @Mixin ListOptions options)
+      throws IOException {
+    endJob(jobId, options, client -> client.resolveJob(jobId), Set.of(JobState.values()));
+  }
+
+  /**
+   * Performs {@code action}, waits until the job ends, and fails unless it ends in an expected
+   * state.
+   */
+  private void endJob(
+      String jobId,
+      ListOptions options,
+      Consumer<KeelsonClient> action,
+      Set<JobState> expectedStates)
+      throws IOException {
+    try (KeelsonClient client = options.connection.createClient()) {
+      action.accept(client);
+      JobStatus job = ClientSession.waitForJob(client, jobId, spec.commandLine().getErr());
+      boolean isExpected = expectedStates.contains(job.state());
+      if (isExpected || options.json) {
+        print(options, job, output -> output.println(JobReport.formatOutcome(job)));
+      }
+      if (!isExpected) {
+        throw CommandException.createFailure(JobReport.formatOutcome(job));
+      }
+    }
+  }
+
+  private void print(ListOptions options, Object jsonValue, Consumer<PrintWriter> textPrinter) {
+    PrintWriter output = spec.commandLine().getOut();
+    if (options.json) {
+      output.println(ApiJson.format(jsonValue));
+    } else {
+      textPrinter.accept(output);
+    }
+  }
+}

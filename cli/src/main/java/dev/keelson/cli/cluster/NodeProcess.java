@@ -1,0 +1,183 @@
+package dev.keelson.cli.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.keelson.cli.CommandException;
+import dev.keelson.cli.KeelsonCommand;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** The operating-system process of one node of a local cluster, tracked through a pid file. */
+public final class NodeProcess {
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration EXIT_POLL_INTERVAL = Duration.ofMillis(5);
+  private static final int LOG_TAIL_LINE_COUNT = 15;
+  private static final Path SETSID = Path.of("/usr/bin/setsid");
+
+  private final String nodeId;
+  private final Path dataDirectory;
+  private final Path logFile;
+  private final Path pidFile;
+  private final Path readyFile;
+
+  NodeProcess(Path clusterDirectory, String nodeId) {
+    this.nodeId = nodeId;
+    this.dataDirectory = clusterDirectory.resolve("nodes").resolve(nodeId);
+    this.logFile = clusterDirectory.resolve("logs").resolve(nodeId + ".log");
+    this.pidFile = clusterDirectory.resolve("run").resolve(nodeId + ".pid");
+    this.readyFile = clusterDirectory.resolve("run").resolve(nodeId + ".ready");
+  }
+
+  /** Returns the directory that holds all of the node's local data. */
+  public Path getDataDirectory() {
+    return dataDirectory;
+  }
+
+  public Path getLogFile() {
+    return logFile;
+  }
+
+  /** Returns the process if it is running. */
+  public Optional<ProcessHandle> findProcess() {
+    try {
+      // The start time tells the node from a later process with the same pid.
+      String record = Files.readString(pidFile);
+      return ProcessHandle.of(Long.parseLong(record.substring(0, Math.max(0, record.indexOf(' ')))))
+          .filter(process -> record.equals(identifyProcess(process)));
+    } catch (NoSuchFileException | NumberFormatException e) {
+      return Optional.empty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Starts {@code keelson} with {@code arguments} in a new session, so that it outlives the
+   * terminal.
+   */
+  void launch(List<String> jvmOptions, List<String> arguments, Map<String, String> environment)
+      throws IOException {
+    Files.createDirectories(requireNonNull(logFile.getParent()));
+    Files.createDirectories(requireNonNull(pidFile.getParent()));
+    Files.deleteIfExists(readyFile);
+    List<String> command = new ArrayList<>();
+    if (Files.isExecutable(SETSID)) {
+      command.add(SETSID.toString());
+    }
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(jvmOptions);
+    command.add(KeelsonCommand.class.getName());
+    command.addAll(arguments);
+    command.addAll(
+        List.of(
+            "--id",
+            nodeId,
+            "--directory",
+            dataDirectory.toString(),
+            "--ready-file",
+            readyFile.toString(),
+            "--debug"));
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .directory(requireNonNull(logFile.getParent()).toFile())
+            .redirectInput(new File("/dev/null"))
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+    builder.environment().putAll(environment);
+    builder.environment().put("CLASSPATH", getAbsoluteClassPath());
+    // glibc otherwise creates up to 8 arenas per core, whose free memory counts against --memory.
+    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+    Files.writeString(pidFile, identifyProcess(builder.start().toHandle()));
+  }
+
+  /** Returns whether the node has started, and throws if its process has exited. */
+  boolean checkReady() throws IOException {
+    if (findProcess().isEmpty()) {
+      List<String> lines =
+          new String(Files.readAllBytes(logFile), UTF_8)
+              .lines()
+              .filter(line -> !line.startsWith("\t"))
+              .toList();
+      throw CommandException.createFailure(
+          "%s exited. The end of %s:%n%s"
+              .formatted(
+                  nodeId,
+                  logFile,
+                  String.join(
+                      "\n",
+                      lines.subList(
+                          Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size()))));
+    }
+    return Files.exists(readyFile);
+  }
+
+  /** Sends SIGTERM to {@code nodes}, and SIGKILL to those that have not exited after a timeout. */
+  static void stopAll(List<NodeProcess> nodes) {
+    nodes.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroy));
+    long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
+    nodes.forEach(node -> node.waitForExit(deadlineNanos));
+    killAll(nodes);
+  }
+
+  /** Sends SIGKILL to {@code nodes} and returns when they have exited. */
+  public static void killAll(List<NodeProcess> nodes) {
+    nodes.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroyForcibly));
+    long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+    for (NodeProcess node : nodes) {
+      if (!node.waitForExit(deadlineNanos)) {
+        throw CommandException.createFailure(
+            node.nodeId + " is still running a minute after SIGKILL");
+      }
+    }
+  }
+
+  private boolean waitForExit(long deadlineNanos) {
+    while (findProcess().isPresent()) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        return false;
+      }
+      LockSupport.parkNanos(EXIT_POLL_INTERVAL.toNanos());
+    }
+    return true;
+  }
+
+  /** Returns the pid and the start time, or the pid alone if the process has exited. */
+  private static String identifyProcess(ProcessHandle process) {
+    if (!Files.isDirectory(Path.of("/proc/self"))) {
+      return process.pid() + " " + process.info().startInstant().map(Instant::toString).orElse("");
+    }
+    // ProcessHandle reports a zombie as alive, and its start time shifts when the clock is set.
+    try {
+      String status =
+          Files.readString(
+              Path.of("/proc/" + process.pid() + "/stat"), StandardCharsets.ISO_8859_1);
+      String[] fields = status.substring(status.lastIndexOf(')') + 2).split(" ", -1);
+      boolean hasExited = fields[0].equals("Z") && fields[17].equals("1");
+      return hasExited ? Long.toString(process.pid()) : process.pid() + " " + fields[19];
+    } catch (IOException e) {
+      return Long.toString(process.pid());
+    }
+  }
+
+  private static String getAbsoluteClassPath() {
+    return Pattern.compile(File.pathSeparator)
+        .splitAsStream(System.getProperty("java.class.path"))
+        .map(entry -> Path.of(entry).toAbsolutePath().toString())
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+}

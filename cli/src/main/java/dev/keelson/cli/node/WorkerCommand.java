@@ -1,0 +1,71 @@
+package dev.keelson.cli.node;
+
+import dev.keelson.master.raft.RaftMember;
+import dev.keelson.protocol.transport.NodeAddress;
+import dev.keelson.worker.WorkerConfiguration;
+import dev.keelson.worker.WorkerNode;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code keelson worker}. */
+@Command(name = "worker", description = "Runs one worker in the foreground.", sortOptions = false)
+public final class WorkerCommand extends NodeLauncher {
+  @Option(
+      names = "--rack",
+      paramLabel = "NAME",
+      description = "The worker's failure domain (default: ${DEFAULT-VALUE}).")
+  private String rack = "default";
+
+  @Option(
+      names = "--slots",
+      paramLabel = "N",
+      description = "The number of concurrent batch tasks (default: the number of cores).")
+  private int slotCount = Runtime.getRuntime().availableProcessors();
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description = "The address for other workers (default: a free loopback port).")
+  private NodeAddress bindAddress = NodeAddress.createLoopback(0);
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST:PORT",
+      description =
+          "The address at which other workers reach this one (default: that of --listen).")
+  private @Nullable NodeAddress advertisedAddress;
+
+  @Option(
+      names = "--http-listen",
+      paramLabel = "HOST:PORT",
+      description = "The address of the metrics and health endpoints (default: none).")
+  private @Nullable NodeAddress httpAddress;
+
+  @Override
+  List<String> createJvmOptions() {
+    return JvmOptions.createWorkerOptions(memory, Math.max(1, slotCount));
+  }
+
+  @Override
+  AutoCloseable startNode() throws IOException {
+    return WorkerNode.start(
+        new WorkerConfiguration(
+            nodeId,
+            directory.toAbsolutePath(),
+            rack,
+            bindAddress,
+            Optional.ofNullable(advertisedAddress),
+            Optional.ofNullable(httpAddress),
+            parseMasters().stream().map(RaftMember::address).toList(),
+            readCredentials(bindAddress, Objects.requireNonNullElse(httpAddress, bindAddress)),
+            slotCount,
+            Runtime.getRuntime().maxMemory(),
+            resolveStorageUri(),
+            readAllowedEnvironment()));
+  }
+}
