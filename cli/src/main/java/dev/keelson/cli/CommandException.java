@@ -8,6 +8,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /** Ends a command with a message and an exit status. */
@@ -44,6 +46,8 @@ public final class CommandException extends RuntimeException {
               e.getMessage());
       case IllegalArgumentException e -> new CommandException(USAGE_STATUS, e.getMessage());
       case UncheckedIOException e when e.getCause() != null -> translate(e.getCause());
+      case CompletionException e when e.getCause() != null -> translate(e.getCause());
+      case ExecutionException e when e.getCause() != null -> translate(e.getCause());
       case NoSuchFileException e -> createUsageError(e.getFile() + ": no such file or directory");
       case AccessDeniedException e -> createFailure(e.getFile() + ": permission denied");
       case FileAlreadyExistsException e ->

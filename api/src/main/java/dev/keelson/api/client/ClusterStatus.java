@@ -1,6 +1,12 @@
 package dev.keelson.api.client;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 
 /** The response to {@code GET /api/v1/cluster}: the leader's view of all masters and workers. */
-public record ClusterStatus(String clusterId, long epoch, List<NodeStatus> nodes) {}
+public record ClusterStatus(String clusterId, long epoch, List<NodeStatus> nodes) {
+  @JsonIgnore
+  public String getLeaderId() {
+    return nodes.stream().filter(NodeStatus::leader).findFirst().orElseThrow().id();
+  }
+}

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 
 /** A connection to the cluster that the options name, or else to a temporary local cluster. */
-final class ClientSession implements AutoCloseable {
+public final class ClientSession implements AutoCloseable {
   private static final Pattern VARIABLE_REFERENCE = Pattern.compile("\\$\\{env:(\\w+)}");
   private static final int MAX_SCRIPT_BYTES = 16 << 20;
 
@@ -41,7 +41,7 @@ final class ClientSession implements AutoCloseable {
   /**
    * A temporary cluster may read the variables that {@code script} names: its user is its operator.
    */
-  ClientSession(ConnectionOptions connection, String script, CommandLine commandLine)
+  public ClientSession(ConnectionOptions connection, String script, CommandLine commandLine)
       throws IOException {
     output = commandLine.getOut();
     errorOutput = commandLine.getErr();
@@ -82,7 +82,7 @@ final class ClientSession implements AutoCloseable {
     }
   }
 
-  KeelsonClient getClient() {
+  public KeelsonClient getClient() {
     return client;
   }
 
@@ -90,7 +90,7 @@ final class ClientSession implements AutoCloseable {
    * Waits for a job while showing its progress, prints its rows if it has any, and returns its
    * final status.
    */
-  JobStatus followJob(String jobId, OutputFormat format) {
+  public JobStatus followJob(String jobId, OutputFormat format) {
     JobStatus job = waitForJob(client, jobId, errorOutput);
     if (job.state() == JobState.SUCCEEDED && job.hasResult()) {
       client.readResult(jobId, new ResultPrinter(format, output));
@@ -105,7 +105,7 @@ final class ClientSession implements AutoCloseable {
   }
 
   /** Throws unless {@code job} succeeded or was stopped. */
-  static void requireSuccess(JobStatus job) {
+  public static void requireSuccess(JobStatus job) {
     if (job.state() != JobState.SUCCEEDED && job.state() != JobState.STOPPED) {
       throw CommandException.createFailure(JobReport.formatOutcome(job));
     }

@@ -1,0 +1,313 @@
+package dev.keelson.benchmarks;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.keelson.api.client.KeelsonClient;
+import dev.keelson.cli.CommandException;
+import dev.keelson.cli.KeelsonCommand;
+import dev.keelson.cli.client.ConnectionOptions;
+import dev.keelson.cli.cluster.ClusterSettings;
+import dev.keelson.cli.node.JvmOptions;
+import dev.keelson.cli.node.MemorySize;
+import dev.keelson.examples.JobRunner;
+import dev.keelson.examples.galvor.GalvorJobs;
+import dev.keelson.examples.nightrun.BillingEndpoints;
+import dev.keelson.examples.nightrun.Fault;
+import dev.keelson.examples.nightrun.NightRun;
+import dev.keelson.examples.nightrun.NightRunReport;
+import dev.keelson.storage.ObjectUris;
+import dev.keelson.systemtests.harness.DuckDbOracle;
+import dev.keelson.systemtests.harness.FaultInjector;
+import dev.keelson.systemtests.harness.FaultSchedule;
+import dev.keelson.systemtests.harness.KafkaBillingEndpoints;
+import dev.keelson.systemtests.harness.ProcessCluster;
+import dev.keelson.systemtests.harness.ProxyNetwork;
+import dev.keelson.testservices.KafkaServer;
+import dev.keelson.testservices.PostgresServer;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The command behind {@code benchmarks/night-run}. */
+@Command(
+    name = "night-run",
+    mixinStandardHelpOptions = true,
+    sortOptions = false,
+    showDefaultValues = true,
+    description = {
+      "Runs the nightly batch beside the Kafka-to-PostgreSQL billing stream and periodic small jobs, first without and then with the fault schedule. Verifies every result and prints the figures.",
+      "Starts a local cluster, Kafka and PostgreSQL, except those that options name."
+    })
+public final class NightRunBenchmark implements Callable<Integer> {
+  @Spec
+  @SuppressWarnings("NullAway.Init")
+  private CommandSpec spec;
+
+  @Option(names = "--scans", paramLabel = "N", description = "The size of the input to generate.")
+  private long scanCount = 20_000_000;
+
+  @Option(
+      names = "--input",
+      paramLabel = "URI",
+      description = "Existing input, instead of generated input.")
+  private @Nullable String input;
+
+  @Option(
+      names = "--data",
+      paramLabel = "URI",
+      description =
+          "A new directory for generated input and for output, which all nodes reach. Default: a temporary one.")
+  private @Nullable String data;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Chooses the data, the events, and the faults' times and victims.")
+  private long seed = 1;
+
+  @Option(names = "--warmup-runs", paramLabel = "N", description = "Unmeasured runs of the batch.")
+  private int warmupRunCount;
+
+  @Option(
+      names = "-D",
+      paramLabel = "KEY=VALUE",
+      description = "An option of the batch job, such as batch.shuffle.partitions=2000.")
+  private Map<String, String> batchOptions = new LinkedHashMap<>();
+
+  @Option(
+      names = "--faults",
+      split = ",",
+      paramLabel = "FAULT",
+      description = "Some of ${COMPLETION-CANDIDATES}.")
+  private Set<FaultSchedule.Kind> faultKinds = EnumSet.allOf(FaultSchedule.Kind.class);
+
+  @Option(names = "--no-faults", description = "Skip the run with faults.")
+  private boolean skipFaults;
+
+  @Option(
+      names = "--fault-command",
+      paramLabel = "PROGRAM",
+      description =
+          "For an existing cluster: is called as PROGRAM pause|resume|isolate|reconnect|destroy|silence NODE_ID...")
+  private @Nullable String faultCommand;
+
+  @Option(
+      names = "--oracle",
+      description =
+          "Also compare the output with DuckDB's. Needs local files, and about 400 bytes of memory per scan.")
+  private boolean useOracle;
+
+  @Option(
+      names = "--events-per-second",
+      paramLabel = "N",
+      description = "The stream's rate; 0 runs without the stream.")
+  private int eventsPerSecond = 300_000;
+
+  @Option(
+      names = "--checkpoint-millis",
+      paramLabel = "N",
+      description = "The stream's checkpoint interval.")
+  private long checkpointMillis = 2000;
+
+  @Option(names = "--kafka", paramLabel = "HOST:PORT", description = "An existing Kafka cluster.")
+  private @Nullable String bootstrapServers;
+
+  @Option(
+      names = "--kafka-partitions",
+      paramLabel = "N",
+      description = "The partition count of the new topic.")
+  private int partitionCount = 4;
+
+  @Option(
+      names = "--postgres",
+      paramLabel = "JDBC_URL",
+      description =
+          "An existing database. Its password is BILLING_PASSWORD, here and on the nodes.")
+  private @Nullable String jdbcUrl;
+
+  @Option(
+      names = "--postgres-user",
+      paramLabel = "NAME",
+      description = "The user of the existing database.")
+  private String databaseUser = PostgresServer.USERNAME;
+
+  @Option(
+      names = "--workers",
+      paramLabel = "N",
+      description = "The local cluster's worker count. It has a rack per worker, up to 15.")
+  private int workerCount = 8;
+
+  @Option(names = "--slots", paramLabel = "N", description = "Slots per local worker.")
+  private int slotCount = 2;
+
+  @Option(names = "--memory", paramLabel = "SIZE", description = "Memory per local worker.")
+  private MemorySize workerMemory = MemorySize.parse(JvmOptions.DEFAULT_MEMORY);
+
+  @Option(
+      names = "--directory",
+      paramLabel = "DIR",
+      description =
+          "A new directory for the local cluster, which keeps its logs. Default: a temporary one.")
+  private @Nullable Path clusterDirectory;
+
+  @Mixin private ConnectionOptions connection = new ConnectionOptions();
+
+  @Option(names = "--debug", description = "Print the stack trace of an error.")
+  private boolean debug;
+
+  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+
+  public static void main(String[] arguments) {
+    NightRunBenchmark benchmark = new NightRunBenchmark();
+    System.exit(
+        KeelsonCommand.execute(
+            new CommandLine(benchmark),
+            () -> benchmark.debug,
+            new PrintWriter(System.out, true, UTF_8),
+            new PrintWriter(System.err, true, UTF_8),
+            arguments));
+  }
+
+  @Override
+  public Integer call() throws Exception {
+    if (connection.hasCluster()
+        && (data == null
+            || (faultCommand == null && !skipFaults)
+            || (eventsPerSecond > 0 && jdbcUrl == null))) {
+      throw CommandException.createUsageError(
+          "An existing cluster needs --data; --fault-command or --no-faults; and --postgres or --events-per-second 0");
+    }
+    try {
+      Path temporaryDirectory = Files.createTempDirectory("keelson-night-run-");
+      resources.push(
+          () ->
+              MoreFiles.deleteRecursively(
+                  temporaryDirectory, RecursiveDeleteOption.ALLOW_INSECURE));
+      return runBenchmark(temporaryDirectory);
+    } finally {
+      while (!resources.isEmpty()) {
+        resources.pop().close();
+      }
+    }
+  }
+
+  private int runBenchmark(Path temporaryDirectory) throws Exception {
+    PrintWriter output = spec.commandLine().getOut();
+    String password =
+        jdbcUrl == null
+            ? PostgresServer.PASSWORD
+            : System.getenv().getOrDefault(KafkaBillingEndpoints.PASSWORD_VARIABLE, "");
+    BillingEndpoints endpoints = eventsPerSecond == 0 ? null : createBillingEndpoints(password);
+    KeelsonClient client;
+    FaultInjector injector;
+    if (connection.hasCluster()) {
+      client = register(connection.createClient());
+      injector = new CommandFaultInjector(Objects.requireNonNullElse(faultCommand, ""));
+    } else {
+      output.printf(
+          "Starting 3 masters and %d workers with %d slots and %s each.%n",
+          workerCount, slotCount, workerMemory);
+      ClusterSettings settings =
+          ClusterSettings.create(3, workerCount)
+              .withWorkerSize(slotCount, workerMemory)
+              .withRackCount(Math.min(workerCount, 15));
+      ProcessCluster cluster =
+          register(
+              new ProcessCluster(
+                  Objects.requireNonNullElse(
+                      clusterDirectory, temporaryDirectory.resolve("cluster")),
+                  settings,
+                  ProxyNetwork.Scope.MASTER_LINKS,
+                  Map.of(KafkaBillingEndpoints.PASSWORD_VARIABLE, password)));
+      client = cluster.getClient();
+      injector = cluster;
+    }
+    String dataUri =
+        ObjectUris.resolveUri(
+            Objects.requireNonNullElse(data, temporaryDirectory.toString()), Path.of(""));
+    String inputUri =
+        input == null ? dataUri + "/input" : ObjectUris.resolveUri(input, Path.of(""));
+    if (input == null) {
+      output.printf(Locale.ROOT, "Generating %,d scans in %s.%n", scanCount, inputUri);
+      new JobRunner(client).runJob(GalvorJobs.createGeneratorRequest(scanCount, seed, inputUri));
+    }
+    List<Fault> faults =
+        skipFaults ? List.of() : FaultSchedule.createFaults(client, injector, faultKinds, seed);
+    NightRunReport report =
+        new NightRun(
+                inputUri,
+                dataUri + "/output",
+                batchOptions,
+                warmupRunCount,
+                endpoints,
+                eventsPerSecond,
+                Duration.ofMillis(checkpointMillis),
+                Duration.ofSeconds(5),
+                faults,
+                seed)
+            .execute(client, output::println);
+    if (useOracle) {
+      compareWithOracle(
+          inputUri, report.measurements().getLast().batch().outputUri(), temporaryDirectory);
+      output.println("Verified: the four tables are identical to DuckDB's.");
+    }
+    report.print(output);
+    if (!report.getMissedFaults().isEmpty()) {
+      throw CommandException.createFailure(
+          "The run does not count, because a fault missed the job; use more --scans");
+    }
+    return 0;
+  }
+
+  private BillingEndpoints createBillingEndpoints(String password)
+      throws IOException, SQLException {
+    return register(
+        new KafkaBillingEndpoints(
+            bootstrapServers == null
+                ? register(KafkaServer.start()).getBootstrapServers()
+                : bootstrapServers,
+            partitionCount,
+            jdbcUrl == null ? register(PostgresServer.start()).getJdbcUrl() : jdbcUrl,
+            databaseUser,
+            password));
+  }
+
+  private static void compareWithOracle(String inputUri, String outputUri, Path temporaryDirectory)
+      throws IOException, SQLException {
+    try (DuckDbOracle oracle = new DuckDbOracle(temporaryDirectory.resolve("duckdb"))) {
+      oracle.runNightlyJob(ObjectUris.toPath(inputUri));
+      Map<String, Long> differences = oracle.findDifferences(ObjectUris.toPath(outputUri));
+      if (!differences.isEmpty()) {
+        throw CommandException.createFailure(
+            "These tables differ from DuckDB's, by the given row counts: " + differences);
+      }
+    }
+  }
+
+  private <T extends AutoCloseable> T register(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+}

@@ -1,0 +1,107 @@
+package dev.keelson.examples.galvor;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.LocalDate;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Generates the billing stream's JSON events and keeps the totals that they add up to. Depots are
+ * Zipf-like, and 1% of the events repeat an earlier one. Not thread-safe.
+ */
+public final class ScanEvents {
+  private static final int DEPOT_COUNT = 2000;
+  private static final int DAY_COUNT = 4;
+  private static final int CUSTOMER_COUNT = 250_000;
+  private static final int MAX_RETRANSMISSION_DISTANCE = 10_000;
+  private static final LocalDate FIRST_DATE = LocalDate.of(2027, 1, 1);
+  private static final List<String> DATE_TEXTS =
+      IntStream.range(0, DAY_COUNT).mapToObj(day -> FIRST_DATE.plusDays(day).toString()).toList();
+  private static final List<String> SCAN_TYPES =
+      List.of("PICKUP", "DEPART", "ARRIVE", "DEPART", "ARRIVE", "DEPART", "ARRIVE", "DELIVERED");
+  private static final HexFormat UPPER_CASE_HEX = HexFormat.of().withUpperCase();
+
+  private final SplittableRandom retransmissions;
+  private final long scanSeed;
+  private final long[] scanCounts = new long[(DEPOT_COUNT + 1) * DAY_COUNT];
+  private final long[] billedCents = new long[scanCounts.length];
+  private final StringBuilder json = new StringBuilder();
+  private long nextScanId;
+
+  public ScanEvents(long seed) {
+    retransmissions = new SplittableRandom(seed);
+    scanSeed = retransmissions.nextLong();
+  }
+
+  /** Returns the next event: one JSON object of about 190 bytes, without a line break. */
+  public byte[] generateEvent() {
+    boolean isRetransmission = nextScanId > 0 && retransmissions.nextInt(100) == 0;
+    long scanId =
+        isRetransmission
+            ? nextScanId
+                - 1
+                - retransmissions.nextLong(Math.min(nextScanId, MAX_RETRANSMISSION_DISTANCE))
+            : nextScanId++;
+    SplittableRandom random = new SplittableRandom(scanSeed + scanId);
+    int depotId = drawZipf(random, DEPOT_COUNT);
+    int day = random.nextInt(DAY_COUNT);
+    int feeCents = 5 + random.nextInt(40);
+    scanCounts[depotId * DAY_COUNT + day]++;
+    billedCents[depotId * DAY_COUNT + day] += feeCents;
+
+    long shipmentId = 1 + scanId / SCAN_TYPES.size();
+    json.setLength(0);
+    json.append("{\"scan_id\":")
+        .append(scanId)
+        .append(",\"shipment_id\":")
+        .append(shipmentId)
+        .append(",\"depot_id\":")
+        .append(depotId);
+    json.append(",\"customer_id\":")
+        .append(drawZipf(random, CUSTOMER_COUNT))
+        .append(",\"scan_time\":\"")
+        .append(DATE_TEXTS.get(day))
+        .append(' ');
+    appendTwoDigits(random.nextInt(24)).append(':');
+    appendTwoDigits(random.nextInt(60)).append(':');
+    appendTwoDigits(random.nextInt(60)).append('.');
+    appendTwoDigits(random.nextInt(100)).append(random.nextInt(10));
+    json.append("\",\"scan_type\":\"")
+        .append(SCAN_TYPES.get((int) (scanId % SCAN_TYPES.size())))
+        .append("\",\"weight_grams\":")
+        .append(99 + drawZipf(random, 40_000));
+    json.append(",\"barcode\":\"GV").append(UPPER_CASE_HEX.toHexDigits(random.nextLong()));
+    appendTwoDigits((int) (shipmentId % 97))
+        .append("\",\"fee_cents\":")
+        .append(feeCents)
+        .append('}');
+    return json.toString().getBytes(UTF_8);
+  }
+
+  /** Returns the result of the billing query over all events so far. */
+  public Set<DepotTotal> getExpectedTotals() {
+    return IntStream.range(0, scanCounts.length)
+        .filter(index -> scanCounts[index] > 0)
+        .mapToObj(
+            index ->
+                new DepotTotal(
+                    index / DAY_COUNT,
+                    FIRST_DATE.plusDays(index % DAY_COUNT),
+                    scanCounts[index],
+                    billedCents[index]))
+        .collect(Collectors.toSet());
+  }
+
+  private StringBuilder appendTwoDigits(int value) {
+    return json.append((char) ('0' + value / 10)).append((char) ('0' + value % 10));
+  }
+
+  private static int drawZipf(SplittableRandom random, int maxValue) {
+    return Math.min(maxValue, (int) Math.pow(maxValue + 1, random.nextDouble()));
+  }
+}

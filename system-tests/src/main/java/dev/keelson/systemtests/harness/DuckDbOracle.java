@@ -1,0 +1,149 @@
+package dev.keelson.systemtests.harness;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.keelson.api.client.ApiJson;
+import dev.keelson.examples.galvor.GalvorJobs;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * Computes the outputs of the nightly job with DuckDB, and compares local Delta tables with them.
+ */
+public final class DuckDbOracle implements AutoCloseable {
+  private static final Pattern VIEW = Pattern.compile("(?s)CREATE VIEW (\\w+) AS(.*?);");
+
+  private final Connection connection;
+
+  /**
+   * Opens an in-memory database that spills to {@code temporaryDirectory} and downloads nothing.
+   */
+  public DuckDbOracle(Path temporaryDirectory) throws SQLException {
+    Properties properties = new Properties();
+    properties.putAll(
+        Map.of(
+            "autoinstall_known_extensions",
+            "false",
+            "preserve_insertion_order",
+            "false",
+            "temp_directory",
+            temporaryDirectory.toString()));
+    connection = DriverManager.getConnection("jdbc:duckdb:", properties);
+  }
+
+  /** Computes the four outputs from the Parquet tables in {@code inputDirectory}. */
+  public void runNightlyJob(Path inputDirectory) throws SQLException {
+    for (String table : List.of("scans", "shipments", "customers", "depots", "tariffs")) {
+      execute(
+          "CREATE VIEW %s AS FROM read_parquet(%s)"
+              .formatted(table, quotePath(inputDirectory.resolve(table).resolve("*.parquet"))));
+    }
+    String script =
+        GalvorJobs.readScript("nightly.sql")
+            .replaceAll("(?m)^--.*$", "")
+            .replace("TIMESTAMPDIFF(SECOND,", "date_sub('second',");
+    Matcher view = VIEW.matcher(script);
+    while (view.find()) {
+      // DuckDB would recompute a view for each of its consumers.
+      boolean isShared =
+          view.group(1).startsWith("out_")
+              || Pattern.compile("(FROM|JOIN) " + view.group(1) + "\\b")
+                      .matcher(script)
+                      .results()
+                      .count()
+                  > 1;
+      execute(
+          "CREATE %s %s AS %s"
+              .formatted(isShared ? "TABLE" : "VIEW", view.group(1), view.group(2)));
+    }
+  }
+
+  /**
+   * Returns, for each output of the nightly job that differs, its count of missing and extra rows.
+   */
+  public Map<String, Long> findDifferences(Path outputDirectory) throws IOException, SQLException {
+    Map<String, Long> differences = new TreeMap<>();
+    for (String table : GalvorJobs.NIGHTLY_OUTPUTS) {
+      Set<Path> files = listDeltaFiles(outputDirectory.resolve(table));
+      String actual =
+          files.isEmpty()
+              ? "FROM " + table + " LIMIT 0"
+              : files.stream()
+                  .map(DuckDbOracle::quotePath)
+                  .collect(Collectors.joining(", ", "FROM read_parquet([", "])"));
+      long rowCount =
+          (long)
+              queryNumber(
+                  "SELECT count(*) FROM (((FROM %1$s) EXCEPT ALL (%2$s)) UNION ALL ((%2$s) EXCEPT ALL (FROM %1$s)))"
+                      .formatted(table, actual));
+      if (rowCount > 0) {
+        differences.put(table, rowCount);
+      }
+    }
+    return differences;
+  }
+
+  /** Returns the only value of {@code query}. */
+  public double queryNumber(String query) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery(query)) {
+      rows.next();
+      return rows.getDouble(1);
+    }
+  }
+
+  /** Replays the table's log independently of Keelson's Delta reader. */
+  private static Set<Path> listDeltaFiles(Path tableDirectory) throws IOException {
+    Set<Path> files = new TreeSet<>();
+    for (int version = 0; ; version++) {
+      Path commitFile = tableDirectory.resolve("_delta_log/%020d.json".formatted(version));
+      if (version > 0 && !Files.exists(commitFile)) {
+        return files;
+      }
+      for (String line : Files.readAllLines(commitFile)) {
+        JsonNode action = ApiJson.decode(line.getBytes(UTF_8), JsonNode.class);
+        if (action.has("add")) {
+          files.add(resolveDataFile(tableDirectory, action.get("add")));
+        } else if (action.has("remove")) {
+          files.remove(resolveDataFile(tableDirectory, action.get("remove")));
+        }
+      }
+    }
+  }
+
+  private static Path resolveDataFile(Path tableDirectory, JsonNode action) {
+    return tableDirectory.resolve(URI.create(action.get("path").asText()).getPath());
+  }
+
+  private static String quotePath(Path path) {
+    return "'" + path.toString().replace("'", "''") + "'";
+  }
+
+  private void execute(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  @Override
+  public void close() throws SQLException {
+    connection.close();
+  }
+}

@@ -1,0 +1,163 @@
+package dev.keelson.systemtests.harness;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.keelson.api.client.KeelsonClient;
+import dev.keelson.cli.cluster.ClusterSettings;
+import dev.keelson.cli.cluster.LocalCluster;
+import dev.keelson.cli.cluster.NodeDefinition;
+import dev.keelson.cli.cluster.NodeProcess;
+import dev.keelson.examples.JobRunner;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+
+/** A local cluster of real processes into which a test or a benchmark injects faults. */
+public final class ProcessCluster implements FaultInjector, AutoCloseable {
+  private final ProxyNetwork network;
+  private final LocalCluster cluster;
+  private final KeelsonClient client;
+  private final Thread shutdownHook;
+  private final Set<String> silencedIds = ConcurrentHashMap.newKeySet();
+
+  /**
+   * Starts a cluster in {@code directory}. {@link #close} deletes the nodes' data and keeps their
+   * logs.
+   *
+   * @param environment variables for the nodes; scripts may read all of them
+   */
+  public ProcessCluster(
+      Path directory,
+      ClusterSettings settings,
+      ProxyNetwork.Scope proxyScope,
+      Map<String, String> environment)
+      throws IOException {
+    network = new ProxyNetwork(proxyScope);
+    cluster =
+        LocalCluster.start(
+            directory,
+            settings.withAllowedVariableNames(List.copyOf(environment.keySet())),
+            new LocalCluster.LaunchOptions(environment, true, network));
+    // A paused node cannot notice that this JVM has exited.
+    shutdownHook = new Thread(cluster::kill, "cluster-cleanup");
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+    client = cluster.createClient(Duration.ofMinutes(1));
+  }
+
+  public LocalCluster getLocalCluster() {
+    return cluster;
+  }
+
+  public KeelsonClient getClient() {
+    return client;
+  }
+
+  public JobRunner getRunner() {
+    return new JobRunner(client);
+  }
+
+  public ProxyNetwork getNetwork() {
+    return network;
+  }
+
+  public String getLeaderId() {
+    return client.getCluster().getLeaderId();
+  }
+
+  /** Sends SIGKILL to the nodes and keeps their data. */
+  public void killNodes(List<String> nodeIds) {
+    NodeProcess.killAll(nodeIds.stream().map(cluster::getProcess).toList());
+  }
+
+  /** Kills the node if it is running, and starts it with whatever data its directory holds. */
+  public void restartNode(String nodeId) throws IOException {
+    killNodes(List.of(nodeId));
+    silencedIds.remove(nodeId);
+    cluster.restartNode(nodeId);
+  }
+
+  /** Starts every node that is not running, and returns when all nodes are alive. */
+  public void restoreAllNodes() throws IOException {
+    for (NodeDefinition node : cluster.getDefinition().nodes()) {
+      if (silencedIds.contains(node.id())
+          || cluster.getProcess(node.id()).findProcess().isEmpty()) {
+        restartNode(node.id());
+      }
+    }
+    cluster.waitUntilAlive(cluster.getDefinition().nodes());
+  }
+
+  @Override
+  public synchronized void pauseNodes(List<String> nodeIds) throws IOException {
+    sendSignal("STOP", nodeIds);
+  }
+
+  @Override
+  public synchronized void resumeNodes(List<String> nodeIds) throws IOException {
+    sendSignal("CONT", nodeIds.stream().filter(nodeId -> !silencedIds.contains(nodeId)).toList());
+  }
+
+  @Override
+  public void isolateMaster(String nodeId) {
+    network.setBlocked(link -> isMasterLinkOf(link, nodeId), true);
+  }
+
+  @Override
+  public void reconnectMaster(String nodeId) {
+    network.setBlocked(link -> isMasterLinkOf(link, nodeId), false);
+  }
+
+  @Override
+  public void destroyNodes(List<String> nodeIds) throws IOException {
+    killNodes(nodeIds);
+    deleteNodeData(nodeIds);
+  }
+
+  @Override
+  public void silenceNodes(List<String> nodeIds) throws IOException {
+    silencedIds.addAll(nodeIds);
+    pauseNodes(nodeIds);
+    deleteNodeData(nodeIds);
+  }
+
+  private boolean isMasterLinkOf(ProxyNetwork.Link link, String nodeId) {
+    return (link.sourceId().equals(nodeId) || link.targetId().equals(nodeId))
+        && !link.sourceId().equals(ProxyNetwork.ANY_WORKER)
+        && cluster.getNode(link.sourceId()).hasMasterRole();
+  }
+
+  private void deleteNodeData(List<String> nodeIds) throws IOException {
+    for (String nodeId : nodeIds) {
+      Path directory = cluster.getProcess(nodeId).getDataDirectory();
+      if (Files.exists(directory)) {
+        MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
+    }
+  }
+
+  private void sendSignal(String signal, List<String> nodeIds) throws IOException {
+    String pids =
+        nodeIds.stream()
+            .flatMap(nodeId -> cluster.getProcess(nodeId).findProcess().stream())
+            .map(process -> Long.toString(process.pid()))
+            .collect(Collectors.joining(" "));
+    if (!pids.isEmpty()) {
+      // A node may be killed at the same time, so the exit status is ignored.
+      new ProcessBuilder("sh", "-c", "kill -s " + signal + " " + pids).start().onExit().join();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    client.close();
+    destroyNodes(cluster.getDefinition().nodes().stream().map(NodeDefinition::id).toList());
+    Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    network.close();
+  }
+}

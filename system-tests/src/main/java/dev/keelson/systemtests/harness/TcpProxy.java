@@ -1,0 +1,112 @@
+package dev.keelson.systemtests.harness;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Forwards loopback TCP connections to one port. While it is blocked it forwards nothing, not even
+ * the end of a connection, as when a network drops packets that TCP later retransmits.
+ */
+public final class TcpProxy implements AutoCloseable {
+  private static final int BUFFER_BYTES = 16 << 10;
+
+  private final ServerSocket serverSocket;
+  private final int targetPort;
+  private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+  private boolean isBlocked;
+
+  public TcpProxy(int targetPort) {
+    this.targetPort = targetPort;
+    try {
+      serverSocket = new ServerSocket(0, 1024, InetAddress.getLoopbackAddress());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    Thread.startVirtualThread(this::acceptConnections);
+  }
+
+  public int getPort() {
+    return serverSocket.getLocalPort();
+  }
+
+  public synchronized void setBlocked(boolean blocked) {
+    isBlocked = blocked;
+    notifyAll();
+  }
+
+  private synchronized void waitUntilUnblocked() throws InterruptedException {
+    while (isBlocked) {
+      wait();
+    }
+  }
+
+  private void acceptConnections() {
+    try {
+      while (true) {
+        Socket client = serverSocket.accept();
+        Thread.startVirtualThread(() -> serveConnection(client));
+      }
+    } catch (IOException e) {
+      // close() closed serverSocket.
+    }
+  }
+
+  private void serveConnection(Socket client) {
+    Socket target = new Socket();
+    sockets.addAll(List.of(client, target));
+    try {
+      waitUntilUnblocked();
+      target.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), targetPort));
+      Thread.startVirtualThread(() -> forwardBytes(target, client));
+      forwardBytes(client, target);
+    } catch (IOException | InterruptedException e) {
+      closeSockets(List.of(client, target));
+    }
+  }
+
+  private void forwardBytes(Socket source, Socket destination) {
+    byte[] buffer = new byte[BUFFER_BYTES];
+    try {
+      try {
+        destination.setTcpNoDelay(true);
+        for (int length = source.getInputStream().read(buffer);
+            length >= 0;
+            length = source.getInputStream().read(buffer)) {
+          waitUntilUnblocked();
+          destination.getOutputStream().write(buffer, 0, length);
+        }
+      } finally {
+        waitUntilUnblocked();
+      }
+    } catch (IOException | InterruptedException e) {
+      // One side closed the connection; the other side is closed below.
+    }
+    closeSockets(List.of(source, destination));
+  }
+
+  private void closeSockets(Collection<Socket> closing) {
+    for (Socket socket : closing) {
+      sockets.remove(socket);
+      try {
+        socket.close();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    serverSocket.close();
+    closeSockets(List.copyOf(sockets));
+    setBlocked(false);
+  }
+}
