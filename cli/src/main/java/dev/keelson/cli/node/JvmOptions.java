@@ -20,6 +20,9 @@ public final class JvmOptions {
   /** Below this size a worker gives up the optimizing compiler and its memory. */
   private static final long SMALL_WORKER_MEBIBYTES = 320;
 
+  /** Network buffers reserve more direct memory than they touch. */
+  private static final long MIN_DIRECT_LIMIT_MEBIBYTES = 48;
+
   private static final List<String> COMMON_OPTIONS =
       List.of(
           "--add-modules=jdk.incubator.vector",
@@ -97,7 +100,8 @@ public final class JvmOptions {
     long heapMebibytes = (totalMebibytes - directMebibytes - runtimeMebibytes) * 95 / 100;
     List<String> options = new ArrayList<>(COMMON_OPTIONS);
     options.add("-Xmx" + heapMebibytes + "m");
-    options.add("-XX:MaxDirectMemorySize=" + directMebibytes + "m");
+    options.add(
+        "-XX:MaxDirectMemorySize=" + Math.max(MIN_DIRECT_LIMIT_MEBIBYTES, directMebibytes) + "m");
     return options;
   }
 

@@ -1,0 +1,37 @@
+package dev.keelson.cli.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class ShellScriptTest {
+  @Test
+  void ignoresSemicolonsInQuotesAndComments() {
+    assertThat(ShellScript.isComplete("SELECT 'a;")).isFalse();
+    assertThat(ShellScript.isComplete("SELECT 1 -- done;")).isFalse();
+    assertThat(ShellScript.isComplete("SELECT 1; /* done */")).isTrue();
+    assertThat(ShellScript.splitStatements("SELECT 'it''s;';; SELECT \"a;b\";"))
+        .containsExactly("SELECT 'it''s;';", " SELECT \"a;b\";");
+  }
+
+  @Test
+  void repeatsDefinitionsButNeverWrites() {
+    ShellScript script = new ShellScript();
+    script.recordStatement("CREATE VIEW v AS SELECT 1;");
+    script.recordStatement("CREATE TABLE t WITH ('path' = ') AS ') AS SELECT ABS(x) AS y FROM v;");
+    script.recordStatement("INSERT INTO t SELECT 2;");
+
+    assertThat(script.buildScript("SELECT 3;").lines())
+        .containsExactly(
+            "CREATE VIEW v AS SELECT 1;", "CREATE TABLE t WITH ('path' = ') AS ');", "SELECT 3;");
+  }
+
+  @Test
+  void countsErrorLinesFromLastStatement() {
+    ShellScript script = new ShellScript();
+    script.recordStatement("CREATE VIEW v AS\nSELECT 1;");
+
+    assertThat(script.adjustPositions("line 3, column 8: no such column"))
+        .isEqualTo("line 1, column 8: no such column");
+  }
+}

@@ -1,0 +1,72 @@
+package dev.keelson.systemtests;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.ObjectInputStream;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ModuleOrderTest {
+  private static final List<String> MODULES =
+      List.of(
+          "columnar",
+          "storage",
+          "protocol",
+          "api",
+          "execution",
+          "connectors",
+          "planner",
+          "worker",
+          "master",
+          "cli",
+          "examples",
+          "systemtests");
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("dev.keelson");
+
+  @Test
+  void modulesDependOnlyOnEarlierModules() {
+    for (int index = 0; index < MODULES.size() - 1; index++) {
+      String[] laterPackages =
+          MODULES.subList(index + 1, MODULES.size()).stream()
+              .map(ModuleOrderTest::getPackagePattern)
+              .toArray(String[]::new);
+      noClasses()
+          .that()
+          .resideInAPackage(getPackagePattern(MODULES.get(index)))
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(laterPackages)
+          .check(CLASSES);
+    }
+  }
+
+  @Test
+  void masterDoesNotDependOnWorker() {
+    noClasses()
+        .that()
+        .resideInAPackage(getPackagePattern("master"))
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage(getPackagePattern("worker"))
+        .check(CLASSES);
+  }
+
+  @Test
+  void noClassUsesJavaDeserialization() {
+    noClasses()
+        .should()
+        .dependOnClassesThat()
+        .areAssignableTo(ObjectInputStream.class)
+        .check(CLASSES);
+  }
+
+  private static String getPackagePattern(String module) {
+    return "dev.keelson." + module + "..";
+  }
+}
