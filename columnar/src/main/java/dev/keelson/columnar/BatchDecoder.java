@@ -43,13 +43,19 @@ public final class BatchDecoder {
    */
   public void readBlocks(ByteReader input, BatchConsumer consumer) {
     while (input.hasRemaining()) {
-      ByteReader payload = readPayload(input);
-      int rowCount = payload.readCount(BatchCodec.MAX_BLOCK_ROW_COUNT);
-      if (getRowCount() + rowCount > RowBatch.TARGET_ROW_COUNT) {
-        flush(consumer);
-      }
-      readColumns(payload, rowCount);
+      readBlock(input, consumer);
     }
+  }
+
+  /** Like {@link #readBlocks}, but reads one block, and returns its row count. */
+  public int readBlock(ByteReader input, BatchConsumer consumer) {
+    ByteReader payload = readPayload(input);
+    int rowCount = payload.readCount(BatchCodec.MAX_BLOCK_ROW_COUNT);
+    if (getRowCount() + rowCount > RowBatch.TARGET_ROW_COUNT) {
+      flush(consumer);
+    }
+    readColumns(payload, rowCount);
+    return rowCount;
   }
 
   /** Passes the pending rows, if there are any, to {@code consumer}. */

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The {@link OperatorContext} of one task attempt. Only the task's thread calls it, except for
@@ -25,6 +26,7 @@ public final class TaskContext implements OperatorContext, AutoCloseable {
   private final Path spillDirectory;
   private final Set<LocalSpillFile> openSpillFiles = new HashSet<>();
   private long deletedSpillBytes;
+  private final AtomicLong progressCount = new AtomicLong();
   private volatile boolean isCancelled;
 
   /**
@@ -85,6 +87,7 @@ public final class TaskContext implements OperatorContext, AutoCloseable {
 
   @Override
   public void checkCancellation() {
+    progressCount.setOpaque(progressCount.getPlain() + 1);
     if (isCancelled) {
       throw new KeelsonException(ErrorCode.CANCELLED, "The task was cancelled");
     }
@@ -93,6 +96,11 @@ public final class TaskContext implements OperatorContext, AutoCloseable {
   /** Makes the task's next {@link #checkCancellation} throw. Any thread may call it. */
   public void cancel() {
     isCancelled = true;
+  }
+
+  /** Returns the number of {@link #checkCancellation} calls. Any thread may call it. */
+  public long getProgressCount() {
+    return progressCount.getOpaque();
   }
 
   public long getSpilledBytes() {

@@ -12,6 +12,7 @@ import dev.keelson.protocol.transport.NodeAddress;
 import dev.keelson.protocol.transport.Transport;
 import dev.keelson.protocol.transport.TransportServer;
 import dev.keelson.storage.ObjectStores;
+import dev.keelson.worker.batch.BatchRuntime;
 import dev.keelson.worker.control.LeaderSession;
 import dev.keelson.worker.control.WorkerStateFile;
 import dev.keelson.worker.runtime.EventLoop;
@@ -26,6 +27,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +40,7 @@ public final class WorkerNode implements AutoCloseable {
   private final WorkerServices services;
   private final LeaderSession session;
   private final StreamRuntime streamRuntime;
+  private final BatchRuntime batchRuntime;
   private final WorkerDescriptor descriptor;
 
   private WorkerNode(WorkerConfiguration configuration, Deque<AutoCloseable> resources)
@@ -64,6 +67,15 @@ public final class WorkerNode implements AutoCloseable {
                 report ->
                     session.sendMessage(
                         WorkerMessage.newBuilder().setStreamReport(report).build())));
+    batchRuntime =
+        addResource(
+            new BatchRuntime(
+                services,
+                configuration.slotCount(),
+                configuration.getFetchMemoryBytes(),
+                report ->
+                    session.sendMessage(
+                        WorkerMessage.newBuilder().setBatchReport(report).build())));
     addResource(services.eventLoop());
     addResource(session);
     TransportServer server =
@@ -72,7 +84,11 @@ public final class WorkerNode implements AutoCloseable {
                 .dataTransport()
                 .listen(
                     configuration.dataBindAddress(),
-                    Map.of(ConnectionKind.STREAM, streamRuntime.getConnectionAcceptor())));
+                    Map.of(
+                        ConnectionKind.SHUFFLE,
+                        batchRuntime.getShuffleAcceptor(),
+                        ConnectionKind.STREAM,
+                        streamRuntime.getConnectionAcceptor())));
     descriptor = createDescriptor(configuration, server.getPort());
     session.startSession(new ControlHandler());
   }
@@ -169,6 +185,7 @@ public final class WorkerNode implements AutoCloseable {
       services.workers().clearIndexes();
       return Registration.newBuilder()
           .setWorker(descriptor)
+          .setBatchState(batchRuntime.createState())
           .addAllStreamState(streamRuntime.getState())
           .setKnownWorkerCount(services.workers().listAliveWorkers().size())
           .build();
@@ -178,16 +195,18 @@ public final class WorkerNode implements AutoCloseable {
     public void handleMessage(MasterMessage message) {
       switch (message.getKindCase()) {
         case DIRECTORY_UPDATE -> services.workers().applyUpdate(message.getDirectoryUpdate());
+        case BATCH_COMMAND -> batchRuntime.handleCommand(message.getBatchCommand());
         case STREAM_COMMAND -> streamRuntime.handleCommand(message.getStreamCommand());
         case JOB_RETENTION ->
-            message.getJobRetention().getEndedJobIdsList().forEach(this::removeJob);
+            removeJobs(Set.copyOf(message.getJobRetention().getEndedJobIdsList()));
         default -> logger.debug("Ignoring a message of kind {}", message.getKindCase());
       }
     }
 
-    private void removeJob(String jobId) {
-      streamRuntime.removeJob(jobId);
-      services.classLoaders().removeJob(jobId);
+    private void removeJobs(Set<String> jobIds) {
+      batchRuntime.removeJobs(jobIds);
+      jobIds.forEach(streamRuntime::removeJob);
+      jobIds.forEach(services.classLoaders()::removeJob);
     }
   }
 }

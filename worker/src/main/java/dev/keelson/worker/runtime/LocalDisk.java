@@ -9,8 +9,10 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,9 +20,6 @@ import org.slf4j.LoggerFactory;
 /** File operations in the worker's directory. */
 public final class LocalDisk {
   private static final Logger logger = LoggerFactory.getLogger(LocalDisk.class);
-
-  /** The JDK copies a heap buffer through a cached direct buffer of the size of each call. */
-  private static final int MAX_TRANSFER_BYTES = 256 << 10;
 
   private LocalDisk() {}
 
@@ -30,12 +29,22 @@ public final class LocalDisk {
         ErrorCode.LOCAL_DISK_FAILURE, "Cannot %s %s: %s".formatted(operation, path, cause), cause);
   }
 
-  /** Appends {@code bytes[offset..offset + length)} at the channel's position. */
-  public static void writeFully(FileChannel channel, byte[] bytes, int offset, int length)
-      throws IOException {
-    for (int position = offset; position < offset + length; ) {
-      int count = Math.min(MAX_TRANSFER_BYTES, offset + length - position);
-      position += channel.write(ByteBuffer.wrap(bytes, position, count));
+  /** Opens {@code path} for writing, and creates its directory again if that was deleted. */
+  public static FileChannel openFile(Path path, OpenOption... options) throws IOException {
+    try {
+      return FileChannel.open(path, options);
+    } catch (NoSuchFileException e) {
+      Files.createDirectories(Objects.requireNonNull(path.getParent()));
+      return FileChannel.open(path, options);
+    }
+  }
+
+  /** Deletes a file if it exists. A failure is logged, since it only wastes space. */
+  public static void deleteFile(Path path) {
+    try {
+      Files.deleteIfExists(path);
+    } catch (IOException e) {
+      logger.warn("Cannot delete {}: {}", path, e.toString());
     }
   }
 

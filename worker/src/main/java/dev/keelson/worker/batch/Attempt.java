@@ -1,0 +1,82 @@
+package dev.keelson.worker.batch;
+
+import dev.keelson.protocol.control.Assignment;
+import dev.keelson.protocol.control.AttemptId;
+import dev.keelson.protocol.control.AttemptStatus;
+import dev.keelson.worker.shuffle.ExchangeInput;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** An unfinished assignment: queued, fetching, ready or running. Belongs to the event loop. */
+final class Attempt {
+  final Assignment assignment;
+
+  /** Null for a copy. */
+  final @Nullable StageRuntime stage;
+
+  /** The ids of the workers to ask first, by input node. A REPLICATE has only node 0. */
+  final Map<Integer, List<String>> hintedSources = new HashMap<>();
+
+  final Map<Integer, ExchangeInput> ownedInputs = new HashMap<>();
+  final Map<Integer, ExchangeInput> broadcastInputs = new HashMap<>();
+  boolean hasOpenedInputs;
+
+  /** The bytes to fetch from other workers: 0 if there are none, and -1 if unknown. */
+  long estimatedRemoteBytes;
+
+  /** How often this attempt has been run. It is run again after finding its input invalid. */
+  int runCount;
+
+  TaskThreads.@Nullable Run run;
+  AttemptStatus reportedStatus;
+
+  Attempt(Assignment assignment, @Nullable StageRuntime stage) {
+    this.assignment = assignment;
+    this.stage = stage;
+    this.reportedStatus = createActiveStatus();
+  }
+
+  AttemptId getId() {
+    return assignment.getAttempt();
+  }
+
+  AttemptStatus createActiveStatus() {
+    return AttemptStatus.newBuilder().setAttempt(getId()).setKind(assignment.getKind()).build();
+  }
+
+  Map<Integer, ExchangeInput> getInputs() {
+    Map<Integer, ExchangeInput> inputs = new HashMap<>(ownedInputs);
+    inputs.putAll(broadcastInputs);
+    return inputs;
+  }
+
+  @Nullable ExchangeInput findInput(ExchangeInput.State state) {
+    for (Map<Integer, ExchangeInput> inputs : List.of(ownedInputs, broadcastInputs)) {
+      for (ExchangeInput input : inputs.values()) {
+        if (input.getState() == state) {
+          return input;
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether the attempt waits only for a slot. */
+  boolean isReady() {
+    return hasOpenedInputs
+        && run == null
+        && areComplete(ownedInputs)
+        && areComplete(broadcastInputs);
+  }
+
+  private static boolean areComplete(Map<Integer, ExchangeInput> inputs) {
+    for (ExchangeInput input : inputs.values()) {
+      if (input.getState() != ExchangeInput.State.COMPLETE) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,100 @@
+package dev.keelson.worker.batch;
+
+import dev.keelson.protocol.control.AttemptFailure;
+import dev.keelson.protocol.control.AttemptId;
+import dev.keelson.protocol.control.AttemptResult;
+import dev.keelson.protocol.control.AttemptStatus;
+import dev.keelson.protocol.control.BatchReport;
+import dev.keelson.protocol.control.PartitionHistogram;
+import dev.keelson.protocol.plan.Failure;
+import dev.keelson.worker.runtime.WorkerDirectory;
+import dev.keelson.worker.shuffle.ExchangeInput;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Collects what the leader must learn, and sends it as one report. Belongs to the event loop. */
+final class BatchReporter {
+  private final WorkerDirectory workers;
+  private final Consumer<BatchReport> sender;
+  private final BatchReport.Builder pendingReport = BatchReport.newBuilder();
+
+  // A new leader needs these even after the task's exchanges are deleted.
+  private final Map<AttemptId, AttemptResult> sinkResults = new HashMap<>();
+
+  BatchReporter(WorkerDirectory workers, Consumer<BatchReport> sender) {
+    this.workers = workers;
+    this.sender = sender;
+  }
+
+  void reportResult(AttemptResult result) {
+    pendingReport.addResults(result);
+    retainSinkResult(result);
+  }
+
+  void retainSinkResult(AttemptResult result) {
+    if (result.getSinkOutputsCount() + result.getResultOutputsCount() > 0) {
+      sinkResults.put(result.getAttempt(), result.toBuilder().clearExchanges().build());
+    }
+  }
+
+  void reportFailure(AttemptId attempt, Failure failure) {
+    pendingReport.addFailures(AttemptFailure.newBuilder().setAttempt(attempt).setFailure(failure));
+  }
+
+  void reportLostOutput(AttemptId attempt) {
+    pendingReport.addLostOutputs(attempt);
+  }
+
+  void reportHistograms(List<PartitionHistogram> histograms) {
+    pendingReport.addAllHistograms(histograms);
+  }
+
+  /** Reports the status of {@code attempt} if it differs from the last one reported. */
+  void updateStatus(Attempt attempt) {
+    ExchangeInput input = attempt.findInput(ExchangeInput.State.BLOCKED);
+    if (input == null && attempt.reportedStatus.getState() == AttemptStatus.State.ACTIVE) {
+      return;
+    }
+    AttemptStatus.Builder status = attempt.createActiveStatus().toBuilder();
+    if (input != null) {
+      status
+          .setState(AttemptStatus.State.BLOCKED)
+          .setMissingStage(input.getStage())
+          .addAllMissingMapIndexes(input.getFirstMissingMaps())
+          .addAllUnreachableWorkerIndexes(workers.getIndexes(input.getUnreachableSources()));
+    }
+    if (!status.build().equals(attempt.reportedStatus)) {
+      attempt.reportedStatus = status.build();
+      pendingReport.addStatuses(attempt.reportedStatus);
+    }
+  }
+
+  void sendReport() {
+    BatchReport report = pendingReport.build();
+    if (report.getSerializedSize() > 0) {
+      pendingReport.clear();
+      sender.accept(report);
+    }
+  }
+
+  /** Returns the complete state, which replaces the pending report. */
+  BatchReport createState(Collection<Attempt> attempts, List<AttemptResult> storedOutputs) {
+    pendingReport.clear();
+    BatchReport.Builder state = BatchReport.newBuilder();
+    for (Attempt attempt : attempts) {
+      // BLOCKED names workers by index, so it is reported once the new directory has arrived.
+      attempt.reportedStatus = attempt.createActiveStatus();
+      state.addStatuses(attempt.reportedStatus);
+    }
+    Map<AttemptId, AttemptResult> results = new HashMap<>(sinkResults);
+    storedOutputs.forEach(result -> results.put(result.getAttempt(), result));
+    return state.addAllResults(results.values()).build();
+  }
+
+  void removeJobs(Collection<String> jobIds) {
+    sinkResults.keySet().removeIf(id -> jobIds.contains(id.getStage().getJobId()));
+  }
+}

@@ -1,0 +1,361 @@
+package dev.keelson.worker.batch;
+
+import dev.keelson.columnar.Durations;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.protocol.FailureCodec;
+import dev.keelson.protocol.control.Assignment;
+import dev.keelson.protocol.control.AttemptId;
+import dev.keelson.protocol.control.BatchCommand;
+import dev.keelson.protocol.control.BatchReport;
+import dev.keelson.protocol.control.OutputSources;
+import dev.keelson.protocol.control.SliceHint;
+import dev.keelson.protocol.control.StageDefinition;
+import dev.keelson.protocol.control.StageKey;
+import dev.keelson.protocol.plan.Failure;
+import dev.keelson.protocol.transport.ConnectionAcceptor;
+import dev.keelson.worker.runtime.EventLoop;
+import dev.keelson.worker.runtime.WorkerServices;
+import dev.keelson.worker.shuffle.BroadcastCache;
+import dev.keelson.worker.shuffle.ExchangeInput;
+import dev.keelson.worker.shuffle.OutputCopier;
+import dev.keelson.worker.shuffle.OutputStore;
+import dev.keelson.worker.shuffle.ShuffleFetcher;
+import dev.keelson.worker.shuffle.ShuffleServer;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries out the leader's batch commands: it queues attempts, has their inputs fetched, runs them
+ * by priority and reports the outcomes. Belongs to the event loop.
+ */
+public final class BatchRuntime implements AutoCloseable {
+  static final String TIMEOUT_OPTION = "batch.task.timeout";
+
+  private static final Logger logger = LoggerFactory.getLogger(BatchRuntime.class);
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration COPY_TIMEOUT = Duration.ofHours(1);
+  private static final int MAX_RUN_COUNT = 5;
+
+  private final WorkerServices services;
+  private final EventLoop deletionLoop = new EventLoop("worker-deletion");
+  private final OutputStore outputs;
+  private final OutputCopier copier;
+  private final ShuffleFetcher fetcher;
+  private final BroadcastCache broadcasts;
+  private final ShuffleServer server;
+  private final InputPrefetcher prefetcher;
+  private final TaskThreads threads;
+  private final SlotPool slots;
+  private final BatchReporter reporter;
+  private final Map<StageKey, StageRuntime> stages = new HashMap<>();
+  private final Map<AttemptId, Attempt> attempts = new LinkedHashMap<>();
+  private boolean isDispatchScheduled;
+
+  /**
+   * Recovers the outputs in the worker's directory. {@code reportSender} runs on the event loop.
+   */
+  public BatchRuntime(
+      WorkerServices services,
+      int slotCount,
+      long fetchMemoryBytes,
+      Consumer<BatchReport> reportSender)
+      throws IOException {
+    this.services = services;
+    reporter = new BatchReporter(services.workers(), reportSender);
+    outputs =
+        new OutputStore(
+            services.directory().resolve("shuffle"),
+            services.incarnation(),
+            deletionLoop,
+            attempt -> services.eventLoop().execute(() -> handleLostOutput(attempt)));
+    outputs.listResults().forEach(reporter::retainSinkResult);
+    copier = new OutputCopier(outputs, services.connectorContext());
+    fetcher = new ShuffleFetcher(services, outputs, fetchMemoryBytes, this::scheduleDispatch);
+    broadcasts = new BroadcastCache(services, fetcher);
+    server = new ShuffleServer(outputs, broadcasts);
+    prefetcher = new InputPrefetcher(fetcher, broadcasts, slotCount);
+    threads = new TaskThreads(services.eventLoop());
+    slots = new SlotPool(slotCount);
+  }
+
+  public ConnectionAcceptor getShuffleAcceptor() {
+    return server;
+  }
+
+  /** Returns the complete state, for a registration. */
+  public BatchReport createState() {
+    return reporter.createState(attempts.values(), outputs.listResults());
+  }
+
+  public void handleCommand(BatchCommand command) {
+    for (StageDefinition definition : command.getStagesList()) {
+      stages.computeIfAbsent(
+          definition.getStage(), _ -> new StageRuntime(definition, services.memoryManager()));
+    }
+    for (OutputSources sources : command.getSourcesList()) {
+      fetcher.setSources(
+          sources.getStage(), services.workers().resolveIndexes(sources.getWorkerIndexesList()));
+    }
+    command.getCancellationsList().forEach(this::cancelAttempt);
+    command.getApprovalsList().forEach(outputs::approveOutput);
+    command.getRejectionsList().forEach(outputs::deleteOutput);
+    if (command.getReleasesCount() > 0) {
+      deleteStageData(Set.copyOf(command.getReleasesList())::contains);
+    }
+    command.getAssignmentsList().forEach(this::addAttempt);
+    command.getCompletionsList().stream()
+        .map(stages::get)
+        .filter(Objects::nonNull)
+        .forEach(StageRuntime::markFinished);
+    dispatchAttempts();
+  }
+
+  /** Stops the tasks of ended jobs and deletes all their local data. */
+  public void removeJobs(Set<String> jobIds) {
+    Predicate<StageKey> hasEnded = stage -> jobIds.contains(stage.getJobId());
+    attempts.keySet().stream()
+        .filter(id -> hasEnded.test(id.getStage()))
+        .toList()
+        .forEach(this::cancelAttempt);
+    deleteStageData(hasEnded);
+    stages.keySet().removeIf(hasEnded);
+    fetcher.removeSources(hasEnded);
+    reporter.removeJobs(jobIds);
+    dispatchAttempts();
+  }
+
+  private void deleteStageData(Predicate<StageKey> condition) {
+    outputs.deleteStages(condition);
+    broadcasts.removeStages(condition);
+    stages.forEach(
+        (key, stage) -> {
+          if (condition.test(key)) {
+            stage.markFinished();
+          }
+        });
+  }
+
+  private void handleLostOutput(AttemptId attempt) {
+    reporter.reportLostOutput(attempt);
+    scheduleDispatch();
+  }
+
+  private void addAttempt(Assignment assignment) {
+    AttemptId id = assignment.getAttempt();
+    boolean isTask = assignment.getKind() == Assignment.Kind.COMPUTE;
+    try {
+      Attempt attempt =
+          new Attempt(
+              assignment,
+              isTask
+                  ? Objects.requireNonNull(stages.get(id.getStage()), "The stage is not defined")
+                  : null);
+      for (SliceHint hint : assignment.getSliceHintsList()) {
+        attempt.hintedSources.put(
+            hint.getNodeIndex(), services.workers().resolveIndexes(hint.getWorkerIndexesList()));
+      }
+      if (!isTask) {
+        attempt.hintedSources.put(
+            0, services.workers().resolveIndexes(assignment.getSourceWorkerIndexesList()));
+      }
+      prefetcher.estimateInputs(attempt);
+      attempts.putIfAbsent(id, attempt);
+    } catch (RuntimeException e) {
+      reporter.reportFailure(id, FailureCodec.encodeFailure(e));
+    }
+  }
+
+  private void cancelAttempt(AttemptId id) {
+    Attempt attempt = attempts.get(id);
+    if (attempt != null) {
+      if (attempt.run != null) {
+        attempt.run.cancelRun();
+      }
+      removeAttempt(attempt);
+    }
+  }
+
+  private void removeAttempt(Attempt attempt) {
+    attempts.remove(attempt.getId());
+    prefetcher.closeInputs(attempt);
+    StageRuntime stage = attempt.stage;
+    if (stage != null && attempts.values().stream().noneMatch(other -> stage.equals(other.stage))) {
+      reporter.reportHistograms(stage.takeHistograms());
+    }
+  }
+
+  private void failAttempt(Attempt attempt, Failure failure) {
+    logger.warn(
+        "Task {} of stage {} of job {} failed with {}: {}",
+        attempt.getId().getTaskIndex(),
+        attempt.getId().getStage().getStageId(),
+        attempt.getId().getStage().getJobId(),
+        failure.getCode(),
+        failure.getMessage());
+    reporter.reportFailure(attempt.getId(), failure);
+    removeAttempt(attempt);
+  }
+
+  private void scheduleDispatch() {
+    if (!isDispatchScheduled) {
+      isDispatchScheduled = true;
+      services
+          .eventLoop()
+          .execute(
+              () -> {
+                isDispatchScheduled = false;
+                dispatchAttempts();
+              });
+    }
+  }
+
+  /** Starts every fetch and run that can start, and sends what there is to report. */
+  private void dispatchAttempts() {
+    List.copyOf(attempts.values()).forEach(this::checkInputs);
+    List<Attempt> queue = new ArrayList<>(attempts.values());
+    queue.sort(Comparator.comparingInt(attempt -> attempt.assignment.getPriority()));
+    startRuns(queue);
+    prefetcher.startFetching(queue);
+    startRuns(queue);
+    queue.forEach(reporter::updateStatus);
+    reporter.sendReport();
+  }
+
+  private void checkInputs(Attempt attempt) {
+    if (attempt.run != null || !attempt.hasOpenedInputs) {
+      return;
+    }
+    ExchangeInput failedInput = attempt.findInput(ExchangeInput.State.FAILED);
+    if (failedInput != null) {
+      fetcher.closeInput(failedInput);
+      failAttempt(
+          attempt, FailureCodec.encodeFailure(Objects.requireNonNull(failedInput.getFailure())));
+    } else if (attempt.findInput(ExchangeInput.State.CLOSED) != null) {
+      prefetcher.openBroadcasts(attempt);
+    } else if (attempt.stage == null && attempt.findInput(ExchangeInput.State.BLOCKED) != null) {
+      failAttempt(
+          attempt,
+          FailureCodec.createFailure(
+              ErrorCode.SERVICE_UNAVAILABLE,
+              "None of the workers %s provides the output"
+                  .formatted(attempt.hintedSources.get(0))));
+    }
+  }
+
+  private void startRuns(List<Attempt> queue) {
+    boolean awaitsIsolation = false;
+    for (Attempt attempt : queue) {
+      if (!attempt.isReady() || (awaitsIsolation && attempt.stage != null)) {
+        continue;
+      }
+      if (slots.canStart(attempt.assignment)) {
+        startRun(attempt);
+      } else {
+        awaitsIsolation |= attempt.assignment.getIsIsolated();
+      }
+    }
+  }
+
+  private void startRun(Attempt attempt) {
+    slots.acquireSlot(attempt.assignment);
+    StageRuntime stage = attempt.stage;
+    AttemptBody body = stage == null ? createCopyBody(attempt) : createTaskBody(attempt, stage);
+    attempt.runCount++;
+    attempt.run =
+        threads.startRun(
+            body,
+            stage == null ? COPY_TIMEOUT : getTimeout(stage),
+            outcome -> finishRun(attempt, outcome),
+            this::discardOutcome);
+  }
+
+  private AttemptBody createTaskBody(Attempt attempt, StageRuntime stage) {
+    stage.lastInputBytes =
+        attempt.ownedInputs.values().stream().mapToLong(ExchangeInput::getByteCount).sum();
+    return new TaskExecution(
+        services,
+        outputs,
+        stage.getDefinition(),
+        stage.acquireSharedBuilds(),
+        attempt.assignment,
+        attempt.getInputs(),
+        attempt.runCount);
+  }
+
+  private AttemptBody createCopyBody(Attempt attempt) {
+    Assignment assignment = attempt.assignment;
+    ExchangeInput input = attempt.ownedInputs.get(0);
+    if (input != null) {
+      return () -> AttemptOutcome.Succeeded.ofCopy(copier.storeReplica(assignment, input));
+    }
+    if (assignment.getKind() == Assignment.Kind.UPLOAD) {
+      return () -> new AttemptOutcome.Succeeded(copier.uploadOutput(assignment), null, Map.of());
+    }
+    return () -> AttemptOutcome.Succeeded.ofCopy(copier.downloadOutput(assignment));
+  }
+
+  private static Duration getTimeout(StageRuntime stage) {
+    String option = stage.getDefinition().getSettings().getOptionsOrDefault(TIMEOUT_OPTION, "");
+    return Durations.parseDuration(option).orElse(DEFAULT_TIMEOUT);
+  }
+
+  private void finishRun(Attempt attempt, AttemptOutcome outcome) {
+    attempt.run = null;
+    slots.releaseSlot(attempt.assignment);
+    if (attempt.stage != null) {
+      attempt.stage.releaseSharedBuilds();
+    }
+    if (!attempt.equals(attempts.get(attempt.getId()))) {
+      discardOutcome(outcome);
+    } else if (outcome instanceof AttemptOutcome.Succeeded success) {
+      recordSuccess(attempt, success);
+    } else if (outcome instanceof AttemptOutcome.Failed(Failure failure, boolean hasInvalidInput)) {
+      if (hasInvalidInput && attempt.runCount < MAX_RUN_COUNT && !attempt.getInputs().isEmpty()) {
+        logger.warn("Fetching the input of a task again: {}", failure.getMessage());
+        prefetcher.refetchInputs(attempt);
+      } else {
+        failAttempt(attempt, failure);
+      }
+    }
+    dispatchAttempts();
+  }
+
+  private void recordSuccess(Attempt attempt, AttemptOutcome.Succeeded success) {
+    if (success.output() != null) {
+      outputs.addOutput(success.output());
+    }
+    if (attempt.stage != null) {
+      attempt.stage.addHistograms(success.histograms());
+    }
+    reporter.reportResult(success.result());
+    removeAttempt(attempt);
+  }
+
+  private void discardOutcome(AttemptOutcome outcome) {
+    if (outcome instanceof AttemptOutcome.Succeeded success && success.output() != null) {
+      outputs.discardOutput(success.output());
+    }
+  }
+
+  /** Stops the tasks. The event loop must be closed already. */
+  @Override
+  public void close() {
+    threads.close();
+    attempts.values().forEach(prefetcher::closeInputs);
+    broadcasts.removeStages(_ -> true);
+    deletionLoop.close();
+    outputs.close();
+  }
+}

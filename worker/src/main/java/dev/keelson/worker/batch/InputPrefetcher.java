@@ -1,0 +1,169 @@
+package dev.keelson.worker.batch;
+
+import dev.keelson.protocol.control.Assignment;
+import dev.keelson.protocol.shuffle.SliceRead;
+import dev.keelson.worker.shuffle.BroadcastCache;
+import dev.keelson.worker.shuffle.ExchangeInput;
+import dev.keelson.worker.shuffle.OutputCopier;
+import dev.keelson.worker.shuffle.ShuffleFetcher;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Decides when queued attempts start to fetch. They start in waves, because one wave costs one
+ * request per source however many attempts it has, and as far ahead as memory allows.
+ */
+final class InputPrefetcher {
+  private static final int MAX_FETCHING_COPY_COUNT = 4;
+
+  private final ShuffleFetcher fetcher;
+  private final BroadcastCache broadcasts;
+  private final int slotCount;
+
+  InputPrefetcher(ShuffleFetcher fetcher, BroadcastCache broadcasts, int slotCount) {
+    this.fetcher = fetcher;
+    this.broadcasts = broadcasts;
+    this.slotCount = slotCount;
+  }
+
+  /** Sets the size estimate of a new attempt. */
+  void estimateInputs(Attempt attempt) {
+    if (attempt.stage == null) {
+      return;
+    }
+    for (SliceRead read : attempt.stage.createSliceReads(attempt.assignment.getTask()).values()) {
+      long remoteBytes = fetcher.estimateRemoteBytes(read);
+      if (remoteBytes < 0) {
+        attempt.estimatedRemoteBytes = -1;
+        return;
+      }
+      attempt.estimatedRemoteBytes += remoteBytes;
+    }
+  }
+
+  /** Opens the inputs of those {@code attempts}, given in running order, whose turn has come. */
+  void startFetching(Collection<Attempt> attempts) {
+    Map<StageRuntime, List<Attempt>> waitingByStage = new LinkedHashMap<>();
+    long availableBytes = fetcher.getMemoryBudgetBytes();
+    int fetchingCopyCount = 0;
+    for (Attempt attempt : attempts) {
+      if (attempt.stage == null) {
+        if (attempt.assignment.getKind() != Assignment.Kind.REPLICATE
+            || fetchingCopyCount++ < MAX_FETCHING_COPY_COUNT) {
+          openInputs(attempt);
+        }
+        continue;
+      }
+      if (attempt.estimatedRemoteBytes == 0) {
+        openInputs(attempt);
+      }
+      if (attempt.hasOpenedInputs) {
+        availableBytes -= estimateBytes(attempt, attempt.stage);
+      }
+      if (attempt.run == null) {
+        waitingByStage.computeIfAbsent(attempt.stage, _ -> new ArrayList<>()).add(attempt);
+      }
+    }
+    for (Map.Entry<StageRuntime, List<Attempt>> entry : waitingByStage.entrySet()) {
+      availableBytes = startWave(entry.getKey(), entry.getValue(), availableBytes);
+    }
+  }
+
+  /** Starts a wave if one is due, and returns the memory that then remains. */
+  private long startWave(StageRuntime stage, List<Attempt> waiting, long availableBytes) {
+    int openCount = 0;
+    for (Attempt attempt : waiting) {
+      if (attempt.hasOpenedInputs && attempt.findInput(ExchangeInput.State.BLOCKED) == null) {
+        openCount++;
+      }
+    }
+    List<Attempt> wave = new ArrayList<>();
+    long remainingBytes = availableBytes;
+    for (Attempt attempt : waiting) {
+      if (!attempt.hasOpenedInputs) {
+        long byteCount = estimateBytes(attempt, stage);
+        // One attempt per slot always fetches, to disk if need be, so that the slots stay busy.
+        if (byteCount > remainingBytes && openCount + wave.size() >= slotCount) {
+          break;
+        }
+        wave.add(attempt);
+        remainingBytes -= byteCount;
+      }
+    }
+    // While the previous wave is larger than this one would be, waiting gives a larger wave.
+    if (wave.size() < openCount && openCount >= slotCount) {
+      return availableBytes;
+    }
+    wave.forEach(this::openInputs);
+    return remainingBytes;
+  }
+
+  private long estimateBytes(Attempt attempt, StageRuntime stage) {
+    if (attempt.estimatedRemoteBytes >= 0) {
+      return attempt.estimatedRemoteBytes;
+    }
+    return stage.lastInputBytes > 0
+        ? stage.lastInputBytes
+        : fetcher.getMemoryBudgetBytes() / (4L * slotCount);
+  }
+
+  private void openInputs(Attempt attempt) {
+    if (attempt.hasOpenedInputs) {
+      return;
+    }
+    attempt.hasOpenedInputs = true;
+    if (attempt.stage != null) {
+      attempt
+          .stage
+          .createSliceReads(attempt.assignment.getTask())
+          .forEach((nodeIndex, read) -> openOwnedInput(attempt, nodeIndex, read));
+      openBroadcasts(attempt);
+    } else if (attempt.assignment.getKind() == Assignment.Kind.REPLICATE) {
+      openOwnedInput(attempt, 0, OutputCopier.createFileRead(attempt.getId()));
+    }
+  }
+
+  private void openOwnedInput(Attempt attempt, int nodeIndex, SliceRead read) {
+    List<String> hintedSources = attempt.hintedSources.getOrDefault(nodeIndex, List.of());
+    attempt.ownedInputs.put(
+        nodeIndex, fetcher.openInput(requestVerification(attempt, read), hintedSources));
+  }
+
+  /** Gets the attempt's broadcasts from the cache, again if the cache has dropped one. */
+  void openBroadcasts(Attempt attempt) {
+    if (attempt.stage != null) {
+      int readerCount = attempt.stage.getDefinition().getTaskCount();
+      attempt
+          .stage
+          .createBroadcastReads()
+          .forEach(
+              (nodeIndex, read) ->
+                  attempt.broadcastInputs.put(
+                      nodeIndex,
+                      broadcasts.getInput(requestVerification(attempt, read), readerCount)));
+    }
+  }
+
+  /** After a run that found invalid input, makes the sources look for the corrupt output. */
+  private static SliceRead requestVerification(Attempt attempt, SliceRead read) {
+    return read.toBuilder().setVerifiesChecksums(attempt.runCount > 0).build();
+  }
+
+  /** Frees what only this attempt uses. */
+  void closeInputs(Attempt attempt) {
+    attempt.ownedInputs.values().forEach(fetcher::closeInput);
+    attempt.ownedInputs.clear();
+    attempt.broadcastInputs.clear();
+    attempt.hasOpenedInputs = false;
+  }
+
+  /** Drops all that the attempt has read, broadcasts included, and fetches it again. */
+  void refetchInputs(Attempt attempt) {
+    attempt.broadcastInputs.values().forEach(fetcher::closeInput);
+    closeInputs(attempt);
+    openInputs(attempt);
+  }
+}

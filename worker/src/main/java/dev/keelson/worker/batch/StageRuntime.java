@@ -1,0 +1,135 @@
+package dev.keelson.worker.batch;
+
+import dev.keelson.execution.join.SharedJoinBuilds;
+import dev.keelson.execution.memory.MemoryManager;
+import dev.keelson.protocol.control.InputStage;
+import dev.keelson.protocol.control.PartitionHistogram;
+import dev.keelson.protocol.control.StageDefinition;
+import dev.keelson.protocol.plan.ExchangeId;
+import dev.keelson.protocol.plan.ExchangeSlice;
+import dev.keelson.protocol.plan.Task;
+import dev.keelson.protocol.shuffle.SliceRead;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What the tasks of one stage share on this worker. Belongs to the event loop. */
+final class StageRuntime {
+  private final StageDefinition definition;
+  private final MemoryManager memoryManager;
+  private final Map<Integer, long[]> histograms = new HashMap<>();
+  private @Nullable SharedJoinBuilds sharedBuilds;
+  private int userCount;
+  private boolean isFinished;
+
+  /** The input size of the last task that started, to estimate that of the next. */
+  long lastInputBytes;
+
+  StageRuntime(StageDefinition definition, MemoryManager memoryManager) {
+    this.definition = definition;
+    this.memoryManager = memoryManager;
+  }
+
+  StageDefinition getDefinition() {
+    return definition;
+  }
+
+  /** Returns the shared join tables, which the caller uses until {@link #releaseSharedBuilds}. */
+  SharedJoinBuilds acquireSharedBuilds() {
+    if (sharedBuilds == null) {
+      sharedBuilds = new SharedJoinBuilds(memoryManager);
+    }
+    userCount++;
+    return sharedBuilds;
+  }
+
+  void releaseSharedBuilds() {
+    userCount--;
+    closeUnusedBuilds();
+  }
+
+  /** Drops the shared join tables as soon as no task uses them. */
+  void markFinished() {
+    isFinished = true;
+    closeUnusedBuilds();
+  }
+
+  private void closeUnusedBuilds() {
+    if (isFinished && userCount == 0 && sharedBuilds != null) {
+      sharedBuilds.close();
+      sharedBuilds = null;
+    }
+  }
+
+  /** Returns the reads of the task's slices, by the index of their exchange-read node. */
+  Map<Integer, SliceRead> createSliceReads(Task task) {
+    Map<Integer, SliceRead> reads = new HashMap<>();
+    for (ExchangeSlice slice : task.getSlicesList()) {
+      reads.put(
+          slice.getNodeIndex(),
+          createExchangeRead(slice.getNodeIndex())
+              .setPartitionStart(slice.getPartitionStart())
+              .setPartitionEnd(slice.getPartitionEnd())
+              .setMapStart(slice.getMapStart())
+              .setMapEnd(slice.getMapEnd())
+              .build());
+    }
+    return reads;
+  }
+
+  /** Returns the reads of the stage's broadcasts, by the index of their exchange-read node. */
+  Map<Integer, SliceRead> createBroadcastReads() {
+    Map<Integer, SliceRead> reads = new HashMap<>();
+    for (int index = 0; index < definition.getFragment().getNodesCount(); index++) {
+      if (definition.getFragment().getNodes(index).getExchangeRead().getIsBroadcast()) {
+        reads.put(index, createExchangeRead(index).build());
+      }
+    }
+    return reads;
+  }
+
+  /** Returns a read of the whole exchange of node {@code nodeIndex}. */
+  private SliceRead.Builder createExchangeRead(int nodeIndex) {
+    ExchangeId exchange =
+        definition.getFragment().getNodes(nodeIndex).getExchangeRead().getExchange();
+    for (InputStage input : definition.getInputStagesList()) {
+      if (input.getStage().getStageId() == exchange.getStageId()) {
+        return SliceRead.newBuilder()
+            .setStage(input.getStage())
+            .setNodeIndex(exchange.getNodeIndex())
+            .setPartitionEnd(Integer.MAX_VALUE)
+            .setMapEnd(input.getTaskCount());
+      }
+    }
+    throw new IllegalArgumentException(
+        "Node %d reads stage %d, which is not an input stage"
+            .formatted(nodeIndex, exchange.getStageId()));
+  }
+
+  void addHistograms(Map<Integer, long[]> taskHistograms) {
+    taskHistograms.forEach(
+        (nodeIndex, rowCounts) -> {
+          long[] sums = histograms.computeIfAbsent(nodeIndex, _ -> new long[rowCounts.length]);
+          Arrays.setAll(sums, partition -> sums[partition] + rowCounts[partition]);
+        });
+  }
+
+  /** Returns the sums since the previous call. */
+  List<PartitionHistogram> takeHistograms() {
+    List<PartitionHistogram> messages = new ArrayList<>();
+    histograms.forEach(
+        (nodeIndex, rowCounts) -> {
+          PartitionHistogram.Builder message =
+              PartitionHistogram.newBuilder()
+                  .setStage(definition.getStage())
+                  .setNodeIndex(nodeIndex);
+          Arrays.stream(rowCounts).forEach(message::addRowCounts);
+          messages.add(message.build());
+        });
+    histograms.clear();
+    return messages;
+  }
+}

@@ -1,0 +1,254 @@
+package dev.keelson.worker.batch;
+
+import dev.keelson.api.connector.TableSource;
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.FragmentRunner;
+import dev.keelson.execution.Operator;
+import dev.keelson.execution.OperatorSpecification;
+import dev.keelson.execution.TaskContext;
+import dev.keelson.execution.join.SharedJoinBuilds;
+import dev.keelson.execution.memory.MemoryManager;
+import dev.keelson.protocol.control.Assignment;
+import dev.keelson.protocol.control.AttemptId;
+import dev.keelson.protocol.control.AttemptResult;
+import dev.keelson.protocol.control.StageDefinition;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.ScanNode;
+import dev.keelson.protocol.plan.ScanSplit;
+import dev.keelson.worker.runtime.WorkerServices;
+import dev.keelson.worker.shuffle.ExchangeInput;
+import dev.keelson.worker.shuffle.ExchangeWriter;
+import dev.keelson.worker.shuffle.MapOutput;
+import dev.keelson.worker.shuffle.OutputFileWriter;
+import dev.keelson.worker.shuffle.OutputStore;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a task's fragment, from its complete inputs to its output file and sinks. */
+final class TaskExecution implements AttemptBody {
+  /** The rows {@code [firstRow, endRow)} of a split, counted from 0. */
+  private record ScanPosition(String splitDescription, long firstRow, long endRow) {}
+
+  private final WorkerServices services;
+  private final OutputStore outputs;
+  private final StageDefinition stage;
+  private final SharedJoinBuilds sharedBuilds;
+  private final Assignment assignment;
+  private final Map<Integer, ExchangeInput> inputs;
+  private final String writerName;
+  private final AttemptResult.Builder result = AttemptResult.newBuilder();
+  private final OutputDigest digest = new OutputDigest();
+  private final Map<Integer, ExchangeWriter> exchangeWriters = new TreeMap<>();
+  private volatile @Nullable TaskContext context;
+  private volatile @Nullable ScanPosition scanPosition;
+  private volatile boolean isCancelled;
+
+  /**
+   * @param inputs by the index of their exchange-read node
+   * @param runNumber distinguishes the files of repeated runs of one attempt
+   */
+  TaskExecution(
+      WorkerServices services,
+      OutputStore outputs,
+      StageDefinition stage,
+      SharedJoinBuilds sharedBuilds,
+      Assignment assignment,
+      Map<Integer, ExchangeInput> inputs,
+      int runNumber) {
+    this.services = services;
+    this.outputs = outputs;
+    this.stage = stage;
+    this.sharedBuilds = sharedBuilds;
+    this.assignment = assignment;
+    this.inputs = inputs;
+    AttemptId id = assignment.getAttempt();
+    this.writerName =
+        "s%d-t%d-e%d-a%d-r%d"
+            .formatted(
+                id.getStage().getStageId(),
+                id.getTaskIndex(),
+                id.getEpoch(),
+                id.getSequenceNumber(),
+                runNumber);
+  }
+
+  @Override
+  public AttemptOutcome.Succeeded runBody() {
+    long startNanos = System.nanoTime();
+    boolean hasExchanges =
+        stage.getFragment().getNodesList().stream().anyMatch(PlanNode::hasExchangeWrite);
+    try (OutputFileWriter file =
+        hasExchanges ? outputs.createWriter(assignment.getAttempt()) : null) {
+      runFragment(file);
+      Map<Integer, long[]> histograms = new HashMap<>();
+      exchangeWriters.forEach(
+          (nodeIndex, writer) -> {
+            result.addExchanges(writer.getSize());
+            if (writer.getPartitionRowCounts().length > 1) {
+              histograms.put(nodeIndex, writer.getPartitionRowCounts());
+            }
+          });
+      result
+          .setAttempt(assignment.getAttempt())
+          .setHasRunSinks(!assignment.getSkipsSinks())
+          .setDigest(digest.getValue())
+          .setRunTimeMicros(TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos));
+      MapOutput output =
+          file == null ? null : file.finishFile(result.build(), stage.getIsNondeterministic());
+      return new AttemptOutcome.Succeeded(result.build(), output, histograms);
+    } finally {
+      // After an OutOfMemoryError, the buffers must be collectable before the error is reported.
+      exchangeWriters.clear();
+    }
+  }
+
+  private void runFragment(@Nullable OutputFileWriter file) {
+    ClassLoader classLoader =
+        services.classLoaders().getClassLoader(getJobId(), stage.getSettings());
+    try (TaskContext taskContext =
+        new TaskContext(
+            stage.getSettings(),
+            classLoader,
+            services.memoryManager().createTaskMemory(MemoryManager.TaskKind.BATCH),
+            services.temporaryDirectory())) {
+      context = taskContext;
+      if (isCancelled) {
+        taskContext.cancel();
+      }
+      try (FragmentRunner runner =
+          new FragmentRunner(
+              stage.getFragment(),
+              assignment.getAttempt().getTaskIndex(),
+              taskContext,
+              specification -> createOutputOperator(specification, file),
+              sharedBuilds)) {
+        runner.runToCompletion(this::readLeaf);
+      }
+      result.setSpilledBytes(taskContext.getSpilledBytes());
+    }
+  }
+
+  private Operator createOutputOperator(
+      OperatorSpecification specification, @Nullable OutputFileWriter file) {
+    PlanNode node = specification.node();
+    int nodeIndex = specification.nodeIndex();
+    Operator operator;
+    if (node.hasExchangeWrite() && file != null) {
+      ExchangeWriter writer =
+          new ExchangeWriter(
+              nodeIndex,
+              node.getExchangeWrite(),
+              specification.inputTypes().getFirst(),
+              file,
+              specification.context().createReservation("Shuffle writer"));
+      exchangeWriters.put(nodeIndex, writer);
+      operator = writer;
+    } else {
+      operator =
+          assignment.getSkipsSinks() ? new SkippedSink() : createSinkOperator(node, nodeIndex);
+    }
+    return stage.getIsNondeterministic() ? digest.wrapOperator(nodeIndex, operator) : operator;
+  }
+
+  private Operator createSinkOperator(PlanNode node, int nodeIndex) {
+    String name = writerName + "-n" + nodeIndex;
+    return switch (node.getKindCase()) {
+      case SINK ->
+          new SinkOperator(
+              node.getSink().getSinkIndex(),
+              services
+                  .connectors()
+                  .createSink(node.getSink().getSink())
+                  .createWriter(getJobId(), name),
+              result::addSinkOutputs);
+      case RESULT ->
+          new ResultWriter(
+              node.getResult().getResultIndex(),
+              services.connectorContext().objectStore(),
+              services.connectorContext().getJobDirectory(getJobId()) + "/results/" + name,
+              result::addResultOutputs);
+      default ->
+          throw new IllegalArgumentException(
+              "A batch fragment cannot have a node of kind " + node.getKindCase());
+    };
+  }
+
+  private void readLeaf(int nodeIndex, BatchConsumer output) {
+    PlanNode node = stage.getFragment().getNodes(nodeIndex);
+    ExchangeInput input = inputs.get(nodeIndex);
+    if (node.hasScan()) {
+      readSplits(nodeIndex, node.getScan(), output);
+    } else if (input != null) {
+      input.readRows(output);
+    }
+  }
+
+  private void readSplits(int nodeIndex, ScanNode scan, BatchConsumer output) {
+    int[] columns = scan.getColumnsList().stream().mapToInt(Integer::intValue).toArray();
+    TableSource.Bounded source =
+        (TableSource.Bounded) services.connectors().createSource(scan.getTable());
+    for (ScanSplit split : assignment.getTask().getSplitsList()) {
+      if (split.getNodeIndex() != nodeIndex) {
+        continue;
+      }
+      String description =
+          split.getDescription().isEmpty()
+              ? "table " + scan.getTable().getName()
+              : split.getDescription();
+      long[] rowCount = {0};
+      source.readSplit(
+          split.getSplit(),
+          columns,
+          batch -> {
+            scanPosition =
+                new ScanPosition(description, rowCount[0], rowCount[0] + batch.getRowCount());
+            rowCount[0] += batch.getRowCount();
+            output.addBatch(batch);
+            scanPosition = null;
+          });
+    }
+  }
+
+  private String getJobId() {
+    return stage.getStage().getJobId();
+  }
+
+  @Override
+  public long getProgressCount() {
+    TaskContext current = context;
+    return current == null ? 0 : current.getProgressCount();
+  }
+
+  @Override
+  public void cancelBody() {
+    isCancelled = true;
+    TaskContext current = context;
+    if (current != null) {
+      current.cancel();
+    }
+  }
+
+  @Override
+  public String describePosition() {
+    ScanPosition position = scanPosition;
+    return position == null
+        ? ""
+        : " (in rows %d to %d of %s)"
+            .formatted(position.firstRow() + 1, position.endRow(), position.splitDescription());
+  }
+
+  /** Stands for a sink whose files exist, so that the operators that only feed it do not run. */
+  private static final class SkippedSink implements Operator {
+    @Override
+    public void addBatch(int inputIndex, RowBatch batch) {}
+
+    @Override
+    public boolean isInputNeeded(int inputIndex) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,201 @@
+package dev.keelson.worker.batch;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.protocol.FailureCodec;
+import dev.keelson.protocol.plan.Failure;
+import dev.keelson.worker.runtime.EventLoop;
+import dev.keelson.worker.runtime.TaskThread;
+import dev.keelson.worker.shuffle.InvalidInputException;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs attempt bodies on pooled threads, and ends those that are cancelled or make no progress. A
+ * run that ignores its cancellation is interrupted, and then abandoned, so that it frees its slot.
+ * Belongs to the event loop.
+ */
+final class TaskThreads implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(TaskThreads.class);
+
+  // Time is counted in ticks, so that a pause of this process times no task out.
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+  private static final int TERMINATE_TICKS = 4;
+  private static final int ABANDON_TICKS = 12;
+  private static final long SHUTDOWN_TIMEOUT_SECONDS = 2;
+
+  private final EventLoop eventLoop;
+  private final Set<Run> runs = new LinkedHashSet<>();
+  private final AtomicInteger threadCount = new AtomicInteger();
+  private final AtomicInteger abandonedCount = new AtomicInteger();
+  private final ExecutorService executor =
+      Executors.newCachedThreadPool(
+          body -> new TaskThread(body, "worker-task-" + threadCount.incrementAndGet()));
+
+  TaskThreads(EventLoop eventLoop) {
+    this.eventLoop = eventLoop;
+    eventLoop.scheduleRepeatedly(TICK_INTERVAL, () -> List.copyOf(runs).forEach(Run::handleTick));
+  }
+
+  /** Returns the number of abandoned threads that are still running. Any thread may call it. */
+  int getAbandonedCount() {
+    return abandonedCount.get();
+  }
+
+  /**
+   * Starts {@code body}.
+   *
+   * @param listener gets the outcome once, on the event loop, when the run has freed its slot
+   * @param lateListener gets the real outcome of an abandoned run, if that ever returns
+   */
+  Run startRun(
+      AttemptBody body,
+      Duration timeout,
+      Consumer<AttemptOutcome> listener,
+      Consumer<AttemptOutcome> lateListener) {
+    Run run = new Run(body, timeout, listener, lateListener);
+    runs.add(run);
+    executor.execute(run::executeBody);
+    return run;
+  }
+
+  /** Stops all runs. The event loop must be closed already. */
+  @Override
+  public void close() {
+    for (Run run : runs) {
+      run.body.cancelBody();
+      run.terminateThread();
+    }
+    executor.shutdown();
+    try {
+      if (!executor.awaitTermination(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+        logger.warn("Tasks are still running {} s after shutdown", SHUTDOWN_TIMEOUT_SECONDS);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** One execution of a body. */
+  final class Run {
+    private final AttemptBody body;
+    private final Duration timeout;
+    private final Consumer<AttemptOutcome> listener;
+    private final Consumer<AttemptOutcome> lateListener;
+    private long lastProgressCount;
+    private long stalledTickCount;
+    private int cancelledTickCount = -1;
+    private @Nullable Failure timeoutFailure;
+
+    // Guarded by this run's monitor, so that a termination never reaches the thread's next run.
+    private @Nullable TaskThread thread;
+
+    private Run(
+        AttemptBody body,
+        Duration timeout,
+        Consumer<AttemptOutcome> listener,
+        Consumer<AttemptOutcome> lateListener) {
+      this.body = body;
+      this.timeout = timeout;
+      this.listener = listener;
+      this.lateListener = lateListener;
+    }
+
+    void cancelRun() {
+      cancelledTickCount = Math.max(cancelledTickCount, 0);
+      body.cancelBody();
+    }
+
+    private void executeBody() {
+      TaskThread currentThread = (TaskThread) Thread.currentThread();
+      setThread(currentThread);
+      AttemptOutcome outcome = computeOutcome();
+      setThread(null);
+      currentThread.resetFlags();
+      eventLoop.execute(() -> finishRun(outcome));
+    }
+
+    private AttemptOutcome computeOutcome() {
+      try {
+        return body.runBody();
+      } catch (Throwable e) {
+        Failure failure = FailureCodec.encodeFailure(e);
+        return new AttemptOutcome.Failed(
+            failure.toBuilder().setMessage(failure.getMessage() + body.describePosition()).build(),
+            e instanceof InvalidInputException);
+      }
+    }
+
+    private synchronized void setThread(@Nullable TaskThread newThread) {
+      thread = newThread;
+    }
+
+    private synchronized void terminateThread() {
+      if (thread != null) {
+        thread.terminateTask();
+      }
+    }
+
+    private void finishRun(AttemptOutcome outcome) {
+      if (!runs.remove(this)) {
+        abandonedCount.decrementAndGet();
+        lateListener.accept(outcome);
+      } else if (timeoutFailure != null && outcome instanceof AttemptOutcome.Failed) {
+        listener.accept(new AttemptOutcome.Failed(timeoutFailure, false));
+      } else {
+        listener.accept(outcome);
+      }
+    }
+
+    private void handleTick() {
+      if (cancelledTickCount < 0) {
+        checkProgress();
+      } else if (++cancelledTickCount == TERMINATE_TICKS) {
+        terminateThread();
+      } else if (cancelledTickCount == ABANDON_TICKS) {
+        logger.error(
+            "Abandoning a task thread that ignores its termination{}", body.describePosition());
+        runs.remove(this);
+        abandonedCount.incrementAndGet();
+        Failure failure =
+            timeoutFailure != null
+                ? timeoutFailure
+                : FailureCodec.createFailure(ErrorCode.CANCELLED, "The task was cancelled");
+        listener.accept(new AttemptOutcome.Failed(failure, false));
+      }
+    }
+
+    private void checkProgress() {
+      long progressCount = body.getProgressCount();
+      stalledTickCount = progressCount == lastProgressCount ? stalledTickCount + 1 : 0;
+      lastProgressCount = progressCount;
+      if (TICK_INTERVAL.multipliedBy(stalledTickCount).compareTo(timeout) > 0) {
+        timeoutFailure = createTimeoutFailure();
+        cancelRun();
+      }
+    }
+
+    private synchronized Failure createTimeoutFailure() {
+      String message =
+          "The task made no progress for %d ms, the limit in %s%s"
+              .formatted(timeout.toMillis(), BatchRuntime.TIMEOUT_OPTION, body.describePosition());
+      Throwable trace = new Throwable(message);
+      if (thread != null) {
+        trace.setStackTrace(thread.getStackTrace());
+      }
+      return FailureCodec.encodeFailure(trace).toBuilder()
+          .setCode(ErrorCode.TASK_TIMEOUT.name())
+          .setMessage(message)
+          .build();
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package dev.keelson.worker.shuffle;
+
+import dev.keelson.protocol.control.StageKey;
+import dev.keelson.protocol.shuffle.SliceRead;
+import dev.keelson.worker.runtime.WorkerServices;
+import dev.keelson.worker.shuffle.ExchangeInput.State;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches each broadcast once per worker. On a large cluster the workers form a tree for it: the
+ * root asks the sources, and every other worker asks its parent. Belongs to the event loop.
+ */
+public final class BroadcastCache {
+  /** Below this many readers, one request to each source is faster than the tree's hops. */
+  private static final int MIN_RELAY_READER_COUNT = 24;
+
+  private static final int RELAY_FAN_OUT = 12;
+
+  private record Key(StageKey stage, int nodeIndex) {}
+
+  private final WorkerServices services;
+  private final ShuffleFetcher fetcher;
+  private final Map<Key, ExchangeInput> inputs = new HashMap<>();
+
+  public BroadcastCache(WorkerServices services, ShuffleFetcher fetcher) {
+    this.services = services;
+    this.fetcher = fetcher;
+  }
+
+  /**
+   * Returns the input of {@code slice}, which covers a whole exchange. The cache owns the input.
+   *
+   * @param readerCount the number of tasks, on all workers, that read it
+   */
+  public ExchangeInput getInput(SliceRead slice, int readerCount) {
+    Key key = new Key(slice.getStage(), slice.getNodeIndex());
+    ExchangeInput input = inputs.get(key);
+    if (input == null || input.getState() == State.CLOSED) {
+      boolean usesRelay = readerCount >= MIN_RELAY_READER_COUNT && !slice.getVerifiesChecksums();
+      input =
+          fetcher.openInput(slice, new FetchPlan(List.of(), usesRelay ? findParent(key) : null));
+      inputs.put(key, input);
+    }
+    return input;
+  }
+
+  public void removeStages(Predicate<StageKey> condition) {
+    inputs.values().stream()
+        .filter(input -> condition.test(input.getStage()))
+        .toList()
+        .forEach(fetcher::closeInput);
+    inputs.values().removeIf(input -> input.getState() == State.CLOSED);
+  }
+
+  /** Answers a child's read with the whole broadcast, or with no maps. Any thread may call it. */
+  CompletableFuture<SliceData> relayBroadcast(SliceRead read) {
+    return CompletableFuture.supplyAsync(() -> getRelayedInput(read), services.eventLoop())
+        .thenCompose(
+            input ->
+                input.firstOutcome.thenApplyAsync(
+                    _ -> input.getState() == State.COMPLETE ? input.data : new SliceData(),
+                    services.eventLoop()));
+  }
+
+  private ExchangeInput getRelayedInput(SliceRead read) {
+    fetcher.setSourcesIfUnknown(read.getStage(), read.getRelaySourceIdsList());
+    return getInput(read.toBuilder().clearRelaySourceIds().build(), Integer.MAX_VALUE);
+  }
+
+  /** Each broadcast rotates the workers differently, so that they share the relaying. */
+  private @Nullable String findParent(Key key) {
+    List<String> workers = services.workers().listAliveWorkers();
+    int ownIndex = workers.indexOf(services.workerId());
+    if (workers.size() < MIN_RELAY_READER_COUNT || ownIndex < 0) {
+      return null;
+    }
+    int rootIndex =
+        Math.floorMod(
+            key.stage().getJobId().hashCode()
+                + 61L * key.stage().getStageId()
+                + 17L * key.nodeIndex(),
+            workers.size());
+    int position = Math.floorMod(ownIndex - rootIndex, workers.size());
+    return position == 0
+        ? null
+        : workers.get((rootIndex + (position - 1) / RELAY_FAN_OUT) % workers.size());
+  }
+}

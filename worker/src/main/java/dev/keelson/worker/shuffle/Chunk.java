@@ -1,0 +1,54 @@
+package dev.keelson.worker.shuffle;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** Consecutive bytes of shuffle data. A chunk may start or end inside a block. */
+sealed interface Chunk {
+  long length();
+
+  Chunk slice(long offset, long sliceLength);
+
+  /** Passes the bytes to {@code consumer} in pieces. A file is read through {@code buffer}. */
+  void readBytes(byte[] buffer, PieceConsumer consumer) throws IOException;
+
+  /** Receives {@code bytes[start..end)}, which is valid only during the call. */
+  @FunctionalInterface
+  interface PieceConsumer {
+    void addPiece(byte[] bytes, int start, int end) throws IOException;
+  }
+
+  record InMemory(ByteBuffer bytes) implements Chunk {
+    @Override
+    public long length() {
+      return bytes.remaining();
+    }
+
+    @Override
+    public Chunk slice(long offset, long sliceLength) {
+      return new InMemory(bytes.slice((int) offset, (int) sliceLength));
+    }
+
+    @Override
+    @SuppressWarnings("ByteBufferBackingArray") // The buffer wraps an array and has position 0.
+    public void readBytes(byte[] buffer, PieceConsumer consumer) throws IOException {
+      consumer.addPiece(bytes.array(), bytes.arrayOffset(), bytes.arrayOffset() + bytes.limit());
+    }
+  }
+
+  record InFile(SharedFile file, long position, long length) implements Chunk {
+    @Override
+    public Chunk slice(long offset, long sliceLength) {
+      return new InFile(file, position + offset, sliceLength);
+    }
+
+    @Override
+    public void readBytes(byte[] buffer, PieceConsumer consumer) throws IOException {
+      for (long offset = 0; offset < length; offset += buffer.length) {
+        int count = (int) Math.min(buffer.length, length - offset);
+        file.readFully(position + offset, ByteBuffer.wrap(buffer, 0, count));
+        consumer.addPiece(buffer, 0, count);
+      }
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package dev.keelson.worker.shuffle;
+
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.protocol.control.StageKey;
+import dev.keelson.protocol.shuffle.SliceRead;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One slice that is being fetched. It belongs to the event loop, except that a task may read it
+ * once it is complete.
+ *
+ * <p>Invariant: it has each map at most once, and takes all of a map's bytes from one answer.
+ */
+public final class ExchangeInput {
+  private static final int MAX_REPORTED_MAP_COUNT = 64;
+
+  public enum State {
+    FETCHING,
+    /** Every reachable source has answered, and maps are missing. The fetcher keeps retrying. */
+    BLOCKED,
+    COMPLETE,
+    FAILED,
+    CLOSED
+  }
+
+  final SliceRead slice;
+  final ChunkStore chunkStore;
+  final BitSet missingMaps = new BitSet();
+  final SliceData data = new SliceData();
+
+  /** The id of the unanswered read on each peer that has one. */
+  final Map<Peer, Long> pendingReads = new HashMap<>();
+
+  /** Completes when the input is first complete, blocked, failed or closed. */
+  final CompletableFuture<@Nullable Void> firstOutcome = new CompletableFuture<>();
+
+  final FetchPlan plan;
+  State state = State.FETCHING;
+  List<String> unreachableSources = List.of();
+  @Nullable KeelsonException failure;
+
+  ExchangeInput(SliceRead slice, FetchPlan plan, ChunkStore chunkStore) {
+    this.slice = slice;
+    this.plan = plan;
+    this.chunkStore = chunkStore;
+    missingMaps.set(slice.getMapStart(), slice.getMapEnd());
+  }
+
+  public State getState() {
+    return state;
+  }
+
+  public StageKey getStage() {
+    return slice.getStage();
+  }
+
+  /** Returns the cause if the state is FAILED. */
+  public @Nullable KeelsonException getFailure() {
+    return failure;
+  }
+
+  public long getByteCount() {
+    return data.getByteCount();
+  }
+
+  public List<Integer> getFirstMissingMaps() {
+    return missingMaps.stream().limit(MAX_REPORTED_MAP_COUNT).boxed().toList();
+  }
+
+  /** Returns the ids of the sources that did not answer when the input was last found BLOCKED. */
+  public List<String> getUnreachableSources() {
+    return unreachableSources;
+  }
+
+  /**
+   * Passes the rows of a complete input to {@code output}.
+   *
+   * @throws InvalidInputException if a checksum or the row count is wrong, or a file is gone
+   */
+  public void readRows(BatchConsumer output) {
+    BlockReader.decodeRows(data, output);
+  }
+
+  boolean isIncomplete() {
+    return state == State.FETCHING || state == State.BLOCKED;
+  }
+}

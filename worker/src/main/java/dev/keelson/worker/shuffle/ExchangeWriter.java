@@ -1,0 +1,177 @@
+package dev.keelson.worker.shuffle;
+
+import dev.keelson.columnar.ColumnLayout;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.RowBatchBuilder;
+import dev.keelson.columnar.RowHasher;
+import dev.keelson.execution.Operator;
+import dev.keelson.protocol.control.ExchangeSize;
+import dev.keelson.protocol.plan.ExchangeWriteNode;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Writes one exchange of a task. It sorts rows by partition in runs that fit the cache, encodes
+ * each run, and writes the runs as a segment once its partitions are large or memory is refused.
+ */
+public final class ExchangeWriter implements Operator {
+  private static final int TARGET_BLOCK_ROW_COUNT = 2048;
+  private static final int MAX_RUN_ROW_COUNT = 256 << 10;
+  private static final int MAX_RUN_BYTES = 64 << 20;
+  private static final int TARGET_PARTITION_BYTES = 64 << 10;
+  private static final int MIN_SEGMENT_BYTES = 1 << 20;
+  private static final int MAX_SEGMENT_BYTES = 64 << 20;
+
+  /** Used without a reservation, since smaller runs would multiply the size of the index. */
+  private static final int UNRESERVED_BYTES = 1 << 20;
+
+  private final int nodeIndex;
+  private final int partitionCount;
+  private final int[] hashColumns;
+  private final boolean hasPartitionColumn;
+  private final int[] storedColumns;
+  private final MemoryReservation reservation;
+  private final RowScatterer scatterer;
+  private final RowBatchBuilder smallBatches;
+  private final SegmentBuffer segment;
+  private final int[] partitionEnds;
+  private final long[] partitionRowCounts;
+  private long[] hashes = {};
+  private int[] partitions = {};
+  private long rowCount;
+  private int segmentRowCount;
+
+  public ExchangeWriter(
+      int nodeIndex,
+      ExchangeWriteNode node,
+      List<DataType> inputTypes,
+      OutputFileWriter file,
+      MemoryReservation reservation) {
+    this.nodeIndex = nodeIndex;
+    this.partitionCount = node.getPartitionCount();
+    this.hashColumns = node.getHashColumnsList().stream().mapToInt(Integer::intValue).toArray();
+    this.hasPartitionColumn = node.getHasPartitionColumn();
+    this.storedColumns =
+        IntStream.range(0, inputTypes.size() - (hasPartitionColumn ? 1 : 0)).toArray();
+    this.reservation = reservation;
+    List<ColumnLayout> layouts =
+        inputTypes.stream().limit(storedColumns.length).map(DataType::getLayout).toList();
+    this.scatterer = new RowScatterer(layouts, partitionCount);
+    this.smallBatches = new RowBatchBuilder(layouts, 0);
+    this.segment = new SegmentBuffer(nodeIndex, partitionCount, file);
+    this.partitionEnds = new int[partitionCount];
+    this.partitionRowCounts = new long[partitionCount];
+  }
+
+  @Override
+  public void addBatch(int inputIndex, RowBatch batch) {
+    rowCount += batch.getRowCount();
+    if (partitionCount > 1) {
+      scatterer.addRows(batch, computePartitions(batch));
+    } else if (batch.getRowCount() < TARGET_BLOCK_ROW_COUNT / 2) {
+      smallBatches.appendBatch(batch);
+    } else {
+      partitionEnds[0] = batch.getRowCount();
+      encodeRun(batch.selectColumns(storedColumns));
+    }
+    long runBytes = scatterer.getRetainedBytes() + smallBatches.getRetainedBytes();
+    // The encoded run is assumed to be at most a quarter of the two copies that runBytes counts.
+    if (!tryReserve(runBytes + runBytes / 4 + segment.getRetainedBytes())) {
+      flushRun();
+      writeSegment();
+      scatterer.releaseBuffers();
+      segment.releaseBuffer();
+      reservation.resize(0);
+    } else if (runBytes >= MAX_RUN_BYTES
+        || scatterer.getRowCount() + smallBatches.getRowCount()
+            >= Math.min((long) partitionCount * TARGET_BLOCK_ROW_COUNT, MAX_RUN_ROW_COUNT)) {
+      flushRun();
+    }
+  }
+
+  private boolean tryReserve(long byteCount) {
+    long requiredBytes = byteCount - UNRESERVED_BYTES;
+    return requiredBytes <= reservation.getReservedBytes() || reservation.tryResize(requiredBytes);
+  }
+
+  private int[] computePartitions(RowBatch batch) {
+    int count = batch.getRowCount();
+    if (partitions.length < count) {
+      partitions = new int[count];
+      hashes = new long[count];
+    }
+    if (hasPartitionColumn) {
+      long[] values = batch.getLongColumn(storedColumns.length).getValues();
+      for (int row = 0; row < count; row++) {
+        partitions[row] = (int) values[row];
+      }
+    } else {
+      RowHasher.hashRows(batch, hashColumns, hashes);
+      for (int row = 0; row < count; row++) {
+        partitions[row] = RowHasher.getPartition(hashes[row], partitionCount);
+      }
+    }
+    return partitions;
+  }
+
+  private void flushRun() {
+    if (scatterer.getRowCount() > 0) {
+      encodeRun(scatterer.sortRows(partitionEnds));
+    } else if (!smallBatches.isEmpty()) {
+      partitionEnds[0] = smallBatches.getRowCount();
+      encodeRun(smallBatches.build());
+    }
+  }
+
+  private void encodeRun(RowBatch sortedRows) {
+    segment.addRun(sortedRows, partitionEnds);
+    for (int partition = 0; partition < partitionCount; partition++) {
+      partitionRowCounts[partition] +=
+          partitionEnds[partition] - (partition == 0 ? 0 : partitionEnds[partition - 1]);
+    }
+    segmentRowCount += sortedRows.getRowCount();
+    long targetBytes = (long) partitionCount * TARGET_PARTITION_BYTES;
+    if (segment.getBufferedBytes() >= Math.clamp(targetBytes, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES)
+        || segmentRowCount > Integer.MAX_VALUE / 2) {
+      writeSegment();
+    }
+  }
+
+  private void writeSegment() {
+    if (segmentRowCount > 0) {
+      segment.writeSegment();
+      segmentRowCount = 0;
+    }
+  }
+
+  @Override
+  public void finishInput(int inputIndex) {
+    flushRun();
+    // An exchange without rows gets a segment too, so that empty differs from missing.
+    if (segmentRowCount > 0 || rowCount == 0) {
+      segment.writeSegment();
+    }
+    close();
+  }
+
+  public ExchangeSize getSize() {
+    return ExchangeSize.newBuilder()
+        .setNodeIndex(nodeIndex)
+        .setRowCount(rowCount)
+        .setByteCount(segment.getWrittenBytes())
+        .build();
+  }
+
+  public long[] getPartitionRowCounts() {
+    return partitionRowCounts;
+  }
+
+  @Override
+  public void close() {
+    scatterer.releaseBuffers();
+    segment.releaseBuffer();
+    reservation.close();
+  }
+}

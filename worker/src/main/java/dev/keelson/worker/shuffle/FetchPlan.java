@@ -1,0 +1,92 @@
+package dev.keelson.worker.shuffle;
+
+import dev.keelson.protocol.shuffle.SliceRead;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whom one input asks, and when. The first round asks the fewest workers that are likely to have
+ * the slice. Each later round asks every source for the missing maps by index, with backoff.
+ */
+final class FetchPlan {
+  private static final int MAX_LISTED_MAP_COUNT = 4096;
+  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A round costs one request per source, so rounds are at least this far apart per source. */
+  private static final long SPACING_NANOS_PER_SOURCE = TimeUnit.MILLISECONDS.toNanos(3);
+
+  /** Bounds the wait for a relay, which also ends a cycle among workers whose trees differ. */
+  private static final long RELAY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** The workers to ask and what to ask them. */
+  record Round(List<String> workerIds, SliceRead read) {}
+
+  private final List<String> hintedSources;
+  private @Nullable String relayParent;
+  private boolean isRelaying;
+  private int roundCount;
+  private boolean hasAskedAll;
+  private int listedFromMissingCount;
+  private long lastRoundNanos;
+  private long backoffNanos;
+
+  /**
+   * @param hintedSources the workers to ask first, or empty for all sources
+   * @param relayParent the worker that relays a broadcast to this one, if any
+   */
+  FetchPlan(List<String> hintedSources, @Nullable String relayParent) {
+    this.hintedSources = hintedSources;
+    this.relayParent = relayParent;
+  }
+
+  List<String> getHintedSources() {
+    return hintedSources;
+  }
+
+  /** Returns whether the relay parent's answer is late. */
+  boolean isRelayOverdue(long nowNanos) {
+    return isRelaying && nowNanos - lastRoundNanos > RELAY_TIMEOUT_NANOS;
+  }
+
+  /** Returns whether every source has been asked, in vain, for the first missing maps. */
+  boolean isExhausted(BitSet missingMaps) {
+    boolean hasUnlistedMaps = listedFromMissingCount > MAX_LISTED_MAP_COUNT;
+    return hasAskedAll && !(hasUnlistedMaps && missingMaps.cardinality() < listedFromMissingCount);
+  }
+
+  boolean isRetryDue(long nowNanos, int sourceCount) {
+    return nowNanos - lastRoundNanos >= backoffNanos + sourceCount * SPACING_NANOS_PER_SOURCE;
+  }
+
+  /** Makes the next retry due as soon as the spacing allows. */
+  void resetBackoff() {
+    backoffNanos = 0;
+  }
+
+  Round startRound(SliceRead slice, BitSet missingMaps, List<String> sources, long nowNanos) {
+    lastRoundNanos = nowNanos;
+    String parent = relayParent;
+    relayParent = null;
+    isRelaying = parent != null && !sources.isEmpty();
+    if (parent != null && isRelaying) {
+      return new Round(List.of(parent), slice.toBuilder().addAllRelaySourceIds(sources).build());
+    }
+    if (roundCount++ == 0) {
+      return hintedSources.isEmpty()
+          ? new Round(sources, slice)
+          : new Round(hintedSources, slice.toBuilder().setIncludesCopies(true).build());
+    }
+    hasAskedAll = true;
+    listedFromMissingCount = missingMaps.cardinality();
+    double growth = ThreadLocalRandom.current().nextDouble(1.5, 2.5);
+    backoffNanos =
+        (long) (growth * Math.clamp(backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS / 2));
+    SliceRead.Builder read = slice.toBuilder().setIncludesCopies(true).setIsBackground(true);
+    missingMaps.stream().limit(MAX_LISTED_MAP_COUNT).forEach(read::addMapIndexes);
+    return new Round(sources, read.build());
+  }
+}

@@ -1,0 +1,113 @@
+package dev.keelson.worker.shuffle;
+
+import dev.keelson.api.connector.ConnectorContext;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.protocol.control.Assignment;
+import dev.keelson.protocol.control.AttemptId;
+import dev.keelson.protocol.control.AttemptResult;
+import dev.keelson.protocol.control.StageKey;
+import dev.keelson.protocol.shuffle.SliceRead;
+import dev.keelson.storage.ObjectMetadata;
+import dev.keelson.storage.ObjectUpload;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** Copies whole output files, for lineage checkpoints and for draining. Its methods block. */
+public final class OutputCopier {
+  private static final int BUFFER_BYTES = 256 << 10;
+  private static final int DOWNLOAD_RANGE_BYTES = 4 << 20;
+
+  private final OutputStore outputs;
+  private final ConnectorContext storage;
+
+  public OutputCopier(OutputStore outputs, ConnectorContext storage) {
+    this.outputs = outputs;
+    this.storage = storage;
+  }
+
+  /** Returns the read of the output file of the task of {@code attempt}. */
+  public static SliceRead createFileRead(AttemptId attempt) {
+    return SliceRead.newBuilder()
+        .setStage(attempt.getStage())
+        .setMapStart(attempt.getTaskIndex())
+        .setMapEnd(attempt.getTaskIndex() + 1)
+        .setIsWholeFile(true)
+        .setIncludesCopies(true)
+        .setIsBackground(true)
+        .build();
+  }
+
+  /** Stores the complete {@code input} of {@link #createFileRead} as an output of this worker. */
+  public MapOutput storeReplica(Assignment assignment, ExchangeInput input) {
+    try (OutputFileWriter file = outputs.createWriter(assignment.getAttempt())) {
+      readChunks(input.data, file::appendBytes);
+      return file.finishCopy(createResult(assignment));
+    }
+  }
+
+  public AttemptResult uploadOutput(Assignment assignment) {
+    SliceRead read = createFileRead(assignment.getAttempt());
+    SliceData data = outputs.selectData(read.toBuilder().setVerifiesChecksums(true).build());
+    String uri = getCheckpointUri(assignment.getAttempt());
+    if (data.getMapCount() == 0) {
+      throw new KeelsonException(
+          ErrorCode.PATH_NOT_FOUND, "This worker holds no intact output to upload to " + uri);
+    }
+    try (ObjectUpload upload = storage.objectStore().createUpload(uri)) {
+      readChunks(data, (bytes, start, end) -> upload.write(bytes, start, end - start));
+      upload.complete();
+    }
+    return createResult(assignment).build();
+  }
+
+  public MapOutput downloadOutput(Assignment assignment) {
+    String uri = getCheckpointUri(assignment.getAttempt());
+    ObjectMetadata object =
+        storage
+            .objectStore()
+            .getMetadata(uri)
+            .orElseThrow(
+                () ->
+                    new KeelsonException(
+                        ErrorCode.PATH_NOT_FOUND,
+                        "Lineage checkpoint %s does not exist".formatted(uri)));
+    byte[] buffer = new byte[(int) Math.min(object.length(), DOWNLOAD_RANGE_BYTES)];
+    try (OutputFileWriter file = outputs.createWriter(assignment.getAttempt())) {
+      for (long position = 0; position < object.length(); position += buffer.length) {
+        int count = (int) Math.min(buffer.length, object.length() - position);
+        storage.objectStore().readRange(object, position, ByteBuffer.wrap(buffer, 0, count));
+        file.appendBytes(buffer, 0, count);
+      }
+      return file.finishCopy(createResult(assignment));
+    }
+  }
+
+  private static void readChunks(SliceData data, Chunk.PieceConsumer consumer) {
+    byte[] buffer = new byte[(int) Math.min(data.getByteCount(), BUFFER_BYTES)];
+    try {
+      for (Chunk chunk : data.getChunks()) {
+        chunk.readBytes(buffer, consumer);
+      }
+    } catch (IOException e) {
+      throw new InvalidInputException(e.toString(), e);
+    }
+  }
+
+  private static AttemptResult.Builder createResult(Assignment assignment) {
+    return AttemptResult.newBuilder()
+        .setAttempt(assignment.getAttempt())
+        .setKind(assignment.getKind());
+  }
+
+  /** All outputs of a task in one generation are equivalent, so they share one object. */
+  private String getCheckpointUri(AttemptId attempt) {
+    StageKey stage = attempt.getStage();
+    return "%s/lineage/stage-%d-%d/task-%d.shuffle"
+        .formatted(
+            storage.getJobDirectory(stage.getJobId()),
+            stage.getStageId(),
+            stage.getGeneration(),
+            attempt.getTaskIndex());
+  }
+}

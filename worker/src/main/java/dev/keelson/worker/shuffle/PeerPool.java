@@ -1,0 +1,101 @@
+package dev.keelson.worker.shuffle;
+
+import dev.keelson.protocol.control.DirectoryUpdate;
+import dev.keelson.protocol.control.WorkerState;
+import dev.keelson.worker.runtime.WorkerServices;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The connections to other workers, and what is known about their health. For the event loop. */
+final class PeerPool {
+  /** Timeouts are counted in ticks, so that a pause of this process is not blamed on its peers. */
+  static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+
+  private static final int UNRESPONSIVE_TICKS = 50;
+  private static final int RECONNECT_TICKS = 150;
+
+  /** The bound on the partial frames of all peers together, while the frame size allows it. */
+  private static final int TOTAL_PAYLOAD_BYTES = 8 << 20;
+
+  private static final int MIN_PAYLOAD_BYTES = 16 << 10;
+  private static final int MAX_PAYLOAD_BYTES = 1 << 20;
+
+  private final WorkerServices services;
+  private final Peer.Listener listener;
+  private final Map<String, Peer> peers = new HashMap<>();
+  private final Set<Peer> peersWithRequests = new LinkedHashSet<>();
+
+  PeerPool(WorkerServices services, Peer.Listener listener) {
+    this.services = services;
+    this.listener = listener;
+  }
+
+  /** Returns a connected or connecting peer, or null for this worker and for a lost one. */
+  @Nullable Peer getPeer(String workerId) {
+    DirectoryUpdate.Entry entry = services.workers().findEntry(workerId);
+    if (entry == null
+        || entry.getState() == WorkerState.LOST
+        || workerId.equals(services.workerId())) {
+      return null;
+    }
+    Peer peer = peers.get(workerId);
+    if (peer == null || peer.hasFailed()) {
+      peer = new Peer(entry.getWorker(), services.eventLoop(), listener);
+      peers.put(workerId, peer);
+      peer.connect(services.dataTransport());
+    }
+    return peer;
+  }
+
+  /** Returns whether an answer from {@code peer} is still worth waiting for. */
+  boolean isResponsive(Peer peer) {
+    return services.workers().isAlive(peer.getWorker().getWorkerId())
+        && peer.getSilentTickCount() < UNRESPONSIVE_TICKS;
+  }
+
+  /** Returns whether the last connection to {@code workerId} failed, or the worker is not ALIVE. */
+  boolean isUnreachable(String workerId) {
+    Peer peer = peers.get(workerId);
+    return !services.workers().isAlive(workerId) || (peer != null && peer.hasFailed());
+  }
+
+  /** Sends the request of {@code peer} after the current event, with all that the event adds. */
+  void scheduleRequest(Peer peer) {
+    if (peersWithRequests.isEmpty()) {
+      services.eventLoop().execute(this::sendRequests);
+    }
+    peersWithRequests.add(peer);
+  }
+
+  private void sendRequests() {
+    int maxPayloadBytes =
+        Math.clamp(TOTAL_PAYLOAD_BYTES / peers.size(), MIN_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES);
+    peersWithRequests.forEach(peer -> peer.sendRequest(maxPayloadBytes));
+    peersWithRequests.clear();
+  }
+
+  /**
+   * Replaces connections to restarted or lost workers, and those that a broken path has stalled.
+   */
+  void handleTick() {
+    for (Peer peer : List.copyOf(peers.values())) {
+      DirectoryUpdate.Entry entry = services.workers().findEntry(peer.getWorker().getWorkerId());
+      if (peer.hasFailed() || entry == null) {
+        continue;
+      }
+      peer.handleTick();
+      if (entry.getState() == WorkerState.LOST
+          || entry.getWorker().getIncarnation() != peer.getWorker().getIncarnation()) {
+        peer.failPeer("the worker was lost or restarted");
+      } else if (entry.getState() == WorkerState.ALIVE
+          && peer.getSilentTickCount() > RECONNECT_TICKS) {
+        peer.failPeer("the connection is silent");
+      }
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package dev.keelson.worker.shuffle;
+
+import dev.keelson.columnar.BatchEncoder;
+import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.protocol.shuffle.OutputFooter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Holds encoded runs, each ordered by partition, and interleaves them into one segment, so that a
+ * partition is one range of the file however many runs a task makes.
+ */
+final class SegmentBuffer {
+  private final int nodeIndex;
+  private final int partitionCount;
+  private final OutputFileWriter file;
+  private final BatchEncoder encoder = new BatchEncoder();
+  private final int[] segmentRowCounts;
+  // For each run, the offset in `bytes` of each partition and of the run's end.
+  private final List<int[]> runOffsets = new ArrayList<>();
+  private ByteWriter bytes = new ByteWriter(0);
+  private long writtenBytes;
+
+  SegmentBuffer(int nodeIndex, int partitionCount, OutputFileWriter file) {
+    this.nodeIndex = nodeIndex;
+    this.partitionCount = partitionCount;
+    this.file = file;
+    this.segmentRowCounts = new int[partitionCount];
+  }
+
+  int getBufferedBytes() {
+    return bytes.getSize();
+  }
+
+  long getWrittenBytes() {
+    return writtenBytes;
+  }
+
+  long getRetainedBytes() {
+    return bytes.getArray().length + (long) Integer.BYTES * partitionCount * runOffsets.size();
+  }
+
+  /** Encodes {@code batch}, in which partition p ends before row {@code partitionEnds[p]}. */
+  void addRun(RowBatch batch, int[] partitionEnds) {
+    int[] offsets = new int[partitionCount + 1];
+    offsets[0] = bytes.getSize();
+    int row = 0;
+    for (int partition = 0; partition < partitionCount; partition++) {
+      int end = partitionEnds[partition];
+      segmentRowCounts[partition] += end - row;
+      while (row < end) {
+        int count = (end - row) / Math.ceilDiv(end - row, RowBatch.TARGET_ROW_COUNT);
+        encoder.writeBlock(batch, row, count, bytes);
+        row += count;
+      }
+      offsets[partition + 1] = bytes.getSize();
+    }
+    runOffsets.add(offsets);
+  }
+
+  void writeSegment() {
+    OutputFooter.Segment.Builder segment =
+        OutputFooter.Segment.newBuilder().setNodeIndex(nodeIndex);
+    for (int partition = 0; partition < partitionCount; partition++) {
+      int byteCount = 0;
+      for (int[] offsets : runOffsets) {
+        file.appendBytes(bytes.getArray(), offsets[partition], offsets[partition + 1]);
+        byteCount += offsets[partition + 1] - offsets[partition];
+      }
+      segment.addByteCounts(byteCount).addRowCounts(segmentRowCounts[partition]);
+    }
+    file.finishSegment(segment.build());
+    writtenBytes += bytes.getSize();
+    bytes.setSize(0);
+    runOffsets.clear();
+    Arrays.fill(segmentRowCounts, 0);
+  }
+
+  /** Frees the buffer, which must be empty. */
+  void releaseBuffer() {
+    bytes = new ByteWriter(0);
+  }
+}

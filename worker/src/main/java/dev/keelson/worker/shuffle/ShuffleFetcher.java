@@ -1,0 +1,235 @@
+package dev.keelson.worker.shuffle;
+
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.protocol.control.StageKey;
+import dev.keelson.protocol.shuffle.SliceRead;
+import dev.keelson.worker.runtime.WorkerServices;
+import dev.keelson.worker.shuffle.ExchangeInput.State;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the maps of exchange slices from this worker's disk and from other workers. The reads
+ * that one event starts share one request per peer. An input never fails because a source is
+ * unreachable; it becomes BLOCKED, and the leader decides. Belongs to the event loop.
+ */
+public final class ShuffleFetcher {
+  private final WorkerServices services;
+  private final OutputStore outputs;
+  private final Runnable stateListener;
+  private final PeerPool peers;
+  private final long memoryBudgetBytes;
+  private final AtomicLong availableMemoryBytes;
+  private final AtomicLong fetchedBytes = new AtomicLong();
+  private final Map<StageKey, List<String>> sourcesByStage = new HashMap<>();
+  private final Set<ExchangeInput> incompleteInputs = new LinkedHashSet<>();
+  private long inputCount;
+
+  /** Creates a fetcher that runs {@code stateListener} whenever an input's status may differ. */
+  public ShuffleFetcher(
+      WorkerServices services,
+      OutputStore outputs,
+      long memoryBudgetBytes,
+      Runnable stateListener) {
+    this.services = services;
+    this.outputs = outputs;
+    this.stateListener = stateListener;
+    this.peers = new PeerPool(services, new AnswerListener());
+    this.memoryBudgetBytes = memoryBudgetBytes;
+    this.availableMemoryBytes = new AtomicLong(memoryBudgetBytes);
+    services.eventLoop().scheduleRepeatedly(PeerPool.TICK_INTERVAL, this::handleTick);
+  }
+
+  private void handleTick() {
+    peers.handleTick();
+    List.copyOf(incompleteInputs).forEach(this::advanceInput);
+  }
+
+  public long getMemoryBudgetBytes() {
+    return memoryBudgetBytes;
+  }
+
+  /** Returns the bytes received from other workers. Any thread may call it. */
+  public long getFetchedBytes() {
+    return fetchedBytes.get();
+  }
+
+  /**
+   * Replaces the workers that hold outputs of {@code stage}, and makes waiting inputs ask again.
+   */
+  public void setSources(StageKey stage, List<String> workerIds) {
+    sourcesByStage.put(stage, workerIds);
+    for (ExchangeInput input : List.copyOf(incompleteInputs)) {
+      if (input.getStage().equals(stage)) {
+        input.plan.resetBackoff();
+        advanceInput(input);
+      }
+    }
+  }
+
+  void setSourcesIfUnknown(StageKey stage, List<String> workerIds) {
+    sourcesByStage.putIfAbsent(stage, workerIds);
+  }
+
+  public void removeSources(Predicate<StageKey> condition) {
+    sourcesByStage.keySet().removeIf(condition);
+  }
+
+  /** Opens the connections that later reads will need. */
+  public void connectToWorkers(List<String> workerIds) {
+    workerIds.forEach(peers::getPeer);
+  }
+
+  /**
+   * Estimates the bytes of {@code slice} that are on other workers, from the maps on this one.
+   *
+   * @return -1 if this worker has none of the maps
+   */
+  public long estimateRemoteBytes(SliceRead slice) {
+    SliceData local = outputs.selectData(slice.toBuilder().setIncludesCopies(true).build());
+    long remoteMapCount = (long) slice.getMapEnd() - slice.getMapStart() - local.getMapCount();
+    if (remoteMapCount == 0) {
+      return 0;
+    }
+    return local.getMapCount() == 0
+        ? -1
+        : 1 + local.getByteCount() / local.getMapCount() * remoteMapCount;
+  }
+
+  /** Starts to fetch {@code slice}. The caller passes the input to {@link #closeInput} later. */
+  public ExchangeInput openInput(SliceRead slice, List<String> hintedSources) {
+    return openInput(slice, new FetchPlan(hintedSources, null));
+  }
+
+  ExchangeInput openInput(SliceRead slice, FetchPlan plan) {
+    ChunkStore chunkStore =
+        new ChunkStore(
+            availableMemoryBytes, services.temporaryDirectory().resolve("fetch-" + inputCount++));
+    ExchangeInput input = new ExchangeInput(slice, plan, chunkStore);
+    incompleteInputs.add(input);
+    advanceInput(input);
+    return input;
+  }
+
+  /** Stops fetching and frees the input's memory and disk space. */
+  public void closeInput(ExchangeInput input) {
+    if (input.state != State.CLOSED) {
+      finishInput(input, State.CLOSED);
+      input.chunkStore.closeStore();
+    }
+  }
+
+  /** Starts the next round, once no answer of the current one is worth waiting for. */
+  private void advanceInput(ExchangeInput input) {
+    long nowNanos = System.nanoTime();
+    if (input.isIncomplete() && input.plan.isRelayOverdue(nowNanos)) {
+      cancelReads(input);
+    }
+    while (input.isIncomplete()
+        && input.pendingReads.keySet().stream().noneMatch(peers::isResponsive)) {
+      List<String> sources = getSources(input);
+      if (input.plan.isExhausted(input.missingMaps)) {
+        markBlocked(input, sources);
+        if (input.plan.isRetryDue(nowNanos, sources.size())) {
+          startRound(input, sources, nowNanos);
+        }
+        return;
+      }
+      startRound(input, sources, nowNanos);
+    }
+  }
+
+  private List<String> getSources(ExchangeInput input) {
+    return input.slice.getIsWholeFile()
+        ? input.plan.getHintedSources()
+        : sourcesByStage.getOrDefault(input.getStage(), List.of());
+  }
+
+  private void startRound(ExchangeInput input, List<String> sources, long nowNanos) {
+    addAnswer(input, outputs.selectData(input.slice.toBuilder().setIncludesCopies(true).build()));
+    if (!input.isIncomplete()) {
+      return;
+    }
+    FetchPlan.Round round =
+        input.plan.startRound(input.slice, input.missingMaps, sources, nowNanos);
+    for (String workerId : round.workerIds()) {
+      Peer peer = peers.getPeer(workerId);
+      if (peer != null && !input.pendingReads.containsKey(peer)) {
+        input.pendingReads.put(peer, peer.addRead(input, round.read()));
+        peers.scheduleRequest(peer);
+      }
+    }
+  }
+
+  private void addAnswer(ExchangeInput input, SliceData answer) {
+    int previousMapCount = input.data.getMapCount();
+    input.data.takeMissingMaps(answer, input.missingMaps);
+    if (input.missingMaps.isEmpty()) {
+      finishInput(input, State.COMPLETE);
+    } else if (input.state == State.BLOCKED && input.data.getMapCount() > previousMapCount) {
+      input.state = State.FETCHING;
+      input.plan.resetBackoff();
+      stateListener.run();
+    }
+  }
+
+  private void markBlocked(ExchangeInput input, List<String> sources) {
+    Set<String> unreachableSources = new LinkedHashSet<>();
+    sources.stream().filter(peers::isUnreachable).forEach(unreachableSources::add);
+    input
+        .pendingReads
+        .keySet()
+        .forEach(peer -> unreachableSources.add(peer.getWorker().getWorkerId()));
+    input.unreachableSources = unreachableSources.stream().sorted().toList();
+    input.state = State.BLOCKED;
+    input.firstOutcome.complete(null);
+    stateListener.run();
+  }
+
+  private void finishInput(ExchangeInput input, State state) {
+    input.state = state;
+    incompleteInputs.remove(input);
+    cancelReads(input);
+    input.firstOutcome.complete(null);
+    stateListener.run();
+  }
+
+  private void cancelReads(ExchangeInput input) {
+    input.pendingReads.forEach(
+        (peer, readId) -> {
+          peer.cancelRead(readId);
+          peers.scheduleRequest(peer);
+        });
+    input.pendingReads.clear();
+  }
+
+  private final class AnswerListener implements Peer.Listener {
+    @Override
+    public void handleAnswer(Peer peer, ExchangeInput input, @Nullable SliceData answer) {
+      if (input.pendingReads.remove(peer) == null) {
+        return;
+      }
+      if (answer != null) {
+        fetchedBytes.addAndGet(answer.getByteCount());
+        addAnswer(input, answer);
+      }
+      if (input.pendingReads.isEmpty()) {
+        advanceInput(input);
+      }
+    }
+
+    @Override
+    public void handleStorageFailure(ExchangeInput input, KeelsonException failure) {
+      if (input.isIncomplete()) {
+        input.failure = failure;
+        finishInput(input, State.FAILED);
+      }
+    }
+  }
+}

@@ -1,0 +1,194 @@
+package dev.keelson.worker.shuffle;
+
+import com.google.protobuf.Parser;
+import dev.keelson.protocol.shuffle.FetchRequest;
+import dev.keelson.protocol.shuffle.FetchResponse;
+import dev.keelson.protocol.shuffle.SliceRead;
+import dev.keelson.protocol.transport.Connection;
+import dev.keelson.protocol.transport.ConnectionAcceptor;
+import dev.keelson.protocol.transport.FrameHandler;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Answers other workers' reads on the I/O threads. A connection has one frame in flight, so the
+ * clients take turns and a paused client holds one frame at most.
+ */
+public final class ShuffleServer implements ConnectionAcceptor {
+  private static final Logger logger = LoggerFactory.getLogger(ShuffleServer.class);
+  private static final int MAX_PAYLOAD_BYTES = 4 << 20;
+  private static final int MAX_LISTED_MAP_COUNT = 64 << 10;
+  private static final long BACKGROUND_BUDGET_BYTES = 4 << 20;
+  private static final long BACKGROUND_RETRY_MILLIS = 2;
+
+  private final OutputStore outputs;
+  private final BroadcastCache broadcasts;
+  private final BackgroundBudget backgroundBudget = new BackgroundBudget(BACKGROUND_BUDGET_BYTES);
+  private final AtomicLong servedBytes = new AtomicLong();
+
+  public ShuffleServer(OutputStore outputs, BroadcastCache broadcasts) {
+    this.outputs = outputs;
+    this.broadcasts = broadcasts;
+  }
+
+  public long getServedBytes() {
+    return servedBytes.get();
+  }
+
+  @Override
+  public FrameHandler<?> acceptConnection(Connection connection) {
+    return new ClientSession(connection);
+  }
+
+  /** A read, and how much of its answer has been sent. */
+  private static final class Answer {
+    final SliceRead read;
+    final @Nullable SliceData relayedData;
+    @Nullable ChunkCursor cursor;
+
+    Answer(SliceRead read, @Nullable SliceData relayedData) {
+      this.read = read;
+      this.relayedData = relayedData;
+    }
+  }
+
+  /** One client's unanswered reads. Only the connection's I/O thread accesses it. */
+  private final class ClientSession implements FrameHandler<FetchRequest> {
+    private final Connection connection;
+    private final Deque<Answer> foregroundAnswers = new ArrayDeque<>();
+    private final Deque<Answer> backgroundAnswers = new ArrayDeque<>();
+    private int maxPayloadBytes;
+    private boolean isSending;
+
+    ClientSession(Connection connection) {
+      this.connection = connection;
+    }
+
+    @Override
+    public Parser<FetchRequest> getHeaderParser() {
+      return FetchRequest.parser();
+    }
+
+    @Override
+    public void handleFrame(Connection source, FetchRequest request, ByteBuf payload) {
+      maxPayloadBytes = Math.clamp(request.getMaxPayloadBytes(), 1, MAX_PAYLOAD_BYTES);
+      for (SliceRead read : request.getReadsList()) {
+        if (read.getRelaySourceIdsCount() == 0) {
+          addAnswer(new Answer(read, null));
+        } else {
+          var _ =
+              broadcasts
+                  .relayBroadcast(read)
+                  .thenAcceptAsync(
+                      data -> {
+                        addAnswer(new Answer(read, data));
+                        sendFrame();
+                      },
+                      connection.getExecutor());
+        }
+      }
+      if (request.getCancelledReadIdsCount() > 0) {
+        Set<Long> cancelledIds = new HashSet<>(request.getCancelledReadIdsList());
+        foregroundAnswers.removeIf(answer -> cancelledIds.contains(answer.read.getReadId()));
+        backgroundAnswers.removeIf(answer -> cancelledIds.contains(answer.read.getReadId()));
+      }
+      sendFrame();
+    }
+
+    private void addAnswer(Answer answer) {
+      (answer.read.getIsBackground() ? backgroundAnswers : foregroundAnswers).add(answer);
+    }
+
+    private void sendFrame() {
+      if (isSending || !connection.isOpen()) {
+        return;
+      }
+      if (!foregroundAnswers.isEmpty()) {
+        sendAnswers(foregroundAnswers);
+      } else if (!backgroundAnswers.isEmpty()) {
+        if (backgroundBudget.tryAcquire(this, maxPayloadBytes, System.nanoTime())) {
+          sendAnswers(backgroundAnswers);
+        } else {
+          isSending = true;
+          var _ =
+              connection
+                  .getExecutor()
+                  .schedule(this::resumeSending, BACKGROUND_RETRY_MILLIS, TimeUnit.MILLISECONDS);
+        }
+      }
+    }
+
+    private void resumeSending() {
+      isSending = false;
+      sendFrame();
+    }
+
+    private void sendAnswers(Deque<Answer> answers) {
+      isSending = true;
+      List<SliceRead> reads = new ArrayList<>();
+      try {
+        List<Chunk> chunks = new ArrayList<>();
+        FetchResponse response = takeParts(answers, reads, chunks);
+        connection
+            .sendTracked(response, ResponsePayload.createParts(chunks, connection.getAllocator()))
+            .addListener(future -> finishFrame(reads, future.cause()));
+      } catch (IOException | RuntimeException | OutOfMemoryError e) {
+        finishFrame(reads, e);
+      }
+    }
+
+    /** Takes one frame's worth of {@code answers}, and adds their reads and bytes to the lists. */
+    private FetchResponse takeParts(
+        Deque<Answer> answers, List<SliceRead> reads, List<Chunk> chunks) {
+      FetchResponse.Builder response = FetchResponse.newBuilder();
+      int remainingBytes = maxPayloadBytes;
+      int listedMapCount = 0;
+      while (!answers.isEmpty() && remainingBytes > 0 && listedMapCount < MAX_LISTED_MAP_COUNT) {
+        Answer answer = answers.getFirst();
+        reads.add(answer.read);
+        FetchResponse.Part.Builder part = FetchResponse.Part.newBuilder();
+        if (answer.cursor == null) {
+          SliceData data =
+              answer.relayedData != null ? answer.relayedData : outputs.selectData(answer.read);
+          data.writeMaps(part);
+          listedMapCount += data.getMapCount();
+          answer.cursor = new ChunkCursor(data.getChunks());
+        }
+        int partBytes = (int) answer.cursor.takeBytes(remainingBytes, chunks::add);
+        response.addParts(part.setReadId(answer.read.getReadId()).setPayloadBytes(partBytes));
+        remainingBytes -= partBytes;
+        if (!answer.cursor.hasRemaining()) {
+          answers.removeFirst();
+        }
+      }
+      servedBytes.addAndGet(maxPayloadBytes - remainingBytes);
+      return response.build();
+    }
+
+    private void finishFrame(List<SliceRead> reads, @Nullable Throwable failure) {
+      backgroundBudget.releaseLease(this);
+      if (failure == null) {
+        connection.getExecutor().execute(this::resumeSending);
+        return;
+      }
+      // The client discards its partial answers and asks again. By then a truncated or deleted
+      // file, which is one possible cause, is out of the store.
+      logger.debug("Cannot answer {}: {}", connection, failure.toString());
+      connection.close();
+      for (SliceRead read : reads) {
+        outputs.selectData(read.toBuilder().setVerifiesChecksums(true).build());
+      }
+    }
+  }
+}
