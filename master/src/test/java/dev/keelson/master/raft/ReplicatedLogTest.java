@@ -1,0 +1,297 @@
+package dev.keelson.master.raft;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.keelson.protocol.transport.NodeAddress;
+import dev.keelson.testservices.LoopbackPorts;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ReplicatedLogTest {
+  // Longer than two election timeouts.
+  private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(3);
+
+  enum DiskFault {
+    EMPTIED,
+    ROLLED_BACK,
+    TORN
+  }
+
+  @TempDir Path root;
+  private final List<RaftMember> group =
+      List.of(createMember("a"), createMember("b"), createMember("c"));
+  private final Map<RaftMember, TestMember> running = new LinkedHashMap<>();
+  private final Map<RaftMember, Path> directories = new LinkedHashMap<>();
+  private final List<String> acknowledgedRecords = new ArrayList<>();
+
+  @BeforeEach
+  void startGroup() throws IOException {
+    for (RaftMember member : group) {
+      startMember(member);
+    }
+  }
+
+  @AfterEach
+  void stopGroup() throws IOException {
+    for (RaftMember member : List.copyOf(running.keySet())) {
+      stopMember(member);
+    }
+  }
+
+  @Test
+  void appliesConcurrentAppendsInCallOrderAndContinuesInAHigherEpoch() throws Exception {
+    TestMember firstLeader = waitForLeader();
+    LeaderLog firstLog = firstLeader.leaderLog.orElseThrow();
+    CompletableFuture<Void> lastAppend = null;
+    for (int index = 0; index < 500; index++) {
+      acknowledgedRecords.add("record-" + index);
+      lastAppend = firstLog.append(ByteString.copyFromUtf8(acknowledgedRecords.getLast()));
+    }
+    lastAppend.get();
+
+    stopMember(firstLeader.identity);
+    TestMember secondLeader = waitForLeader();
+
+    assertThat(secondLeader.records).isEqualTo(acknowledgedRecords);
+    assertThat(secondLeader.leaderLog.orElseThrow().getEpoch()).isGreaterThan(firstLog.getEpoch());
+    assertThatThrownBy(() -> firstLog.append(ByteString.copyFromUtf8("stale")).get())
+        .hasCauseInstanceOf(LeadershipLostException.class);
+  }
+
+  @Test
+  void leaderWithoutQuorumFailsItsAppendsAndEndsItsEpoch() throws Exception {
+    TestMember leader = waitForLeader();
+    LeaderLog log = leader.leaderLog.orElseThrow();
+    for (RaftMember follower : listFollowers()) {
+      stopMember(follower);
+    }
+
+    assertThatThrownBy(() -> log.append(ByteString.copyFromUtf8("lost")).get())
+        .hasCauseInstanceOf(LeadershipLostException.class);
+    waitUntil(() -> leader.leaderLog.isEmpty());
+    assertThat(leader.records).isEmpty();
+  }
+
+  @Test
+  void resignationStartsAHigherEpoch() throws Exception {
+    LeaderLog log = waitForLeader().leaderLog.orElseThrow();
+
+    log.close();
+
+    waitUntil(
+        () ->
+            running.values().stream()
+                .anyMatch(
+                    member ->
+                        member
+                            .leaderLog
+                            .filter(next -> next.getEpoch() > log.getEpoch())
+                            .isPresent()));
+    appendRecords(1);
+    assertConverged();
+  }
+
+  /**
+   * Plain Raft elects the lagging member here, with the damaged member's vote, and loses records.
+   */
+  @ParameterizedTest
+  @EnumSource
+  void damagedVoterAndLaggingMemberElectNobodyUntilTheLeaderReturns(DiskFault fault)
+      throws Exception {
+    appendRecords(5);
+    assertConverged();
+    RaftMember leader = waitForLeader().identity;
+    RaftMember damaged = listFollowers().getFirst();
+    RaftMember lagging = listFollowers().getLast();
+    Path backup = copyDirectory(directories.get(damaged));
+    stopMember(lagging);
+    appendRecords(20);
+    stopMember(damaged);
+    stopMember(leader);
+    damageDisk(damaged, fault, backup);
+
+    startMember(lagging, group, true);
+    TestMember restarted = startMember(damaged);
+    Thread.sleep(OBSERVATION_PERIOD);
+
+    assertThat(running.values()).allMatch(member -> member.leaderLog.isEmpty());
+    assertThat(restarted.log.getWaitCause().orElseThrow())
+        .contains("until masters [" + leader.nodeId() + "] report");
+    startMember(leader);
+    assertConverged();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void damagedFollowerCatchesUpUnderTheSameLeaderWithoutNewRecords(DiskFault fault)
+      throws Exception {
+    appendRecords(5);
+    assertConverged();
+    RaftMember damaged = listFollowers().getFirst();
+    Path backup = copyDirectory(directories.get(damaged));
+    appendRecords(20);
+    assertConverged();
+    stopMember(damaged);
+    damageDisk(damaged, fault, backup);
+
+    startMember(damaged);
+
+    assertConverged();
+  }
+
+  @Test
+  void emptyFollowerAndRestartedGroupRecoverFromSnapshots() throws Exception {
+    RaftMember follower = listFollowers().getFirst();
+    stopMember(follower);
+    // Ratis purges whole segments, so the records must fill several.
+    for (int index = 0; index < TestMember.SNAPSHOT_INTERVAL_ENTRIES; index++) {
+      appendRecord(index + "x".repeat(100_000));
+    }
+    waitUntil(() -> listFiles(directories.get(findLeader().identity), "log_0-").isEmpty());
+    directories.remove(follower);
+
+    startMember(follower);
+    assertConverged();
+    assertThat(listFiles(directories.get(follower), "snapshot.")).isNotEmpty();
+    stopGroup();
+    startGroup();
+    appendRecords(1);
+    assertConverged();
+  }
+
+  @Test
+  void replacedMemberJoinsAndVotes() throws Exception {
+    appendRecords(5);
+    TestMember leader = waitForLeader();
+    RaftMember removed = listFollowers().getFirst();
+    stopMember(removed);
+    List<RaftMember> newGroup = new ArrayList<>(running.keySet());
+    leader.log.setMembers(newGroup);
+    newGroup.add(createMember("d"));
+
+    startMember(newGroup.getLast(), newGroup, false);
+    leader.log.setMembers(newGroup);
+    stopMember(leader.identity);
+    appendRecords(5);
+
+    assertConverged();
+    assertThat(waitForLeader().log.getMembers()).containsExactlyInAnyOrderElementsOf(newGroup);
+  }
+
+  private void damageDisk(RaftMember member, DiskFault fault, Path backup) throws IOException {
+    switch (fault) {
+      case EMPTIED -> directories.remove(member);
+      case ROLLED_BACK -> directories.put(member, backup);
+      case TORN -> {
+        Path segment = listFiles(directories.get(member), "log_inprogress").getFirst();
+        int offset = new String(Files.readAllBytes(segment), ISO_8859_1).indexOf("record-10");
+        try (RandomAccessFile file = new RandomAccessFile(segment.toFile(), "rw")) {
+          file.seek(offset);
+          file.write(new byte[64]);
+        }
+      }
+    }
+  }
+
+  private static RaftMember createMember(String nodeId) {
+    return new RaftMember(nodeId, NodeAddress.createLoopback(LoopbackPorts.findFreePort()));
+  }
+
+  private TestMember startMember(RaftMember member) throws IOException {
+    return startMember(member, group, false);
+  }
+
+  private TestMember startMember(RaftMember member, List<RaftMember> members, boolean skipsVoteGate)
+      throws IOException {
+    directories.putIfAbsent(member, Files.createTempDirectory(root, member.nodeId()));
+    running.put(member, new TestMember(member, members, directories.get(member), skipsVoteGate));
+    return running.get(member);
+  }
+
+  private void stopMember(RaftMember member) throws IOException {
+    TestMember stopped = running.remove(member);
+    stopped.close();
+    assertThat(stopped.failure).isEmpty();
+  }
+
+  private TestMember findLeader() {
+    return running.values().stream()
+        .filter(member -> member.leaderLog.isPresent())
+        .findFirst()
+        .orElse(null);
+  }
+
+  private TestMember waitForLeader() throws InterruptedException {
+    waitUntil(() -> findLeader() != null);
+    return findLeader();
+  }
+
+  private List<RaftMember> listFollowers() throws InterruptedException {
+    RaftMember leader = waitForLeader().identity;
+    return running.keySet().stream().filter(member -> !member.equals(leader)).toList();
+  }
+
+  private void appendRecords(int count) throws Exception {
+    for (int index = 0; index < count; index++) {
+      appendRecord("record-" + acknowledgedRecords.size());
+    }
+  }
+
+  private void appendRecord(String record) throws Exception {
+    waitForLeader().leaderLog.orElseThrow().append(ByteString.copyFromUtf8(record)).get();
+    acknowledgedRecords.add(record);
+  }
+
+  private void assertConverged() throws InterruptedException {
+    for (TestMember member : running.values()) {
+      waitUntil(() -> member.records.size() >= acknowledgedRecords.size());
+      assertThat(member.records).isEqualTo(acknowledgedRecords);
+    }
+  }
+
+  private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(5);
+    }
+  }
+
+  private Path copyDirectory(Path source) throws IOException {
+    Path target = root.resolve("backup");
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
+    }
+    return target;
+  }
+
+  private static List<Path> listFiles(Path directory, String namePrefix) {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      return paths.filter(path -> path.getFileName().toString().startsWith(namePrefix)).toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
