@@ -3,7 +3,10 @@ package dev.keelson.master.raft;
 import dev.keelson.protocol.raft.PositionReport;
 import dev.keelson.protocol.transport.NodeAddress;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,11 +17,13 @@ import org.slf4j.LoggerFactory;
 /** Collects the reports for this member's {@link VoteGate} and enforces it. Thread-safe. */
 final class VoteGateDriver {
   private static final Logger logger = LoggerFactory.getLogger(VoteGateDriver.class);
+  private static final long MAX_VOTE_DELAY_MILLIS = 500;
 
   private final String nodeId;
   private final RaftPeers peers;
   private final Map<String, PositionReport> reports = new ConcurrentHashMap<>();
   private final Set<String> queriedMemberIds = ConcurrentHashMap.newKeySet();
+  private final CountDownLatch firstReports = new CountDownLatch(1);
   private volatile VoteGate gate;
   private volatile Set<String> missingMemberIds = Set.of();
 
@@ -49,6 +54,7 @@ final class VoteGateDriver {
       gate =
           new VoteGate(
               Math.min(gate.minTerm(), reportedGate.minTerm()), reportedGate.minLastEntry());
+      firstReports.countDown();
       reports.clear();
       return;
     }
@@ -84,7 +90,17 @@ final class VoteGateDriver {
     checkAllowed(gate.allowsAppend(leaderTerm), "an append in term " + leaderTerm);
   }
 
+  /**
+   * Blocks briefly while the gate is closed. Ratis retries an unanswered vote at once, but waits a
+   * full election timeout after a refused one, which would delay every start of the group.
+   */
   void checkVote(RequestVoteRequestProto request) throws IOException {
+    try {
+      var _ = gate.isClosed() && firstReports.await(MAX_VOTE_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted at the vote gate");
+    }
     LogPosition lastEntry =
         LogPosition.create(
             request.getCandidateLastEntry().getTerm(), request.getCandidateLastEntry().getIndex());

@@ -23,6 +23,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
+import java.nio.channels.ClosedChannelException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -108,6 +109,9 @@ public final class Transport implements AutoCloseable {
    */
   public CompletableFuture<Connection> connect(
       NodeAddress address, ConnectionKind kind, FrameHandler<?> handler) {
+    if (ioThreads.isShuttingDown()) {
+      return CompletableFuture.failedFuture(new ClosedChannelException());
+    }
     CompletableFuture<Connection> result = new CompletableFuture<>();
     ChannelFuture attempt =
         new Bootstrap()
