@@ -102,6 +102,7 @@ public final class Leader {
     long nowMillis = loop.getNowMillis();
     workers.advanceTime(nowMillis);
     jobs.advanceTime(nowMillis);
+    statusReporter.sampleJobs(nowMillis);
     return jobs.hasStreamJobs() ? StreamCoordinator.TICK_MILLIS : IDLE_TICK_MILLIS;
   }
 

@@ -2,6 +2,7 @@ package dev.keelson.master.leader;
 
 import dev.keelson.api.client.ApiError;
 import dev.keelson.api.client.JobLog;
+import dev.keelson.api.client.JobSamples;
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.NodeStatus;
@@ -24,6 +25,8 @@ public final class StatusReporter {
   private final WorkerHost workers;
   private final JobHost jobs;
   private final ClusterTimeline timeline;
+  private final JobSampler sampler = new JobSampler();
+  private long nextSampleMillis; // Only the event loop accesses it.
 
   StatusReporter(
       LeaderContext context,
@@ -156,6 +159,20 @@ public final class StatusReporter {
                                 && entry.timeMillis() <= endMillis))
             .sorted(Comparator.comparingLong(JobLog.Entry::timeMillis))
             .toList());
+  }
+
+  /** Runs on the event loop. */
+  void sampleJobs(long nowMillis) {
+    if (nowMillis >= nextSampleMillis) {
+      nextSampleMillis = nowMillis + JobSampler.INTERVAL_MILLIS;
+      context.state().listUnfinishedJobs().stream()
+          .filter(job -> JobRecords.isLive(job) && !jobs.isQueued(job.getJobId()))
+          .forEach(job -> sampler.addSample(job.getJobId(), nowMillis, jobs.getSummary(job)));
+    }
+  }
+
+  public JobSamples getJobSamples(String jobId) {
+    return sampler.getSamples(getJob(jobId).getJobId());
   }
 
   public JobLog getTimeline() {

@@ -41,6 +41,11 @@ final class ApiRoutes {
             "/api/v1/jobs/{id}/logs",
             Role.VIEWER,
             request -> masters.getLeader().getStatusReporter().getJobLog(request.id())),
+        new Route(
+            "GET",
+            "/api/v1/jobs/{id}/samples",
+            Role.VIEWER,
+            request -> masters.getLeader().getStatusReporter().getJobSamples(request.id())),
         new Route("GET", "/api/v1/jobs/{id}/result", Role.SUBMITTER, this::readResult),
         new Route(
             "POST",

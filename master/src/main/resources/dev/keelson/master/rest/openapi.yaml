@@ -1,0 +1,281 @@
+openapi: 3.1.0
+info:
+  title: Keelson REST API
+  version: "1"
+  description: |
+    The leader serves the operations under /api/v1; every one is idempotent. `x-role` is the least
+    token that an operation accepts, in the order ANONYMOUS, VIEWER, SUBMITTER, OPERATOR (the node
+    token). Times are milliseconds since the Unix epoch. Clients ignore unknown properties.
+security: [{ token: [] }]
+paths:
+  /api/v1/jobs:
+    post:
+      summary: Plan a script and start its job. The response follows the job's durable log entry.
+      x-role: SUBMITTER
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/SubmitJobRequest" } } }
+      responses:
+        "200":
+          description: The job of this request id.
+          content: { application/json: { schema: { $ref: "#/components/schemas/SubmitJobResponse" } } }
+        default: { $ref: "#/components/responses/Error" }
+    get:
+      summary: List the jobs in the history, oldest first, without their stages.
+      x-role: VIEWER
+      responses:
+        "200":
+          description: The jobs.
+          content: { application/json: { schema: { $ref: "#/components/schemas/JobList" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/jobs/{id}:
+    get:
+      summary: Get the status of a job.
+      x-role: VIEWER
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - name: waitMillis
+          in: query
+          description: How long to wait for the job to finish; values above 30000 mean 30000.
+          schema: { type: integer, minimum: 0, default: 0 }
+      responses:
+        "200": { $ref: "#/components/responses/Job" }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/jobs/{id}/logs:
+    get:
+      summary: Get the job's events, and the faults that the current leader saw while it ran.
+      x-role: VIEWER
+      parameters: [{ $ref: "#/components/parameters/Id" }]
+      responses:
+        "200": { $ref: "#/components/responses/Log" }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/jobs/{id}/samples:
+    get:
+      summary: Get the job's figures over the last 12 minutes that the current leader observed.
+      x-role: VIEWER
+      parameters: [{ $ref: "#/components/parameters/Id" }]
+      responses:
+        "200":
+          description: The samples, oldest first.
+          content: { application/json: { schema: { $ref: "#/components/schemas/JobSamples" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/jobs/{id}/result:
+    get:
+      summary: Get a page of the rows of a succeeded script's last query.
+      x-role: SUBMITTER
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - { name: pageToken, in: query, description: The previous page's nextPageToken., schema: { type: string } }
+      responses:
+        "200":
+          description: The page.
+          content: { application/json: { schema: { $ref: "#/components/schemas/ResultPage" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/jobs/{id}/cancel:
+    post:
+      summary: Cancel a job, unless its commit is decided.
+      x-role: SUBMITTER
+      parameters: [{ $ref: "#/components/parameters/Id" }]
+      responses:
+        "200": { $ref: "#/components/responses/Job" }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/jobs/{id}/stop:
+    post:
+      summary: End a stream job after one more checkpoint. Waits up to 10 s for that.
+      x-role: SUBMITTER
+      parameters: [{ $ref: "#/components/parameters/Id" }]
+      responses:
+        "200": { $ref: "#/components/responses/Job" }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/jobs/{id}/resolve:
+    post:
+      summary: Give up the unpublished commits of a COMMITTING job, which becomes FAILED.
+      x-role: OPERATOR
+      parameters: [{ $ref: "#/components/parameters/Id" }]
+      responses:
+        "200": { $ref: "#/components/responses/Job" }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/cluster:
+    get:
+      summary: Get the leader's view of all nodes.
+      x-role: VIEWER
+      responses:
+        "200": { $ref: "#/components/responses/Cluster" }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/cluster/events:
+    get:
+      summary: Get the last 2,000 changes of worker states in the current epoch.
+      x-role: VIEWER
+      responses:
+        "200": { $ref: "#/components/responses/Log" }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/nodes/{id}/drain:
+    post:
+      summary: Start moving tasks and shuffle data off a worker. Its state becomes DRAINED.
+      x-role: OPERATOR
+      parameters: [{ $ref: "#/components/parameters/Id" }]
+      responses:
+        "200": { $ref: "#/components/responses/Cluster" }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/nodes/{id}/replace:
+    post:
+      summary: Remove a master from the group and add another, which must be running.
+      x-role: OPERATOR
+      parameters: [{ $ref: "#/components/parameters/Id" }]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/ReplaceMasterRequest" } } }
+      responses:
+        "200": { $ref: "#/components/responses/Cluster" }
+        default: { $ref: "#/components/responses/Error" }
+  /health:
+    get:
+      summary: Check that this master's process answers.
+      x-role: ANONYMOUS
+      security: []
+      responses: { "200": { description: It answers. } }
+  /ready:
+    get:
+      summary: Check that this master votes and knows the leader.
+      x-role: ANONYMOUS
+      security: []
+      responses: { "200": { description: It does. }, "503": { description: The body states the cause. } }
+  /metrics:
+    get:
+      summary: Get this master's metrics in the Prometheus text format.
+      x-role: VIEWER
+      responses: { "200": { description: The metrics. } }
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer }
+  parameters:
+    Id: { name: id, in: path, required: true, schema: { type: string } }
+  responses:
+    Job:
+      description: The status of the job.
+      content: { application/json: { schema: { $ref: "#/components/schemas/JobStatus" } } }
+    Cluster:
+      description: The status of the cluster.
+      content: { application/json: { schema: { $ref: "#/components/schemas/ClusterStatus" } } }
+    Log:
+      description: The entries, oldest first.
+      content: { application/json: { schema: { $ref: "#/components/schemas/JobLog" } } }
+    Error:
+      description: |
+        400 invalid request or SQL; 401 unknown token; 403 insufficient token; 404 no such job or
+        node; 409 wrong state; 413 body above 8 MiB; 421 not the leader; 422 unusable input or sink;
+        429 too many jobs; 503 no quorum. None of these had an effect. 504: the outcome is unknown,
+        so repeat the request.
+      content: { application/json: { schema: { $ref: "#/components/schemas/ApiError" } } }
+  schemas:
+    ApiError:
+      properties:
+        code: { type: string }
+        message: { type: string }
+        leaderUrl: { type: [string, "null"], description: With status 421. }
+    SubmitJobRequest:
+      required: [requestId, script]
+      properties:
+        requestId: { type: string, maxLength: 200, description: A retry with the same id creates one job. }
+        script: { type: string }
+        options: { type: object, additionalProperties: { type: string } }
+        baseDirectory: { type: [string, "null"], description: Resolves the script's relative paths. }
+        resumeJobId: { type: [string, "null"] }
+    SubmitJobResponse:
+      properties:
+        jobId: { type: string }
+    JobList:
+      properties:
+        jobs: { type: array, items: { $ref: "#/components/schemas/JobStatus" } }
+    JobStatus:
+      properties:
+        id: { type: string }
+        state: { enum: [QUEUED, RUNNING, COMMITTING, SUCCEEDED, FAILED, CANCELLED, STOPPED] }
+        progress: { type: [number, "null"], description: From 0 to 1; null for a stream job. }
+        submitTimeMillis: { type: integer }
+        endTimeMillis: { type: [integer, "null"] }
+        error: { oneOf: [{ $ref: "#/components/schemas/ApiError" }, { type: "null" }] }
+        waitCauses: { type: array, items: { type: string } }
+        hasResult: { type: boolean }
+        tasks: { $ref: "#/components/schemas/TaskTotals" }
+        stages: { type: array, items: { $ref: "#/components/schemas/StageStatus" } }
+        stream: { oneOf: [{ $ref: "#/components/schemas/StreamStatus" }, { type: "null" }] }
+    TaskTotals:
+      properties:
+        finishedTaskCount: { type: integer }
+        taskSeconds: { type: number }
+        recomputedTaskCount: { type: integer }
+        recomputedTaskSeconds: { type: number }
+        failedAttemptCount: { type: integer }
+        spilledBytes: { type: integer }
+    StageStatus:
+      properties:
+        id: { type: integer }
+        name: { type: string }
+        inputStageIds: { type: array, items: { type: integer } }
+        taskCount: { type: integer }
+        runningTaskCount: { type: integer }
+        finishedTaskCount: { type: integer }
+        outputRowCount: { type: integer }
+        outputBytes: { type: integer }
+        spilledBytes: { type: integer }
+        taskSeconds: { type: number }
+        maxTaskSeconds: { type: number }
+        checkpointed: { type: boolean }
+    StreamStatus:
+      properties:
+        checkpointId: { type: integer, description: The last checkpoint that all sinks hold. }
+        checkpointTimeMillis: { type: integer }
+        checkpointDurationMillis: { type: integer }
+        eventCount: { type: integer }
+        eventsPerSecond: { type: number }
+        lagMillis: { type: integer }
+        restartCount: { type: integer }
+        workerIds: { type: array, items: { type: string } }
+    JobLog:
+      properties:
+        entries: { type: array, items: { $ref: "#/components/schemas/Entry" } }
+    Entry:
+      properties:
+        timeMillis: { type: integer }
+        level: { enum: [INFO, WARN, ERROR] }
+        message: { type: string }
+    JobSamples:
+      properties:
+        samples: { type: array, items: { $ref: "#/components/schemas/Sample" } }
+    Sample:
+      properties:
+        timeMillis: { type: integer }
+        progress: { type: number }
+        recomputedTaskSeconds: { type: number }
+        eventsPerSecond: { type: number }
+        lagMillis: { type: integer }
+        checkpointDurationMillis: { type: integer }
+    ResultPage:
+      properties:
+        columns: { type: array, items: { $ref: "#/components/schemas/ResultColumn" } }
+        rows: { type: array, items: { type: array, items: { type: [string, "null"] } } }
+        nextPageToken: { type: [string, "null"] }
+    ResultColumn:
+      properties:
+        name: { type: string }
+        type: { type: string }
+    ClusterStatus:
+      properties:
+        clusterId: { type: string }
+        epoch: { type: integer }
+        nodes: { type: array, items: { $ref: "#/components/schemas/NodeStatus" } }
+    NodeStatus:
+      properties:
+        id: { type: string }
+        role: { enum: [master, worker] }
+        rack: { type: [string, "null"] }
+        address: { type: string }
+        state: { enum: [ALIVE, SUSPECT, LOST, DRAINING, DRAINED, EXCLUDED] }
+        leader: { type: boolean }
+        slotCount: { type: integer }
+        runningTaskCount: { type: integer }
+    ReplaceMasterRequest:
+      properties:
+        newNodeId: { type: [string, "null"] }
+        newAddress: { type: [string, "null"], description: HOST:PORT of the new master's node port. }

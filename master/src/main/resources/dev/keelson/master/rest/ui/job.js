@@ -1,0 +1,91 @@
+// One job: its wait causes and error, its stage graph or stream charts, and its log.
+
+import { createLineChart, createStageGraph } from "./charts.js";
+import {
+  createBadge, createElement, createEventTable, createFigures, createSection, createTable,
+  formatBytes, formatCount, formatJobDuration, formatSeconds,
+} from "./dom.js";
+
+function formatSkew(stage) {
+  const meanSeconds = stage.taskSeconds / stage.finishedTaskCount;
+  return meanSeconds > 0 ? `${(stage.maxTaskSeconds / meanSeconds).toFixed(1)}×` : "";
+}
+
+function createStageTable(stages) {
+  return createTable(
+    {
+      Stage: (stage) => stage.id,
+      Name: (stage) => createElement("span", { class: "message" }, stage.name),
+      Tasks: (stage) => `${stage.finishedTaskCount} of ${stage.taskCount}`,
+      Rows: (stage) => formatCount(stage.outputRowCount),
+      Output: (stage) => formatBytes(stage.outputBytes),
+      Spilled: (stage) => (stage.spilledBytes > 0 ? formatBytes(stage.spilledBytes) : ""),
+      "Task time": (stage) => formatSeconds(stage.taskSeconds),
+      "Slowest / mean": formatSkew,
+      "Lineage checkpoint": (stage) => (stage.checkpointed ? "yes" : ""),
+    },
+    stages,
+    "No stage has been planned.",
+  );
+}
+
+function createBatchSections(job, samples, faultTimes) {
+  const createChart = (title, getValue, formatValue) => createLineChart(title, samples, getValue, formatValue, faultTimes);
+  return [
+    createFigures({
+      Progress: `${Math.floor(100 * job.progress)}%`,
+      Duration: formatJobDuration(job),
+      "Finished tasks": formatCount(job.tasks.finishedTaskCount),
+      "Task time": formatSeconds(job.tasks.taskSeconds),
+      Recomputed: `${job.tasks.recomputedTaskCount} tasks, ${formatSeconds(job.tasks.recomputedTaskSeconds)}`,
+      "Failed attempts": job.tasks.failedAttemptCount,
+      Spilled: formatBytes(job.tasks.spilledBytes),
+    }),
+    job.stages.length > 0 && createSection("Stage graph", createElement("div", { class: "scroll" }, createStageGraph(job.stages))),
+    samples.length > 1 &&
+      createElement(
+        "div",
+        { class: "charts" },
+        createChart("Progress", (sample) => sample.progress, (value) => `${Math.round(100 * value)}%`),
+        createChart("Recomputed task time", (sample) => sample.recomputedTaskSeconds, formatSeconds),
+      ),
+    createSection("Stages", createStageTable(job.stages)),
+  ];
+}
+
+function createStreamSections(job, samples, faultTimes) {
+  const createChart = (title, getValue, formatValue) => createLineChart(title, samples, getValue, formatValue, faultTimes);
+  return [
+    createFigures({
+      Checkpoint: job.stream.checkpointId,
+      Events: formatCount(job.stream.eventCount),
+      "Events/s": formatCount(job.stream.eventsPerSecond),
+      Lag: formatSeconds(job.stream.lagMillis / 1000),
+      Restarts: job.stream.restartCount,
+      Workers: job.stream.workerIds.length,
+      Duration: formatJobDuration(job),
+    }),
+    samples.length > 1 &&
+      createElement(
+        "div",
+        { class: "charts" },
+        createChart("Events per second", (sample) => sample.eventsPerSecond, formatCount),
+        createChart("Lag of the committed view", (sample) => sample.lagMillis / 1000, formatSeconds),
+        createChart("Checkpoint duration", (sample) => sample.checkpointDurationMillis / 1000, formatSeconds),
+      ),
+  ];
+}
+
+export async function renderJobPage(fetchJson, jobId) {
+  const [job, { entries }, { samples }] = await Promise.all(
+    ["", "/logs", "/samples"].map((suffix) => fetchJson(`/jobs/${jobId}${suffix}`)),
+  );
+  const faultTimes = entries.filter((entry) => entry.level !== "INFO").map((entry) => entry.timeMillis);
+  return [
+    createElement("h1", {}, `Job ${job.id} `, createBadge(job.state)),
+    job.error && createElement("p", { class: "alert ERROR message" }, `${job.error.code}: ${job.error.message}`),
+    ...job.waitCauses.map((cause) => createElement("p", { class: "alert WARN message" }, cause)),
+    ...(job.stream ? createStreamSections : createBatchSections)(job, samples, faultTimes),
+    createSection("Log", createEventTable(entries)),
+  ];
+}
