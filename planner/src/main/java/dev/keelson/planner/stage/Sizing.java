@@ -7,6 +7,9 @@ final class Sizing {
   /** Up to this many rows, one task is faster than the extra stage that an exchange costs. */
   private static final double MAX_SINGLE_TASK_ROWS = 200_000;
 
+  /** Opening a split takes about as long as reading this many rows. */
+  static final double SPLIT_OPEN_ROWS = 25_000;
+
   private static final double MIN_TASK_ROWS = 32_768;
 
   /** Beyond this, the hash table or sort buffer of a task outgrows its share of the cache. */

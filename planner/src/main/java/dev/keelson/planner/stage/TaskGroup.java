@@ -30,7 +30,7 @@ final class TaskGroup {
 
   TaskGroup(LogicalNode leaf, RemainingPlan plan) {
     leaves.add(leaf);
-    rowCount = plan.getLeafRowCount(leaf);
+    rowCount = plan.getLeafRowCount(leaf) + plan.getSplits(leaf).size() * Sizing.SPLIT_OPEN_ROWS;
     byteCount = plan.getLeafByteCount(leaf);
     if (leaf.getOperator().hasExchangeRead()) {
       ExchangeLayout layout = plan.getLayout(leaf);

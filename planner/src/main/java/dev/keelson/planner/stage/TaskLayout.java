@@ -69,7 +69,9 @@ final class TaskLayout {
   /** Returns the row count of each split of a scan, or of each map output of an exchange. */
   private double[] getUnitRows(LogicalNode leaf) {
     if (!leaf.getOperator().hasExchangeRead()) {
-      return plan.getSplits(leaf).stream().mapToDouble(PinnedSplit::getRowCount).toArray();
+      return plan.getSplits(leaf).stream()
+          .mapToDouble(split -> split.getRowCount() + Sizing.SPLIT_OPEN_ROWS)
+          .toArray();
     }
     ExchangeStatistics statistics = plan.getStatistics(leaf);
     return getRowCounts(

@@ -1,0 +1,156 @@
+package dev.keelson.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Date;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.sql.Timestamp;
+import java.time.OffsetDateTime;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Properties;
+import java.util.regex.Pattern;
+
+/** Gives the same tables to DuckDB and to scripts, and compares the rows of a query on both. */
+final class DuckDbOracle implements AutoCloseable {
+  private static final int FILES_PER_TABLE = 3;
+  private static final Pattern OUTERMOST_ORDER_BY = Pattern.compile("ORDER BY [^()]*$");
+
+  /** DuckDB averages and divides decimals as doubles; Keelson rounds them to six digits. */
+  private static final double TOLERANCE = 1e-6;
+
+  private final Connection connection;
+  private final Path directory;
+  private final StringBuilder declarations = new StringBuilder();
+
+  DuckDbOracle(Path directory) throws SQLException {
+    Properties settings = new Properties();
+    settings.setProperty("autoinstall_known_extensions", "false");
+    settings.setProperty("threads", "2");
+    this.connection = DriverManager.getConnection("jdbc:duckdb:", settings);
+    this.directory = directory;
+    execute("SET integer_division = true");
+    execute("SET default_null_order = 'nulls_last_on_asc_first_on_desc'");
+  }
+
+  void execute(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  /** Writes each DuckDB table as several Parquet files, and declares it for scripts. */
+  void exportTables() throws SQLException {
+    for (List<Object> row : queryRows("SELECT table_name FROM duckdb_tables()")) {
+      Object name = row.getFirst();
+      Path tableDirectory = directory.resolve(name.toString());
+      assertThat(tableDirectory.toFile().mkdir()).isTrue();
+      for (int part = 0; part < FILES_PER_TABLE; part++) {
+        execute(
+            "COPY (FROM %s WHERE rowid %% %d = %d) TO '%s/part-%d.parquet'"
+                .formatted(name, FILES_PER_TABLE, part, tableDirectory, part));
+      }
+      declarations.append(
+          "CREATE TABLE %s WITH ('connector' = 'filesystem', 'format' = 'parquet', 'path' = '%s');%n"
+              .formatted(name, tableDirectory));
+    }
+  }
+
+  String getDeclarations() {
+    return declarations.toString();
+  }
+
+  List<List<Object>> queryRows(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery(sql)) {
+      List<List<Object>> rows = new ArrayList<>();
+      while (result.next()) {
+        List<Object> row = new ArrayList<>();
+        for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+          row.add(result.getObject(column));
+        }
+        rows.add(row);
+      }
+      return rows;
+    }
+  }
+
+  /** Asserts that {@code query} gives DuckDB's rows in each of {@code configurations}. */
+  void assertSameRows(String query, List<PlanConfiguration> configurations) throws SQLException {
+    List<List<Object>> expectedRows = queryRows(query);
+    boolean isOrdered = OUTERMOST_ORDER_BY.matcher(query).find();
+    for (PlanConfiguration configuration : configurations) {
+      LocalJobRunner.JobResult job =
+          LocalJobRunner.runScript(
+              declarations + query,
+              configuration.getOptions(),
+              directory,
+              configuration.getCluster(),
+              query.hashCode());
+      assertThat(normalizeRows(job.getRows(), isOrdered))
+          .as(() -> "%s%n%s%n%s".formatted(query, configuration, job.describeStages()))
+          .usingElementComparator(DuckDbOracle::compareRows)
+          .isEqualTo(normalizeRows(expectedRows, isOrdered));
+    }
+  }
+
+  static void assertSameMultiset(List<List<Object>> actualRows, List<List<Object>> expectedRows) {
+    assertThat(normalizeRows(actualRows, false))
+        .usingElementComparator(DuckDbOracle::compareRows)
+        .isEqualTo(normalizeRows(expectedRows, false));
+  }
+
+  private static List<List<Object>> normalizeRows(List<List<Object>> rows, boolean isOrdered) {
+    var normalized = rows.stream().map(row -> row.stream().map(DuckDbOracle::normalize).toList());
+    return (isOrdered ? normalized : normalized.sorted(DuckDbOracle::compareRows)).toList();
+  }
+
+  private static Object normalize(Object value) {
+    return switch (value) {
+      case null -> null;
+      case Double number when !Double.isFinite(number) -> number.toString();
+      case Float number -> normalize(number.doubleValue());
+      case Number number -> new BigDecimal(number.toString());
+      case Timestamp time -> time.toLocalDateTime().toString();
+      case Date date -> date.toLocalDate().toString();
+      case OffsetDateTime time -> time.toInstant().toString();
+      default -> value.toString();
+    };
+  }
+
+  private static int compareRows(List<?> left, List<?> right) {
+    Comparator<Object> comparator = Comparator.nullsFirst(DuckDbOracle::compareValues);
+    for (int column = 0; column < Math.min(left.size(), right.size()); column++) {
+      int order = comparator.compare(left.get(column), right.get(column));
+      if (order != 0) {
+        return order;
+      }
+    }
+    return left.size() - right.size();
+  }
+
+  private static int compareValues(Object left, Object right) {
+    if (left instanceof BigDecimal leftNumber && right instanceof BigDecimal rightNumber) {
+      boolean isExact = leftNumber.scale() == 0 && rightNumber.scale() == 0;
+      double difference = leftNumber.subtract(rightNumber).abs().doubleValue();
+      double tolerance = Math.max(TOLERANCE, leftNumber.abs().doubleValue() * 1e-13);
+      return !isExact && difference <= tolerance ? 0 : leftNumber.compareTo(rightNumber);
+    }
+    if (left instanceof BigDecimal || right instanceof BigDecimal) {
+      return left instanceof BigDecimal ? -1 : 1;
+    }
+    return left.toString().compareTo(right.toString());
+  }
+
+  @Override
+  public void close() throws SQLException {
+    connection.close();
+  }
+}

@@ -1,0 +1,36 @@
+SELECT o.id, c.name FROM orders o JOIN customers c ON o.customer_id = c.id;
+SELECT o.id, c.name FROM orders o LEFT JOIN customers c ON o.customer_id = c.id AND c.region_id > 1 AND o.price > 9;
+SELECT o.id, c.name FROM orders o RIGHT JOIN customers c ON o.customer_id = c.id AND c.region_id > 1 AND o.price > 9;
+SELECT o.id, c.name FROM orders o FULL JOIN customers c ON o.customer_id = c.id AND c.region_id > 1 AND o.price > c.credit;
+SELECT o.id, c.id FROM orders o LEFT JOIN customers c ON o.customer_id = c.id WHERE c.id IS NULL;
+SELECT o.id, c.id FROM orders o FULL JOIN customers c ON o.customer_id = c.id WHERE c.region_id + 1 > 1;
+SELECT o.id, c.id FROM orders o FULL JOIN customers c ON o.customer_id = c.id WHERE COALESCE(o.quantity, 1) = 1;
+SELECT o.id, c.id FROM orders o LEFT JOIN customers c ON o.customer_id = c.id WHERE o.customer_id IN (1, 16);
+SELECT c.id, COUNT(o.id) FROM customers c LEFT JOIN orders o ON o.customer_id = c.id GROUP BY c.id;
+SELECT c.id, COUNT(*) FROM orders o LEFT JOIN customers c ON o.customer_id = c.id GROUP BY c.id;
+SELECT o.customer_id, COUNT(*) FROM orders o FULL JOIN customers c ON o.customer_id = c.id GROUP BY o.customer_id;
+SELECT c.id, r.name FROM customers c JOIN regions r ON c.region_id IS NOT DISTINCT FROM r.id;
+SELECT c.id, r.id FROM customers c, regions r;
+SELECT c.id, r.id FROM customers c JOIN regions r ON c.region_id < r.id;
+SELECT c.id, r.id FROM customers c LEFT JOIN regions r ON c.region_id < r.id;
+SELECT c.id, r.id FROM customers c RIGHT JOIN regions r ON c.region_id < r.id;
+SELECT c.id, r.id FROM customers c FULL JOIN regions r ON c.region_id < r.id;
+SELECT * FROM customers JOIN regions USING (id);
+SELECT * FROM customers FULL JOIN regions USING (id);
+SELECT o.id, c.id FROM orders o JOIN customers c ON o.quantity + 1 = c.region_id AND o.price * 2 <> c.credit;
+SELECT o.id, c.id FROM orders o JOIN customers c ON o.price = c.credit;
+SELECT o.id, r.name FROM orders o, regions r, customers c WHERE o.customer_id = c.id AND c.region_id = r.id AND r.name <> 'west';
+SELECT o.id FROM orders o, customers c
+WHERE (o.customer_id = c.id AND c.region_id = 1 AND o.quantity = 2) OR (o.customer_id = c.id AND c.region_id = 2 AND o.is_urgent);
+SELECT a.id, b.id FROM extremes a JOIN extremes b ON a.approximate = b.approximate;
+SELECT a.id, b.id FROM extremes a JOIN extremes b ON a.small = b.large;
+SELECT c.id, n.name FROM customers c LEFT JOIN no_rows n ON c.id = n.id;
+SELECT c.id FROM no_rows n JOIN customers c ON c.id = n.id;
+SELECT o.id, o.price FROM orders o LEFT JOIN (SELECT customer_id, COUNT(*) AS n FROM orders GROUP BY 1) t ON o.customer_id = t.customer_id;
+SELECT o.id FROM orders o LEFT JOIN regions r ON o.quantity = r.id;
+WITH totals AS (SELECT customer_id, status, SUM(price) AS total FROM orders GROUP BY 1, 2)
+SELECT a.customer_id, a.total, b.total FROM totals a JOIN totals b ON a.status = b.status AND a.customer_id = b.customer_id + 1;
+WITH totals AS (SELECT customer_id, quantity, SUM(price) AS total FROM orders GROUP BY 1, 2)
+SELECT a.total, b.total FROM totals a JOIN totals b ON a.quantity = b.customer_id AND a.customer_id = b.quantity;
+SELECT c.id, t.n FROM customers c, LATERAL (SELECT COUNT(*) AS n FROM orders o WHERE o.customer_id = c.id) t;
+SELECT c.id, t.id FROM customers c LEFT JOIN LATERAL (SELECT id FROM orders o WHERE o.customer_id = c.id ORDER BY price, id LIMIT 2) t ON TRUE;
