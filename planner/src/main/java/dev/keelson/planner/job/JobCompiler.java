@@ -7,6 +7,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.ConnectorRegistry;
+import dev.keelson.execution.stream.SourceFilter;
 import dev.keelson.planner.ClusterShape;
 import dev.keelson.planner.ScriptRequest;
 import dev.keelson.planner.logical.Expressions;
@@ -25,6 +26,7 @@ import dev.keelson.planner.sql.Catalog;
 import dev.keelson.planner.sql.QueryCompiler;
 import dev.keelson.planner.sql.Relation.View;
 import dev.keelson.planner.stage.RemainingPlan;
+import dev.keelson.planner.stream.StreamPlanner;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.JobSettings;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
@@ -198,11 +200,14 @@ public final class JobCompiler {
     Map<LogicalNode, List<PinnedSplit>> splits = optimizePlan(plan);
     JobPlan.Builder job =
         JobPlan.newBuilder().setSettings(settings).addAllResults(outputs.getResults());
+    outputs.applyPrimaryKeys();
     if (plan.listNodes().stream()
         .anyMatch(node -> scanSources.get(node) instanceof TableSource.Unbounded)) {
-      throw new KeelsonException(ErrorCode.UNSUPPORTED, "Unbounded sources: " + cluster);
+      StreamPlanner planner =
+          new StreamPlanner(
+              plan, scanSources, splits, settings.getOptionsMap(), addDeadLetterSink());
+      return job.setStream(planner.planStream()).addAllSinks(outputs.getSinks()).build();
     }
-    outputs.applyPrimaryKeys();
     RemainingPlan state =
         new RemainingPlan(
             plan,
@@ -212,5 +217,28 @@ public final class JobCompiler {
                 settings.getOptionsOrDefault(
                     JobOptions.BROADCAST_MAX_ROWS, String.valueOf(Integer.MAX_VALUE))));
     return job.addAllSinks(outputs.getSinks()).setBatchPlannerState(state.encodeState()).build();
+  }
+
+  /** Adds the sink of the dead-letter table to the outputs, if the job has one, and returns it. */
+  private Optional<LogicalNode> addDeadLetterSink() {
+    String name = settings.getOptionsMap().get(JobOptions.DEAD_LETTER_TABLE);
+    if (name == null) {
+      return Optional.empty();
+    }
+    int sinkCount = outputs.getSinks().size();
+    if (catalog.findRelation(name).orElse(null) instanceof Table table
+        && table.getSinkDefinition().getPrimaryKeyCount() == 0) {
+      View deadLetters =
+          new View(SourceFilter.DEAD_LETTER_COLUMNS, StreamPlanner.createDeadLetterNode());
+      outputs.addSink(
+          table.getName(), table.getSinkDefinition(), Mode.APPEND, List.of(), deadLetters);
+    }
+    if (outputs.getSinks().size() == sinkCount) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_OPTION,
+          "Option '%s' is '%s'; expected a declared table that has no primary key and no INSERT"
+              .formatted(JobOptions.DEAD_LETTER_TABLE, name));
+    }
+    return Optional.of(outputs.getPlan().roots().getLast());
   }
 }

@@ -40,6 +40,10 @@ final class Table implements Relation {
     this.scanSources = scanSources;
   }
 
+  Token getName() {
+    return name;
+  }
+
   @Override
   public List<Field> getColumns() {
     if (columns == null) {

@@ -1,12 +1,19 @@
 package dev.keelson.planner.optimizer;
 
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.TypeKind;
+import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.logical.TimeShift;
+import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.protocol.plan.TopRankNode;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,6 +24,10 @@ import java.util.stream.Collectors;
 
 /** Proves that no two rows of a node agree on a set of columns. Joins must have their keys. */
 public final class UniqueKeys {
+  private static final Set<TypeKind> EXACT_KINDS =
+      Set.of(
+          TypeKind.TINYINT, TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT, TypeKind.DECIMAL);
+
   private record Question(LogicalNode node, Set<Integer> columns) {}
 
   private final Map<Question, Boolean> answers = new HashMap<>();
@@ -48,16 +59,8 @@ public final class UniqueKeys {
                 .count()
             == rows.size();
       }
-      case AGGREGATE ->
-          columns.containsAll(Nodes.listRange(0, operator.getAggregate().getKeyColumnsCount()));
-      case PROJECT ->
-          checkUnique(
-              node.getInput(0),
-              columns.stream()
-                  .map(operator.getProject()::getProjections)
-                  .filter(Expression::hasColumnIndex)
-                  .map(Expression::getColumnIndex)
-                  .collect(Collectors.toSet()));
+      case AGGREGATE -> proveAggregateUnique(node, columns);
+      case PROJECT -> proveProjectUnique(node, columns);
       case TOP_RANK -> {
         TopRankNode topRank = operator.getTopRank();
         yield (topRank.getFunction() == TopRankNode.Function.ROW_NUMBER
@@ -69,6 +72,70 @@ public final class UniqueKeys {
       case JOIN -> proveJoinUnique(node, columns);
       default -> false;
     };
+  }
+
+  private boolean proveAggregateUnique(LogicalNode node, Set<Integer> columns) {
+    List<Integer> keyColumns = node.getOperator().getAggregate().getKeyColumnsList();
+    Set<Integer> knownColumns =
+        columns.stream()
+            .filter(column -> column < keyColumns.size())
+            .map(keyColumns::get)
+            .collect(Collectors.toSet());
+    if (node.getInput(0).getOperator().hasProject()) {
+      // A key that is a constant or a shift of a known key, such as a window's end, adds nothing.
+      List<Expression> values = node.getInput(0).getOperator().getProject().getProjectionsList();
+      Set<Expression> knownValues =
+          knownColumns.stream()
+              .map(column -> TimeShift.parseShift(values.get(column)).operand())
+              .collect(Collectors.toSet());
+      keyColumns.stream()
+          .filter(
+              column ->
+                  values.get(column).hasLiteral()
+                      || knownValues.contains(TimeShift.parseShift(values.get(column)).operand()))
+          .forEach(knownColumns::add);
+    }
+    return knownColumns.containsAll(keyColumns) || checkUnique(node.getInput(0), knownColumns);
+  }
+
+  private boolean proveProjectUnique(LogicalNode node, Set<Integer> columns) {
+    ProjectNode project = node.getOperator().getProject();
+    List<Expression> knownValues =
+        new ArrayList<>(columns.stream().map(project::getProjections).toList());
+    for (Expression conjunct : Nodes.listConjuncts(project)) {
+      List<Expression> operands = Expressions.getArguments(conjunct);
+      if (Expressions.isCall(conjunct, "equal")
+          && operands.stream().anyMatch(Expression::hasLiteral)) {
+        knownValues.addAll(operands);
+      }
+    }
+    return checkUnique(
+        node.getInput(0),
+        knownValues.stream()
+            .map(UniqueKeys::removeInjectiveCalls)
+            .filter(Expression::hasColumnIndex)
+            .map(Expression::getColumnIndex)
+            .collect(Collectors.toSet()));
+  }
+
+  /** Removes the outer calls that keep distinct values distinct. */
+  private static Expression removeInjectiveCalls(Expression expression) {
+    Expression value = TimeShift.parseShift(expression).operand();
+    if (!Expressions.isCall(value, "cast")) {
+      return value;
+    }
+    Expression operand = Expressions.getArguments(value).getFirst();
+    DataType source = TypeCodec.decodeType(operand.getType());
+    DataType target = TypeCodec.decodeType(value.getType());
+    boolean isExact = EXACT_KINDS.contains(source.kind());
+    boolean isInjective =
+        switch (target.kind()) {
+          case TIMESTAMP -> source.kind() == TypeKind.DATE;
+          case VARCHAR -> isExact || source.kind() == TypeKind.DATE;
+          default ->
+              isExact && EXACT_KINDS.contains(target.kind()) && target.scale() >= source.scale();
+        };
+    return isInjective ? removeInjectiveCalls(operand) : value;
   }
 
   private boolean checkInputUnique(LogicalNode node, Set<Integer> columns) {
@@ -85,6 +152,14 @@ public final class UniqueKeys {
       int source = join.getOutputColumns(column);
       int inputIndex = source < probeCount ? 0 : 1;
       inputColumns.get(inputIndex).add(source - inputIndex * probeCount);
+    }
+    for (int index = 0; index < join.getProbeKeyColumnsCount(); index++) {
+      if (join.getType() == JoinNode.Type.INNER
+          && (inputColumns.get(0).contains(join.getProbeKeyColumns(index))
+              || inputColumns.get(1).contains(join.getBuildKeyColumns(index)))) {
+        inputColumns.get(0).add(join.getProbeKeyColumns(index));
+        inputColumns.get(1).add(join.getBuildKeyColumns(index));
+      }
     }
     if (!Joins.canSwapInputs(join.getType())) {
       return checkUnique(node.getInput(0), inputColumns.getFirst());

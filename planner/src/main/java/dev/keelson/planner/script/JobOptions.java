@@ -3,6 +3,7 @@ package dev.keelson.planner.script;
 import dev.keelson.columnar.Durations;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.execution.stream.state.KeyGroupRange;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
@@ -12,6 +13,11 @@ import java.util.function.Predicate;
 public final class JobOptions {
   public static final String SHUFFLE_PARTITIONS = "batch.shuffle.partitions";
   public static final String BROADCAST_MAX_ROWS = "batch.join.broadcast.max-rows";
+
+  public static final String CHECKPOINT_INTERVAL = "execution.checkpointing.interval";
+  public static final String PARALLELISM = "parallelism.default";
+  public static final String STATE_RETENTION = "stream.state.retention";
+  public static final String DEAD_LETTER_TABLE = "stream.dead-letter-table";
 
   /** Table options that a WATERMARK clause sets. */
   public static final String WATERMARK_COLUMN = "watermark.column";
@@ -37,7 +43,10 @@ public final class JobOptions {
               "batch.lineage-checkpoint.min-recomputation-seconds",
               new Rule("a number of at least 0", value -> value.matches("\\d{1,9}(\\.\\d+)?"))),
           Map.entry("batch.task.timeout", POSITIVE_DURATION),
-          Map.entry("execution.checkpointing.interval", POSITIVE_DURATION));
+          Map.entry(CHECKPOINT_INTERVAL, POSITIVE_DURATION),
+          Map.entry(PARALLELISM, requireInteger(1, KeyGroupRange.KEY_GROUP_COUNT)),
+          Map.entry(STATE_RETENTION, POSITIVE_DURATION),
+          Map.entry(DEAD_LETTER_TABLE, new Rule("the name of a table", value -> !value.isBlank())));
 
   private JobOptions() {}
 

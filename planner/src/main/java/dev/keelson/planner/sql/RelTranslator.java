@@ -31,6 +31,7 @@ import org.apache.calcite.rel.core.JoinRelType;
 import org.apache.calcite.rel.core.Project;
 import org.apache.calcite.rel.core.SetOp;
 import org.apache.calcite.rel.core.Sort;
+import org.apache.calcite.rel.core.TableFunctionScan;
 import org.apache.calcite.rel.core.TableScan;
 import org.apache.calcite.rel.core.Values;
 import org.apache.calcite.rex.RexLiteral;
@@ -79,6 +80,9 @@ final class RelTranslator {
       case Correlate correlate -> translateLateralJoin(correlate, domain);
       case SetOp operation -> translateSetOperation(operation, domain);
       case Sort sort -> translateSort(sort, domain);
+      case TableFunctionScan scan
+          when WindowTableFunctions.isWindowFunction(scan) && domain.isEmpty() ->
+          WindowTableFunctions.translateFunction(scan, translateRelation(scan.getInput(0), domain));
       default -> throw createUnsupportedError(relation.getRelTypeName().replace("Logical", ""));
     };
   }

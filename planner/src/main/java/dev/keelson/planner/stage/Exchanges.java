@@ -1,6 +1,7 @@
 package dev.keelson.planner.stage;
 
 import dev.keelson.execution.aggregation.AggregateFunctions;
+import dev.keelson.planner.logical.AggregateSteps;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
@@ -12,7 +13,6 @@ import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.SortNode;
 import dev.keelson.protocol.plan.TopRankNode;
-import dev.keelson.protocol.plan.TypeDescriptor;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -79,25 +79,18 @@ final class Exchanges {
   private static void splitAggregate(LogicalNode node) {
     AggregateNode aggregate = node.getOperator().getAggregate();
     List<Integer> keyColumns = Nodes.listRange(0, aggregate.getKeyColumnsCount());
-    List<TypeDescriptor> types = new ArrayList<>(node.getTypes().subList(0, keyColumns.size()));
-    AggregateNode.Builder finalStep =
-        AggregateNode.newBuilder().setStep(AggregateNode.Step.FINAL).addAllKeyColumns(keyColumns);
-    for (AggregateCall call : aggregate.getCallsList()) {
-      int stateStart = types.size();
-      types.addAll(TypeCodec.encodeTypes(AggregateFunctions.getIntermediateTypes(call)));
-      finalStep.addCalls(
-          call.toBuilder()
-              .clearFilterColumn()
-              .clearOrder()
-              .clearArgumentColumns()
-              .addAllArgumentColumns(Nodes.listRange(stateStart, types.size())));
-    }
-    AggregateNode.Builder partialStep = aggregate.toBuilder().setStep(AggregateNode.Step.PARTIAL);
     LogicalNode partial =
-        LogicalNode.create(PlanNode.newBuilder().setAggregate(partialStep), types, node.getInput(0))
-            .setName(node.getName());
-    node.setOperator(node.getOperator().toBuilder().setAggregate(finalStep));
-    node.setInput(0, addExchange(partial, keyColumns, 0));
+        AggregateSteps.createStep(
+            AggregateNode.Step.PARTIAL,
+            node.getInput(0),
+            aggregate.getKeyColumnsList(),
+            aggregate.getCallsList());
+    node.replaceWith(
+        AggregateSteps.createStep(
+            AggregateNode.Step.FINAL,
+            addExchange(partial.setName(node.getName()), keyColumns, 0),
+            keyColumns,
+            AggregateSteps.listMergeCalls(keyColumns.size(), aggregate.getCallsList())));
   }
 
   /**

@@ -2,6 +2,8 @@ package dev.keelson.execution.expression.function;
 
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.TypeKind;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,7 @@ final class DateTimeFunctions {
           bindField(call, "a", call.functionName());
       case "timestampdiff" -> bindDifference(call);
       case "timestampadd" -> bindAddition(call);
+      case "date_bin" -> bindBinning(call);
       case "date_trunc" -> bindRounding(call, false);
       default -> null;
     };
@@ -46,6 +49,32 @@ final class DateTimeFunctions {
           long floor = unit.truncateTimestamp(micros);
           return DateTimeArithmetic.fromMicros(
               isCeiling && floor != micros ? unit.addUnits(floor, 1) : floor, resultKind);
+        });
+  }
+
+  /**
+   * Binds {@code date_bin(stride, timestamp, origin)}, which rounds down to a multiple of the
+   * stride.
+   */
+  private static Kernel bindBinning(CallSignature call) {
+    call.checkArguments("att");
+    if (call.getKind(0) != TypeKind.INTERVAL_DAY
+        || call.getKind(1) == TypeKind.DATE
+        || call.getKind(1) != call.getKind(2)) {
+      throw call.createUnsupportedError();
+    }
+    return RowKernels.computeLongs(
+        (arguments, rowIndex) -> {
+          long strideMicros = RowKernels.getLong(arguments[0], rowIndex);
+          if (strideMicros <= 0) {
+            throw new KeelsonException(
+                ErrorCode.INVALID_ARGUMENT,
+                "The stride of DATE_BIN is %d microseconds; expected more than 0"
+                    .formatted(strideMicros));
+          }
+          long micros = RowKernels.getLong(arguments[1], rowIndex);
+          return micros
+              - Math.floorMod(micros - RowKernels.getLong(arguments[2], rowIndex), strideMicros);
         });
   }
 

@@ -1,0 +1,118 @@
+package dev.keelson.planner.stream;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.MessageLite;
+import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.logical.Nodes;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.ProjectNode;
+import dev.keelson.protocol.plan.ScanNode;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Names stateful operators by what their state means, so that an edited script resumes with the
+ * state that it can use. The name covers the operator and the derivation of its input columns. It
+ * omits filters that only decide which events enter the state, and the options of tables.
+ */
+final class OperatorIds extends NodeAnalysis<OperatorIds.Signature> {
+  private static final int DIGEST_LENGTH = 16;
+
+  /**
+   * Digests of a relation's rows and of each of its columns.
+   *
+   * @param isDerivedFromState whether the rows may be retracted by an upstream operator
+   */
+  record Signature(String rows, List<String> columns, boolean isDerivedFromState) {}
+
+  private final Sources sources;
+  private final Map<String, Integer> useCounts = new HashMap<>();
+
+  OperatorIds(Sources sources) {
+    this.sources = sources;
+  }
+
+  /** Returns an id, unique in the plan, for an operator that maintains or holds {@code node}. */
+  String createId(String kind, LogicalNode node) {
+    Signature signature = getResult(node);
+    String id = kind + "-" + computeDigest(signature.rows() + signature.columns());
+    int useCount = useCounts.merge(id, 1, Integer::sum);
+    return useCount == 1 ? id : id + "-" + useCount;
+  }
+
+  @Override
+  Signature computeResult(LogicalNode node) {
+    List<Signature> inputs = node.getInputs().stream().map(this::getResult).toList();
+    if (node.getKind() == PlanNode.KindCase.SCAN) {
+      ScanNode scan = node.getOperator().getScan();
+      String table = scan.getTable().getName();
+      return new Signature(
+          table,
+          scan.getColumnsList().stream()
+              .map(
+                  column ->
+                      computeDigest(table + formatMessage(scan.getTable().getColumns(column))))
+              .toList(),
+          false);
+    }
+    if (node.getKind() == PlanNode.KindCase.PROJECT) {
+      ProjectNode project = node.getOperator().getProject();
+      Signature input = inputs.getFirst();
+      return new Signature(
+          input.isDerivedFromState() && project.hasCondition()
+              ? computeDigest(input.rows() + describeExpression(project.getCondition(), input))
+              : input.rows(),
+          project.getProjectionsList().stream()
+              .map(output -> describeExpression(output, input))
+              .toList(),
+          input.isDerivedFromState());
+    }
+    List<LogicalNode> boundedInputs =
+        node.getInputs().stream().filter(input -> !sources.isUnbounded(input)).toList();
+    boolean hasStatefulInput =
+        node.getInputs().stream()
+            .anyMatch(input -> sources.isUnbounded(input) && getResult(input).isDerivedFromState());
+    StringBuilder description = new StringBuilder(formatMessage(node.getOperator())).append(inputs);
+    if (hasStatefulInput) {
+      // A deletion must meet the same bounded rows as its insertion did.
+      new LogicalPlan(boundedInputs)
+          .listNodes().stream()
+              .filter(source -> source.getKind() == PlanNode.KindCase.SCAN)
+              .flatMap(scan -> sources.listSplits(scan).stream())
+              .forEach(split -> description.append(HexFormat.of().formatHex(split.toByteArray())));
+    }
+    String rows = computeDigest(description.toString());
+    boolean isStateless =
+        node.getKind() == PlanNode.KindCase.UNION
+            || node.getKind() == PlanNode.KindCase.EXPAND
+            || !boundedInputs.isEmpty();
+    return new Signature(
+        rows,
+        Nodes.listRange(0, node.getColumnCount()).stream().map(column -> rows + column).toList(),
+        hasStatefulInput || !isStateless);
+  }
+
+  private static String describeExpression(Expression expression, Signature input) {
+    return expression.hasColumnIndex()
+        ? input.columns().get(expression.getColumnIndex())
+        : computeDigest(
+            formatMessage(
+                Expressions.substituteColumns(
+                    expression, column -> Expressions.createString(input.columns().get(column)))));
+  }
+
+  private static String formatMessage(MessageLite message) {
+    return HexFormat.of().formatHex(message.toByteArray());
+  }
+
+  private static String computeDigest(String text) {
+    return Hashing.sha256().hashString(text, UTF_8).toString().substring(0, DIGEST_LENGTH);
+  }
+}

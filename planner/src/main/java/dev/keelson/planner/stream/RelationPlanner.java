@@ -1,0 +1,314 @@
+package dev.keelson.planner.stream;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.logical.Joins;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.logical.Nodes;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.FinalizeNode;
+import dev.keelson.protocol.plan.IncrementalNode;
+import dev.keelson.protocol.plan.JoinNode;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.ProjectNode;
+import dev.keelson.protocol.plan.ScanNode;
+import dev.keelson.protocol.plan.SortNode;
+import dev.keelson.protocol.plan.StreamNode;
+import dev.keelson.protocol.plan.TimeBound;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Translates logical nodes that depend on an unbounded table into stream operators and exchanges.
+ *
+ * <p>Invariant: an operator with several stream inputs reads each through an exchange. A stage then
+ * has one source or one such operator, and the stages form no cycle.
+ */
+final class RelationPlanner extends NodeAnalysis<StreamRelation> {
+  private final Sources sources;
+  private final Map<String, LogicalNode> sourceNodes;
+  private final boolean usesHorizon;
+  private final TimeBounds timeBounds;
+  private final OperatorIds operatorIds;
+
+  RelationPlanner(Sources sources, Map<String, LogicalNode> sourceNodes, boolean usesHorizon) {
+    this.sources = sources;
+    this.sourceNodes = sourceNodes;
+    this.usesHorizon = usesHorizon;
+    this.timeBounds = new TimeBounds(sources);
+    this.operatorIds = new OperatorIds(sources);
+  }
+
+  @Override
+  StreamRelation computeResult(LogicalNode node) {
+    StreamRelation relation =
+        switch (node.getKind()) {
+          case SCAN -> planScan(node.getOperator().getScan());
+          case PROJECT -> planProject(node);
+          case EXPAND -> planExpand(node);
+          case UNION -> planUnion(node);
+          case AGGREGATE -> planAggregate(node);
+          case JOIN -> planJoin(node);
+          case SORT -> planSort(node);
+          case TOP_RANK -> planTopRank(node);
+          case WINDOW ->
+              planPartitions(node, node.getOperator().getWindow().getPartitionColumnsList(), null);
+          default -> throw createUnsupportedError(node, "the operator " + node.getKind());
+        };
+    if (!node.getName().isEmpty() && !sourceNodes.containsValue(relation.node())) {
+      relation.node().setName(node.getName());
+    }
+    return relation;
+  }
+
+  /** Returns the rows of {@code node} once they are final, if the horizon ever makes them so. */
+  Optional<StreamRelation> finalizeRows(LogicalNode node) {
+    List<Integer> columns = Nodes.listRange(0, node.getColumnCount());
+    Optional<TimeBound> bound = timeBounds.findKeyExpiry(node, columns);
+    if (bound.isPresent()) {
+      StreamNode.Builder operator =
+          createOperator("finalize", node, bound).setFinalize(FinalizeNode.getDefaultInstance());
+      return Optional.of(
+          StreamRelation.createOutput(
+              operator,
+              node.getTypes(),
+              false,
+              columns,
+              List.of(getResult(node).partitionBy(columns))));
+    }
+    // The projection may have dropped the time column.
+    if (node.getKind() != PlanNode.KindCase.PROJECT) {
+      return Optional.empty();
+    }
+    ProjectNode project = node.getOperator().getProject();
+    return finalizeRows(node.getInput(0))
+        .map(input -> input.addProject(Nodes.listConjuncts(project), project.getProjectionsList()));
+  }
+
+  private StreamRelation planScan(ScanNode scan) {
+    LogicalNode source = Objects.requireNonNull(sourceNodes.get(scan.getTable().getName()));
+    List<Integer> sourceColumns = source.getOperator().getStream().getSource().getColumnsList();
+    return new StreamRelation(
+        source.selectColumns(scan.getColumnsList().stream().map(sourceColumns::indexOf).toList()),
+        false,
+        null);
+  }
+
+  private StreamRelation planProject(LogicalNode node) {
+    StreamRelation input = getResult(node.getInput(0));
+    if (input.isChanging()) {
+      requireDeterminism(node);
+    }
+    ProjectNode project = node.getOperator().getProject();
+    return input.addProject(Nodes.listConjuncts(project), project.getProjectionsList());
+  }
+
+  private StreamRelation planExpand(LogicalNode node) {
+    StreamRelation input = getResult(node.getInput(0));
+    PlanNode.Builder operator = node.getOperator().toBuilder();
+    if (input.isChanging()) {
+      operator.addOutputTypes(Expressions.BIGINT);
+      operator
+          .getExpandBuilder()
+          .getProjectionsBuilderList()
+          .forEach(project -> project.addProjections(input.getWeight()));
+    }
+    return new StreamRelation(
+        new LogicalNode(operator.build(), List.of(input.node())), input.isChanging(), null);
+  }
+
+  private StreamRelation planUnion(LogicalNode node) {
+    if (!node.getInputs().stream().allMatch(sources::isUnbounded)) {
+      throw createUnsupportedError(node, "a union of a stream and a bounded table");
+    }
+    List<StreamRelation> inputs = node.getInputs().stream().map(this::getResult).toList();
+    boolean isChanging = inputs.stream().anyMatch(StreamRelation::isChanging);
+    List<LogicalNode> exchanges =
+        inputs.stream()
+            .map(input -> (isChanging ? input.addWeight() : input).addForwardExchange())
+            .toList();
+    return new StreamRelation(Nodes.createUnion(exchanges), isChanging, null);
+  }
+
+  private StreamRelation planAggregate(LogicalNode node) {
+    Optional<LogicalNode> rewritten = DistinctCallRewriter.rewriteAggregate(node);
+    if (rewritten.isPresent()) {
+      return getResult(rewritten.get());
+    }
+    List<Integer> keyColumns = node.getOperator().getAggregate().getKeyColumnsList();
+    StreamNode.Builder operator =
+        createOperator("aggregate", node, timeBounds.findKeyExpiry(node.getInput(0), keyColumns));
+    return new AggregatePlanner(node, operator).planAggregate(getResult(node.getInput(0)));
+  }
+
+  /** A table has no order, so only a limit has an effect. */
+  private StreamRelation planSort(LogicalNode node) {
+    SortNode sort = node.getOperator().getSort();
+    if (!sort.hasLimit() && sort.getOffset() == 0) {
+      return getResult(node.getInput(0));
+    }
+    if (!sort.hasLimit() || sort.getLimit() > Long.MAX_VALUE - sort.getOffset()) {
+      return planPartitions(node, List.of(), null);
+    }
+    LogicalNode reducer = Bodies.detachNode(node);
+    reducer.setOperator(
+        node.getOperator().toBuilder()
+            .setSort(sort.toBuilder().setOffset(0).setLimit(sort.getOffset() + sort.getLimit())));
+    return planPartitions(node, List.of(), reducer);
+  }
+
+  private StreamRelation planTopRank(LogicalNode node) {
+    LogicalNode reducer =
+        Bodies.detachNode(node).selectColumns(Nodes.listRange(0, node.getColumnCount() - 1));
+    return planPartitions(node, node.getOperator().getTopRank().getPartitionColumnsList(), reducer);
+  }
+
+  /**
+   * Maintains an operator whose output begins with its input columns.
+   *
+   * @param reducer drops the rows that only a deletion could bring back into the result
+   */
+  private StreamRelation planPartitions(
+      LogicalNode node, List<Integer> keyColumns, @Nullable LogicalNode reducer) {
+    StreamRelation input = getResult(node.getInput(0));
+    String kind = node.getKind().name().toLowerCase(Locale.ROOT).replace('_', '-');
+    return Bodies.maintainBody(
+        createOperator(kind, node, timeBounds.findKeyExpiry(node.getInput(0), keyColumns)),
+        input,
+        keyColumns,
+        Bodies.detachNode(node),
+        input.isChanging() ? null : reducer,
+        keyColumns);
+  }
+
+  private StreamRelation planJoin(LogicalNode node) {
+    JoinNode.Type type = node.getOperator().getJoin().getType();
+    boolean isProbeBounded = !sources.isUnbounded(node.getInput(0));
+    boolean isBuildBounded = !sources.isUnbounded(node.getInput(1));
+    if ((isProbeBounded && (Joins.emitsUnmatchedRows(type, 0) || !Joins.canSwapInputs(type)))
+        || (isBuildBounded && Joins.emitsUnmatchedRows(type, 1))) {
+      throw createUnsupportedError(
+          node, "a %s join that preserves or filters a bounded table by a stream".formatted(type));
+    }
+    if (isProbeBounded || type == JoinNode.Type.RIGHT) {
+      LogicalNode swapped = node.copyNode();
+      Joins.swapInputs(swapped);
+      return getResult(swapped);
+    }
+    if (isBuildBounded) {
+      return planBoundedJoin(node);
+    }
+    boolean needsBucket =
+        type != JoinNode.Type.FULL && timeBounds.findJoinKeyExpiry(node).isEmpty();
+    return planStreamJoin(
+        timeBounds
+            .findInterval(node)
+            .filter(_ -> needsBucket)
+            .map(interval -> interval.addBucketKey(node))
+            .orElse(node));
+  }
+
+  /**
+   * Every task reads the whole bounded input when it starts, and probes it as a batch task does.
+   */
+  private StreamRelation planBoundedJoin(LogicalNode node) {
+    new LogicalPlan(List.of(node.getInput(1)))
+        .listNodes()
+        .forEach(RelationPlanner::requireDeterminism);
+    StreamRelation probe = getResult(node.getInput(0));
+    JoinNode join = node.getOperator().getJoin();
+    JoinNode.Builder weighted = join.toBuilder().setIsBuildShared(false);
+    if (probe.isChanging()) {
+      requireDeterminism(node);
+      int weightColumn = node.getInput(0).getColumnCount();
+      IntUnaryOperator mapping = column -> column < weightColumn ? column : column + 1;
+      weighted
+          .clearOutputColumns()
+          .addAllOutputColumns(
+              join.getOutputColumnsList().stream().map(mapping::applyAsInt).toList())
+          .addOutputColumns(weightColumn);
+      if (join.hasResidualCondition()) {
+        weighted.setResidualCondition(
+            Expressions.remapColumns(join.getResidualCondition(), mapping));
+      }
+    }
+    return new StreamRelation(
+        Joins.createJoin(weighted, probe.node(), node.getInput(1)),
+        probe.isChanging(),
+        probe.mapPartitioning(join.getOutputColumnsList()::indexOf));
+  }
+
+  private StreamRelation planStreamJoin(LogicalNode node) {
+    JoinNode join = node.getOperator().getJoin();
+    StreamNode.Builder operator = createOperator("join", node, timeBounds.findJoinKeyExpiry(node));
+    IncrementalNode.Builder incremental = operator.getIncrementalBuilder();
+    List<StreamRelation> inputs = new ArrayList<>();
+    boolean isChanging = false;
+    for (int inputIndex = 0; inputIndex < 2; inputIndex++) {
+      List<Integer> keyColumns = Joins.getKeyColumns(join, inputIndex);
+      StreamRelation input = removeNullKeys(getResult(node.getInput(inputIndex)), join, inputIndex);
+      boolean isLinear =
+          join.getType() == JoinNode.Type.INNER
+              || (inputIndex == 0 && join.getType() != JoinNode.Type.FULL);
+      incremental.addInputs(Bodies.describeInput(input, keyColumns, isLinear));
+      inputs.add(input.addExchange(keyColumns));
+      isChanging |= input.isChanging() || !isLinear;
+    }
+    LogicalNode body = Bodies.detachNode(node);
+    body.setOperator(
+        node.getOperator().toBuilder().setJoin(join.toBuilder().setIsBuildShared(false)));
+    incremental.setBody(Bodies.encodeBody(body)).setIsOutputChanging(isChanging);
+    List<Integer> partitioning =
+        join.getType() == JoinNode.Type.FULL
+            ? null
+            : inputs.getFirst().mapPartitioning(join.getOutputColumnsList()::indexOf);
+    return StreamRelation.createOutput(operator, node.getTypes(), isChanging, partitioning, inputs);
+  }
+
+  /** Rows that can match nothing would otherwise pile up under one key. */
+  private static StreamRelation removeNullKeys(
+      StreamRelation input, JoinNode join, int inputIndex) {
+    List<Integer> keyColumns = Joins.getKeyColumns(join, inputIndex);
+    List<Expression> conjuncts = new ArrayList<>();
+    for (int index = 0; index < keyColumns.size(); index++) {
+      if (!Joins.matchesNulls(join, index)
+          && !Joins.emitsUnmatchedRows(join.getType(), inputIndex)) {
+        Expression key = input.node().getColumn(keyColumns.get(index));
+        conjuncts.add(Expressions.createCall("is_not_null", Expressions.BOOLEAN, key));
+      }
+    }
+    return new StreamRelation(
+        input.node().addFilter(conjuncts), input.isChanging(), input.partitioning());
+  }
+
+  private StreamNode.Builder createOperator(
+      String kind, LogicalNode node, Optional<TimeBound> keyExpiry) {
+    requireDeterminism(node);
+    StreamNode.Builder operator =
+        StreamNode.newBuilder().setOperatorId(operatorIds.createId(kind, node));
+    keyExpiry.filter(_ -> usesHorizon).ifPresent(operator::setKeyExpiry);
+    return operator;
+  }
+
+  /** A deletion is computed again from its input, and must equal the row that was inserted. */
+  private static void requireDeterminism(LogicalNode node) {
+    if (!Nodes.isDeterministic(node.getOperator())) {
+      throw createUnsupportedError(
+          node, "a nondeterministic or user-defined function on rows that can be updated");
+    }
+  }
+
+  static KeelsonException createUnsupportedError(LogicalNode node, String feature) {
+    String location = node.getName().isEmpty() ? "" : " (in %s)".formatted(node.getName());
+    return new KeelsonException(
+        ErrorCode.UNSUPPORTED, "A stream job does not support %s%s".formatted(feature, location));
+  }
+}

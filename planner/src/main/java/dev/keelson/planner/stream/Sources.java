@@ -1,0 +1,144 @@
+package dev.keelson.planner.stream;
+
+import dev.keelson.api.connector.TableSource;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.script.JobOptions;
+import dev.keelson.protocol.plan.FieldDescriptor;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.ScanSplit;
+import dev.keelson.protocol.plan.SourceNode;
+import dev.keelson.protocol.plan.SourcePositions;
+import dev.keelson.protocol.plan.StreamNode;
+import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.protocol.plan.TypeDescriptor;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * The tables that a stream job reads. All scans of an unbounded table share one reader, so that
+ * they see the same prefix of it at every checkpoint.
+ */
+final class Sources {
+
+  private final Map<LogicalNode, TableSource> tables;
+  private final Map<LogicalNode, List<PinnedSplit>> splits;
+  private final Map<String, List<LogicalNode>> scansByTable = new LinkedHashMap<>();
+  private final NodeAnalysis<Boolean> unboundedness =
+      new NodeAnalysis<>() {
+        @Override
+        Boolean computeResult(LogicalNode node) {
+          return node.getKind() == PlanNode.KindCase.SCAN
+              ? tables.get(node) instanceof TableSource.Unbounded
+              : node.getInputs().stream().anyMatch(this::getResult);
+        }
+      };
+
+  Sources(
+      LogicalPlan plan,
+      Map<LogicalNode, TableSource> tables,
+      Map<LogicalNode, List<PinnedSplit>> splits) {
+    this.tables = tables;
+    this.splits = splits;
+    for (LogicalNode node : plan.listNodes()) {
+      if (node.getKind() == PlanNode.KindCase.SCAN && isUnbounded(node)) {
+        scansByTable.computeIfAbsent(getTable(node).getName(), _ -> new ArrayList<>()).add(node);
+      }
+    }
+  }
+
+  /** Returns whether a node of the logical plan depends on an unbounded table. */
+  boolean isUnbounded(LogicalNode node) {
+    return unboundedness.getResult(node);
+  }
+
+  List<ScanSplit> listSplits(LogicalNode boundedScan) {
+    return splits.getOrDefault(boundedScan, List.of()).stream().map(PinnedSplit::getSplit).toList();
+  }
+
+  boolean hasWatermark() {
+    return scansByTable.values().stream()
+        .flatMap(List::stream)
+        .anyMatch(scan -> findTimeColumn(scan).isPresent());
+  }
+
+  /** Returns the output column of a scan that its table's watermark is declared on. */
+  OptionalInt findTimeColumn(LogicalNode scan) {
+    int column =
+        scan.getOperator().getScan().getColumnsList().indexOf(findWatermarkColumn(getTable(scan)));
+    return column >= 0 && isUnbounded(scan) ? OptionalInt.of(column) : OptionalInt.empty();
+  }
+
+  /**
+   * Returns the source node of each unbounded table, by name.
+   *
+   * @param retentionMicros how long state outlives the watermark; empty if it is kept forever
+   * @param keepsLateRecords whether late records go to a dead-letter table, with all their columns
+   */
+  Map<String, LogicalNode> createSourceNodes(
+      OptionalLong retentionMicros, boolean keepsLateRecords) {
+    Map<String, LogicalNode> nodes = new LinkedHashMap<>();
+    scansByTable.forEach(
+        (name, scans) -> {
+          TableDefinition table = getTable(scans.getFirst());
+          SortedSet<Integer> columns = new TreeSet<>();
+          scans.forEach(scan -> columns.addAll(scan.getOperator().getScan().getColumnsList()));
+          SourceNode.Builder source = SourceNode.newBuilder().setSourceId(name).setTable(table);
+          int timeColumn = findWatermarkColumn(table);
+          if (retentionMicros.isPresent() && columns.contains(timeColumn)) {
+            if (keepsLateRecords) {
+              columns.addAll(Nodes.listRange(0, table.getColumnsCount()));
+            }
+            long delayMicros =
+                Long.parseLong(table.getOptionsOrDefault(JobOptions.WATERMARK_DELAY_MICROS, "0"));
+            source
+                .setTimeColumn(columns.headSet(timeColumn).size())
+                .setHorizonDelayMicros(delayMicros + retentionMicros.getAsLong());
+          }
+          StreamNode.Builder operator =
+              StreamNode.newBuilder().setSource(source.addAllColumns(columns));
+          List<TypeDescriptor> types =
+              columns.stream().map(column -> table.getColumns(column).getType()).toList();
+          nodes.put(
+              name,
+              LogicalNode.create(PlanNode.newBuilder().setStream(operator), types).setName(name));
+        });
+    return nodes;
+  }
+
+  TableSource.Unbounded getUnboundedTable(String name) {
+    return (TableSource.Unbounded)
+        Objects.requireNonNull(
+            tables.get(Objects.requireNonNull(scansByTable.get(name)).getFirst()));
+  }
+
+  List<SourcePositions> resolveStartPositions() {
+    return scansByTable.keySet().stream()
+        .map(
+            name ->
+                SourcePositions.newBuilder()
+                    .setSourceId(name)
+                    .putAllPositions(getUnboundedTable(name).resolveStartPositions())
+                    .build())
+        .toList();
+  }
+
+  private static int findWatermarkColumn(TableDefinition table) {
+    return table.getColumnsList().stream()
+        .map(FieldDescriptor::getName)
+        .toList()
+        .indexOf(table.getOptionsOrDefault(JobOptions.WATERMARK_COLUMN, ""));
+  }
+
+  private static TableDefinition getTable(LogicalNode scan) {
+    return scan.getOperator().getScan().getTable();
+  }
+}

@@ -1,0 +1,109 @@
+package dev.keelson.planner.stream;
+
+import dev.keelson.api.connector.TableSource;
+import dev.keelson.columnar.Durations;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.execution.stream.SourceFilter;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.script.JobOptions;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.DeadLetterNode;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.StreamNode;
+import dev.keelson.protocol.plan.StreamPlan;
+import dev.keelson.protocol.plan.StreamSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+
+/** Plans a job that reads an unbounded table. */
+public final class StreamPlanner {
+  private static final String DEFAULT_CHECKPOINT_INTERVAL = "2 s";
+
+  private final LogicalPlan plan;
+  private final Sources sources;
+  private final Map<String, String> options;
+  private final Optional<LogicalNode> deadLetterSink;
+
+  /**
+   * Creates a planner.
+   *
+   * @param plan optimized. A sink with a primary key is an upsert of rows that are unique in it.
+   * @param tables the table of each scan
+   * @param splits the splits of each scan of a bounded table
+   * @param deadLetterSink a sink of {@link #createDeadLetterNode}, which is not in {@code plan}
+   */
+  public StreamPlanner(
+      LogicalPlan plan,
+      Map<LogicalNode, TableSource> tables,
+      Map<LogicalNode, List<PinnedSplit>> splits,
+      Map<String, String> options,
+      Optional<LogicalNode> deadLetterSink) {
+    this.plan = plan;
+    this.sources = new Sources(plan, tables, splits);
+    this.options = options;
+    this.deadLetterSink = deadLetterSink;
+  }
+
+  /** Returns a node that emits {@link SourceFilter#DEAD_LETTER_COLUMNS}. */
+  public static LogicalNode createDeadLetterNode() {
+    return LogicalNode.create(
+        PlanNode.newBuilder()
+            .setStream(StreamNode.newBuilder().setDeadLetter(DeadLetterNode.getDefaultInstance())),
+        TypeCodec.encodeTypes(SourceFilter.DEAD_LETTER_COLUMNS.stream().map(Field::type).toList()));
+  }
+
+  /** Plans the stages, and asks each source where it starts. */
+  public StreamPlan planStream() {
+    // Rows that become final need the horizon at the watermark. Otherwise a late event corrects the
+    // result, unless a retention has expired the state that it belongs to.
+    SinkPlanner sinks = createSinkPlanner(OptionalLong.of(0));
+    List<LogicalNode> roots = plan.roots().stream().map(sinks::planSink).toList();
+    if (!sinks.hasFinalizedRows()) {
+      sinks = createSinkPlanner(findRetentionMicros());
+      roots = plan.roots().stream().map(sinks::planSink).toList();
+    }
+    StageBuilder stages = new StageBuilder(sources);
+    stages.addNodes(new LogicalPlan(roots));
+    deadLetterSink.ifPresent(stages::addToSourceStages);
+    Duration interval =
+        parseDuration(
+            options.getOrDefault(JobOptions.CHECKPOINT_INTERVAL, DEFAULT_CHECKPOINT_INTERVAL));
+    return stages.buildPlan(
+        StreamSettings.newBuilder()
+            .setCheckpointIntervalMillis(Math.max(1, interval.toMillis()))
+            .setParallelism(Integer.parseInt(options.getOrDefault(JobOptions.PARALLELISM, "0")))
+            .addAllStartPositions(sources.resolveStartPositions()));
+  }
+
+  private SinkPlanner createSinkPlanner(OptionalLong retentionMicros) {
+    Map<String, LogicalNode> sourceNodes =
+        sources.createSourceNodes(retentionMicros, deadLetterSink.isPresent());
+    return new SinkPlanner(
+        sources, new RelationPlanner(sources, sourceNodes, retentionMicros.isPresent()));
+  }
+
+  private OptionalLong findRetentionMicros() {
+    String retention = options.get(JobOptions.STATE_RETENTION);
+    if (retention == null) {
+      return OptionalLong.empty();
+    }
+    if (!sources.hasWatermark()) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_OPTION,
+          "Option '%s' is in event time, but the job reads no column that has a WATERMARK"
+              .formatted(JobOptions.STATE_RETENTION));
+    }
+    return OptionalLong.of(TimeUnit.MICROSECONDS.convert(parseDuration(retention)));
+  }
+
+  private static Duration parseDuration(String validatedText) {
+    return Durations.parseDuration(validatedText).orElseThrow();
+  }
+}

@@ -1,0 +1,266 @@
+package dev.keelson.planner.stream;
+
+import dev.keelson.columnar.TypeKind;
+import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.logical.Joins;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.TimeShift;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.JoinNode;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.ProjectNode;
+import dev.keelson.protocol.plan.TimeBound;
+import dev.keelson.protocol.plan.TopRankNode;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.TreeMap;
+
+/**
+ * Finds the columns that the horizon bounds from below in all later changes of a relation, by
+ * column index; see {@code TimeBound} in {@code stream.proto}. Such a column is never NULL.
+ */
+final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
+  private static final long DAY_MICROS = 86_400_000_000L;
+
+  /** The longest duration of each unit of {@code date_trunc}. */
+  private static final Map<String, Long> UNIT_MICROS =
+      Map.of(
+          "SECOND",
+          1_000_000L,
+          "MINUTE",
+          60_000_000L,
+          "HOUR",
+          3_600_000_000L,
+          "DAY",
+          DAY_MICROS,
+          "WEEK",
+          7 * DAY_MICROS,
+          "MONTH",
+          31 * DAY_MICROS,
+          "QUARTER",
+          92 * DAY_MICROS,
+          "YEAR",
+          366 * DAY_MICROS);
+
+  private final Sources sources;
+
+  TimeBounds(Sources sources) {
+    this.sources = sources;
+  }
+
+  /** Returns the bound among {@code columns} that expires first, indexed within {@code columns}. */
+  Optional<TimeBound> findKeyExpiry(LogicalNode node, List<Integer> columns) {
+    return chooseTightest(selectBounds(getResult(node), columns));
+  }
+
+  /** Returns a bound on the keys of a join that holds for the changes of both inputs. */
+  Optional<TimeBound> findJoinKeyExpiry(LogicalNode node) {
+    return chooseTightest(findJoinKeyBounds(node));
+  }
+
+  /** Prefers the smallest offset among the bounds, which all refer to one event time. */
+  private static Optional<TimeBound> chooseTightest(Map<Integer, TimeBound> bounds) {
+    return bounds.entrySet().stream()
+        .min(Comparator.comparingLong(entry -> entry.getValue().getOffsetMicros()))
+        .map(entry -> entry.getValue().toBuilder().setColumnIndex(entry.getKey()).build());
+  }
+
+  @Override
+  Map<Integer, TimeBound> computeResult(LogicalNode node) {
+    PlanNode operator = node.getOperator();
+    return switch (node.getKind()) {
+      case SCAN -> {
+        OptionalInt column = sources.findTimeColumn(node);
+        yield column.isPresent() ? Map.of(column.getAsInt(), createBound(1, 1)) : Map.of();
+      }
+      case PROJECT -> projectBounds(node.getInput(0), operator.getProject());
+      case EXPAND ->
+          intersectBounds(
+              operator.getExpand().getProjectionsList().stream()
+                  .map(project -> projectBounds(node.getInput(0), project))
+                  .toList());
+      case UNION -> intersectBounds(node.getInputs().stream().map(this::getResult).toList());
+      case AGGREGATE ->
+          selectBounds(getResult(node.getInput(0)), operator.getAggregate().getKeyColumnsList());
+      case WINDOW -> retainBounds(node, operator.getWindow().getPartitionColumnsList());
+      case TOP_RANK -> findTopRankBounds(node);
+      case SORT ->
+          operator.getSort().hasLimit() || operator.getSort().getOffset() > 0
+              ? Map.of()
+              : getResult(node.getInput(0));
+      case JOIN -> selectBounds(findJoinBounds(node), operator.getJoin().getOutputColumnsList());
+      default -> Map.of();
+    };
+  }
+
+  /** A change of a row affects only the ranks of rows that follow it. */
+  private Map<Integer, TimeBound> findTopRankBounds(LogicalNode node) {
+    TopRankNode topRank = node.getOperator().getTopRank();
+    List<Integer> columns = new ArrayList<>(topRank.getPartitionColumnsList());
+    if (topRank.getOrderCount() > 0 && !topRank.getOrder(0).getIsDescending()) {
+      columns.add(topRank.getOrder(0).getColumnIndex());
+    }
+    return retainBounds(node, columns);
+  }
+
+  /** Returns bounds by the index of a column among those of both inputs. */
+  private Map<Integer, TimeBound> findJoinBounds(LogicalNode node) {
+    JoinNode join = node.getOperator().getJoin();
+    int probeCount = node.getInput(0).getColumnCount();
+    Map<Integer, TimeBound> bounds = new TreeMap<>();
+    if (!sources.isUnbounded(node.getInput(1))) {
+      bounds.putAll(getResult(node.getInput(0)));
+    } else if (!sources.isUnbounded(node.getInput(0))) {
+      getResult(node.getInput(1))
+          .forEach((column, bound) -> bounds.put(probeCount + column, bound));
+    }
+    findJoinKeyBounds(node)
+        .forEach(
+            (index, bound) -> {
+              bounds.put(join.getProbeKeyColumns(index), bound);
+              bounds.put(probeCount + join.getBuildKeyColumns(index), bound);
+            });
+    findInterval(node)
+        .ifPresent(
+            interval -> {
+              long probeOffset = getOffsetMicros(node.getInput(0), interval.probeColumn());
+              long buildOffset = getOffsetMicros(node.getInput(1), interval.buildColumn());
+              bounds.put(
+                  interval.probeColumn(),
+                  createBound(1, Math.max(probeOffset, buildOffset + interval.maxMicros())));
+              bounds.put(
+                  probeCount + interval.buildColumn(),
+                  createBound(1, Math.max(buildOffset, probeOffset - interval.minMicros())));
+            });
+    // A column that the join pads with NULL has no bound.
+    bounds
+        .keySet()
+        .removeIf(column -> Joins.emitsUnmatchedRows(join.getType(), column < probeCount ? 1 : 0));
+    return bounds;
+  }
+
+  /** Returns the join's limits on the distance between two bounded timestamps, if it has both. */
+  Optional<JoinInterval> findInterval(LogicalNode node) {
+    return JoinInterval.listIntervals(node).stream()
+        .filter(interval -> getResult(node.getInput(0)).containsKey(interval.probeColumn()))
+        .filter(interval -> getResult(node.getInput(1)).containsKey(interval.buildColumn()))
+        .findFirst();
+  }
+
+  private long getOffsetMicros(LogicalNode node, int column) {
+    return Objects.requireNonNull(getResult(node).get(column)).getOffsetMicros();
+  }
+
+  private Map<Integer, TimeBound> findJoinKeyBounds(LogicalNode node) {
+    JoinNode join = node.getOperator().getJoin();
+    return intersectBounds(
+        List.of(
+            selectBounds(getResult(node.getInput(0)), join.getProbeKeyColumnsList()),
+            selectBounds(getResult(node.getInput(1)), join.getBuildKeyColumnsList())));
+  }
+
+  private Map<Integer, TimeBound> projectBounds(LogicalNode input, ProjectNode project) {
+    Map<Integer, TimeBound> bounds = new TreeMap<>();
+    for (int index = 0; index < project.getProjectionsCount(); index++) {
+      int column = index;
+      findBound(getResult(input), project.getProjections(column))
+          .ifPresent(bound -> bounds.put(column, bound));
+    }
+    return bounds;
+  }
+
+  private static Optional<TimeBound> findBound(
+      Map<Integer, TimeBound> input, Expression expression) {
+    if (expression.hasColumnIndex()) {
+      return Optional.ofNullable(input.get(expression.getColumnIndex()));
+    }
+    TimeShift shift = TimeShift.parseShift(expression);
+    if (!shift.operand().equals(expression)) {
+      return findBound(input, shift.operand())
+          .map(bound -> createBound(1, bound.getOffsetMicros() - shift.micros()));
+    }
+    List<Expression> arguments = Expressions.getArguments(expression);
+    if (Expressions.isCall(expression, "date_bin")
+        && TimeShift.isConstantInterval(arguments.getFirst())
+        && arguments.stream().skip(2).allMatch(origin -> origin.getLiteral().hasLongValue())) {
+      return roundDown(
+          input, arguments.get(1), arguments.getFirst().getLiteral().getLongValue(), 1);
+    }
+    if (Expressions.isCall(expression, "floor")) {
+      arguments = arguments.reversed();
+    }
+    // In a time zone, a day may be longer than 24 hours.
+    if (arguments.isEmpty()
+        || Expressions.getTypeKind(arguments.getLast().getType()) != TypeKind.TIMESTAMP) {
+      return Optional.empty();
+    }
+    if (Expressions.isCall(expression, "cast")
+        && Expressions.getTypeKind(expression.getType()) == TypeKind.DATE) {
+      return roundDown(input, arguments.getLast(), DAY_MICROS, DAY_MICROS);
+    }
+    Long unitMicros =
+        UNIT_MICROS.get(
+            arguments
+                .getFirst()
+                .getLiteral()
+                .getBytesValue()
+                .toStringUtf8()
+                .toUpperCase(Locale.ROOT));
+    return (Expressions.isCall(expression, "date_trunc") || Expressions.isCall(expression, "floor"))
+            && unitMicros != null
+        ? roundDown(input, arguments.getLast(), unitMicros, 1)
+        : Optional.empty();
+  }
+
+  private static Optional<TimeBound> roundDown(
+      Map<Integer, TimeBound> input, Expression timestamp, long stepMicros, long unitMicros) {
+    return findBound(input, timestamp)
+        .filter(_ -> TimeShift.isTimestamp(timestamp))
+        .map(bound -> createBound(unitMicros, bound.getOffsetMicros() + stepMicros - 1));
+  }
+
+  /** Returns the bounds of the input's {@code columns}, at the same indexes. */
+  private Map<Integer, TimeBound> retainBounds(LogicalNode node, List<Integer> columns) {
+    Map<Integer, TimeBound> bounds = new TreeMap<>(getResult(node.getInput(0)));
+    bounds.keySet().retainAll(columns);
+    return bounds;
+  }
+
+  /** Returns the bounds of {@code columns}, by their indexes in that list. */
+  private static Map<Integer, TimeBound> selectBounds(
+      Map<Integer, TimeBound> bounds, List<Integer> columns) {
+    Map<Integer, TimeBound> result = new TreeMap<>();
+    for (int index = 0; index < columns.size(); index++) {
+      TimeBound bound = bounds.get(columns.get(index));
+      if (bound != null) {
+        result.put(index, bound);
+      }
+    }
+    return result;
+  }
+
+  /** Returns the weakest bound of each column that all {@code alternatives} bound. */
+  private static Map<Integer, TimeBound> intersectBounds(
+      List<Map<Integer, TimeBound>> alternatives) {
+    Map<Integer, TimeBound> result = new TreeMap<>(alternatives.getFirst());
+    for (Map<Integer, TimeBound> bounds : alternatives) {
+      result.keySet().retainAll(bounds.keySet());
+      bounds.forEach(
+          (column, bound) ->
+              result.computeIfPresent(
+                  column,
+                  (_, other) -> bound.getOffsetMicros() > other.getOffsetMicros() ? bound : other));
+    }
+    return result;
+  }
+
+  private static TimeBound createBound(long unitMicros, long offsetMicros) {
+    return TimeBound.newBuilder().setUnitMicros(unitMicros).setOffsetMicros(offsetMicros).build();
+  }
+}
