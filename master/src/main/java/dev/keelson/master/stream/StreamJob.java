@@ -60,6 +60,10 @@ final class StreamJob {
 
   private @Nullable Execution execution;
   private StreamPlacement lastPlacement = StreamPlacement.getDefaultInstance();
+
+  /** The worker that a peer could not reach in the previous execution, or an empty string. */
+  private String unreachableWorkerId = "";
+
   private long executionCount;
   private long startTimeMillis;
   private boolean canAdopt;
@@ -151,6 +155,7 @@ final class StreamJob {
     }
     execution.addReport(report);
     if (report.hasFailure()) {
+      unreachableWorkerId = report.getUnreachableWorkerId();
       failure = restartPolicy.recordTaskFailure(report.getFailure(), nowMillis).orElse(null);
       restartExecution(
           "a task on worker %s failed: %s".formatted(workerId, report.getFailure().getMessage()),
@@ -241,7 +246,9 @@ final class StreamJob {
             .setEpoch(epoch)
             .setSequenceNumber(++executionCount)
             .build();
-    Execution started = setExecution(id, workers.choosePlacement(slotCount, lastPlacement));
+    Execution started =
+        setExecution(id, workers.choosePlacement(slotCount, lastPlacement, unreachableWorkerId));
+    unreachableWorkerId = "";
     broadcastCommand(
         started,
         StreamCommand.newBuilder()

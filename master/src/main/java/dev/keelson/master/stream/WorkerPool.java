@@ -100,9 +100,14 @@ final class WorkerPool {
    * Chooses {@code slotCount} slots, without reserving them. A slot stays on its worker in {@code
    * previous} if it can, because that worker has local copies of its state. The others go to the
    * least reserved workers, beyond their slot counts if necessary. Requires a usable worker.
+   *
+   * @param avoidedWorkerId gets no slot unless it is the only usable worker
    */
-  StreamPlacement choosePlacement(int slotCount, StreamPlacement previous) {
+  StreamPlacement choosePlacement(int slotCount, StreamPlacement previous, String avoidedWorkerId) {
     List<WorkerDescriptor> candidates = listUsableWorkers();
+    if (candidates.size() > 1) {
+      candidates.removeIf(worker -> worker.getWorkerId().equals(avoidedWorkerId));
+    }
     Map<String, Integer> slotCounts = new HashMap<>(reservedSlotCounts);
     Comparator<WorkerDescriptor> byLoad =
         Comparator.comparingDouble(
@@ -112,7 +117,7 @@ final class WorkerPool {
     for (int index = 0; index < Math.min(slotCount, previous.getSlotsCount()); index++) {
       Worker worker = workers.get(previous.getSlots(index).getWorkerId());
       if (worker != null
-          && isUsable(worker)
+          && candidates.contains(worker.descriptor)
           && slotCounts.getOrDefault(worker.descriptor.getWorkerId(), 0)
               < worker.descriptor.getSlotCount()) {
         choices.put(index, worker.descriptor);

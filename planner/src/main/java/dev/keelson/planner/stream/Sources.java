@@ -13,6 +13,7 @@ import dev.keelson.protocol.plan.SourcePositions;
 import dev.keelson.protocol.plan.StreamNode;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.plan.TypeDescriptor;
+import dev.keelson.protocol.planner.PinnedSplit;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

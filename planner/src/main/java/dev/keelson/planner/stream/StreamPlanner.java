@@ -15,6 +15,7 @@ import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.StreamNode;
 import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.protocol.plan.StreamSettings;
+import dev.keelson.protocol.planner.PinnedSplit;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,0 +1,271 @@
+package dev.keelson.execution.stream.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.columnar.BytesColumn;
+import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.RowHasher;
+import dev.keelson.execution.TaskContext;
+import dev.keelson.execution.stream.state.KeyedStateStore.KeyExpiry;
+import dev.keelson.protocol.control.StateFile;
+import dev.keelson.storage.ObjectStores;
+import dev.keelson.storage.ObjectUris;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class KeyedStateStoreTest {
+  private static final KeyGroupRange ALL_KEY_GROUPS = KeyGroupRange.ofTask(0, 1);
+  private static final List<DataType> KEY_TYPES = List.of(DataType.BIGINT);
+
+  @TempDir Path directory;
+
+  private final ObjectStores objectStore = new ObjectStores();
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+
+  @AfterEach
+  void closeResources() {
+    threads.close();
+    objectStore.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void behavesLikeMapAcrossEvictionsMergesAndRescaling(long seed) {
+    Random random = new Random(seed);
+    Map<Long, String> expected = new HashMap<>();
+    List<StateFile> checkpoint = List.of();
+    for (int executionCount = 0; executionCount < 5; executionCount++) {
+      int taskCount = 1 + random.nextInt(5);
+      List<KeyedStateStore> stores = new ArrayList<>();
+      for (int index = 0; index < taskCount; index++) {
+        stores.add(
+            openStore(
+                "local-" + random.nextInt(3),
+                KeyGroupRange.ofTask(index, taskCount),
+                checkpoint,
+                threads));
+      }
+      for (int checkpointCount = random.nextInt(15); checkpointCount >= 0; checkpointCount--) {
+        for (int index = 0; index < taskCount; index++) {
+          int taskIndex = index;
+          long[] keys =
+              random
+                  .longs(4000, 0, 30_000)
+                  .filter(
+                      key ->
+                          KeyGroupRange.getTaskIndex(RowHasher.hashLong(key), taskCount)
+                              == taskIndex)
+                  .toArray();
+          assertThat(readValues(stores.get(index), keys))
+              .isEqualTo(LongStream.of(keys).mapToObj(expected::get).toList());
+          List<String> values = new ArrayList<>();
+          for (long key : keys) {
+            int length = random.nextInt(4000) == 0 ? 400_000 : random.nextInt(400);
+            values.add(random.nextInt(4) == 0 ? null : "x".repeat(length));
+            expected.put(key, values.getLast());
+          }
+          stores
+              .get(index)
+              .writeValues(
+                  encodeKeys(keys),
+                  (BytesColumn) ColumnValues.createColumn(DataType.VARCHAR, values));
+        }
+        checkpoint =
+            stores.stream()
+                .flatMap(store -> store.takeSnapshot(KeyExpiry.NEVER).join().stream())
+                .toList();
+      }
+      stores.forEach(KeyedStateStore::close);
+    }
+
+    try (KeyedStateStore store = openStore("new", ALL_KEY_GROUPS, checkpoint, threads)) {
+      expected.values().removeIf(Objects::isNull);
+      assertThat(scanKeys(store)).isEqualTo(expected.keySet().stream().sorted().toList());
+    }
+  }
+
+  @Test
+  void snapshotExcludesLaterWritesAndUploadsOnlyNewEntries() {
+    Deque<Runnable> backgroundSteps = new ArrayDeque<>();
+    try (KeyedStateStore store =
+        openStore("local", ALL_KEY_GROUPS, List.of(), backgroundSteps::addLast)) {
+      addKeys(store, 0, 10_000);
+      CompletableFuture<List<StateFile>> first = store.takeSnapshot(KeyExpiry.NEVER);
+      assertThat(addKeys(store, 9_990, 10_010)).isEqualTo(10);
+      assertThat(first).isNotDone();
+      runSteps(backgroundSteps);
+      CompletableFuture<List<StateFile>> second = store.takeSnapshot(KeyExpiry.NEVER);
+      runSteps(backgroundSteps);
+
+      assertThat(second.join()).hasSize(2).startsWith(first.join().getFirst());
+      assertThat(second.join().getLast().getByteCount()).isLessThan(300);
+      try (KeyedStateStore restored =
+          openStore("other", ALL_KEY_GROUPS, first.join(), Runnable::run)) {
+        assertThat(scanKeys(restored)).hasSize(10_000);
+      }
+    }
+  }
+
+  @Test
+  void mergesBoundFileCountAndDropExpiredKeys() throws IOException {
+    try (KeyedStateStore store = openStore("local", ALL_KEY_GROUPS, List.of(), Runnable::run)) {
+      List<StateFile> files = List.of();
+      for (int start = 0; start < 20_000; start += 100) {
+        long horizon = start - 500;
+        addKeys(store, start, start + 100);
+        files =
+            store
+                .takeSnapshot(
+                    (data, offset) ->
+                        RowCodec.readLong(KEY_TYPES, 0, data, offset).orElseThrow() < horizon)
+                .join();
+      }
+
+      assertThat(files).hasSizeLessThan(10);
+      assertThat(scanKeys(store)).hasSizeLessThan(1500).contains(19_400L, 19_999L);
+      try (Stream<Path> localFiles = Files.list(directory.resolve("local"))) {
+        assertThat(localFiles).hasSizeLessThan(20);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {9, 60, 1000, 5000})
+  void detectsCorruptLocalCopyAndDownloadsItAgain(int offset) throws IOException {
+    List<StateFile> files;
+    try (KeyedStateStore store = openStore("local", ALL_KEY_GROUPS, List.of(), Runnable::run)) {
+      addKeys(store, 0, 500);
+      files = store.takeSnapshot(KeyExpiry.NEVER).join();
+    }
+    Path copy =
+        directory.resolve("local").resolve(StateFiles.getFileName(files.getFirst().getUri()));
+    byte[] bytes = Files.readAllBytes(copy);
+    bytes[offset] ^= 1;
+    Files.write(copy, bytes);
+
+    assertThatThrownBy(() -> countMissingKeys(files, 500))
+        .isInstanceOfSatisfying(
+            KeelsonException.class,
+            e -> assertThat(e.getErrorCode()).isEqualTo(ErrorCode.CORRUPT_DATA))
+        .hasMessageContaining(files.getFirst().getUri());
+    assertThat(countMissingKeys(files, 501)).isEqualTo(1);
+  }
+
+  @Test
+  void restoresFromLocalCopyWithoutDurableStorage() {
+    List<StateFile> files;
+    try (KeyedStateStore store = openStore("local", ALL_KEY_GROUPS, List.of(), Runnable::run)) {
+      addKeys(store, 0, 500);
+      files = store.takeSnapshot(KeyExpiry.NEVER).join();
+    }
+    objectStore.deleteObject(files.getFirst().getUri());
+
+    assertThat(countMissingKeys(files, 500)).isZero();
+    assertThatThrownBy(() -> openStore("other", ALL_KEY_GROUPS, files, Runnable::run))
+        .hasMessageContaining("does not exist");
+  }
+
+  /**
+   * Checkpoints of earlier builds stay readable only while the hash and the format are unchanged.
+   */
+  @Test
+  void readsFileOfFormatVersion1() {
+    byte[] content =
+        HexFormat.of()
+            .parseHex(
+                "4b53535401000000000000000004000001000000010000000300000000000000092302e10534c706"
+                    + "00000000154639e30b0000200083009c08002060e000022350000000000000007b00000000000000"
+                    + "230000008801b466c15c0289ec2d0a9102010102ce56971cde35589702010104afcd1d7b39a820e2"
+                    + "010100");
+    String uri = ObjectUris.toUri(directory.resolve("version-1.state"));
+    objectStore.writeObject(uri, content);
+    StateFile file =
+        StateFile.newBuilder()
+            .setUri(uri)
+            .setByteCount(content.length)
+            .setKeyGroupEnd(KeyGroupRange.KEY_GROUP_COUNT)
+            .build();
+
+    assertThat(countMissingKeys(List.of(file), 5)).isEqualTo(2);
+  }
+
+  private int countMissingKeys(List<StateFile> files, int keyCount) {
+    try (KeyedStateStore store = openStore("local", ALL_KEY_GROUPS, files, Runnable::run)) {
+      return addKeys(store, 0, keyCount);
+    }
+  }
+
+  private KeyedStateStore openStore(
+      String localName, KeyGroupRange keyGroups, List<StateFile> files, Executor executor) {
+    return new KeyedStateStore(
+        new StateFiles(
+            directory.resolve(localName),
+            objectStore,
+            ObjectUris.toUri(directory.resolve("durable"))),
+        keyGroups,
+        files,
+        TaskContext.createStandalone(2 << 20, directory).createReservation("state"),
+        executor);
+  }
+
+  private static void runSteps(Deque<Runnable> steps) {
+    while (!steps.isEmpty()) {
+      steps.removeFirst().run();
+    }
+  }
+
+  private static int addKeys(KeyedStateStore store, int start, int end) {
+    return store.addAbsentKeys(
+        encodeKeys(LongStream.range(start, end).toArray()), new int[end - start]);
+  }
+
+  private static List<String> readValues(KeyedStateStore store, long[] keys) {
+    BytesColumn values = store.readValues(encodeKeys(keys));
+    return IntStream.range(0, keys.length)
+        .mapToObj(index -> values.isNull(index) ? null : values.getString(index))
+        .toList();
+  }
+
+  private static List<Long> scanKeys(KeyedStateStore store) {
+    List<Long> keys = new ArrayList<>();
+    store.scanKeys(
+        encoded ->
+            ColumnValues.getRows(KEY_TYPES, RowCodec.decodeRows(KEY_TYPES, encoded))
+                .forEach(row -> keys.add((Long) row.getFirst())));
+    Collections.sort(keys);
+    return keys;
+  }
+
+  private static StateKeys encodeKeys(long[] keys) {
+    return StateKeys.encodeKeys(new RowBatch(keys.length, new LongColumn(keys.length, keys, null)));
+  }
+}

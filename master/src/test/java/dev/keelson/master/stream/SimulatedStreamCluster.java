@@ -1,0 +1,293 @@
+package dev.keelson.master.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.keelson.protocol.control.ExecutionId;
+import dev.keelson.protocol.control.SinkWrites;
+import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.control.StreamCommand;
+import dev.keelson.protocol.control.StreamReport;
+import dev.keelson.protocol.control.WorkerState;
+import dev.keelson.protocol.plan.JobPlan;
+import dev.keelson.protocol.plan.SinkDefinition;
+import dev.keelson.protocol.plan.Stage;
+import dev.keelson.protocol.plan.StreamPlan;
+import dev.keelson.protocol.plan.StreamSettings;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Drives a {@link StreamCoordinator} with simulated time, workers, log, storage and sink. It
+ * asserts at every step that the sink gets each offset exactly once and that no needed file is
+ * deleted.
+ */
+final class SimulatedStreamCluster {
+  static final String JOB_ID = "job";
+  static final long INTERVAL_MILLIS = 1000;
+
+  private static final long NETWORK_DELAY_MILLIS = 2;
+  private static final long SUSPICION_DELAY_MILLIS = 3000;
+  private static final JobPlan PLAN =
+      JobPlan.newBuilder()
+          .addSinks(SinkDefinition.getDefaultInstance())
+          .setStream(
+              StreamPlan.newBuilder()
+                  .addStages(Stage.getDefaultInstance())
+                  .setSettings(
+                      StreamSettings.newBuilder()
+                          .setCheckpointIntervalMillis(INTERVAL_MILLIS)
+                          .addMaxStageParallelisms(SimulatedStreamWorker.PARTITION_COUNT)))
+          .build();
+
+  private record Event(long timeMillis, long sequenceNumber, Runnable action) {}
+
+  final Random random;
+  final List<SimulatedStreamWorker> workers = new ArrayList<>();
+  final Set<String> storedFiles = new TreeSet<>();
+  final Set<ExecutionId> executionIds = new HashSet<>();
+  StreamCoordinator coordinator;
+  StreamAction endAction;
+  long sinkUnavailableUntilMillis;
+  long maxLagMillis;
+
+  private final PriorityQueue<Event> events =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Event::timeMillis).thenComparingLong(Event::sequenceNumber));
+  private final List<StreamCheckpoint> log =
+      new ArrayList<>(List.of(StreamCheckpoint.getDefaultInstance()));
+  private final long[] sinkOffsets = new long[SimulatedStreamWorker.PARTITION_COUNT];
+  private StreamAction.DecideCheckpoint pendingDecision;
+  private int publishedCheckpointId;
+  private long timeMillis;
+  private long sequenceNumber;
+  private long epoch = 1;
+
+  SimulatedStreamCluster(long seed, int workerCount) {
+    random = new Random(seed);
+    coordinator = new StreamCoordinator(epoch);
+    for (int index = 0; index < workerCount; index++) {
+      workers.add(new SimulatedStreamWorker(this, "worker-" + index));
+      connectWorker(workers.getLast());
+    }
+    addJob(false);
+    advanceLeader();
+  }
+
+  long getTimeMillis() {
+    return timeMillis;
+  }
+
+  /** Returns the age of the oldest record that the sink does not show. */
+  long getLagMillis() {
+    return timeMillis - Arrays.stream(sinkOffsets).min().orElseThrow();
+  }
+
+  StreamJobStatus getStatus() {
+    return coordinator.getStatus(JOB_ID, timeMillis).orElseThrow();
+  }
+
+  SimulatedStreamWorker findBusyWorker() {
+    return workers.stream().filter(SimulatedStreamWorker::hasTasks).findFirst().orElseThrow();
+  }
+
+  void runFor(long durationMillis) {
+    long endMillis = timeMillis + durationMillis;
+    while (events.element().timeMillis() <= endMillis) {
+      Event event = events.remove();
+      timeMillis = event.timeMillis();
+      maxLagMillis = Math.max(maxLagMillis, getLagMillis());
+      event.action().run();
+    }
+    timeMillis = endMillis;
+  }
+
+  void killWorker(SimulatedStreamWorker worker, long downtimeMillis) {
+    if (!worker.isAlive) {
+      return;
+    }
+    worker.crash();
+    disconnectWorker(worker, downtimeMillis + 1);
+    schedule(
+        downtimeMillis,
+        () -> {
+          worker.isAlive = true;
+          worker.incarnation++;
+        });
+  }
+
+  void pauseWorker(SimulatedStreamWorker worker, long durationMillis) {
+    worker.pausedUntilMillis = Math.max(worker.pausedUntilMillis, timeMillis + durationMillis);
+    if (durationMillis > SUSPICION_DELAY_MILLIS) {
+      schedule(
+          SUSPICION_DELAY_MILLIS,
+          () -> coordinator.handleWorkerState(worker.workerId, WorkerState.SUSPECT, timeMillis));
+      scheduleOnWorker(
+          worker,
+          0,
+          () -> coordinator.handleWorkerState(worker.workerId, WorkerState.ALIVE, timeMillis));
+    }
+  }
+
+  void disconnectWorker(SimulatedStreamWorker worker, long durationMillis) {
+    worker.connectionId = 0;
+    coordinator.handleDisconnection(worker.workerId, timeMillis);
+    scheduleOnWorker(worker, durationMillis, () -> connectWorker(worker));
+  }
+
+  /** A decision that was in flight is either in the new leader's log or lost. */
+  void replaceLeader() {
+    if (pendingDecision != null && random.nextBoolean()) {
+      applyDecision(pendingDecision);
+    }
+    pendingDecision = null;
+    coordinator = new StreamCoordinator(++epoch);
+    if (endAction == null) {
+      addJob(true);
+    }
+    workers.forEach(worker -> disconnectWorker(worker, random.nextInt(300)));
+  }
+
+  void sendReport(SimulatedStreamWorker worker, StreamReport report) {
+    long connectionId = worker.connectionId;
+    schedule(
+        NETWORK_DELAY_MILLIS,
+        () -> {
+          if (connectionId != 0 && worker.connectionId == connectionId) {
+            coordinator.handleReport(worker.workerId, report, timeMillis);
+          }
+        });
+  }
+
+  /** Defers {@code action} while the worker is paused, and keeps the order of deferred actions. */
+  void scheduleOnWorker(SimulatedStreamWorker worker, long delayMillis, Runnable action) {
+    scheduleUnlessPaused(worker, timeMillis + delayMillis, ++sequenceNumber, action);
+  }
+
+  private void scheduleUnlessPaused(
+      SimulatedStreamWorker worker, long dueMillis, long order, Runnable action) {
+    Runnable attempt =
+        () -> {
+          if (timeMillis < worker.pausedUntilMillis) {
+            scheduleUnlessPaused(worker, worker.pausedUntilMillis, order, action);
+          } else {
+            action.run();
+          }
+        };
+    events.add(new Event(dueMillis, order, attempt));
+  }
+
+  private void schedule(long delayMillis, Runnable action) {
+    events.add(new Event(timeMillis + delayMillis, ++sequenceNumber, action));
+  }
+
+  private void addJob(boolean isRecovered) {
+    coordinator.addJob(
+        new StreamJobDefinition(
+            JOB_ID, PLAN, "jobs/job", log.getLast(), publishedCheckpointId, isRecovered),
+        timeMillis);
+  }
+
+  private void connectWorker(SimulatedStreamWorker worker) {
+    if (worker.isAlive && worker.connectionId == 0) {
+      worker.connectionId = ++sequenceNumber;
+      coordinator.handleRegistration(worker.getDescriptor(), worker.getState(), timeMillis);
+    }
+  }
+
+  private void advanceLeader() {
+    publishCheckpoint();
+    for (StreamAction action : coordinator.advanceTime(timeMillis)) {
+      switch (action) {
+        case StreamAction.SendCommand(String workerId, StreamCommand command) ->
+            sendCommand(workerId, command);
+        case StreamAction.DecideCheckpoint decision -> startDecision(decision);
+        case StreamAction.FailJob _, StreamAction.StopJob _ -> endAction = action;
+      }
+    }
+    schedule(StreamCoordinator.TICK_MILLIS, this::advanceLeader);
+  }
+
+  private void sendCommand(String workerId, StreamCommand command) {
+    if (command.hasDeployment()) {
+      executionIds.add(command.getExecution());
+      assertThat(command.getDeployment().getCheckpoint().getCheckpointId())
+          .isEqualTo(log.size() - 1);
+    }
+    SimulatedStreamWorker worker =
+        workers.stream()
+            .filter(candidate -> candidate.workerId.equals(workerId))
+            .findFirst()
+            .orElseThrow();
+    long connectionId = worker.connectionId;
+    scheduleOnWorker(
+        worker,
+        NETWORK_DELAY_MILLIS,
+        () -> {
+          if (connectionId != 0 && worker.connectionId == connectionId) {
+            worker.handleCommand(command);
+          }
+        });
+  }
+
+  private void startDecision(StreamAction.DecideCheckpoint decision) {
+    assertThat(pendingDecision).as("a second decision in flight").isNull();
+    pendingDecision = decision;
+    schedule(
+        5 + random.nextInt(30),
+        () -> {
+          if (pendingDecision == decision) {
+            pendingDecision = null;
+            applyDecision(decision);
+            coordinator.handleDecision(JOB_ID, decision.checkpoint().getCheckpointId());
+          }
+        });
+  }
+
+  private void applyDecision(StreamAction.DecideCheckpoint decision) {
+    assertThat(decision.checkpoint().getCheckpointId()).isEqualTo(log.size());
+    log.add(decision.checkpoint());
+    Set<String> retainedFiles = CheckpointAssembler.listStateFiles(decision.checkpoint()).keySet();
+    Runnable sweep =
+        () -> {
+          decision.garbageFiles().forEach(storedFiles::remove);
+          for (String directory : decision.garbageDirectories()) {
+            storedFiles.removeIf(
+                uri -> uri.startsWith(directory + "/") && !retainedFiles.contains(uri));
+          }
+          assertThat(
+                  storedFiles.containsAll(
+                      CheckpointAssembler.listStateFiles(log.getLast()).keySet()))
+              .as("the files of checkpoint %d exist", log.size() - 1)
+              .isTrue();
+        };
+    sweep.run();
+    schedule(30_000, sweep);
+  }
+
+  private void publishCheckpoint() {
+    if (publishedCheckpointId == log.size() - 1 || timeMillis < sinkUnavailableUntilMillis) {
+      return;
+    }
+    SinkWrites sink = log.get(++publishedCheckpointId).getSinks(0);
+    assertThat(sink.getSequenceNumber()).isEqualTo(publishedCheckpointId);
+    for (ByteString write : sink.getPendingWritesList()) {
+      long[] fields =
+          Arrays.stream(write.toStringUtf8().split(" ", -1)).mapToLong(Long::parseLong).toArray();
+      assertThat(fields[1])
+          .as("the first offset of a write")
+          .isEqualTo(sinkOffsets[(int) fields[0]]);
+      sinkOffsets[(int) fields[0]] = fields[2];
+    }
+    assertThat(log.get(publishedCheckpointId).getRecordCount())
+        .isEqualTo(Arrays.stream(sinkOffsets).sum());
+    coordinator.handlePublication(JOB_ID, publishedCheckpointId, timeMillis);
+  }
+}

@@ -1,0 +1,199 @@
+package dev.keelson.master.stream;
+
+import static dev.keelson.master.stream.SimulatedStreamCluster.INTERVAL_MILLIS;
+import static dev.keelson.master.stream.SimulatedStreamCluster.JOB_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.columnar.ErrorCode;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class StreamCoordinatorTest {
+  private final SimulatedStreamCluster cluster = new SimulatedStreamCluster(1, 6);
+
+  @BeforeEach
+  void reachSteadyState() {
+    cluster.runFor(10_000);
+    cluster.maxLagMillis = 0;
+  }
+
+  static LongStream generateSeeds() {
+    return LongStream.range(0, Long.getLong("keelson.test.seed-count", 100));
+  }
+
+  @ParameterizedTest
+  @MethodSource("generateSeeds")
+  void commitsEachRecordOnceUnderRandomFaults(long seed) {
+    SimulatedStreamCluster faulty = new SimulatedStreamCluster(seed, 5);
+    Random random = faulty.random;
+    for (int faultCount = 0; faultCount < 60; faultCount++) {
+      faulty.runFor(random.nextInt(random.nextBoolean() ? 100 : 4000));
+      SimulatedStreamWorker worker = faulty.workers.get(random.nextInt(faulty.workers.size()));
+      switch (random.nextInt(7)) {
+        case 0 -> faulty.killWorker(worker, random.nextInt(5000));
+        case 1 -> faulty.pauseWorker(worker, random.nextInt(8000));
+        case 2 -> faulty.disconnectWorker(worker, random.nextInt(400));
+        case 3 -> worker.failTasks(ErrorCode.SERVICE_UNAVAILABLE, "");
+        case 4 -> faulty.sinkUnavailableUntilMillis = faulty.getTimeMillis() + random.nextInt(5000);
+        default -> faulty.replaceLeader();
+      }
+    }
+
+    faulty.runFor(60_000);
+
+    assertThat(faulty.endAction).isNull();
+    assertThat(faulty.getLagMillis()).isLessThan(INTERVAL_MILLIS);
+    assertThat(faulty.storedFiles)
+        .as("the files of two checkpoints, and no garbage")
+        .hasSizeLessThanOrEqualTo(16);
+    assertThat(
+            faulty.workers.stream()
+                .mapToInt(worker -> faulty.coordinator.getReservedSlotCount(worker.workerId))
+                .sum())
+        .isEqualTo(faulty.getStatus().parallelism());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 100, 250})
+  void keepsLagWithinOneInterval(long snapshotDelayMillis) {
+    cluster.workers.forEach(worker -> worker.snapshotDelayMillis = snapshotDelayMillis);
+    cluster.runFor(5000);
+    cluster.maxLagMillis = 0;
+
+    cluster.runFor(60_000);
+
+    assertThat(cluster.maxLagMillis).isLessThan(INTERVAL_MILLIS);
+  }
+
+  @Test
+  void adoptsRunningExecutionAfterLeaderChange() {
+    for (int changeCount = 0; changeCount < 50; changeCount++) {
+      cluster.replaceLeader();
+      cluster.runFor(600 + cluster.random.nextInt(1000));
+    }
+
+    assertThat(cluster.executionIds).hasSize(1);
+    assertThat(cluster.maxLagMillis).isLessThan(2 * INTERVAL_MILLIS);
+  }
+
+  @Test
+  void restartsOnOtherWorkerAfterKillAndKeepsSurvivingSlots() {
+    SimulatedStreamWorker victim = cluster.findBusyWorker();
+    List<SimulatedStreamWorker> survivors =
+        cluster.workers.stream().filter(worker -> worker.hasTasks() && worker != victim).toList();
+
+    cluster.killWorker(victim, 60_000);
+    cluster.runFor(10_000);
+
+    assertThat(cluster.getStatus().restartCount()).isEqualTo(1);
+    assertThat(survivors).allMatch(SimulatedStreamWorker::hasTasks);
+    assertThat(cluster.maxLagMillis).isLessThan(2 * INTERVAL_MILLIS);
+  }
+
+  @Test
+  void movesOffSuspectWorker() {
+    cluster.pauseWorker(cluster.findBusyWorker(), 20_000);
+    cluster.runFor(30_000);
+
+    assertThat(cluster.getStatus().lastRestartCause()).contains("worker-0 is SUSPECT");
+    assertThat(cluster.maxLagMillis).isLessThan(6000);
+    assertThat(cluster.workers.getFirst().hasTasks()).isFalse();
+  }
+
+  @Test
+  void movesOffDrainingOrUnreachableWorker() {
+    cluster.coordinator.setWorkerDraining("worker-0", true);
+    cluster.runFor(2000);
+    cluster.workers.get(2).failTasks(ErrorCode.SERVICE_UNAVAILABLE, "worker-1");
+    cluster.runFor(2000);
+
+    assertThat(cluster.workers.subList(0, 2)).noneMatch(SimulatedStreamWorker::hasTasks);
+    assertThat(cluster.getLagMillis()).isLessThan(INTERVAL_MILLIS);
+  }
+
+  @Test
+  void throttlesSourcesDuringSlowCheckpointWithoutRestart() {
+    SimulatedStreamWorker slowWorker = cluster.findBusyWorker();
+    slowWorker.snapshotDelayMillis = 300_000;
+    cluster.runFor(200_000);
+
+    assertThat(slowWorker.isThrottled).isTrue();
+    assertThat(cluster.getStatus().waitCause())
+        .contains("snapshot of task 0 of stage 0 on worker worker-0");
+
+    slowWorker.snapshotDelayMillis = 10;
+    cluster.runFor(110_000);
+
+    assertThat(slowWorker.isThrottled).isFalse();
+    assertThat(cluster.executionIds).hasSize(1);
+    assertThat(cluster.getLagMillis()).isLessThan(INTERVAL_MILLIS);
+  }
+
+  @Test
+  void boundsUnpublishedCheckpointsWhileSinkIsDown() {
+    cluster.sinkUnavailableUntilMillis = cluster.getTimeMillis() + 60_000;
+    cluster.runFor(59_000);
+
+    StreamJobStatus status = cluster.getStatus();
+    assertThat(status.checkpointId() - status.publishedCheckpointId()).isEqualTo(2);
+    assertThat(status.waitCause()).contains("sinks");
+  }
+
+  @Test
+  void retriesDataErrorOnce() {
+    cluster.findBusyWorker().failTasks(ErrorCode.DIVISION_BY_ZERO, "");
+    cluster.runFor(2000);
+    assertThat(cluster.endAction).isNull();
+
+    cluster.findBusyWorker().failTasks(ErrorCode.DIVISION_BY_ZERO, "");
+    cluster.runFor(2000);
+
+    assertThat(cluster.endAction)
+        .isInstanceOfSatisfying(
+            StreamAction.FailJob.class,
+            action -> assertThat(action.failure().getCode()).isEqualTo("DIVISION_BY_ZERO"));
+    assertThat(cluster.workers).noneMatch(SimulatedStreamWorker::hasTasks);
+    assertThat(cluster.coordinator.getReservedSlotCount("worker-0")).isZero();
+  }
+
+  @Test
+  void toleratesErrorsBelowTheirRate() {
+    for (int errorCount = 0; errorCount < 3; errorCount++) {
+      cluster.findBusyWorker().failTasks(ErrorCode.DIVISION_BY_ZERO, "");
+      cluster.runFor(RestartPolicy.WINDOW_MILLIS + 1);
+    }
+
+    assertThat(cluster.endAction).isNull();
+  }
+
+  @Test
+  void failsJobThatCrashesItsWorkersBeforeAnyProgress() {
+    cluster.workers.forEach(worker -> worker.snapshotDelayMillis = 600_000);
+    cluster.runFor(2000);
+    for (int crashCount = 0; crashCount < 5; crashCount++) {
+      cluster.killWorker(cluster.findBusyWorker(), 1000);
+      cluster.runFor(5000);
+    }
+
+    assertThat(cluster.endAction)
+        .isInstanceOfSatisfying(
+            StreamAction.FailJob.class,
+            action -> assertThat(action.failure().getCode()).isEqualTo("WORKER_CRASHED"));
+  }
+
+  @Test
+  void publishesEverythingBeforeStopRequest() {
+    cluster.coordinator.requestStop(JOB_ID, cluster.getTimeMillis());
+    cluster.runFor(5000);
+
+    assertThat(cluster.endAction).isEqualTo(new StreamAction.StopJob(JOB_ID));
+    assertThat(cluster.getLagMillis()).isLessThanOrEqualTo(5000);
+    assertThat(cluster.workers).noneMatch(SimulatedStreamWorker::hasTasks);
+  }
+}
