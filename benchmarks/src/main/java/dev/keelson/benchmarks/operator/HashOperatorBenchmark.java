@@ -1,0 +1,186 @@
+package dev.keelson.benchmarks.operator;
+
+import dev.keelson.columnar.BytesColumnBuilder;
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.RowHasher;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.AggregateCall;
+import dev.keelson.protocol.plan.AggregateNode;
+import dev.keelson.protocol.plan.JoinNode;
+import dev.keelson.protocol.plan.PlanNode;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Times aggregations and joins on one thread, in nanoseconds per input row: the first run, which is
+ * cold if it is the JVM's only case, and the median of the later runs.
+ *
+ * <p>Arguments: a regular expression for the case names, and optionally a memory limit in MiB.
+ */
+public final class HashOperatorBenchmark {
+  private static final int RUN_COUNT = 12;
+  private static final int LARGE_ROW_COUNT = 30_000_000;
+  private static final int TASK_ROW_COUNT = 2_000_000;
+  private static final int BUILD_ROW_COUNT = 1_000_000;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final Map<String, Supplier<OperatorWorkload>> cases = new LinkedHashMap<>();
+
+  private HashOperatorBenchmark() {
+    for (int groupCount : List.of(1000, 100_000, 10_000_000)) {
+      cases.put("group-dense-" + groupCount, () -> sumByKey(_ -> random.nextInt(groupCount)));
+      cases.put(
+          "group-sparse-" + groupCount,
+          () -> sumByKey(_ -> RowHasher.hashLong(random.nextInt(groupCount))));
+    }
+    cases.put("group-one-key", () -> sumByKey(_ -> 7));
+    cases.put("group-three-zipf-keys", () -> sumByKeys(generateZipfKeys(TASK_ROW_COUNT)));
+    cases.put("group-wide-keys", () -> sumByKeys(generateWideKeys()));
+    for (int groupCount : List.of(1000, 500_000)) {
+      cases.put(
+          "group-string-" + groupCount,
+          () -> sumByKeys(generateStrings(TASK_ROW_COUNT, _ -> random.nextInt(groupCount))));
+    }
+    cases.put("group-clustered-distinct", this::countDistinctByClusteredKey);
+    cases.put("join-dense", () -> joinByKey(row -> row, 1));
+    cases.put("join-sparse", () -> joinByKey(RowHasher::hashLong, 1));
+    cases.put("join-sparse-half", () -> joinByKey(RowHasher::hashLong, 2));
+    cases.put("join-40-bit", () -> joinByKey(row -> RowHasher.hashLong(row) >>> 20, 1));
+    cases.put("join-four-matches", () -> joinByKey(row -> RowHasher.hashLong(row / 4) >>> 24, 1));
+    cases.put("join-string", this::joinByString);
+  }
+
+  public static void main(String[] arguments) {
+    long spillLimitBytes = arguments.length > 1 ? Long.parseLong(arguments[1]) << 20 : 1L << 40;
+    System.out.printf("%-26s %9s %9s %12s%n", "case", "first", "warm", "output rows");
+    new HashOperatorBenchmark()
+        .cases.forEach(
+            (name, factory) -> {
+              if (arguments.length == 0 || name.matches(arguments[0])) {
+                measureCase(name, factory.get(), spillLimitBytes);
+              }
+            });
+  }
+
+  private static void measureCase(String name, OperatorWorkload workload, long spillLimitBytes) {
+    double[] nanosPerRow = new double[RUN_COUNT];
+    long outputRowCount = 0;
+    for (int run = 0; run < RUN_COUNT; run++) {
+      long startNanos = System.nanoTime();
+      outputRowCount = workload.runTask(spillLimitBytes);
+      nanosPerRow[run] = (System.nanoTime() - startNanos) / (double) workload.getInputRowCount();
+    }
+    Arrays.sort(nanosPerRow, 1, RUN_COUNT);
+    System.out.printf(
+        "%-26s %9.1f %9.1f %12d%n", name, nanosPerRow[0], nanosPerRow[RUN_COUNT / 2], outputRowCount);
+  }
+
+  private static Column generateLongs(int rowCount, IntToLongFunction generator) {
+    return new LongColumn(rowCount, IntStream.range(0, rowCount).mapToLong(generator).toArray(), null);
+  }
+
+  private static Column generateStrings(int rowCount, IntToLongFunction generator) {
+    BytesColumnBuilder builder = new BytesColumnBuilder(rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      builder.appendString("key-" + Long.toHexString(RowHasher.hashLong(generator.applyAsLong(row))));
+    }
+    return builder.build();
+  }
+
+  private Column[] generateZipfKeys(int rowCount) {
+    IntToLongFunction zipf = _ -> (long) Math.pow(2001, random.nextDouble());
+    return new Column[] {
+      generateLongs(rowCount, zipf),
+      generateLongs(rowCount, zipf),
+      generateLongs(rowCount, _ -> 20_000 + random.nextInt(6))
+    };
+  }
+
+  private Column[] generateWideKeys() {
+    int[] groups = random.ints(TASK_ROW_COUNT, 0, 200_000).toArray();
+    Column[] columns = new Column[4];
+    Arrays.setAll(
+        columns, index -> generateLongs(groups.length, row -> RowHasher.combine(index, groups[row])));
+    return columns;
+  }
+
+  private static AggregateCall.Builder createCall(String name, int... argumentColumns) {
+    AggregateCall.Builder call =
+        AggregateCall.newBuilder()
+            .setFunctionName(name)
+            .setResultType(TypeCodec.encodeType(DataType.BIGINT));
+    for (int column : argumentColumns) {
+      call.addArgumentColumns(column).addArgumentTypes(call.getResultType());
+    }
+    return call;
+  }
+
+  private OperatorWorkload sumByKey(IntToLongFunction keyGenerator) {
+    return sumByKeys(generateLongs(LARGE_ROW_COUNT, keyGenerator));
+  }
+
+  private OperatorWorkload sumByKeys(Column... keys) {
+    Column[] columns = Arrays.copyOf(keys, keys.length + 1);
+    columns[keys.length] = generateLongs(keys[0].getRowCount(), _ -> random.nextInt(10_000));
+    AggregateNode.Builder node =
+        AggregateNode.newBuilder()
+            .addCalls(createCall("sum", keys.length))
+            .addCalls(createCall("count"));
+    IntStream.range(0, keys.length).forEach(node::addKeyColumns);
+    return new OperatorWorkload()
+        .addInput(columns)
+        .setOperator(PlanNode.newBuilder().setAggregate(node));
+  }
+
+  /** Runs of eight rows per key, as a window operator emits them. */
+  private OperatorWorkload countDistinctByClusteredKey() {
+    AggregateNode.Builder node =
+        AggregateNode.newBuilder()
+            .addKeyColumns(0)
+            .addCalls(createCall("count"))
+            .addCalls(createCall("count", 1).setIsDistinct(true))
+            .addCalls(createCall("sum", 1))
+            .addCalls(createCall("max", 1));
+    return new OperatorWorkload()
+        .addInput(
+            generateLongs(TASK_ROW_COUNT, row -> RowHasher.hashLong(row / 8) >>> 36),
+            generateLongs(TASK_ROW_COUNT, row -> RowHasher.hashLong(row / 2) >>> 53))
+        .setOperator(PlanNode.newBuilder().setAggregate(node));
+  }
+
+  /** One in {@code probeKeyRatio} probe keys is among the build keys. */
+  private OperatorWorkload joinByKey(IntToLongFunction keyGenerator, int probeKeyRatio) {
+    return joinColumns(
+        generateLongs(
+            10 * BUILD_ROW_COUNT,
+            _ -> keyGenerator.applyAsLong(random.nextInt(probeKeyRatio * BUILD_ROW_COUNT))),
+        generateLongs(BUILD_ROW_COUNT, keyGenerator));
+  }
+
+  private OperatorWorkload joinByString() {
+    int buildRowCount = BUILD_ROW_COUNT / 4;
+    return joinColumns(
+        generateStrings(TASK_ROW_COUNT, _ -> random.nextInt(buildRowCount)),
+        generateStrings(buildRowCount, row -> row));
+  }
+
+  private static OperatorWorkload joinColumns(Column probeKeys, Column buildKeys) {
+    JoinNode.Builder node =
+        JoinNode.newBuilder()
+            .addProbeKeyColumns(0)
+            .addBuildKeyColumns(0)
+            .addAllOutputColumns(List.of(1, 3));
+    return new OperatorWorkload()
+        .addInput(probeKeys, generateLongs(probeKeys.getRowCount(), row -> row))
+        .addInput(buildKeys, generateLongs(buildKeys.getRowCount(), row -> row))
+        .setOperator(PlanNode.newBuilder().setJoin(node));
+  }
+}
