@@ -9,6 +9,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -93,10 +94,14 @@ public record RandomTable(List<DataType> types, List<List<Object>> rows) {
     return column.slice(start, count);
   }
 
-  public RandomTable shuffleRows(Random random) {
-    List<List<Object>> shuffled = new ArrayList<>(rows);
-    Collections.shuffle(shuffled, random);
-    return new RandomTable(types, shuffled);
+  /** Returns the table with rows of equal leading columns adjacent, except for a few rows. */
+  public RandomTable clusterRows(int keyCount, Random random) {
+    List<List<Object>> clustered = new ArrayList<>(rows);
+    clustered.sort(Comparator.comparingInt(row -> row.subList(0, keyCount).hashCode()));
+    for (int count = rows.size() / 500; count > 0; count--) {
+      Collections.swap(clustered, random.nextInt(rows.size()), random.nextInt(rows.size()));
+    }
+    return new RandomTable(types, clustered);
   }
 
   /** Returns the multiset of {@code rows}. */

@@ -80,17 +80,20 @@ public final class HashOperatorBenchmark {
     }
     Arrays.sort(nanosPerRow, 1, RUN_COUNT);
     System.out.printf(
-        "%-26s %9.1f %9.1f %12d%n", name, nanosPerRow[0], nanosPerRow[RUN_COUNT / 2], outputRowCount);
+        "%-26s %9.1f %9.1f %12d%n",
+        name, nanosPerRow[0], nanosPerRow[RUN_COUNT / 2], outputRowCount);
   }
 
   private static Column generateLongs(int rowCount, IntToLongFunction generator) {
-    return new LongColumn(rowCount, IntStream.range(0, rowCount).mapToLong(generator).toArray(), null);
+    return new LongColumn(
+        rowCount, IntStream.range(0, rowCount).mapToLong(generator).toArray(), null);
   }
 
   private static Column generateStrings(int rowCount, IntToLongFunction generator) {
     BytesColumnBuilder builder = new BytesColumnBuilder(rowCount);
     for (int row = 0; row < rowCount; row++) {
-      builder.appendString("key-" + Long.toHexString(RowHasher.hashLong(generator.applyAsLong(row))));
+      builder.appendString(
+          "key-" + Long.toHexString(RowHasher.hashLong(generator.applyAsLong(row))));
     }
     return builder.build();
   }
@@ -108,7 +111,8 @@ public final class HashOperatorBenchmark {
     int[] groups = random.ints(TASK_ROW_COUNT, 0, 200_000).toArray();
     Column[] columns = new Column[4];
     Arrays.setAll(
-        columns, index -> generateLongs(groups.length, row -> RowHasher.combine(index, groups[row])));
+        columns,
+        index -> generateLongs(groups.length, row -> RowHasher.combine(index, groups[row])));
     return columns;
   }
 

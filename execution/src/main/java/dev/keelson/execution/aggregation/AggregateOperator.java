@@ -63,7 +63,10 @@ public final class AggregateOperator implements Operator {
     this.stateColumns = ColumnIndexes.toArray(keyAndStateColumns);
     this.aggregation =
         new SpillingAggregation(
-            ColumnIndexes.selectTypes(inputTypes, keyColumns), accumulatedCalls, context);
+            ColumnIndexes.selectTypes(inputTypes, keyColumns),
+            accumulatedCalls,
+            context,
+            table -> stages.values().forEach(calls -> calls.stage().detachTable(table)));
     if (keyColumns.length == 0) {
       aggregation.prepareTable().selectGroups(new RowBatch(1));
     }
@@ -94,17 +97,20 @@ public final class AggregateOperator implements Operator {
       return;
     }
     AggregationTable table = aggregation.prepareTable();
-    table.selectGroups(batch.selectColumns(keyColumns));
+    int[] groupIndexes = table.selectGroups(batch.selectColumns(keyColumns));
     for (DirectCall call : directCalls) {
-      table.addArguments(call.callIndex(), call.arguments().selectArguments(batch));
+      table.addArguments(call.callIndex(), groupIndexes, call.arguments().selectArguments(batch));
     }
     for (StagedCalls calls : stages.values()) {
-      calls.stage().addBatch(batch);
+      calls.stage().addBatch(batch, table);
     }
   }
 
   @Override
   public void finishInput(int inputIndex) {
+    for (StagedCalls calls : stages.values()) {
+      calls.stage().finishTable(aggregation.prepareTable(), calls.callIndexes());
+    }
     for (StagedCalls calls : stages.values()) {
       calls.stage().emitArguments(rows -> addStagedArguments(rows, calls.callIndexes()));
       calls.stage().close();
@@ -114,12 +120,12 @@ public final class AggregateOperator implements Operator {
 
   private void addStagedArguments(RowBatch rows, List<Integer> callIndexes) {
     AggregationTable table = aggregation.prepareTable();
-    table.selectGroups(StateColumns.sliceColumns(rows, 0, keyColumns.length));
+    int[] groupIndexes = table.selectGroups(StateColumns.sliceColumns(rows, 0, keyColumns.length));
     RowBatch arguments =
         StateColumns.sliceColumns(
             rows, keyColumns.length, rows.getColumnCount() - keyColumns.length);
     for (int callIndex : callIndexes) {
-      table.addArguments(callIndex, arguments);
+      table.addArguments(callIndex, groupIndexes, arguments);
     }
   }
 

@@ -37,8 +37,8 @@ final class AggregationTable {
     return groups.getGroupCount();
   }
 
-  /** Makes the groups of {@code keys} the targets of the next {@link #addArguments} calls. */
-  void selectGroups(RowBatch keys) {
+  /** Returns the group of each row of {@code keys}, in an array that the next call overwrites. */
+  int[] selectGroups(RowBatch keys) {
     groupIndexes = ArrayGrowth.ensureLength(groupIndexes, keys.getRowCount());
     if (keyCount > 0 || getGroupCount() == 0) {
       groups.findOrAddGroups(keys, groupIndexes);
@@ -46,10 +46,19 @@ final class AggregationTable {
         accumulator.ensureCapacity(getGroupCount());
       }
     }
+    return groupIndexes;
   }
 
-  void addArguments(int callIndex, RowBatch arguments) {
-    accumulators[callIndex].addRows(groupIndexes, arguments);
+  int[] getSelectedGroups() {
+    return groupIndexes;
+  }
+
+  void addArguments(int callIndex, int[] argumentGroups, RowBatch arguments) {
+    accumulators[callIndex].addRows(argumentGroups, arguments);
+  }
+
+  RowBatch gatherKeys(int[] keyGroups, int count) {
+    return groups.gatherKeys(keyGroups, count);
   }
 
   void addStates(RowBatch states) {

@@ -84,7 +84,7 @@ final class DoubleSumAccumulator extends SumAccumulator {
     FixedPointSum remainder = getRemainder(groupIndex);
     if (remainder == null) {
       if (groupIndex >= remainders.length) {
-        remainders = Arrays.copyOf(remainders, hasValue.length);
+        remainders = Arrays.copyOf(remainders, parts.length / 2);
       }
       remainder = new FixedPointSum();
       remainders[groupIndex] = remainder;
@@ -114,8 +114,7 @@ final class DoubleSumAccumulator extends SumAccumulator {
       errorParts[index] = LongColumn.encodeDouble(parts[2 * groupIndexes[index] + 1]);
     }
     return List.of(
-        new LongColumn(
-            count, leadingParts, StateColumns.gatherNulls(hasValue, groupIndexes, count)),
+        new LongColumn(count, leadingParts, valueFlags.gatherNulls(groupIndexes, count)),
         new LongColumn(count, errorParts, null),
         gatherRemainders(groupIndexes, count));
   }
@@ -180,7 +179,7 @@ final class DoubleSumAccumulator extends SumAccumulator {
   @Override
   public long getRetainedBytes() {
     return (long) Double.BYTES * (parts.length + remainders.length)
-        + hasValue.length
+        + parts.length / 2
         + (long) FixedPointSum.RETAINED_BYTES * remainderCount;
   }
 }

@@ -10,7 +10,7 @@ final class Int128ExtremumAccumulator implements ExtremumAccumulator {
   private final boolean isMaximum;
   private long[] highWords = new long[0];
   private long[] lowWords = new long[0];
-  private boolean[] hasValue = new boolean[0];
+  private final ValueFlags valueFlags = new ValueFlags();
 
   Int128ExtremumAccumulator(boolean isMaximum) {
     this.isMaximum = isMaximum;
@@ -20,7 +20,7 @@ final class Int128ExtremumAccumulator implements ExtremumAccumulator {
   public void ensureCapacity(int groupCount) {
     highWords = ArrayGrowth.ensureLength(highWords, groupCount);
     lowWords = ArrayGrowth.ensureLength(lowWords, groupCount);
-    hasValue = ArrayGrowth.ensureLength(hasValue, groupCount);
+    valueFlags.ensureCapacity(groupCount);
   }
 
   @Override
@@ -34,10 +34,10 @@ final class Int128ExtremumAccumulator implements ExtremumAccumulator {
           high == highWords[groupIndex]
               ? Long.compareUnsigned(low, lowWords[groupIndex]) > 0
               : high > highWords[groupIndex];
-      if ((isGreater == isMaximum || !hasValue[groupIndex]) && !column.isNull(row)) {
+      if ((isGreater == isMaximum || !valueFlags.hasValue(groupIndex)) && !column.isNull(row)) {
         highWords[groupIndex] = high;
         lowWords[groupIndex] = low;
-        hasValue[groupIndex] = true;
+        valueFlags.markValue(groupIndex);
       }
     }
   }
@@ -48,7 +48,7 @@ final class Int128ExtremumAccumulator implements ExtremumAccumulator {
         count,
         StateColumns.gatherLongs(highWords, groupIndexes, count),
         StateColumns.gatherLongs(lowWords, groupIndexes, count),
-        StateColumns.gatherNulls(hasValue, groupIndexes, count));
+        valueFlags.gatherNulls(groupIndexes, count));
   }
 
   @Override

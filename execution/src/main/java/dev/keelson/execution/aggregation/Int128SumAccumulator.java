@@ -74,7 +74,7 @@ final class Int128SumAccumulator extends SumAccumulator {
       highWords[index] = words[2 * groupIndexes[index]];
       lowWords[index] = words[2 * groupIndexes[index] + 1];
     }
-    boolean[] nulls = StateColumns.gatherNulls(hasValue, groupIndexes, count);
+    boolean[] nulls = valueFlags.gatherNulls(groupIndexes, count);
     return List.of(
         new Int128Column(count, highWords, lowWords, nulls),
         wrapCounts.gatherCounts(groupIndexes, count));
@@ -103,6 +103,6 @@ final class Int128SumAccumulator extends SumAccumulator {
 
   @Override
   public long getRetainedBytes() {
-    return (long) Long.BYTES * words.length + hasValue.length + wrapCounts.getRetainedBytes();
+    return (long) Long.BYTES * words.length + words.length / 2 + wrapCounts.getRetainedBytes();
   }
 }

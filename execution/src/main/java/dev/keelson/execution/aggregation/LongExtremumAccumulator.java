@@ -14,7 +14,7 @@ final class LongExtremumAccumulator implements ExtremumAccumulator {
   private final long directionMask;
   private final long negativeMask;
   private long[] keys = new long[0];
-  private boolean[] hasValue = new boolean[0];
+  private final ValueFlags valueFlags = new ValueFlags();
 
   LongExtremumAccumulator(boolean isMaximum, boolean isFloatingPoint) {
     this.directionMask = isMaximum ? 0 : -1;
@@ -26,7 +26,7 @@ final class LongExtremumAccumulator implements ExtremumAccumulator {
     int previousLength = keys.length;
     keys = ArrayGrowth.ensureLength(keys, groupCount);
     Arrays.fill(keys, previousLength, keys.length, Long.MIN_VALUE);
-    hasValue = ArrayGrowth.ensureLength(hasValue, groupCount);
+    valueFlags.ensureCapacity(groupCount);
   }
 
   /** Maps floating-point bits to an integer of the same order. It is its own inverse. */
@@ -53,7 +53,7 @@ final class LongExtremumAccumulator implements ExtremumAccumulator {
         target[groupIndexes[row]] = Math.max(target[groupIndexes[row]], key);
       }
     }
-    StateColumns.markValues(hasValue, groupIndexes, column);
+    valueFlags.markValues(groupIndexes, column);
   }
 
   @Override
@@ -61,9 +61,10 @@ final class LongExtremumAccumulator implements ExtremumAccumulator {
     long[] values = new long[count];
     for (int index = 0; index < count; index++) {
       int groupIndex = groupIndexes[index];
-      values[index] = hasValue[groupIndex] ? orderBits(keys[groupIndex] ^ directionMask) : 0;
+      values[index] =
+          valueFlags.hasValue(groupIndex) ? orderBits(keys[groupIndex] ^ directionMask) : 0;
     }
-    return new LongColumn(count, values, StateColumns.gatherNulls(hasValue, groupIndexes, count));
+    return new LongColumn(count, values, valueFlags.gatherNulls(groupIndexes, count));
   }
 
   @Override

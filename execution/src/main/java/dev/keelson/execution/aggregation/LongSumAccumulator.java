@@ -18,6 +18,9 @@ final class LongSumAccumulator extends SumAccumulator {
   private final WrapCounts wrapCounts = new WrapCounts();
   private long[] sums = new long[0];
 
+  /** An upper bound on the sum of the magnitudes of all values so far. */
+  private double magnitudeBound;
+
   LongSumAccumulator(DataType argumentType, DataType resultType) {
     super(resultType);
     this.scale = argumentType.scale();
@@ -33,7 +36,14 @@ final class LongSumAccumulator extends SumAccumulator {
   void addValues(int[] groupIndexes, Column column) {
     long[] target = sums;
     long[] values = ((LongColumn) column).getValues();
-    for (int row = 0; row < column.getRowCount(); row++) {
+    int rowCount = column.getRowCount();
+    if (!canWrap(values, rowCount)) {
+      for (int row = 0; row < rowCount; row++) {
+        target[groupIndexes[row]] += values[row];
+      }
+      return;
+    }
+    for (int row = 0; row < rowCount; row++) {
       int groupIndex = groupIndexes[row];
       long value = values[row];
       long previous = target[groupIndex];
@@ -45,8 +55,19 @@ final class LongSumAccumulator extends SumAccumulator {
     }
   }
 
+  /** Adds {@code values} to the bound, and returns whether any sum may now exceed 64 bits. */
+  private boolean canWrap(long[] values, int rowCount) {
+    long usedBits = 0;
+    for (int row = 0; row < rowCount; row++) {
+      usedBits |= values[row] ^ (values[row] >> 63);
+    }
+    magnitudeBound += ((double) usedBits + 1) * rowCount;
+    return magnitudeBound > 0x1p62;
+  }
+
   @Override
   void subtractValues(int[] groupIndexes, Column column) {
+    magnitudeBound = Double.POSITIVE_INFINITY;
     long[] values = ((LongColumn) column).getValues();
     for (int row = 0; row < column.getRowCount(); row++) {
       long previous = sums[groupIndexes[row]];
@@ -73,7 +94,7 @@ final class LongSumAccumulator extends SumAccumulator {
     return new LongColumn(
         count,
         StateColumns.gatherLongs(sums, groupIndexes, count),
-        StateColumns.gatherNulls(hasValue, groupIndexes, count));
+        valueFlags.gatherNulls(groupIndexes, count));
   }
 
   @Override

@@ -61,9 +61,9 @@ public final class PartialAggregateOperator implements Operator {
       passThrough(keys, batch);
       return;
     }
-    table.selectGroups(keys);
+    int[] groupIndexes = table.selectGroups(keys);
     for (int index = 0; index < arguments.size(); index++) {
-      table.addArguments(index, arguments.get(index).selectArguments(batch));
+      table.addArguments(index, groupIndexes, arguments.get(index).selectArguments(batch));
     }
     tableRowCount += batch.getRowCount();
     long byteCount = table.getRetainedBytes();

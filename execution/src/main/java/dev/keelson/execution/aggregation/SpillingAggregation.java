@@ -11,6 +11,7 @@ import dev.keelson.execution.memory.PartitionedSpill;
 import dev.keelson.protocol.plan.AggregateCall;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,17 +22,28 @@ final class SpillingAggregation implements AutoCloseable {
   private final List<DataType> keyTypes;
   private final List<AggregateCall> calls;
   private final OperatorContext context;
+  private final Consumer<AggregationTable> spillListener;
   private final int level;
   private final MemoryReservation reservation;
   private AggregationTable table;
   private @Nullable PartitionedSpill spill;
 
-  SpillingAggregation(List<DataType> keyTypes, List<AggregateCall> calls, OperatorContext context) {
-    this(keyTypes, calls, context, 0);
+  /** Creates an aggregation that passes each table to {@code spillListener} before it spills. */
+  SpillingAggregation(
+      List<DataType> keyTypes,
+      List<AggregateCall> calls,
+      OperatorContext context,
+      Consumer<AggregationTable> spillListener) {
+    this(keyTypes, calls, context, spillListener, 0);
   }
 
   private SpillingAggregation(
-      List<DataType> keyTypes, List<AggregateCall> calls, OperatorContext context, int level) {
+      List<DataType> keyTypes,
+      List<AggregateCall> calls,
+      OperatorContext context,
+      Consumer<AggregationTable> spillListener,
+      int level) {
+    this.spillListener = spillListener;
     this.keyTypes = keyTypes;
     this.calls = calls;
     this.context = context;
@@ -57,6 +69,7 @@ final class SpillingAggregation implements AutoCloseable {
   }
 
   private void spillTable() {
+    spillListener.accept(table);
     if (spill == null) {
       List<DataType> types = new ArrayList<>(keyTypes);
       calls.forEach(call -> types.addAll(AggregateFunctions.getIntermediateTypes(call)));
@@ -88,7 +101,7 @@ final class SpillingAggregation implements AutoCloseable {
     spillTable();
     for (int partition = 0; partition < PartitionedSpill.PARTITION_COUNT; partition++) {
       try (SpillingAggregation merge =
-          new SpillingAggregation(keyTypes, calls, context, level + 1)) {
+          new SpillingAggregation(keyTypes, calls, context, _ -> {}, level + 1)) {
         try (SpillFile file = partitions.getFile(partition)) {
           PartitionedSpill.readCombinedBatches(file, context)
               .forEachRemaining(states -> merge.prepareTable().addStates(states));

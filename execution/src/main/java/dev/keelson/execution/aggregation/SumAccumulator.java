@@ -4,7 +4,6 @@ import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnBuilder;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.RowBatch;
-import dev.keelson.execution.hash.ArrayGrowth;
 
 /** An exact sum. The first column of its state is NULL for a group without values. */
 abstract sealed class SumAccumulator implements Accumulator
@@ -12,7 +11,7 @@ abstract sealed class SumAccumulator implements Accumulator
   final DataType resultType;
 
   /** Whether a group has ever received a value. Removing rows does not reset it. */
-  boolean[] hasValue = new boolean[0];
+  final ValueFlags valueFlags = new ValueFlags();
 
   SumAccumulator(DataType resultType) {
     this.resultType = resultType;
@@ -28,25 +27,25 @@ abstract sealed class SumAccumulator implements Accumulator
 
   @Override
   public void ensureCapacity(int groupCount) {
-    hasValue = ArrayGrowth.ensureLength(hasValue, groupCount);
+    valueFlags.ensureCapacity(groupCount);
   }
 
   @Override
   public final void addRows(int[] groupIndexes, RowBatch arguments) {
     addValues(groupIndexes, arguments.getColumn(0));
-    StateColumns.markValues(hasValue, groupIndexes, arguments.getColumn(0));
+    valueFlags.markValues(groupIndexes, arguments.getColumn(0));
   }
 
   final void subtractRows(int[] groupIndexes, RowBatch arguments) {
     subtractValues(groupIndexes, arguments.getColumn(0));
-    StateColumns.markValues(hasValue, groupIndexes, arguments.getColumn(0));
+    valueFlags.markValues(groupIndexes, arguments.getColumn(0));
   }
 
   @Override
   public Column gatherResults(int[] groupIndexes, int count) {
     ColumnBuilder results = ColumnBuilder.create(resultType.getLayout(), count);
     for (int index = 0; index < count; index++) {
-      if (hasValue[groupIndexes[index]]) {
+      if (valueFlags.hasValue(groupIndexes[index])) {
         appendQuotient(groupIndexes[index], 1, results);
       } else {
         results.appendNull();

@@ -61,8 +61,8 @@ final class VarianceAccumulator implements RetractableAccumulator {
   }
 
   private void markValues(int[] groupIndexes, RowBatch arguments) {
-    StateColumns.markValues(sums.hasValue, groupIndexes, arguments.getColumn(0));
-    StateColumns.markValues(squareSums.hasValue, groupIndexes, arguments.getColumn(0));
+    sums.valueFlags.markValues(groupIndexes, arguments.getColumn(0));
+    squareSums.valueFlags.markValues(groupIndexes, arguments.getColumn(0));
   }
 
   /** Returns three DOUBLE columns: the value, its rounded square and that rounding's error. */

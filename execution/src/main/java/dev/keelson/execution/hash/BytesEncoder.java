@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * each entry of a dictionary-encoded column once, also across batches that share their entries.
  */
 final class BytesEncoder {
+  private static final int CHUNK_ROW_COUNT = 1024;
   private static final int UNKNOWN = -2;
   private static final int PENDING = -3;
 
@@ -18,7 +19,7 @@ final class BytesEncoder {
   private final KeyDictionary dictionary;
   private int[] chunkEntries = new int[0];
   private int[] chunkValueIndexes = new int[0];
-  private long[] chunkHashes = new long[0];
+  private final SlotProbe probe = new SlotProbe();
 
   private int @Nullable [] cachedOffsets;
   private int[] cachedValueIndexes = new int[0];
@@ -33,10 +34,10 @@ final class BytesEncoder {
   /** Sets each row's element of {@code valueIndexes}; to -1 if it is absent and not added. */
   void encodeColumn(BytesColumn column, boolean addsValues, long[] valueIndexes) {
     int rowCount = column.getRowCount();
-    int chunkLength = Math.min(rowCount, KeyBatch.CHUNK_ROW_COUNT);
+    int chunkLength = Math.min(rowCount, CHUNK_ROW_COUNT);
     chunkEntries = ArrayGrowth.ensureLength(chunkEntries, chunkLength);
     chunkValueIndexes = ArrayGrowth.ensureLength(chunkValueIndexes, chunkLength);
-    chunkHashes = ArrayGrowth.ensureLength(chunkHashes, chunkLength);
+    probe.ensureCapacity(chunkLength);
     int[] entryIndexes = column.getEntryIndexes();
     boolean usesCache = entryIndexes != null && prepareCache(column, addsValues);
     for (int start = 0; start < rowCount; start += chunkLength) {
@@ -75,8 +76,7 @@ final class BytesEncoder {
     for (int row = start; row < end; row++) {
       chunkEntries[row - start] = column.getEntryIndex(row);
     }
-    dictionary.findValues(
-        column, chunkEntries, end - start, addsValues, chunkHashes, chunkValueIndexes);
+    dictionary.findValues(column, chunkEntries, end - start, addsValues, probe, chunkValueIndexes);
     for (int row = start; row < end; row++) {
       valueIndexes[row] = chunkValueIndexes[row - start];
     }
@@ -102,8 +102,7 @@ final class BytesEncoder {
     if (unknownCount == 0) {
       return;
     }
-    dictionary.findValues(
-        column, chunkEntries, unknownCount, addsValues, chunkHashes, chunkValueIndexes);
+    dictionary.findValues(column, chunkEntries, unknownCount, addsValues, probe, chunkValueIndexes);
     for (int index = 0; index < unknownCount; index++) {
       cache[chunkEntries[index]] = chunkValueIndexes[index];
     }

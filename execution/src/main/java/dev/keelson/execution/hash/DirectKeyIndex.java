@@ -22,14 +22,14 @@ final class DirectKeyIndex implements KeyIndex {
   }
 
   @Override
-  public void findOrAddKeys(
-      KeyBatch batch, int start, int end, PackedKeys keys, int[] groupIndexes) {
+  public void findOrAddKeys(KeyBatch batch, PackedKeys keys, int[] groupIndexes) {
     long[][] words = batch.getWords();
-    if (loadSlots(words[0], start, end, groupIndexes)) {
+    loadSlots(words[0], batch.getKeyCount(), groupIndexes);
+    if (!hasNegativeValue(groupIndexes, batch.getKeyCount())) {
       return;
     }
-    int[] pendingRows = batch.getPendingRows();
-    int pendingCount = batch.selectRowsBelow(groupIndexes, start, end, 0);
+    int[] pendingRows = batch.getProbe().getPendingRows();
+    int pendingCount = batch.getProbe().selectRowsBelow(groupIndexes, batch.getKeyCount(), 0);
     for (int index = 0; index < pendingCount; index++) {
       int row = pendingRows[index];
       int key = (int) words[0][row];
@@ -41,20 +41,23 @@ final class DirectKeyIndex implements KeyIndex {
   }
 
   @Override
-  public void findKeys(KeyBatch batch, int start, int end, PackedKeys keys, int[] groupIndexes) {
-    loadSlots(batch.getWords()[0], start, end, groupIndexes);
+  public void findKeys(KeyBatch batch, PackedKeys keys, int[] groupIndexes) {
+    loadSlots(batch.getWords()[0], batch.getKeyCount(), groupIndexes);
   }
 
-  /** Returns whether every key is present. The loop has no branch, so its cache misses overlap. */
-  private boolean loadSlots(long[] words, int start, int end, int[] groupIndexes) {
+  private void loadSlots(long[] words, int keyCount, int[] groupIndexes) {
     int[] table = slots;
-    int signs = 0;
-    for (int row = start; row < end; row++) {
-      int groupIndex = table[(int) words[row] & (table.length - 1)] - 1;
-      groupIndexes[row] = groupIndex;
-      signs |= groupIndex;
+    for (int row = 0; row < keyCount; row++) {
+      groupIndexes[row] = table[(int) words[row] & (table.length - 1)] - 1;
     }
-    return signs >= 0;
+  }
+
+  private static boolean hasNegativeValue(int[] values, int count) {
+    int signs = 0;
+    for (int index = 0; index < count; index++) {
+      signs |= values[index];
+    }
+    return signs < 0;
   }
 
   @Override

@@ -25,12 +25,12 @@ public final class GroupTable implements GroupFinder {
   /** Below this size a hash table quadruples, which saves rehashing and costs little memory. */
   private static final int FAST_GROWTH_KEY_COUNT = 1 << 16;
 
-  /** Scratch space is not accounted for, so it is kept only up to this size. */
-  private static final int MAX_SCRATCH_ROW_COUNT = 1 << 15;
+  /** Larger batches are added in passes, so that the slots that a pass loads stay in the cache. */
+  private static final int MAX_PASS_ROW_COUNT = 2 * RowBatch.TARGET_ROW_COUNT;
 
   private final List<DataType> keyTypes;
   private final int expectedGroupCount;
-  private KeyBatch keyBatch = new KeyBatch();
+  private final KeyBatch keyBatch = new KeyBatch();
   private KeySchema schema;
   private KeySchema.Encoder encoder;
   private KeyLayout layout;
@@ -57,20 +57,30 @@ public final class GroupTable implements GroupFinder {
   /** Sets {@code groupIndexes[r]} to the group of row {@code r} of {@code keys}. */
   public void findOrAddGroups(RowBatch keys, int[] groupIndexes) {
     int rowCount = keys.getRowCount();
-    KeyComponent[] components = encoder.encodeKeys(keys, true);
+    if (rowCount <= MAX_PASS_ROW_COUNT) {
+      addKeys(encoder.encodeKeys(keys, true), rowCount, groupIndexes);
+      return;
+    }
+    // One layout covers all passes. A temporary encoder takes its large buffers with it.
+    KeyComponent[] components = schema.createEncoder().encodeKeys(keys, true);
+    changeLayout(layout.widenLayout(components, rowCount), RowBatch.TARGET_ROW_COUNT);
+    int[] passGroups = new int[RowBatch.TARGET_ROW_COUNT];
+    for (int start = 0; start < rowCount; start += passGroups.length) {
+      int count = Math.min(passGroups.length, rowCount - start);
+      addKeys(KeyComponent.sliceComponents(components, start, count), count, passGroups);
+      System.arraycopy(passGroups, 0, groupIndexes, start, count);
+    }
+  }
+
+  private void addKeys(KeyComponent[] components, int rowCount, int[] groupIndexes) {
     if (layout.hasUnsetRange() || !keyBatch.packKeys(layout, components, rowCount)) {
       changeLayout(layout.widenLayout(components, rowCount), rowCount);
       keyBatch.packKeys(layout, components, rowCount);
     }
-    for (int start = 0; start < rowCount; start += KeyBatch.CHUNK_ROW_COUNT) {
-      int end = Math.min(rowCount, start + KeyBatch.CHUNK_ROW_COUNT);
-      ensureCapacity(getGroupCount() + end - start);
-      index.findOrAddKeys(keyBatch, start, end, packedKeys, groupIndexes);
-    }
-    if (rowCount > MAX_SCRATCH_ROW_COUNT) {
-      keyBatch = new KeyBatch();
-      encoder = schema.createEncoder();
-    }
+    int[] keyGroups = keyBatch.compressRuns(groupIndexes);
+    ensureCapacity(getGroupCount() + keyBatch.getKeyCount());
+    index.findOrAddKeys(keyBatch, packedKeys, keyGroups);
+    keyBatch.expandRuns(groupIndexes);
   }
 
   @Override
@@ -83,10 +93,8 @@ public final class GroupTable implements GroupFinder {
     int rowCount = keys.getRowCount();
     KeyComponent[] components = keyEncoder.encodeKeys(keys, false);
     boolean isPacked = batch.packKeys(layout, components, rowCount);
-    for (int start = 0; start < rowCount; start += KeyBatch.CHUNK_ROW_COUNT) {
-      int end = Math.min(rowCount, start + KeyBatch.CHUNK_ROW_COUNT);
-      index.findKeys(batch, start, end, packedKeys, groupIndexes);
-    }
+    index.findKeys(batch, packedKeys, batch.compressRuns(groupIndexes));
+    batch.expandRuns(groupIndexes);
     if (!isPacked) {
       layout.rejectUnpackableRows(components, rowCount, groupIndexes);
     }
@@ -163,12 +171,12 @@ public final class GroupTable implements GroupFinder {
         isDense(newLayout, capacity)
             ? new DirectKeyIndex(newLayout.getBitCount(), newKeys)
             : new HashKeyIndex(newLayout, capacity);
-    for (int start = 0; start < groupCount; start += KeyBatch.CHUNK_ROW_COUNT) {
-      int count = Math.min(groupCount - start, KeyBatch.CHUNK_ROW_COUNT);
+    for (int start = 0; start < groupCount; start += RowBatch.TARGET_ROW_COUNT) {
+      int count = Math.min(groupCount - start, RowBatch.TARGET_ROW_COUNT);
       int[] groupIndexes = createSequence(start, count);
       keyBatch.packKeys(
           newLayout, schema.unpackKeys(layout, packedKeys, groupIndexes, count), count);
-      newIndex.findOrAddKeys(keyBatch, 0, count, newKeys, groupIndexes);
+      newIndex.findOrAddKeys(keyBatch, newKeys, groupIndexes);
     }
     layout = newLayout;
     packedKeys = newKeys;

@@ -33,84 +33,68 @@ final class HashKeyIndex implements KeyIndex {
   }
 
   @Override
-  public void findOrAddKeys(
-      KeyBatch batch, int start, int end, PackedKeys keys, int[] groupIndexes) {
-    loadCandidates(batch, start, end, keys, groupIndexes);
-    int pendingCount = batch.selectRowsBelow(groupIndexes, start, end, 0);
-    probeRows(batch, start, pendingCount, keys, groupIndexes, true);
+  public void findOrAddKeys(KeyBatch batch, PackedKeys keys, int[] groupIndexes) {
+    loadCandidates(batch, keys, groupIndexes);
+    int pendingCount = batch.getProbe().selectRowsBelow(groupIndexes, batch.getKeyCount(), 0);
+    probeRows(batch, pendingCount, keys, groupIndexes, true);
   }
 
   @Override
-  public void findKeys(KeyBatch batch, int start, int end, PackedKeys keys, int[] groupIndexes) {
-    loadCandidates(batch, start, end, keys, groupIndexes);
-    int pendingCount = batch.selectRowsBelow(groupIndexes, start, end, -1);
-    probeRows(batch, start, pendingCount, keys, groupIndexes, false);
+  public void findKeys(KeyBatch batch, PackedKeys keys, int[] groupIndexes) {
+    loadCandidates(batch, keys, groupIndexes);
+    int pendingCount = batch.getProbe().selectRowsBelow(groupIndexes, batch.getKeyCount(), -1);
+    probeRows(batch, pendingCount, keys, groupIndexes, false);
   }
 
   private boolean isHashExact() {
     return bitCount <= HashSlots.getShift(slots);
   }
 
-  private void loadCandidates(
-      KeyBatch batch, int start, int end, PackedKeys keys, int[] groupIndexes) {
+  private void loadCandidates(KeyBatch batch, PackedKeys keys, int[] groupIndexes) {
     long[][] words = batch.getWords();
-    long[] hashes = batch.getHashes();
-    hashFirstWords(words[0], start, end - start, Math.min(bitCount, Long.SIZE), hashes);
+    long[] hashes = batch.getProbe().getHashes();
+    int keyCount = batch.getKeyCount();
+    hashFirstWords(words[0], keyCount, Math.min(bitCount, Long.SIZE), hashes);
     for (int wordIndex = 1; wordIndex < wordCount; wordIndex++) {
-      combineHashes(words[wordIndex], start, end - start, hashes);
+      combineHashes(words[wordIndex], keyCount, hashes);
     }
-    HashSlots.loadFirstSlots(slots, hashes, start, end, groupIndexes);
+    batch.getProbe().findFirstEntries(slots, keyCount, groupIndexes);
     if (!isHashExact()) {
-      verifyCandidates(words, start, end, keys, groupIndexes);
+      keys.rejectUnequalKeys(batch, groupIndexes);
     }
   }
 
-  private static void hashFirstWords(
-      long[] words, int start, int count, int keyBitCount, long[] hashes) {
+  private static void hashFirstWords(long[] words, int count, int keyBitCount, long[] hashes) {
     int unusedBitCount = Long.SIZE - keyBitCount;
     long firstMultiplier = ((FIRST_MULTIPLIER >>> unusedBitCount) | 1) << unusedBitCount;
     long hashMask = -1L << unusedBitCount;
     int shift = (keyBitCount + 1) / 2;
     for (int index = 0; index < count; index++) {
-      long hash = words[start + index] * firstMultiplier;
+      long hash = words[index] * firstMultiplier;
       hashes[index] = ((hash ^ (hash >>> shift)) & hashMask) * SECOND_MULTIPLIER;
     }
   }
 
-  private static void combineHashes(long[] words, int start, int count, long[] hashes) {
+  private static void combineHashes(long[] words, int count, long[] hashes) {
     for (int index = 0; index < count; index++) {
-      long hash = (hashes[index] + words[start + index]) * FIRST_MULTIPLIER;
+      long hash = (hashes[index] + words[index]) * FIRST_MULTIPLIER;
       hashes[index] = (hash ^ (hash >>> 32)) * SECOND_MULTIPLIER;
-    }
-  }
-
-  private static void verifyCandidates(
-      long[][] words, int start, int end, PackedKeys keys, int[] groupIndexes) {
-    for (int row = start; row < end; row++) {
-      if (groupIndexes[row] >= 0 && !keys.isEqual(groupIndexes[row], words, row)) {
-        groupIndexes[row] = HashSlots.COLLISION;
-      }
     }
   }
 
   /** Resolves the pending rows, whose first slots are now in the cache. */
   private void probeRows(
-      KeyBatch batch,
-      int start,
-      int pendingCount,
-      PackedKeys keys,
-      int[] groupIndexes,
-      boolean addsKeys) {
+      KeyBatch batch, int pendingCount, PackedKeys keys, int[] groupIndexes, boolean addsKeys) {
     long[] table = slots;
     long[][] words = batch.getWords();
-    long[] hashes = batch.getHashes();
-    int[] pendingRows = batch.getPendingRows();
+    long[] hashes = batch.getProbe().getHashes();
+    int[] pendingRows = batch.getProbe().getPendingRows();
     int shift = HashSlots.getShift(table);
     int mask = table.length - 1;
     boolean isHashExact = isHashExact();
     for (int index = 0; index < pendingCount; index++) {
       int row = pendingRows[index];
-      long hashBits = hashes[row - start] & ~(long) mask;
+      long hashBits = hashes[row] & ~(long) mask;
       int slotIndex = (int) (hashBits >>> shift);
       int groupIndex;
       while (true) {

@@ -11,9 +11,6 @@ import dev.keelson.columnar.KeelsonException;
  * hash choose the first slot, so growing reads and writes sequentially and needs no key.
  */
 final class HashSlots {
-  /** The result of {@link #loadFirstSlots} for a slot that holds another hash. */
-  static final int COLLISION = -2;
-
   private static final int MAX_ENTRY_COUNT = 1 << 29;
 
   private HashSlots() {}
@@ -33,38 +30,26 @@ final class HashSlots {
     return Long.numberOfLeadingZeros(slots.length - 1);
   }
 
+  /** Returns a larger array with the entries of {@code slots}, which it overwrites. */
   static long[] growSlots(long[] slots, int slotCount) {
     long[] result = new long[slotCount];
     long oldMask = slots.length - 1L;
     int mask = slotCount - 1;
     int shift = getShift(result);
+    // Moving the used slots to the front first avoids a mispredicted branch per slot.
+    int usedCount = 0;
     for (long slot : slots) {
-      if (slot != 0) {
-        int slotIndex = (int) (slot >>> shift);
-        while (result[slotIndex] != 0) {
-          slotIndex = (slotIndex + 1) & mask;
-        }
-        result[slotIndex] = (slot & ~(long) mask) | (slot & oldMask);
+      slots[usedCount] = slot;
+      usedCount += (int) (-(slot & oldMask) >>> 63);
+    }
+    for (int index = 0; index < usedCount; index++) {
+      long slot = slots[index];
+      int slotIndex = (int) (slot >>> shift);
+      while (result[slotIndex] != 0) {
+        slotIndex = (slotIndex + 1) & mask;
       }
+      result[slotIndex] = (slot & ~(long) mask) | (slot & oldMask);
     }
     return result;
-  }
-
-  /**
-   * Sets {@code entryIndexes[start..end)} from the first slot of each of {@code hashes[0..end -
-   * start)}: to its entry if the hash bits are equal, to -1 if it is empty, and otherwise to {@link
-   * #COLLISION}. The loop has no branch, so its cache misses overlap.
-   */
-  static void loadFirstSlots(long[] slots, long[] hashes, int start, int end, int[] entryIndexes) {
-    int shift = getShift(slots);
-    int mask = slots.length - 1;
-    for (int row = start; row < end; row++) {
-      long hash = hashes[row - start];
-      long slot = slots[(int) (hash >>> shift) & mask];
-      int entryNumber = (int) slot & mask;
-      long difference = (slot ^ hash) & ~(long) mask;
-      int collides = (int) ((difference | -difference) >> 63) & (-entryNumber >> 31);
-      entryIndexes[row] = ((entryNumber - 1) & ~collides) | (COLLISION & collides);
-    }
   }
 }

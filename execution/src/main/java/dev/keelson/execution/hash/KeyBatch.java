@@ -1,21 +1,28 @@
 package dev.keelson.execution.hash;
 
-/** One thread's scratch space: the packed keys of a batch, and the state of one chunk's lookup. */
-final class KeyBatch {
-  /** The rows per lookup pass, few enough that the slots that they load stay in the cache. */
-  static final int CHUNK_ROW_COUNT = 1024;
+import java.util.Arrays;
 
+/**
+ * One thread's packed keys of a batch. If the batch has long runs of equal keys, as the output of a
+ * sort or a window has, it holds one key per run.
+ */
+final class KeyBatch {
+  private static final int SAMPLE_ROW_COUNT = 64;
+
+  private final SlotProbe probe = new SlotProbe();
   private long[][] words = new long[0][];
-  private long[] hashes = new long[0];
-  private int[] pendingRows = new int[0];
+  private int rowCount;
+  private int keyCount;
+  private int[] keyIndexes = new int[0];
+  private int[] keyGroups = new int[0];
 
   /** Packs the keys, and returns whether {@code layout} covers all of them. */
-  boolean packKeys(KeyLayout layout, KeyComponent[] components, int rowCount) {
+  boolean packKeys(KeyLayout layout, KeyComponent[] components, int batchRowCount) {
+    rowCount = batchRowCount;
+    keyCount = rowCount;
+    probe.ensureCapacity(rowCount);
     if (words.length != layout.getWordCount() || words[0].length < rowCount) {
-      int capacity = Math.max(rowCount, Math.min(2 * rowCount, 4 * CHUNK_ROW_COUNT));
-      words = new long[layout.getWordCount()][capacity];
-      hashes = new long[Math.min(capacity, CHUNK_ROW_COUNT)];
-      pendingRows = new int[hashes.length];
+      words = new long[layout.getWordCount()][probe.getHashes().length];
     }
     return layout.packKeys(components, rowCount, words);
   }
@@ -24,22 +31,72 @@ final class KeyBatch {
     return words;
   }
 
-  long[] getHashes() {
-    return hashes;
+  int getKeyCount() {
+    return keyCount;
   }
 
-  int[] getPendingRows() {
-    return pendingRows;
+  SlotProbe getProbe() {
+    return probe;
   }
 
-  /** Makes the rows whose value is below {@code bound} pending, and returns their count. */
-  int selectRowsBelow(int[] values, int start, int end, int bound) {
-    int[] rows = pendingRows;
-    int count = 0;
-    for (int row = start; row < end; row++) {
-      rows[count] = row;
-      count += (values[row] - bound) >>> 31;
+  /** Removes repeated keys if that pays, and returns the array for the group of each key. */
+  int[] compressRuns(int[] groupIndexes) {
+    if (rowCount <= SAMPLE_ROW_COUNT || countChanges(words[0]) > SAMPLE_ROW_COUNT / 3) {
+      return groupIndexes;
     }
-    return count;
+    keyIndexes = ArrayGrowth.ensureLength(keyIndexes, rowCount);
+    keyGroups = ArrayGrowth.ensureLength(keyGroups, rowCount);
+    long[] differences = probe.getLoadedWords();
+    Arrays.fill(differences, 0, rowCount, 0);
+    for (long[] values : words) {
+      addDifferences(values, rowCount, differences);
+    }
+    keyCount = numberRuns(differences, rowCount, keyIndexes);
+    for (int index = 0; keyCount < rowCount && index < words.length; index++) {
+      moveKeys(words[index], keyIndexes, rowCount);
+    }
+    return keyCount < rowCount ? keyGroups : groupIndexes;
+  }
+
+  /** Copies the groups in the result of {@link #compressRuns} to each row. */
+  void expandRuns(int[] groupIndexes) {
+    if (keyCount < rowCount) {
+      for (int row = 0; row < rowCount; row++) {
+        groupIndexes[row] = keyGroups[keyIndexes[row]];
+      }
+    }
+  }
+
+  private static int countChanges(long[] values) {
+    int changeCount = 0;
+    for (int row = 0; row < SAMPLE_ROW_COUNT; row++) {
+      changeCount += toBit(values[row] ^ values[row + 1]);
+    }
+    return changeCount;
+  }
+
+  private static int toBit(long value) {
+    return (int) ((value | -value) >>> 63);
+  }
+
+  private static void addDifferences(long[] values, int rowCount, long[] differences) {
+    for (int row = 1; row < rowCount; row++) {
+      differences[row] |= values[row] ^ values[row - 1];
+    }
+  }
+
+  private static int numberRuns(long[] differences, int rowCount, int[] runIndexes) {
+    int runIndex = 0;
+    for (int row = 0; row < rowCount; row++) {
+      runIndex += toBit(differences[row]);
+      runIndexes[row] = runIndex;
+    }
+    return runIndex + 1;
+  }
+
+  private static void moveKeys(long[] values, int[] runIndexes, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      values[runIndexes[row]] = values[row];
+    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.keelson.execution.hash;
 
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,20 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ArrayRecordComponent") // A view of arrays that is never compared.
 record KeyComponent(long @Nullable [] values, boolean @Nullable [] nulls) {
   static final KeyComponent ZEROS = new KeyComponent(null, null);
+
+  /** Returns a copy of the rows {@code [start, start + count)}. */
+  static KeyComponent[] sliceComponents(KeyComponent[] components, int start, int count) {
+    KeyComponent[] slices = new KeyComponent[components.length];
+    for (int index = 0; index < slices.length; index++) {
+      long[] values = components[index].values;
+      boolean[] nulls = components[index].nulls;
+      slices[index] =
+          new KeyComponent(
+              values == null ? null : Arrays.copyOfRange(values, start, start + count),
+              nulls == null ? null : Arrays.copyOfRange(nulls, start, start + count));
+    }
+    return slices;
+  }
 
   /** Returns the values of a component that is not {@link #ZEROS}. */
   long[] getValues() {

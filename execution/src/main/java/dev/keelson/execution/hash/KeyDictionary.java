@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Assigns consecutive indexes to distinct byte strings. Index 0 is the empty string. */
 final class KeyDictionary {
+  private static final int CACHED_DATA_BYTES = 1 << 19;
+
   private byte[] data = new byte[0];
   private int[] offsets = new int[2];
   private int valueCount = 1;
@@ -19,26 +21,28 @@ final class KeyDictionary {
   /**
    * Sets {@code valueIndexes[0..count)} for the entries {@code entryIndexes[0..count)} of {@code
    * column}. An absent value is added if {@code addsValues}, and otherwise gets -1.
-   *
-   * @param hashes scratch space for {@code count} elements
    */
   void findValues(
       BytesColumn column,
       int[] entryIndexes,
       int count,
       boolean addsValues,
-      long[] hashes,
+      SlotProbe probe,
       int[] valueIndexes) {
     if (addsValues && valueCount + count > slots.length / 2) {
       slots = HashSlots.growSlots(slots, HashSlots.computeSlotCount(valueCount + count));
     }
+    long[] hashes = probe.getHashes();
     byte[] source = column.getData();
     int[] sourceOffsets = column.getOffsets();
     for (int index = 0; index < count; index++) {
       int entry = entryIndexes[index];
       hashes[index] = hashValue(source, sourceOffsets[entry], sourceOffsets[entry + 1]);
     }
-    HashSlots.loadFirstSlots(slots, hashes, 0, count, valueIndexes);
+    probe.findFirstEntries(slots, count, valueIndexes);
+    if (data.length > CACHED_DATA_BYTES) {
+      prefetchValues(valueIndexes, count, probe.getLoadedWords());
+    }
     for (int index = 0; index < count; index++) {
       int start = sourceOffsets[entryIndexes[index]];
       int end = sourceOffsets[entryIndexes[index] + 1];
@@ -47,6 +51,19 @@ final class KeyDictionary {
         valueIndexes[index] =
             start == end ? 0 : probeValue(hashes[index], source, start, end, addsValues);
       }
+    }
+  }
+
+  /** Loads the first and last byte of each candidate, so that the comparisons hit the cache. */
+  private void prefetchValues(int[] valueIndexes, int count, long[] loadedWords) {
+    for (int index = 0; index < count; index++) {
+      loadedWords[index] = offsets[Math.max(0, valueIndexes[index])];
+    }
+    for (int index = 0; index < count; index++) {
+      loadedWords[index] = data[(int) loadedWords[index]];
+    }
+    for (int index = 0; index < count; index++) {
+      loadedWords[index] = data[Math.max(1, offsets[Math.max(0, valueIndexes[index]) + 1]) - 1];
     }
   }
 

@@ -6,15 +6,13 @@ sealed interface KeyIndex permits DirectKeyIndex, HashKeyIndex {
   boolean hasCapacity(int keyCount);
 
   /**
-   * Sets {@code groupIndexes[start..end)} for those rows of {@code batch}, appending new keys to
-   * {@code keys} in row order. Both this index and {@code keys} have the capacity.
+   * Sets {@code groupIndexes} for the keys of {@code batch}, appending new keys to {@code keys} in
+   * row order. Both this index and {@code keys} have the capacity.
    */
-  void findOrAddKeys(KeyBatch batch, int start, int end, PackedKeys keys, int[] groupIndexes);
+  void findOrAddKeys(KeyBatch batch, PackedKeys keys, int[] groupIndexes);
 
-  /**
-   * Sets {@code groupIndexes[start..end)}, to -1 for an absent key. Modifies only its arguments.
-   */
-  void findKeys(KeyBatch batch, int start, int end, PackedKeys keys, int[] groupIndexes);
+  /** Sets {@code groupIndexes}, to -1 for an absent key. Modifies only its arguments. */
+  void findKeys(KeyBatch batch, PackedKeys keys, int[] groupIndexes);
 
   /** Removes the keys and keeps the capacity. */
   void clear();

@@ -41,6 +41,31 @@ final class PackedKeys {
     return difference == 0;
   }
 
+  /** Replaces each candidate group whose key differs from the batch's by a collision. */
+  void rejectUnequalKeys(KeyBatch batch, int[] groupIndexes) {
+    long[] loadedWords = batch.getProbe().getLoadedWords();
+    for (int wordIndex = 0; keyCount > 0 && wordIndex < wordCount; wordIndex++) {
+      loadWords(groupIndexes, batch.getKeyCount(), wordIndex, loadedWords);
+      compareWords(loadedWords, batch.getWords()[wordIndex], batch.getKeyCount(), groupIndexes);
+    }
+  }
+
+  private void loadWords(int[] groupIndexes, int count, int wordIndex, long[] loadedWords) {
+    long[] source = words;
+    for (int row = 0; row < count; row++) {
+      loadedWords[row] = source[Math.max(0, groupIndexes[row]) * wordCount + wordIndex];
+    }
+  }
+
+  private static void compareWords(long[] left, long[] right, int count, int[] groupIndexes) {
+    for (int row = 0; row < count; row++) {
+      long difference = left[row] ^ right[row];
+      int groupIndex = groupIndexes[row];
+      int collides = (int) ((difference | -difference) >> 63) & ~(groupIndex >> 31);
+      groupIndexes[row] = (groupIndex & ~collides) | (SlotProbe.COLLISION & collides);
+    }
+  }
+
   /** Removes the keys and keeps the capacity. */
   void clear() {
     keyCount = 0;

@@ -65,7 +65,9 @@ class AggregateOperatorTest {
         calls.add((random.nextInt(4) == 0 ? call.setFilterColumn(keyCount) : call).build());
       }
       int rowCount = chooseElement(random, List.of(0, 10, 4000, 4000));
-      return new Scenario(RandomTable.generate(types, generators, rowCount), keyCount, calls);
+      RandomTable table = RandomTable.generate(types, generators, rowCount);
+      return new Scenario(
+          random.nextBoolean() ? table : table.clusterRows(keyCount, random), keyCount, calls);
     }
 
     private static List<AggregateCall.Builder> listCalls(List<DataType> types, int start) {

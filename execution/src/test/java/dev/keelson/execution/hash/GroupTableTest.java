@@ -37,7 +37,9 @@ class GroupTableTest {
           types.stream()
               .map(type -> RandomTable.createGenerator(random, type, distinctCount))
               .toList();
-      for (RowBatch batch : RandomTable.generate(types, generators, 2500).createBatches(random)) {
+      RandomTable rows = RandomTable.generate(types, generators, 2500);
+      for (RowBatch batch :
+          rows.clusterRows(random.nextInt(types.size() + 1), random).createBatches(random)) {
         List<List<Object>> keys = ColumnValues.getRows(types, batch);
         int[] groupIndexes = new int[keys.size()];
         (random.nextBoolean() ? finder : table).findGroups(batch, groupIndexes);
