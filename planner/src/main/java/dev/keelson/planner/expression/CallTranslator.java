@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexCall;
@@ -31,6 +32,20 @@ public final class CallTranslator {
           SqlKind.GREATER_THAN, "greater",
           SqlKind.GREATER_THAN_OR_EQUAL, "greater_or_equal",
           SqlKind.IS_DISTINCT_FROM, "is_distinct_from");
+  private static final Set<String> NULL_ACCEPTING_NAMES =
+      Set.of(
+          "concat",
+          "concat_ws",
+          "hash64",
+          "array",
+          "map",
+          "row",
+          "array_append",
+          "array_prepend",
+          "json_object",
+          "json_array",
+          "json_value",
+          "json_query");
   private static final long MICROS_PER_DAY = TimeUnit.DAYS.toMicros(1);
 
   private final long submissionTimeMicros;
@@ -84,15 +99,38 @@ public final class CallTranslator {
                   createComparison(SqlKind.EQUALS, arguments.getFirst(), arguments.getLast()),
                   Expressions.createNull(type),
                   arguments.getFirst()));
+      case TRIM -> translateTrim(type, arguments);
       default ->
-          translateFunction(call.getOperator().getName().toLowerCase(Locale.ROOT), type, arguments);
+          hasUntypedNull(call)
+              ? Expressions.createNull(type)
+              : translateFunction(
+                  call.getOperator().getName().toLowerCase(Locale.ROOT), type, arguments);
     };
+  }
+
+  /** A NULL literal has no type that a kernel could accept, and makes most functions NULL. */
+  private static boolean hasUntypedNull(RexCall call) {
+    return call.getOperands().stream().anyMatch(operand -> SqlTypeUtil.isNull(operand.getType()))
+        && !NULL_ACCEPTING_NAMES.contains(call.getOperator().getName().toLowerCase(Locale.ROOT));
+  }
+
+  /** The operands are the side, the characters to remove, and the string. */
+  private static Expression translateTrim(TypeDescriptor type, List<Expression> arguments) {
+    String name =
+        switch (arguments.getFirst().getLiteral().getBytesValue().toStringUtf8()) {
+          case "LEADING" -> "ltrim";
+          case "TRAILING" -> "rtrim";
+          default -> "btrim";
+        };
+    return createCall(name, type, arguments.get(2), arguments.get(1));
   }
 
   private Expression translateFunction(
       String name, TypeDescriptor type, List<Expression> arguments) {
     return switch (name) {
-      case "current_timestamp", "localtimestamp" ->
+      case "not like", "not ilike", "not similar to", "not rlike" ->
+          createCall("not", type, createCall(name.substring("not ".length()), type, arguments));
+      case "current_timestamp", "localtimestamp", "now" ->
           Expressions.createLiteral(submissionTimeMicros, type);
       case "current_date" ->
           Expressions.createLiteral(Math.floorDiv(submissionTimeMicros, MICROS_PER_DAY), type);

@@ -20,7 +20,8 @@ public final class OperatorTable {
           SqlLibraryOperators.ILIKE,
           SqlLibraryOperators.INFIX_CAST,
           SqlLibraryOperators.LEAST_PG,
-          SqlLibraryOperators.LENGTH,
+          SqlLibraryOperators.RLIKE,
+          SqlLibraryOperators.NOT_RLIKE,
           SqlLibraryOperators.NOT_ILIKE,
           SqlLibraryOperators.NVL,
           SqlLibraryOperators.STRING_AGG,
@@ -28,7 +29,9 @@ public final class OperatorTable {
 
   public static final SqlOperatorTable BUILT_IN_OPERATORS =
       SqlOperatorTables.chain(
-          SqlStdOperatorTable.instance(), SqlOperatorTables.of(LIBRARY_OPERATORS));
+          SqlStdOperatorTable.instance(),
+          SqlOperatorTables.of(LIBRARY_OPERATORS),
+          SqlOperatorTables.of(LibraryFunctions.createFunctions()));
 
   private OperatorTable() {}
 }

@@ -3,6 +3,7 @@ package dev.keelson.planner.logical;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.TypeKind;
+import dev.keelson.execution.expression.function.FunctionLibrary;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.Call;
 import dev.keelson.protocol.plan.Expression;
@@ -11,7 +12,6 @@ import dev.keelson.protocol.plan.TypeDescriptor;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
@@ -25,9 +25,6 @@ public final class Expressions {
   public static final TypeDescriptor VARCHAR = TypeCodec.encodeType(DataType.VARCHAR);
   public static final Expression TRUE = createLiteral(1, BOOLEAN);
   public static final Expression FALSE = createLiteral(0, BOOLEAN);
-
-  private static final Set<String> NONDETERMINISTIC_FUNCTIONS =
-      Set.of("rand", "random", "rand_integer", "uuid");
 
   private Expressions() {}
 
@@ -98,8 +95,7 @@ public final class Expressions {
   /** Returns whether every evaluation on the same row gives the same value. */
   public static boolean isDeterministic(Expression expression) {
     Call call = expression.getCall();
-    return call.getClassName().isEmpty()
-        && !NONDETERMINISTIC_FUNCTIONS.contains(call.getFunctionName())
+    return FunctionLibrary.isDeterministic(call)
         && call.getArgumentsList().stream().allMatch(Expressions::isDeterministic);
   }
 

@@ -1,6 +1,7 @@
 package dev.keelson.execution.expression.function;
 
 import dev.keelson.columnar.BytesColumn;
+import dev.keelson.columnar.BytesColumnBuilder;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
@@ -21,6 +22,24 @@ public record CallSignature(
     List<DataType> argumentTypes,
     List<@Nullable Column> constants) {
 
+  /** Returns the signature of a call without constant arguments. */
+  static CallSignature create(String functionName, DataType resultType, DataType... argumentTypes) {
+    return new CallSignature(functionName, resultType, List.of(argumentTypes), List.of());
+  }
+
+  /** Checks the arguments and binds a function whose result has the LONG layout. */
+  Kernel bindLongs(String pattern, RowKernels.LongFunction function) {
+    checkArguments(pattern);
+    Kernel kernel = RowKernels.computeLongs(function);
+    return Types.isExactNumeric(resultType) ? CastFunctions.narrowResult(this, kernel) : kernel;
+  }
+
+  /** Checks the arguments and binds a function whose result has the BYTES layout. */
+  Kernel bindBytes(String pattern, RowKernels.RowWriter<BytesColumnBuilder> writer) {
+    checkArguments(pattern);
+    return RowKernels.writeBytes(writer);
+  }
+
   int getArgumentCount() {
     return argumentTypes.size();
   }
@@ -40,6 +59,11 @@ public record CallSignature(
   @Nullable Column findConstant(int argumentIndex) {
     Column constant = argumentIndex < constants.size() ? constants.get(argumentIndex) : null;
     return constant == null || constant.isNull(0) ? null : constant;
+  }
+
+  /** Returns an optional argument that must be a constant string. */
+  String getConstantString(int argumentIndex, String defaultValue) {
+    return argumentIndex < getArgumentCount() ? getConstantString(argumentIndex) : defaultValue;
   }
 
   /** Returns an argument that must be a constant string. */

@@ -17,7 +17,11 @@ public final class FunctionLibrary {
           call -> ArithmeticFunctions.bindFunction(call),
           call -> CastFunctions.bindFunction(call),
           call -> MathFunctions.bindFunction(call),
-          call -> DateTimeFunctions.bindFunction(call));
+          call -> DateTimeFunctions.bindFunction(call),
+          call -> SubstringFunctions.bindFunction(call),
+          call -> StringFunctions.bindFunction(call),
+          call -> PatternFunctions.bindFunction(call),
+          call -> EncodingFunctions.bindFunction(call));
 
   private static final Set<String> NONDETERMINISTIC_NAMES =
       Set.of("rand", "random", "rand_integer", "uuid");

@@ -1,0 +1,121 @@
+package dev.keelson.execution.expression.function;
+
+import dev.keelson.columnar.BytesColumn;
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.RowHasher;
+import dev.keelson.columnar.TypeKind;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Hashes, random values, and hexadecimal and Base64 text. */
+final class EncodingFunctions {
+  private EncodingFunctions() {}
+
+  static @Nullable Kernel bindFunction(CallSignature call) {
+    return switch (call.functionName()) {
+      case "hash64" -> EncodingFunctions::hashArguments;
+      case "md5" -> bindDigest(call, "MD5");
+      case "sha1" -> bindDigest(call, "SHA-1");
+      case "sha256" -> bindDigest(call, "SHA-256");
+      case "to_hex" -> bindHex(call, HexFormat.of());
+      case "hex" -> bindHex(call, HexFormat.of().withUpperCase());
+      case "from_hex", "unhex" -> bindDecoder(call, text -> HexFormat.of().parseHex(text));
+      case "to_base64" ->
+          call.bindBytes(
+              "s",
+              (arguments, row, output) ->
+                  output.appendBytes(Base64.getEncoder().encode(getBytes(arguments, row))));
+      case "from_base64" -> bindDecoder(call, text -> Base64.getDecoder().decode(text));
+      case "rand", "random" ->
+          call.bindLongs(
+              "", (_, _) -> LongColumn.encodeDouble(ThreadLocalRandom.current().nextDouble()));
+      case "rand_integer" ->
+          call.bindLongs(
+              "i", (arguments, row) -> drawInteger(RowKernels.getLong(arguments[0], row)));
+      case "uuid" ->
+          call.bindBytes("", (_, _, output) -> output.appendString(UUID.randomUUID().toString()));
+      default -> null;
+    };
+  }
+
+  private static byte[] getBytes(Column[] arguments, int row) {
+    return ((BytesColumn) arguments[0]).getBytes(row);
+  }
+
+  private static Column hashArguments(Column[] arguments, int rowCount) {
+    int[] columnIndexes = IntStream.range(0, arguments.length).toArray();
+    return new LongColumn(
+        rowCount, RowHasher.hashRows(new RowBatch(rowCount, arguments), columnIndexes), null);
+  }
+
+  private static Kernel bindDigest(CallSignature call, String algorithm) {
+    MessageDigest digest;
+    try {
+      digest = MessageDigest.getInstance(algorithm);
+    } catch (NoSuchAlgorithmException e) {
+      throw new KeelsonException(ErrorCode.UNSUPPORTED, "This JVM has no " + algorithm, e);
+    }
+    return call.bindBytes(
+        "s",
+        (arguments, row, output) ->
+            output.appendString(HexFormat.of().formatHex(digest.digest(getBytes(arguments, row)))));
+  }
+
+  /** An integer is written in two's complement, without leading zeros. */
+  private static Kernel bindHex(CallSignature call, HexFormat format) {
+    if (Types.isString(call.getType(0))) {
+      return call.bindBytes(
+          "s",
+          (arguments, row, output) ->
+              output.appendString(format.formatHex(getBytes(arguments, row))));
+    }
+    long mask = call.getKind(0) == TypeKind.BIGINT ? -1 : 0xFFFF_FFFFL;
+    byte[] digits = new byte[2 * Long.BYTES];
+    return call.bindBytes(
+        "i",
+        (arguments, row, output) -> {
+          long value = RowKernels.getLong(arguments[0], row) & mask;
+          int position = digits.length;
+          do {
+            digits[--position] = (byte) format.toLowHexDigit((int) value);
+            value >>>= 4;
+          } while (value != 0);
+          output.appendBytes(digits, position, digits.length);
+        });
+  }
+
+  private static Kernel bindDecoder(CallSignature call, Function<String, byte[]> decoder) {
+    return call.bindBytes(
+        "s",
+        (arguments, row, output) -> {
+          try {
+            output.appendBytes(decoder.apply(RowKernels.getString(arguments[0], row)));
+          } catch (IllegalArgumentException e) {
+            throw new KeelsonException(
+                ErrorCode.INVALID_ARGUMENT,
+                "%s failed: %s".formatted(call.functionName(), e.getMessage()),
+                e);
+          }
+        });
+  }
+
+  private static long drawInteger(long bound) {
+    if (bound < 1) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The bound of rand_integer is %d; expected at least 1".formatted(bound));
+    }
+    return ThreadLocalRandom.current().nextLong(bound);
+  }
+}

@@ -1,0 +1,241 @@
+package dev.keelson.execution.expression.function;
+
+import dev.keelson.columnar.BytesColumnBuilder;
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnBuilder;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.LongColumnBuilder;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
+import org.jspecify.annotations.Nullable;
+
+/** LIKE, SIMILAR TO, and regular expressions, which have the syntax of {@link Pattern}. */
+final class PatternFunctions {
+  private static final String DEFAULT_ESCAPE = "\\";
+
+  private PatternFunctions() {}
+
+  static @Nullable Kernel bindFunction(CallSignature call) {
+    return switch (call.functionName()) {
+      case "like" -> bindLike(call, false);
+      case "ilike" -> bindLike(call, true);
+      case "similar to" -> {
+        String escape = call.getConstantString(2, DEFAULT_ESCAPE);
+        yield bindRegex(
+            call,
+            "ss[s",
+            text -> compileRegex(translateSimilar(text, escape), "s"),
+            (matcher, _, _, output) -> appendBoolean(output, matcher.matches()));
+      }
+      case "regexp_like", "regexp_matches", "rlike" ->
+          bindRegex(
+              call,
+              "ss[s",
+              getCompiler(call, 2),
+              (matcher, _, _, output) -> appendBoolean(output, matcher.find()));
+      case "regexp_count" ->
+          bindRegex(
+              call,
+              "ss",
+              getCompiler(call, 2),
+              (matcher, _, _, output) ->
+                  ((LongColumnBuilder) output).appendLong(matcher.results().count()));
+      case "regexp_extract", "regexp_substr" ->
+          bindRegex(call, "ss[i", getCompiler(call, 3), PatternFunctions::writeGroup);
+      case "regexp_replace" -> bindReplace(call);
+      default -> null;
+    };
+  }
+
+  private static Kernel bindLike(CallSignature call, boolean ignoresCase) {
+    String escape = call.getConstantString(2, DEFAULT_ESCAPE);
+    ArgumentCache<LikePattern> patterns =
+        new ArgumentCache<>(
+            call,
+            1,
+            text ->
+                new LikePattern(
+                    ignoresCase ? StringFunctions.changeCase(text, false) : text, escape));
+    Slice text = new Slice();
+    Kernel kernel =
+        call.bindLongs(
+            "ss[s",
+            (arguments, row) -> {
+              text.readRow(arguments[0], row);
+              return patterns.getValue(arguments, row).matchesText(text.data, text.start, text.end)
+                  ? 1
+                  : 0;
+            });
+    if (!ignoresCase) {
+      return kernel;
+    }
+    Kernel lower =
+        FunctionLibrary.bindFunction(
+            CallSignature.create("lower", DataType.VARCHAR, DataType.VARCHAR));
+    return (arguments, rowCount) ->
+        kernel.computeColumn(
+            new Column[] {lower.computeColumn(new Column[] {arguments[0]}, rowCount), arguments[1]},
+            rowCount);
+  }
+
+  @FunctionalInterface
+  private interface MatchWriter {
+    void writeMatch(Matcher matcher, Column[] arguments, int row, ColumnBuilder output);
+  }
+
+  private static Kernel bindRegex(
+      CallSignature call,
+      String parameters,
+      Function<String, Pattern> compiler,
+      MatchWriter writer) {
+    call.checkArguments(parameters);
+    ArgumentCache<Matcher> matchers =
+        new ArgumentCache<>(call, 1, text -> compiler.apply(text).matcher(""));
+    return RowKernels.writeRows(
+        call.resultType(),
+        (arguments, row, output) -> {
+          Matcher matcher = matchers.getValue(arguments, row);
+          String text = RowKernels.getString(arguments[0], row);
+          try {
+            writer.writeMatch(matcher.reset(new MeteredText(text)), arguments, row, output);
+          } catch (StackOverflowError | MeteredText.ExhaustedException e) {
+            throw new KeelsonException(
+                ErrorCode.INVALID_ARGUMENT,
+                "The regular expression '%s' is too complex for a string of %d characters"
+                    .formatted(matcher.pattern(), text.length()),
+                e);
+          }
+        });
+  }
+
+  private static void appendBoolean(ColumnBuilder output, boolean value) {
+    ((LongColumnBuilder) output).appendLong(value ? 1 : 0);
+  }
+
+  private static void writeGroup(
+      Matcher matcher, Column[] arguments, int row, ColumnBuilder output) {
+    int group =
+        checkGroup(matcher, arguments.length > 2 ? RowKernels.getLong(arguments[2], row) : 0);
+    String value = matcher.find() ? matcher.group(group) : null;
+    if (value == null) {
+      output.appendNull();
+    } else {
+      ((BytesColumnBuilder) output).appendString(value);
+    }
+  }
+
+  private static int checkGroup(Matcher matcher, long group) {
+    if (group < 0 || group > matcher.groupCount()) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The regular expression '%s' has no group %d".formatted(matcher.pattern(), group));
+    }
+    return (int) group;
+  }
+
+  /** Replaces the first match, or with the flag {@code g} every match, as PostgreSQL does. */
+  private static Kernel bindReplace(CallSignature call) {
+    boolean isGlobal = call.getConstantString(3, "").contains("g");
+    return bindRegex(
+        call,
+        "sss[s",
+        getCompiler(call, 3),
+        (matcher, arguments, row, output) -> {
+          String text = RowKernels.getString(arguments[0], row);
+          String replacement = RowKernels.getString(arguments[2], row);
+          StringBuilder result = new StringBuilder();
+          int position = 0;
+          for (boolean isFirst = true; (isFirst || isGlobal) && matcher.find(); isFirst = false) {
+            // After an empty match, Matcher advances by one char, which may be half a code point.
+            if (matcher.start() == text.length()
+                || !Character.isLowSurrogate(text.charAt(matcher.start()))) {
+              appendReplacement(
+                  result.append(text, position, matcher.start()), replacement, matcher);
+              Slice.checkResultLength(result.length());
+              position = matcher.end();
+            }
+          }
+          ((BytesColumnBuilder) output)
+              .appendString(result.append(text, position, text.length()).toString());
+        });
+  }
+
+  /** Expands {@code \1} to {@code \9}, {@code \&} and {@code \\}. */
+  private static void appendReplacement(StringBuilder result, String replacement, Matcher matcher) {
+    int index = 0;
+    while (index < replacement.length()) {
+      char current = replacement.charAt(index++);
+      char next = current == '\\' && index < replacement.length() ? replacement.charAt(index) : ' ';
+      if (next == '&' || (next >= '0' && next <= '9')) {
+        result.append(
+            Objects.requireNonNullElse(
+                matcher.group(checkGroup(matcher, next == '&' ? 0 : next - '0')), ""));
+        index++;
+      } else {
+        result.append(current);
+        index += next == '\\' ? 1 : 0;
+      }
+    }
+  }
+
+  private static Function<String, Pattern> getCompiler(CallSignature call, int flagsIndex) {
+    String flags = call.getConstantString(flagsIndex, "");
+    return text -> compileRegex(text, flags);
+  }
+
+  private static Pattern compileRegex(String text, String flags) {
+    int options = Pattern.UNIX_LINES;
+    for (int index = 0; index < flags.length(); index++) {
+      options |=
+          switch (flags.charAt(index)) {
+            case 'i' -> Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE;
+            case 'm' -> Pattern.MULTILINE;
+            case 's' -> Pattern.DOTALL;
+            case 'c', 'g' -> 0;
+            default ->
+                throw new KeelsonException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "The regular expression flags are '%s'; expected c, g, i, m or s"
+                        .formatted(flags));
+          };
+    }
+    try {
+      return Pattern.compile(text, options);
+    } catch (PatternSyntaxException e) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The regular expression '%s' is invalid: %s".formatted(text, e.getDescription()),
+          e);
+    }
+  }
+
+  private static String translateSimilar(String pattern, String escape) {
+    int escapeCodePoint = LikePattern.getEscapeCodePoint(escape);
+    StringBuilder regex = new StringBuilder();
+    boolean isEscaped = false;
+    boolean isInBrackets = false;
+    for (int codePoint : pattern.codePoints().toArray()) {
+      String character = Character.toString(codePoint);
+      if (isEscaped) {
+        regex.append(Pattern.quote(character));
+      } else if (codePoint != escapeCodePoint) {
+        regex.append(
+            switch (character) {
+              case "%" -> isInBrackets ? "%" : ".*";
+              case "_" -> isInBrackets ? "_" : ".";
+              case "^" -> isInBrackets ? "^" : "\\^";
+              case ".", "$", "\\", "&" -> "\\" + character;
+              default -> character;
+            });
+        isInBrackets = codePoint == '[' || (isInBrackets && codePoint != ']');
+      }
+      isEscaped = !isEscaped && codePoint == escapeCodePoint;
+    }
+    return regex.toString();
+  }
+}

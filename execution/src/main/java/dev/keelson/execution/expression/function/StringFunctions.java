@@ -1,0 +1,252 @@
+package dev.keelson.execution.expression.function;
+
+import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.BytesColumnBuilder;
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The functions that build a new string. */
+final class StringFunctions {
+  private final Slice text = new Slice();
+  private final Slice other = new Slice();
+  private final Slice replacement = new Slice();
+  private final ByteWriter buffer = new ByteWriter(64);
+
+  private StringFunctions() {}
+
+  static @Nullable Kernel bindFunction(CallSignature call) {
+    StringFunctions functions = new StringFunctions();
+    return switch (call.functionName()) {
+      case "||" -> castToText(call, RowKernels.writeBytes(functions::writeConcatenation));
+      case "concat" ->
+          castToText(call, RowKernels.writeBytesWithNulls(functions::writeConcatenation));
+      case "concat_ws" ->
+          castToText(call, RowKernels.writeBytesWithNulls(functions::writeSeparated));
+      case "upper" ->
+          call.bindBytes(
+              "s",
+              (arguments, row, output) -> functions.writeCase(arguments[0], row, true, output));
+      case "lower" ->
+          call.bindBytes(
+              "s",
+              (arguments, row, output) -> functions.writeCase(arguments[0], row, false, output));
+      case "lpad" ->
+          call.bindBytes(
+              "si[s",
+              (arguments, row, output) -> functions.writePadded(arguments, row, true, output));
+      case "rpad" ->
+          call.bindBytes(
+              "si[s",
+              (arguments, row, output) -> functions.writePadded(arguments, row, false, output));
+      case "replace" -> call.bindBytes("sss", functions::writeReplaced);
+      case "repeat" -> call.bindBytes("si", functions::writeRepeated);
+      case "overlay" -> call.bindBytes("ssi[i", functions::writeOverlay);
+      case "translate3" -> call.bindBytes("sss", StringFunctions::writeTranslated);
+      case "initcap" -> bindText(call, StringFunctions::capitalizeWords);
+      case "reverse" -> bindText(call, value -> new StringBuilder(value).reverse().toString());
+      case "ascii" ->
+          call.bindLongs(
+              "s",
+              (arguments, row) ->
+                  RowKernels.getString(arguments[0], row).codePoints().findFirst().orElse(0));
+      case "chr" -> call.bindBytes("i", StringFunctions::writeCodePoint);
+      default -> null;
+    };
+  }
+
+  private static Kernel castToText(CallSignature call, Kernel kernel) {
+    return CastFunctions.castArguments(call, call.resultType(), kernel);
+  }
+
+  private static Kernel bindText(CallSignature call, UnaryOperator<String> function) {
+    return call.bindBytes(
+        "s",
+        (arguments, row, output) ->
+            output.appendString(function.apply(RowKernels.getString(arguments[0], row))));
+  }
+
+  private void writeConcatenation(Column[] arguments, int row, BytesColumnBuilder output) {
+    buffer.setSize(0);
+    for (Column argument : arguments) {
+      text.readRow(argument, row).writeTo(buffer);
+    }
+    Slice.flushBuffer(buffer, output);
+  }
+
+  private void writeSeparated(Column[] arguments, int row, BytesColumnBuilder output) {
+    if (arguments[0].isNull(row)) {
+      output.appendNull();
+      return;
+    }
+    buffer.setSize(0);
+    boolean isFirst = true;
+    for (int index = 1; index < arguments.length; index++) {
+      if (!arguments[index].isNull(row)) {
+        if (!isFirst) {
+          other.readRow(arguments[0], row).writeTo(buffer);
+        }
+        text.readRow(arguments[index], row).writeTo(buffer);
+        isFirst = false;
+      }
+    }
+    Slice.flushBuffer(buffer, output);
+  }
+
+  /** Maps each code point by itself, as PostgreSQL does, so the length in characters is kept. */
+  static String changeCase(String value, boolean isUpper) {
+    StringBuilder result = new StringBuilder(value.length());
+    for (int index = 0; index < value.length(); index = value.offsetByCodePoints(index, 1)) {
+      int codePoint = value.codePointAt(index);
+      result.appendCodePoint(
+          isUpper ? Character.toUpperCase(codePoint) : Character.toLowerCase(codePoint));
+    }
+    return result.toString();
+  }
+
+  private void writeCase(Column column, int row, boolean isUpper, BytesColumnBuilder output) {
+    text.readRow(column, row);
+    if (!Utf8.isAscii(text.data, text.start, text.end)) {
+      output.appendString(changeCase(RowKernels.getString(column, row), isUpper));
+      return;
+    }
+    buffer.setSize(0);
+    byte[] result = buffer.reserve(text.getLength());
+    int firstLetter = isUpper ? 'a' : 'A';
+    for (int index = 0; index < text.getLength(); index++) {
+      int value = text.data[text.start + index];
+      int letterMask = ~((value - firstLetter) | (firstLetter + 25 - value)) >> 31;
+      result[index] = (byte) (value ^ (letterMask & 0x20));
+    }
+    output.appendBytes(result, 0, text.getLength());
+  }
+
+  private void writePadded(Column[] arguments, int row, boolean isLeft, BytesColumnBuilder output) {
+    text.readRow(arguments[0], row);
+    long length = Math.max(0, RowKernels.getLong(arguments[1], row));
+    Slice.checkResultLength(length);
+    long missingCount = length - text.countCodePoints();
+    if (missingCount <= 0) {
+      output.appendBytes(
+          text.data, text.start, Utf8.skipCodePoints(text.data, text.start, text.end, length));
+      return;
+    }
+    buffer.setSize(0);
+    if (!isLeft) {
+      text.writeTo(buffer);
+    }
+    if (arguments.length > 2) {
+      writePadding(other.readRow(arguments[2], row), missingCount);
+    } else {
+      for (long index = 0; index < missingCount; index++) {
+        buffer.writeByte(' ');
+      }
+    }
+    if (isLeft) {
+      text.writeTo(buffer);
+    }
+    Slice.flushBuffer(buffer, output);
+  }
+
+  private void writePadding(Slice padding, long count) {
+    int paddingCount = padding.countCodePoints();
+    for (long remaining = count; remaining > 0 && paddingCount > 0; remaining -= paddingCount) {
+      padding.end = Utf8.skipCodePoints(padding.data, padding.start, padding.end, remaining);
+      padding.writeTo(buffer);
+    }
+  }
+
+  private void writeReplaced(Column[] arguments, int row, BytesColumnBuilder output) {
+    text.readRow(arguments[0], row);
+    other.readRow(arguments[1], row);
+    replacement.readRow(arguments[2], row);
+    buffer.setSize(0);
+    int position = other.getLength() == 0 ? -1 : text.findSlice(other, text.start);
+    for (; position >= 0; position = text.findSlice(other, text.start)) {
+      buffer.writeBytes(text.data, text.start, position - text.start);
+      replacement.writeTo(buffer);
+      text.start = position + other.getLength();
+    }
+    text.writeTo(buffer);
+    Slice.flushBuffer(buffer, output);
+  }
+
+  private void writeRepeated(Column[] arguments, int row, BytesColumnBuilder output) {
+    text.readRow(arguments[0], row);
+    long count =
+        text.getLength() == 0
+            ? 0
+            : Math.clamp(RowKernels.getLong(arguments[1], row), 0, Integer.MAX_VALUE);
+    Slice.checkResultLength(count * text.getLength());
+    buffer.setSize(0);
+    for (long index = 0; index < count; index++) {
+      text.writeTo(buffer);
+    }
+    Slice.flushBuffer(buffer, output);
+  }
+
+  private void writeOverlay(Column[] arguments, int row, BytesColumnBuilder output) {
+    text.readRow(arguments[0], row);
+    replacement.readRow(arguments[1], row);
+    long position = RowKernels.getLong(arguments[2], row);
+    long length =
+        arguments.length > 3
+            ? RowKernels.getLong(arguments[3], row)
+            : replacement.countCodePoints();
+    if (position < 1) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The position of overlay is %d; expected at least 1".formatted(position));
+    }
+    buffer.setSize(0);
+    buffer.writeBytes(
+        text.data,
+        text.start,
+        Utf8.skipCodePoints(text.data, text.start, text.end, position - 1) - text.start);
+    replacement.writeTo(buffer);
+    text.start =
+        Utf8.skipCodePoints(text.data, text.start, text.end, Math.addExact(position - 1, length));
+    text.writeTo(buffer);
+    Slice.flushBuffer(buffer, output);
+  }
+
+  private static void writeTranslated(Column[] arguments, int row, BytesColumnBuilder output) {
+    String sources = RowKernels.getString(arguments[1], row);
+    int[] targets = RowKernels.getString(arguments[2], row).codePoints().toArray();
+    StringBuilder result = new StringBuilder();
+    for (int codePoint : RowKernels.getString(arguments[0], row).codePoints().toArray()) {
+      int index = sources.indexOf(codePoint);
+      if (index < 0) {
+        result.appendCodePoint(codePoint);
+      } else if (sources.codePointCount(0, index) < targets.length) {
+        result.appendCodePoint(targets[sources.codePointCount(0, index)]);
+      }
+    }
+    output.appendString(result.toString());
+  }
+
+  private static String capitalizeWords(String value) {
+    StringBuilder result = new StringBuilder(value.length());
+    boolean isInWord = false;
+    for (int codePoint : value.codePoints().toArray()) {
+      result.appendCodePoint(
+          isInWord ? Character.toLowerCase(codePoint) : Character.toUpperCase(codePoint));
+      isInWord = Character.isLetterOrDigit(codePoint);
+    }
+    return result.toString();
+  }
+
+  private static void writeCodePoint(Column[] arguments, int row, BytesColumnBuilder output) {
+    long codePoint = RowKernels.getLong(arguments[0], row);
+    if (codePoint < 0
+        || codePoint > Character.MAX_CODE_POINT
+        || Character.getType((int) codePoint) == Character.SURROGATE) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The argument of chr is %d; expected a Unicode code point".formatted(codePoint));
+    }
+    output.appendString(Character.toString((int) codePoint));
+  }
+}

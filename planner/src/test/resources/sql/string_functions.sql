@@ -1,0 +1,15 @@
+SELECT id, status || '-' || id, CONCAT(status, id, NULL, price), CONCAT_WS(', ', status, NULL, id), status || NULL FROM orders;
+SELECT id, LENGTH(status), CHAR_LENGTH(status), BIT_LENGTH(status), UPPER(status), LOWER(UPPER(status)), REVERSE(status) FROM orders;
+SELECT id, SUBSTRING(status FROM 2 FOR 3), SUBSTRING(status, 3), SUBSTR(status, 1, id % 8), SUBSTRING(status, 0, 2) FROM orders;
+SELECT id, LEFT(status, id % 9 - 4), RIGHT(status, id % 9 - 4), CAST(id AS VARCHAR) || 'x' FROM orders;
+SELECT id, POSITION('a' IN status), STRPOS(status, 'sk'), INSTR(status || 'ń' || id, '1'), POSITION('' IN status) FROM orders;
+SELECT id, CONTAINS(status, 'ai'), STARTS_WITH(status, 'pa'), ENDS_WITH(status, 'sk'), ASCII(status), CHR(id + 128500) FROM orders;
+SELECT id, TRIM(status), TRIM(LEADING 'p' FROM status), TRIM(TRAILING 'k' FROM status), LTRIM(status, 'Gdp📦'), RTRIM(status, 'ksń ') FROM orders;
+SELECT id, LPAD(status, id % 11, 'ń.'), RPAD(status, id % 11, '📦xy'), REPEAT(status, id % 4 - 1), LPAD(status, NULL, 'x') FROM orders;
+SELECT id, REPLACE(status, 'a', 'ää'), REPLACE(status, '', 'x'), TRANSLATE(status, 'ańp', '📦n') FROM orders;
+SELECT id, SPLIT_PART(status || ',,a,' || id, ',', id % 5 + 1), SPLIT_PART(status || '::' || id, '::', -1 - id % 3) FROM orders;
+SELECT id, status LIKE 'p%', status LIKE '%d', status NOT LIKE '%a%d%', status LIKE '_', status LIKE '%a_s%', status LIKE '%_k', status LIKE '' FROM orders;
+SELECT id, status ILIKE 'GDAŃ%', status NOT ILIKE 'P_ID', status || '%' LIKE '%d!%' ESCAPE '!', 'paid' LIKE status || '%' FROM orders;
+SELECT id, status SIMILAR TO '(open|paid)', status NOT SIMILAR TO '[a-z]+', REGEXP_MATCHES(status, '^g.*K$', 'i') FROM orders;
+SELECT id, REGEXP_REPLACE(status, '([aeo])(.)', '\2-\1'), REGEXP_REPLACE(status, '[a-p]', '_', 'g'), REGEXP_EXTRACT('k' || id, '([a-z])(\d+)', 2) FROM orders;
+SELECT id, MD5(status), SHA1(status), SHA256(status), HEX(status), HEX(id), LOWER(TO_HEX(quantity)) FROM orders;
