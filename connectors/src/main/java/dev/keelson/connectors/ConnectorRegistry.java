@@ -8,6 +8,8 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.delta.DeltaConnector;
 import dev.keelson.connectors.file.FileSystemConnector;
+import dev.keelson.connectors.jdbc.JdbcConnector;
+import dev.keelson.connectors.kafka.KafkaConnector;
 import dev.keelson.connectors.range.RangeConnector;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
@@ -18,7 +20,12 @@ import java.util.List;
 /** Creates the source or sink that a table's {@code connector} option selects. Performs no I/O. */
 public final class ConnectorRegistry {
   private static final List<Connector> CONNECTORS =
-      List.of(new FileSystemConnector(), new DeltaConnector(), new RangeConnector());
+      List.of(
+          new FileSystemConnector(),
+          new DeltaConnector(),
+          new KafkaConnector(),
+          new JdbcConnector(),
+          new RangeConnector());
 
   private final ConnectorContext context;
 

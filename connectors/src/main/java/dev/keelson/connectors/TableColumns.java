@@ -1,12 +1,14 @@
 package dev.keelson.connectors;
 
+import com.google.common.collect.Lists;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.TableDefinition;
-import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 
 /** Looks up the columns of a table definition. */
@@ -31,11 +33,18 @@ public final class TableColumns {
     return TypeCodec.decodeFields(table.getColumnsList());
   }
 
+  /** Returns the index of {@code name}, preferring an exact match to one that ignores case. */
+  public static OptionalInt findName(List<String> names, String name) {
+    int index = names.indexOf(name);
+    return index >= 0
+        ? OptionalInt.of(index)
+        : IntStream.range(0, names.size())
+            .filter(other -> names.get(other).equalsIgnoreCase(name))
+            .findFirst();
+  }
+
   private static int findIndex(TableDefinition table, String name) {
-    return IntStream.range(0, table.getColumnsCount())
-        .boxed()
-        .filter(index -> table.getColumns(index).getName().equalsIgnoreCase(name))
-        .min(Comparator.comparing(index -> !table.getColumns(index).getName().equals(name)))
+    return findName(Lists.transform(table.getColumnsList(), FieldDescriptor::getName), name)
         .orElseThrow(
             () ->
                 new KeelsonException(

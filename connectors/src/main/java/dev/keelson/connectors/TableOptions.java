@@ -82,6 +82,14 @@ public final class TableOptions {
     return findString(key).map(value -> parseDuration(key, value));
   }
 
+  public Optional<Duration> findPositiveDuration(String key) {
+    Optional<Duration> duration = findDuration(key);
+    if (duration.filter(Duration::isZero).isPresent()) {
+      throw createValueError(key, "at least 1 ms");
+    }
+    return duration;
+  }
+
   /** Returns the {@code path} option as a storage URI without a trailing slash. */
   public String getPathUri() {
     String path = getString(PATH);

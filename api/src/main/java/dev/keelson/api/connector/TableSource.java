@@ -6,6 +6,7 @@ import dev.keelson.columnar.Field;
 import dev.keelson.protocol.plan.Expression;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /**
  * A table to read. The planner uses one instance per table and job, and the instance pins the
@@ -25,6 +26,11 @@ public sealed interface TableSource {
      *     cannot match, and the engine still filters the rows.
      */
     List<Split> listSplits(int[] columns, List<Expression> conditions);
+
+    /** Returns an estimated upper bound of a column's distinct count, if statistics give one. */
+    default OptionalLong estimateDistinctCount(int column) {
+      return OptionalLong.empty();
+    }
 
     /** Reads one split on a worker. The split determines the rows, or the read fails. */
     void readSplit(ByteString split, int[] columns, BatchConsumer output);

@@ -17,6 +17,7 @@ import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Stages rows for a sink whose committer sends them: inline if small, otherwise in storage. */
@@ -26,7 +27,7 @@ public final class RowStagingWriter implements SinkWriter {
 
   private final ObjectStore store;
   private final String uriPrefix;
-  private final BatchConsumer validator;
+  private final UnaryOperator<RowBatch> preparer;
   private final List<ByteString> pendingWrites = new ArrayList<>();
   private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
   private ResultFile.@Nullable Writer encoder;
@@ -34,13 +35,14 @@ public final class RowStagingWriter implements SinkWriter {
   /**
    * Creates a writer.
    *
-   * @param validator throws for rows that the sink would refuse, before a commit is decided
+   * @param preparer returns the rows to stage, and throws for rows that the sink would refuse,
+   *     before a commit is decided
    */
   public RowStagingWriter(
-      ConnectorContext context, String jobId, String writerName, BatchConsumer validator) {
+      ConnectorContext context, String jobId, String writerName, UnaryOperator<RowBatch> preparer) {
     this.store = context.objectStore();
     this.uriPrefix = "%s/staged-rows/%s-".formatted(context.getJobDirectory(jobId), writerName);
-    this.validator = validator;
+    this.preparer = preparer;
   }
 
   /** Emits the rows of {@code pendingWrites}, in order. */
@@ -71,11 +73,11 @@ public final class RowStagingWriter implements SinkWriter {
     if (batch.getRowCount() == 0) {
       return;
     }
-    validator.addBatch(batch);
+
     if (encoder == null) {
       encoder = new ResultFile.Writer(buffer);
     }
-    encoder.addBatch(batch);
+    encoder.addBatch(preparer.apply(batch));
     if (buffer.size() >= MAX_FILE_BYTES) {
       flushRows();
     }

@@ -50,4 +50,10 @@ record DeltaListing(ObjectStore store, List<Field> columns, List<AddedFile> file
         files.stream().filter(file -> partitionFilter.test(file.getPartitionValues())).toList();
     return ParallelRequests.mapInParallel(matches, file -> file.resolveFile(store));
   }
+
+  @Override
+  public List<DataFile> sampleFiles() {
+    return ParallelRequests.mapInParallel(
+        FileListing.selectSample(files), file -> file.resolveFile(store));
+  }
 }

@@ -90,7 +90,7 @@ record DeltaSink(
         .forEach(split -> source.readSplit(split.descriptor(), columns, output));
   }
 
-  private void validateRows(RowBatch batch) {
+  private RowBatch validateRows(RowBatch batch) {
     for (int index : layout.partitionIndexes()) {
       if (batch.getColumn(index) instanceof BytesColumn strings
           && IntStream.range(0, batch.getRowCount())
@@ -101,5 +101,6 @@ record DeltaSink(
                 .formatted(layout.columns().get(index).name(), tableUri));
       }
     }
+    return batch;
   }
 }

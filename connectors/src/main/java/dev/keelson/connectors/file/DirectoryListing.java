@@ -86,6 +86,11 @@ final class DirectoryListing implements FileListing {
     return files.stream().filter(file -> partitionFilter.test(file.partitionValues())).toList();
   }
 
+  @Override
+  public List<DataFile> sampleFiles() {
+    return FileListing.selectSample(files);
+  }
+
   private static List<DataFile> listSingleFile(ObjectStore store, String uri) {
     Optional<ObjectMetadata> file = store.getMetadata(uri);
     if (file.isEmpty()) {

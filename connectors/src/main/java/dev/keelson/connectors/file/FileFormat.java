@@ -16,6 +16,13 @@ public interface FileFormat {
   /** Returns the independently readable parts of {@code file} that may match {@code filter}. */
   List<FileRange> listRanges(ObjectMetadata file, List<Field> columns, RangeFilter filter);
 
+  /**
+   * Returns what the statistics of {@code file} tell about {@code column}, for each of its parts.
+   */
+  default List<ValueRange> readValueRanges(ObjectMetadata file, Field column) {
+    return List.of(ValueRange.UNKNOWN);
+  }
+
   /** Emits {@code columns} of the rows of a {@link FileRange}. */
   void readRange(
       ObjectMetadata file, long start, long end, List<Field> columns, BatchConsumer output);

@@ -9,6 +9,15 @@ import java.util.function.Predicate;
 public interface FileListing {
   List<Field> inferColumns();
 
+  /** Returns the first, the middle and the last file, which span the values of a sorted table. */
+  List<DataFile> sampleFiles();
+
+  static <T> List<T> selectSample(List<T> files) {
+    return files.size() <= 3
+        ? files
+        : List.of(files.getFirst(), files.get(files.size() / 2), files.getLast());
+  }
+
   /** Returns the files whose partition values satisfy {@code partitionFilter}. */
   List<DataFile> listFiles(Predicate<List<PartitionValue>> partitionFilter);
 }

@@ -6,13 +6,19 @@ import dev.keelson.api.connector.TableSink;
 import dev.keelson.api.connector.TableSource;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.TableColumns;
 import dev.keelson.connectors.TableOptions;
+import dev.keelson.connectors.csv.CsvFormat;
+import dev.keelson.connectors.json.JsonLinesFormat;
 import dev.keelson.connectors.parquet.ParquetFormat;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUris;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 
 /** Plain files: one file, or a directory tree with Hive-style partitions. */
 public final class FileSystemConnector implements Connector {
@@ -27,7 +33,19 @@ public final class FileSystemConnector implements Connector {
     ObjectStore store = context.objectStore();
     String uri = options.getPathUri();
     FileFormat format = createFormat(table, options, store);
+    Optional<Duration> monitorInterval = options.findPositiveDuration("source.monitor-interval");
     options.rejectUnknownOptions();
+    if (monitorInterval.isPresent()) {
+      if (!(format instanceof JsonLinesFormat json)) {
+        throw options.createValueError("format", "json, because 'source.monitor-interval' is set");
+      }
+      return new MonitoredDirectory(
+          store,
+          uri,
+          json.getFiles(),
+          TableColumns.getDeclaredColumns(table),
+          monitorInterval.get());
+    }
     return new FileTableSource(
         TypeCodec.decodeFields(table.getColumnsList()),
         format,
@@ -54,7 +72,17 @@ public final class FileSystemConnector implements Connector {
 
   private static FileFormat createFormat(
       TableDefinition table, TableOptions options, ObjectStore store) {
-    options.getChoice("format", "parquet");
-    return ParquetFormat.createFormat(store, options, false);
+    options.getString("format");
+    return switch (options.getChoice("format", "parquet", "csv", "json")) {
+      case "csv" ->
+          new CsvFormat(
+              store,
+              options,
+              table.getColumnsCount() == 0
+                  ? List.of()
+                  : TableLayout.createLayout(table).getStoredColumns());
+      case "json" -> new JsonLinesFormat(store, options);
+      default -> ParquetFormat.createFormat(store, options, false);
+    };
   }
 }

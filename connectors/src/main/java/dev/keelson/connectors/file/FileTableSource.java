@@ -7,8 +7,11 @@ import dev.keelson.api.connector.TableSource;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.Field;
+import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
+import dev.keelson.columnar.TypeKind;
+import dev.keelson.connectors.IntegerTypes;
 import dev.keelson.connectors.Messages;
 import dev.keelson.connectors.io.ParallelRequests;
 import dev.keelson.connectors.proto.FileSplit;
@@ -19,7 +22,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 
 /** A bounded table of files in one format. Partition columns come from the files' locations. */
@@ -28,6 +33,7 @@ public final class FileTableSource implements TableSource.Bounded {
   private final FileFormat format;
   private final Supplier<FileListing> listing;
   private final Supplier<List<Field>> inferredColumns;
+  private final Supplier<List<DataFile>> sampledFiles;
 
   /** Calls {@code listing} at most once, which pins the table's version. */
   public FileTableSource(
@@ -35,6 +41,7 @@ public final class FileTableSource implements TableSource.Bounded {
     this.declaredColumns = declaredColumns;
     this.format = format;
     this.listing = Suppliers.memoize(listing::get);
+    this.sampledFiles = Suppliers.memoize(() -> this.listing.get().sampleFiles());
     this.inferredColumns = Suppliers.memoize(() -> this.listing.get().inferColumns());
   }
 
@@ -82,6 +89,28 @@ public final class FileTableSource implements TableSource.Bounded {
             : batch -> output.addBatch(addConstants(batch, constants)));
   }
 
+  /** Returns the width of the range of an integer or date column in a sample of the files. */
+  @Override
+  public OptionalLong estimateDistinctCount(int columnIndex) {
+    Field column = getColumns().get(columnIndex);
+    if (IntegerTypes.getBitWidth(column.type()) == 0 && column.type().kind() != TypeKind.DATE) {
+      return OptionalLong.empty();
+    }
+    LongSummaryStatistics values = new LongSummaryStatistics();
+    for (DataFile file : sampledFiles.get()) {
+      for (ValueRange range : format.readValueRanges(file.object(), column)) {
+        if (range.bounds() instanceof LongColumn bounds) {
+          values.accept(bounds.getLong(0));
+          values.accept(bounds.getLong(1));
+        } else if (range.mayHaveValues()) {
+          return OptionalLong.empty();
+        }
+      }
+    }
+    long width = values.getMax() - values.getMin() + 1;
+    return values.getCount() > 0 && width > 0 ? OptionalLong.of(width) : OptionalLong.empty();
+  }
+
   private List<Split> listFileSplits(DataFile file, int[] columns, RangeFilter filter) {
     FileSplit.Builder split =
         FileSplit.newBuilder()
@@ -103,7 +132,7 @@ public final class FileTableSource implements TableSource.Bounded {
             file.object(), selectStoredColumns(columns, file.partitionValues()), fileFilter)) {
       ByteString descriptor =
           split.setStart(range.start()).setEnd(range.end()).build().toByteString();
-      splits.add(new Split(descriptor, range.rowCount(), range.byteCount()));
+      splits.add(new Split(descriptor, range.rowCount(), range.byteCount(), file.object().uri()));
     }
     return splits;
   }

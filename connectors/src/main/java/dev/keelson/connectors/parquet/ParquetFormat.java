@@ -9,6 +9,7 @@ import dev.keelson.connectors.file.FileFormat;
 import dev.keelson.connectors.file.FileRange;
 import dev.keelson.connectors.file.FormatWriter;
 import dev.keelson.connectors.file.RangeFilter;
+import dev.keelson.connectors.file.ValueRange;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUpload;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.apache.parquet.format.CompressionCodec;
 
 /** Parquet files. A split is a range of row groups. */
@@ -95,6 +97,14 @@ public final class ParquetFormat implements FileFormat {
         reader.readColumns(columns, output);
       }
     }
+  }
+
+  @Override
+  public List<ValueRange> readValueRanges(ObjectMetadata file, Field column) {
+    ParquetFooter footer = ParquetFooter.readFooter(store, file);
+    return IntStream.range(0, footer.metadata().getRow_groupsSize())
+        .mapToObj(index -> RowGroupStatistics.getRange(footer, index, column))
+        .toList();
   }
 
   public void readFile(ObjectMetadata file, List<Field> columns, BatchConsumer output) {

@@ -47,7 +47,8 @@ final class SplitListing {
 
   private static PinnedSplit pinSplit(Split split) {
     return PinnedSplit.newBuilder()
-        .setSplit(ScanSplit.newBuilder().setSplit(split.descriptor()))
+        .setSplit(
+            ScanSplit.newBuilder().setDescription(split.description()).setSplit(split.descriptor()))
         .setRowCount(split.rowCount())
         .setByteCount(split.byteCount())
         .build();

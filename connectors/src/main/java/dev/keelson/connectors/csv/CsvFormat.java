@@ -1,0 +1,211 @@
+package dev.keelson.connectors.csv;
+
+import com.google.common.collect.Lists;
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.connectors.TableColumns;
+import dev.keelson.connectors.TableOptions;
+import dev.keelson.connectors.file.FileFormat;
+import dev.keelson.connectors.file.FileRange;
+import dev.keelson.connectors.file.FormatWriter;
+import dev.keelson.connectors.file.RangeFilter;
+import dev.keelson.connectors.text.BatchParser;
+import dev.keelson.connectors.text.TextFiles;
+import dev.keelson.connectors.text.TextInput;
+import dev.keelson.connectors.text.TextValues;
+import dev.keelson.storage.ObjectMetadata;
+import dev.keelson.storage.ObjectStore;
+import dev.keelson.storage.ObjectUpload;
+import java.util.Collections;
+import java.util.List;
+import java.util.OptionalInt;
+
+/** Delimited text. With a header, fields map to columns by name; otherwise by position. */
+public final class CsvFormat implements FileFormat {
+  private final TextFiles files;
+  private final CsvDialect dialect;
+  private final List<Field> storedColumns;
+
+  /** The names of a file's fields, and the position of its first record. */
+  private record Preamble(List<String> fieldNames, long endPosition) {}
+
+  /** Creates the format of files that store {@code storedColumns}, which is empty if undeclared. */
+  public CsvFormat(ObjectStore store, TableOptions options, List<Field> storedColumns) {
+    this.files = new TextFiles(store, options, CsvDialect.MAX_RECORD_BYTES);
+    this.dialect = CsvDialect.parseOptions(options);
+    this.storedColumns = storedColumns;
+    for (Field column : storedColumns) {
+      if (!column.type().fields().isEmpty()) {
+        throw new KeelsonException(
+            ErrorCode.UNSUPPORTED,
+            "Column %s has type %s, which CSV cannot store"
+                .formatted(column.name(), column.type()));
+      }
+    }
+  }
+
+  @Override
+  public String getFileSuffix() {
+    return ".csv" + files.getCompressionSuffix();
+  }
+
+  @Override
+  public List<Field> inferColumns(ObjectMetadata file) {
+    List<String> names = dialect.hasHeader() ? readPreamble(file, List.of()).fieldNames : List.of();
+    if (names.isEmpty()) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_SQL,
+          "The table of CSV file %s needs a column list, or a header and 'csv.header' = 'true'"
+              .formatted(file.uri()));
+    }
+    return names.stream()
+        .filter(name -> !name.isEmpty())
+        .map(name -> new Field(name, DataType.VARCHAR))
+        .toList();
+  }
+
+  @Override
+  public List<FileRange> listRanges(ObjectMetadata file, List<Field> columns, RangeFilter filter) {
+    return files.listRanges(file);
+  }
+
+  @Override
+  public void readRange(
+      ObjectMetadata file, long start, long end, List<Field> columns, BatchConsumer output) {
+    Preamble preamble = readPreamble(file, columns);
+    if (preamble.fieldNames.isEmpty()) {
+      return;
+    }
+    int[] fieldIndexes =
+        columns.stream().mapToInt(column -> findField(preamble.fieldNames, column)).toArray();
+    BatchParser batch = new BatchParser(columns);
+    CsvBoundaries boundaries =
+        new CsvBoundaries(
+            dialect, position -> files.openFile(file, position), preamble.endPosition);
+    try (TextInput input = boundaries.openAtRecord(start)) {
+      CsvTokenizer tokenizer = new CsvTokenizer(dialect, input);
+      int fieldCount = preamble.fieldNames.size();
+      files.readRecords(
+          file,
+          input,
+          batch,
+          output,
+          () ->
+              input.getPosition() < end && parseRecord(tokenizer, fieldCount, fieldIndexes, batch));
+    }
+  }
+
+  @Override
+  public void validateWritableColumns(List<Field> columns) {
+    files.validateWritable();
+    if (dialect.skippedLineCount() != 0) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_OPTION, "Option 'csv.skip-lines' applies only to a table that is read");
+    }
+  }
+
+  @Override
+  public FormatWriter createWriter(List<Field> columns, ObjectUpload output) {
+    ByteWriter header = new ByteWriter(0);
+    if (dialect.hasHeader()) {
+      List<DataType> types = Collections.nCopies(columns.size(), DataType.VARCHAR);
+      RowBatch names =
+          ColumnValues.createBatch(types, List.of(Lists.transform(columns, Field::name)));
+      new CsvEncoder(dialect, types).encodeRow(names, 0, header);
+      header.writeByte('\n');
+    }
+    return files.createWriter(
+        output,
+        header.toByteArray(),
+        new CsvEncoder(dialect, columns.stream().map(Field::type).toList()));
+  }
+
+  /** Returns false at the end of the file. A blank line is a NULL if records have one field. */
+  private boolean parseRecord(
+      CsvTokenizer tokenizer, int fieldCount, int[] fieldIndexes, BatchParser batch) {
+    if (!tokenizer.peekRecord()) {
+      return false;
+    }
+    if (tokenizer.getFieldCount() == fieldCount) {
+      for (int index = 0; index < fieldIndexes.length; index++) {
+        tokenizer.parseField(fieldIndexes[index], batch.getColumn(index), batch.getRowIndex());
+      }
+      batch.finishRow(tokenizer.getRecordLength());
+    } else if (!tokenizer.isBlankRecord()) {
+      throw TextValues.createRecordError(
+          "the record has %d fields; expected %d, separated by the 'csv.field-delimiter' '%c'"
+              .formatted(tokenizer.getFieldCount(), fieldCount, (char) dialect.delimiter()));
+    }
+    tokenizer.consumeRecord();
+    return true;
+  }
+
+  private Preamble readPreamble(ObjectMetadata file, List<Field> columns) {
+    try (TextInput input = files.openFile(file, 0)) {
+      try {
+        input.skipByteOrderMark();
+        CsvTokenizer tokenizer = new CsvTokenizer(dialect, input);
+        for (long count = 0; count < dialect.skippedLineCount() && input.hasBytes(); count++) {
+          tokenizer.skipLine();
+        }
+        List<String> names =
+            dialect.hasHeader() ? readHeader(tokenizer, columns) : getDeclaredNames(tokenizer);
+        return new Preamble(names, input.getPosition());
+      } catch (KeelsonException e) {
+        throw files.addLocation(file, input.getPosition(), e);
+      }
+    }
+  }
+
+  /** Returns no names for a file without records. */
+  private List<String> readHeader(CsvTokenizer tokenizer, List<Field> columns) {
+    for (; tokenizer.peekRecord(); tokenizer.consumeRecord()) {
+      if (!tokenizer.isBlankRecord()) {
+        List<String> names = tokenizer.getTexts().stream().map(String::strip).toList();
+        // A query that reads no column, such as COUNT(*), must not take a title for the header.
+        boolean hasNoColumn =
+            storedColumns.stream()
+                .allMatch(column -> TableColumns.findName(names, column.name()).isEmpty());
+        (hasNoColumn ? storedColumns : columns).forEach(column -> findField(names, column));
+        tokenizer.consumeRecord();
+        return names;
+      }
+    }
+    return List.of();
+  }
+
+  private List<String> getDeclaredNames(CsvTokenizer tokenizer) {
+    List<String> names = storedColumns.stream().map(Field::name).toList();
+    if (dialect.header().isEmpty()
+        && tokenizer.peekRecord()
+        && tokenizer.getTexts().stream()
+            .allMatch(text -> TableColumns.findName(names, text.strip()).isPresent())) {
+      throw TextValues.createRecordError(
+          "the record consists of column names; set 'csv.header' to 'true' or 'false'");
+    }
+    return names;
+  }
+
+  private int findField(List<String> names, Field column) {
+    OptionalInt index = TableColumns.findName(names, column.name());
+    if (index.isEmpty()) {
+      throw TextValues.createRecordError(
+          "the header %s has no column %s; check the 'csv.field-delimiter' '%c', and set 'csv.skip-lines' if text precedes the header"
+              .formatted(
+                  TextValues.getExcerpt(names.toString()),
+                  column.name(),
+                  (char) dialect.delimiter()));
+    }
+    if (Collections.frequency(names, names.get(index.getAsInt())) > 1) {
+      throw TextValues.createRecordError(
+          "the header has column %s more than once".formatted(column.name()));
+    }
+    return index.getAsInt();
+  }
+}

@@ -1,0 +1,105 @@
+package dev.keelson.connectors.file;
+
+import com.google.protobuf.ByteString;
+import dev.keelson.api.connector.MalformedRecordHandler;
+import dev.keelson.api.connector.StreamReader;
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.RowBatches;
+import dev.keelson.connectors.io.BufferPool;
+import dev.keelson.connectors.json.JsonDecoder;
+import dev.keelson.connectors.proto.PartitionValue;
+import dev.keelson.connectors.text.ByteSearch;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/** Decodes the lines that a {@link DirectoryScanner} finds. A record's offset is its first byte. */
+final class DirectoryReader implements StreamReader {
+  private final String directoryUri;
+  private final List<Field> columns;
+  private final Map<String, ByteString> positions;
+  private final DirectoryScanner scanner;
+  private final MalformedRecordHandler handler;
+  private final JsonDecoder decoder;
+
+  DirectoryReader(
+      String directoryUri,
+      List<Field> columns,
+      Map<String, ByteString> positions,
+      DirectoryScanner scanner,
+      MalformedRecordHandler handler) {
+    this.directoryUri = directoryUri;
+    this.columns = columns;
+    this.positions = new HashMap<>(positions);
+    this.scanner = scanner;
+    this.handler = handler;
+    this.decoder = new JsonDecoder(columns);
+  }
+
+  @Override
+  public int pollRecords(Duration timeout, BatchConsumer output) {
+    try {
+      return scanner.pollChunk(timeout).map(chunk -> decodeChunk(chunk, output)).orElse(0);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new KeelsonException(
+          ErrorCode.CANCELLED, "Interrupted while reading " + directoryUri, e);
+    }
+  }
+
+  @Override
+  public Map<String, ByteString> getPositions() {
+    return Map.copyOf(positions);
+  }
+
+  @Override
+  public OptionalLong getBacklog() {
+    return OptionalLong.empty();
+  }
+
+  @Override
+  public void close() {
+    scanner.close();
+  }
+
+  private int decodeChunk(DirectoryScanner.Chunk chunk, BatchConsumer output) {
+    List<PartitionValue> partitionValues = PartitionPaths.parseDirectories(chunk.name());
+    BatchConsumer rows =
+        partitionValues.isEmpty()
+            ? output
+            : batch -> output.addBatch(setPartitionColumns(batch, partitionValues));
+    String uri = directoryUri + "/" + chunk.name();
+    long chunkOffset = chunk.position().getOffset() - chunk.length();
+    int recordCount = 0;
+    for (int start = 0, end; start < chunk.length(); start = end + 1) {
+      end = ByteSearch.findByte(chunk.bytes(), start, chunk.length(), (byte) '\n');
+      if (!ByteSearch.isBlank(chunk.bytes(), start, end)) {
+        decoder.decodeEvent(chunk.bytes(), start, end, uri, chunkOffset + start, handler, rows);
+        recordCount++;
+      }
+    }
+    decoder.getBatch().flushRows(rows);
+    positions.put(chunk.name(), chunk.position().toByteString());
+    BufferPool.releaseBuffer(chunk.bytes());
+    return recordCount;
+  }
+
+  private RowBatch setPartitionColumns(RowBatch batch, List<PartitionValue> partitionValues) {
+    Column[] result = new Column[columns.size()];
+    Arrays.setAll(
+        result,
+        index ->
+            PartitionPaths.findConstant(partitionValues, columns.get(index))
+                .map(value -> RowBatches.repeatRow(value, 0, batch.getRowCount()))
+                .orElse(batch.getColumn(index)));
+    return new RowBatch(batch.getRowCount(), result);
+  }
+}

@@ -1,0 +1,64 @@
+package dev.keelson.connectors.file;
+
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import dev.keelson.api.connector.MalformedRecordHandler;
+import dev.keelson.api.connector.StreamReader;
+import dev.keelson.api.connector.TableSource;
+import dev.keelson.columnar.Field;
+import dev.keelson.connectors.text.TextFiles;
+import dev.keelson.storage.ObjectStore;
+import dev.keelson.storage.ObjectUris;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * A directory of JSON Lines files that appear or grow. Each file is a partition, named by its path
+ * relative to the directory.
+ */
+record MonitoredDirectory(
+    ObjectStore store, String uri, TextFiles files, List<Field> columns, Duration interval)
+    implements TableSource.Unbounded {
+  /** Every reader lists the whole directory, so more readers cost more than they gain. */
+  private static final int MAX_READER_COUNT = 16;
+
+  @Override
+  public List<Field> getColumns() {
+    return columns;
+  }
+
+  @Override
+  public int getMaxParallelism() {
+    return MAX_READER_COUNT;
+  }
+
+  @Override
+  public Map<String, ByteString> resolveStartPositions() {
+    // An S3 prefix does not exist before its first object, so only listing it can fail.
+    if (store.listObjects(uri).isEmpty() && ObjectUris.isFileUri(uri)) {
+      DirectoryListing.checkEmptyDirectory(uri);
+    }
+    return Map.of();
+  }
+
+  @Override
+  public StreamReader openReader(
+      int[] columnIndexes,
+      int readerIndex,
+      int readerCount,
+      Map<String, ByteString> positions,
+      MalformedRecordHandler handler) {
+    Predicate<String> isAssigned =
+        name -> Math.floorMod(name.hashCode(), readerCount) == readerIndex;
+    Map<String, ByteString> assignedPositions = Maps.filterKeys(positions, isAssigned::test);
+    return new DirectoryReader(
+        uri,
+        Arrays.stream(columnIndexes).mapToObj(columns::get).toList(),
+        assignedPositions,
+        new DirectoryScanner(this, isAssigned, assignedPositions),
+        handler);
+  }
+}

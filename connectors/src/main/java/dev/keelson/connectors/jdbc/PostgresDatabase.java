@@ -1,0 +1,73 @@
+package dev.keelson.connectors.jdbc;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.TableOptions;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Objects;
+import java.util.Properties;
+import org.postgresql.Driver;
+import org.postgresql.PGProperty;
+
+/** A database's address and credentials. Its text has no secret, although the URL may. */
+final class PostgresDatabase {
+  private final String url;
+  private final Properties properties = new Properties();
+  private final String address;
+
+  PostgresDatabase(TableOptions options) {
+    url = options.getString("url");
+    // The driver logs a URL that it cannot parse, so the form is checked first.
+    Properties parsed =
+        url.matches("jdbc:postgresql://[^/@?]+/[^/?]*(\\?.*)?") ? Driver.parseURL(url, null) : null;
+    if (parsed == null) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_OPTION,
+          "Option 'url' is invalid; expected jdbc:postgresql://HOST[:PORT]/DATABASE[?PARAMETERS]");
+    }
+    address =
+        "%s:%s/%s"
+            .formatted(
+                PGProperty.PG_HOST.getOrDefault(parsed),
+                PGProperty.PG_PORT.getOrDefault(parsed),
+                PGProperty.PG_DBNAME.getOrDefault(parsed));
+    options.findString("username").ifPresent(value -> PGProperty.USER.set(properties, value));
+    // Without a password, the driver would use the password file of the node's own account.
+    PGProperty.PASSWORD.set(properties, options.findString("password").orElse(""));
+    PGProperty.CONNECT_TIMEOUT.set(properties, 5);
+    PGProperty.LOGIN_TIMEOUT.set(properties, 10);
+    PGProperty.SOCKET_TIMEOUT.set(properties, 60);
+    PGProperty.TCP_KEEP_ALIVE.set(properties, true);
+  }
+
+  Connection openConnection() throws SQLException {
+    Connection connection = requireNonNull(new Driver().connect(url, properties));
+    connection.setAutoCommit(false);
+    return connection;
+  }
+
+  /** Classifies {@code failure} by its SQLSTATE. */
+  static KeelsonException translateFailure(String tableDescription, SQLException failure) {
+    String state = Objects.requireNonNullElse(failure.getSQLState(), "08000");
+    ErrorCode code =
+        switch (state.substring(0, 2)) {
+          case "28" -> ErrorCode.ACCESS_DENIED;
+          case "3D", "3F" -> ErrorCode.PATH_NOT_FOUND;
+          case "22", "23", "21", "44", "P0" -> ErrorCode.SINK_CONFLICT;
+          case "42", "0A" ->
+              state.equals("42501") ? ErrorCode.ACCESS_DENIED : ErrorCode.SCHEMA_MISMATCH;
+          default ->
+              state.equals("08004") ? ErrorCode.ACCESS_DENIED : ErrorCode.SERVICE_UNAVAILABLE;
+        };
+    return new KeelsonException(
+        code, "Cannot write %s: %s".formatted(tableDescription, failure.getMessage()), failure);
+  }
+
+  @Override
+  public String toString() {
+    return address;
+  }
+}

@@ -1,0 +1,61 @@
+package dev.keelson.connectors.jdbc;
+
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The PostgreSQL names and input text of SQL types. */
+final class PostgresTypes {
+  private PostgresTypes() {}
+
+  static String getTypeName(Field column) {
+    DataType type = column.type();
+    return switch (type.kind()) {
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, DATE, TIME, TIMESTAMP -> type.kind().name();
+      case TINYINT -> "SMALLINT";
+      case DOUBLE -> "DOUBLE PRECISION";
+      case DECIMAL -> type.toString();
+      case VARCHAR -> "TEXT";
+      case VARBINARY -> "BYTEA";
+      case TIMESTAMP_TZ -> "TIMESTAMPTZ";
+      case INTERVAL_DAY, INTERVAL_MONTH -> "INTERVAL";
+      case ARRAY, MAP, ROW ->
+          throw new KeelsonException(
+              ErrorCode.UNSUPPORTED,
+              "Column %s has type %s, which the JDBC sink does not support"
+                  .formatted(column.name(), type));
+    };
+  }
+
+  static @Nullable String[] formatValues(DataType type, Column column) {
+    @Nullable String[] texts = new String[column.getRowCount()];
+    for (int row = 0; row < texts.length; row++) {
+      String text = ColumnValues.getText(type, column, row);
+      texts[row] = text == null ? null : adaptText(type, text);
+    }
+    return texts;
+  }
+
+  private static String adaptText(DataType type, String text) {
+    return switch (type.kind()) {
+      case VARBINARY -> "\\x" + text;
+      case DATE, TIMESTAMP, TIMESTAMP_TZ -> adaptYear(text);
+      default -> text;
+    };
+  }
+
+  /** ISO 8601 signs years above 9999 and has a year 0, which PostgreSQL calls 1 BC. */
+  private static String adaptYear(String text) {
+    int yearEnd = text.indexOf('-', 1);
+    int year = Integer.parseInt(text, 0, yearEnd, 10);
+    if (year > 0) {
+      return text.charAt(0) == '+' ? text.substring(1) : text;
+    }
+    return String.format(Locale.ROOT, "%04d%s BC", 1 - year, text.substring(yearEnd));
+  }
+}

@@ -1,0 +1,78 @@
+package dev.keelson.connectors.kafka;
+
+import dev.keelson.api.connector.Connector;
+import dev.keelson.api.connector.ConnectorContext;
+import dev.keelson.api.connector.TableSink;
+import dev.keelson.api.connector.TableSource;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.TableColumns;
+import dev.keelson.connectors.TableOptions;
+import dev.keelson.connectors.json.JsonLinesFormat;
+import dev.keelson.protocol.plan.SinkDefinition;
+import dev.keelson.protocol.plan.TableDefinition;
+import java.time.Duration;
+import java.util.List;
+
+/** Kafka topics whose record values are JSON objects. */
+public final class KafkaConnector implements Connector {
+  private static final Duration DEFAULT_DISCOVERY_INTERVAL = Duration.ofSeconds(5);
+
+  @Override
+  public String getName() {
+    return "kafka";
+  }
+
+  @Override
+  public TableSource createSource(TableDefinition table, ConnectorContext context) {
+    TableOptions options = new TableOptions(table, context);
+    return parseSource(new KafkaTable(options), TableColumns.getDeclaredColumns(table), options);
+  }
+
+  @Override
+  public TableSink createSink(SinkDefinition sink, ConnectorContext context) {
+    TableDefinition table = sink.getTable();
+    TableOptions options = new TableOptions(table, context);
+    KafkaTable topic = new KafkaTable(options);
+    List<Field> columns = TableColumns.getDeclaredColumns(table);
+    // One definition may serve as a source and as a sink, so the scan options are valid here too.
+    parseSource(topic, columns, options);
+    if (sink.getMode() == SinkDefinition.Mode.REPLACE
+        || sink.getMode() == SinkDefinition.Mode.OVERWRITE) {
+      throw new KeelsonException(
+          ErrorCode.UNSUPPORTED, topic + " cannot be replaced or overwritten; use INSERT INTO");
+    }
+    int[] keyIndexes = TableColumns.findIndexes(table, table.getPrimaryKeyList());
+    return new KafkaSink(
+        context, topic, columns, keyIndexes, sink.getMode() == SinkDefinition.Mode.UPSERT);
+  }
+
+  private static TableSource parseSource(
+      KafkaTable table, List<Field> columns, TableOptions options) {
+    options.getChoice("format", "json");
+    options.getChoice("value.format", "json");
+    options.getChoice("sink.delivery-guarantee", "exactly-once");
+    JsonLinesFormat.acceptOptions(options);
+    String startupMode =
+        options.getChoice(
+            "scan.startup.mode",
+            "earliest-offset",
+            "latest-offset",
+            "timestamp",
+            "specific-offsets");
+    String boundedMode =
+        options.getChoice(
+            "scan.bounded.mode", "unbounded", "latest-offset", "timestamp", "specific-offsets");
+    OffsetSelector start = OffsetSelector.createSelector(startupMode, "scan.startup.", options);
+    OffsetSelector end = OffsetSelector.createSelector(boundedMode, "scan.bounded.", options);
+    Duration discoveryInterval =
+        options
+            .findPositiveDuration("scan.topic-partition-discovery.interval")
+            .orElse(DEFAULT_DISCOVERY_INTERVAL);
+    options.rejectUnknownOptions();
+    return boundedMode.equals("unbounded")
+        ? new KafkaStreamSource(table, columns, start, discoveryInterval)
+        : new KafkaBoundedSource(table, columns, start, end);
+  }
+}

@@ -1,0 +1,50 @@
+package dev.keelson.connectors.kafka;
+
+import com.google.protobuf.ByteString;
+import dev.keelson.api.connector.MalformedRecordHandler;
+import dev.keelson.api.connector.StreamReader;
+import dev.keelson.api.connector.TableSource;
+import dev.keelson.columnar.Field;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+
+/** A topic as an unbounded table. A partition is named {@code topic-index}. */
+record KafkaStreamSource(
+    KafkaTable table, List<Field> columns, OffsetSelector start, Duration discoveryInterval)
+    implements TableSource.Unbounded {
+  @Override
+  public List<Field> getColumns() {
+    return columns;
+  }
+
+  @Override
+  public int getMaxParallelism() {
+    return resolveStartPositions().size();
+  }
+
+  @Override
+  public Map<String, ByteString> resolveStartPositions() {
+    return KafkaStreamReader.encodePositions(start.resolveOffsets(table));
+  }
+
+  @Override
+  public StreamReader openReader(
+      int[] columnIndexes,
+      int readerIndex,
+      int readerCount,
+      Map<String, ByteString> positions,
+      MalformedRecordHandler handler) {
+    RecordFetcher fetcher =
+        new RecordFetcher(
+            table, Arrays.stream(columnIndexes).mapToObj(columns::get).toList(), handler);
+    try {
+      return new KafkaStreamReader(
+          this, fetcher, index -> index % readerCount == readerIndex, positions);
+    } catch (RuntimeException e) {
+      fetcher.close();
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,196 @@
+package dev.keelson.connectors.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import com.google.common.collect.Maps;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.connectors.TableOptions;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.InvalidTopicException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.serialization.ByteBufferDeserializer;
+
+/** A topic and the client properties to reach it, which may hold secrets. */
+final class KafkaTable {
+  static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final String PROPERTY_PREFIX = "properties.";
+
+  /** The guarantees depend on these, or they would let a table read the node's files. */
+  private static final Pattern RESERVED_PROPERTIES =
+      Pattern.compile(
+          "isolation\\.level|enable\\.auto\\.commit|transactional\\.id|enable\\.idempotence|acks|config\\.providers.*|.*serializer");
+
+  private final String topic;
+  private final Map<String, String> properties;
+
+  KafkaTable(TableOptions options) {
+    topic = options.getString("topic");
+    if (!topic.matches("[a-zA-Z0-9._-]{1,249}")) {
+      throw options.createValueError("topic", "the name of one topic");
+    }
+    options.getString(PROPERTY_PREFIX + ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG);
+    properties = options.getPrefixedOptions(PROPERTY_PREFIX);
+    for (String key : properties.keySet()) {
+      boolean isKnown =
+          ConsumerConfig.configNames().contains(key) || ProducerConfig.configNames().contains(key);
+      if (!isKnown || RESERVED_PROPERTIES.matcher(key).matches()) {
+        throw new KeelsonException(
+            ErrorCode.INVALID_OPTION,
+            "Option '%s%s' is %s"
+                .formatted(
+                    PROPERTY_PREFIX,
+                    key,
+                    isKnown ? "set by Keelson" : "not a Kafka client property"));
+      }
+    }
+  }
+
+  String getTopic() {
+    return topic;
+  }
+
+  Optional<String> findProperty(String key) {
+    return Optional.ofNullable(properties.get(key));
+  }
+
+  Admin createAdmin() {
+    Map<String, Object> configuration = new HashMap<>();
+    configuration.put(
+        AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, (int) REQUEST_TIMEOUT.toMillis());
+    configuration.put(
+        AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG, (int) REQUEST_TIMEOUT.toMillis());
+    return runRequest(
+        () -> Admin.create(addProperties(configuration, AdminClientConfig.configNames())));
+  }
+
+  /** The records' values are slices of the fetch buffer, not copies. */
+  KafkaConsumer<ByteBuffer, ByteBuffer> createConsumer() {
+    Map<String, Object> configuration = new HashMap<>();
+    configuration.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, RowBatch.TARGET_ROW_COUNT);
+    configuration.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, 4 << 20);
+    configuration.put(ConsumerConfig.RECEIVE_BUFFER_CONFIG, -1);
+    configuration.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
+    addProperties(configuration, ConsumerConfig.configNames());
+    configuration.remove(ConsumerConfig.GROUP_ID_CONFIG);
+    configuration.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
+    configuration.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+    return runRequest(
+        () ->
+            new KafkaConsumer<>(
+                configuration, new ByteBufferDeserializer(), new ByteBufferDeserializer()));
+  }
+
+  KafkaProducer<byte[], byte[]> createProducer(String transactionalId) {
+    Map<String, Object> configuration = new HashMap<>();
+    configuration.put(ProducerConfig.BATCH_SIZE_CONFIG, 256 * 1024);
+    configuration.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, 3 * REQUEST_TIMEOUT.toMillis());
+    configuration.put(
+        ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, (int) Duration.ofMinutes(15).toMillis());
+    addProperties(configuration, ProducerConfig.configNames());
+    configuration.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
+    return runRequest(
+        () ->
+            new KafkaProducer<>(
+                configuration, new ByteArraySerializer(), new ByteArraySerializer()));
+  }
+
+  /** Starts a request for the topic's partitions. */
+  Future<List<TopicPartition>> requestPartitions(Admin admin) {
+    return admin
+        .describeTopics(List.of(topic))
+        .allTopicNames()
+        .thenApply(
+            topics ->
+                requireNonNull(topics.get(topic)).partitions().stream()
+                    .map(partition -> new TopicPartition(topic, partition.partition()))
+                    .toList());
+  }
+
+  /**
+   * Runs calls of a Kafka client and translates their failure into an error that names the topic.
+   */
+  <T> T runRequest(Callable<T> request) {
+    try {
+      return request.call();
+    } catch (KeelsonException e) {
+      throw e;
+    } catch (Exception e) {
+      if (e instanceof InterruptedException) {
+        Thread.currentThread().interrupt();
+      }
+      throw translateFailure(e);
+    }
+  }
+
+  KeelsonException translateFailure(Exception failure) {
+    Throwable cause = Throwables.getRootCause(failure);
+    ErrorCode code =
+        Throwables.getCausalChain(failure).stream()
+            .map(KafkaTable::classifyFailure)
+            .flatMap(Optional::stream)
+            .findFirst()
+            .orElse(ErrorCode.SERVICE_UNAVAILABLE);
+    String message = String.valueOf(cause.getMessage());
+    if (message.toLowerCase(Locale.ROOT).contains("jaas")) {
+      // The parser quotes the token at which it fails, which can be a part of the password.
+      return new KeelsonException(
+          ErrorCode.INVALID_OPTION, this + ": 'properties.sasl.jaas.config' is missing or invalid");
+    }
+    return new KeelsonException(code, "%s: %s".formatted(this, message), failure);
+  }
+
+  @Override
+  public String toString() {
+    return "Kafka topic %s at %s"
+        .formatted(topic, properties.get(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG));
+  }
+
+  private static Optional<ErrorCode> classifyFailure(Throwable failure) {
+    return Optional.ofNullable(
+        switch (failure) {
+          case InterruptedException _, InterruptException _ -> ErrorCode.CANCELLED;
+          case AuthenticationException _, AuthorizationException _ -> ErrorCode.ACCESS_DENIED;
+          case UnknownTopicOrPartitionException _, InvalidTopicException _ ->
+              ErrorCode.PATH_NOT_FOUND;
+          case RecordTooLargeException _ -> ErrorCode.LIMIT_EXCEEDED;
+          case ConfigException e when !String.valueOf(e.getMessage()).contains("resolvable") ->
+              ErrorCode.INVALID_OPTION;
+          default -> null;
+        });
+  }
+
+  private Map<String, Object> addProperties(
+      Map<String, Object> configuration, Set<String> knownKeys) {
+    configuration.put(ConsumerConfig.ENABLE_METRICS_PUSH_CONFIG, false);
+    configuration.put(ConsumerConfig.METRIC_REPORTER_CLASSES_CONFIG, "");
+    configuration.putAll(Maps.filterKeys(properties, knownKeys::contains));
+    return configuration;
+  }
+}

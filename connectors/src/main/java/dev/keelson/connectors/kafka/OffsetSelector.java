@@ -1,0 +1,106 @@
+package dev.keelson.connectors.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
+import dev.keelson.connectors.TableOptions;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Chooses an offset in each partition, as the {@code scan.startup.*} or {@code scan.bounded.*}
+ * options say.
+ */
+@FunctionalInterface
+interface OffsetSelector {
+  Map<TopicPartition, Long> selectOffsets(Admin admin, List<TopicPartition> partitions)
+      throws ExecutionException, InterruptedException;
+
+  /** Parses the options that {@code mode} needs, whose keys start with {@code prefix}. */
+  static OffsetSelector createSelector(String mode, String prefix, TableOptions options) {
+    return switch (mode) {
+      case "earliest-offset" ->
+          (admin, partitions) -> listOffsets(admin, partitions, OffsetSpec.earliest());
+      case "timestamp" -> createTimestampSelector(options.getLong(prefix + "timestamp-millis"));
+      case "specific-offsets" -> createFixedSelector(prefix + "specific-offsets", options);
+      default -> (admin, partitions) -> listOffsets(admin, partitions, OffsetSpec.latest());
+    };
+  }
+
+  /** Returns the offsets of a topic in the order of their partitions. */
+  default Map<TopicPartition, Long> resolveOffsets(KafkaTable table) {
+    Admin admin = table.createAdmin();
+    try {
+      Map<TopicPartition, Long> offsets =
+          new TreeMap<>(Comparator.comparingInt(TopicPartition::partition));
+      offsets.putAll(
+          table.runRequest(() -> selectOffsets(admin, table.requestPartitions(admin).get())));
+      return offsets;
+    } finally {
+      admin.close(Duration.ZERO);
+    }
+  }
+
+  private static OffsetSelector createTimestampSelector(long timestampMillis) {
+    return (admin, partitions) -> {
+      // The end is read first, so a record that arrives between the requests is not skipped.
+      Map<TopicPartition, Long> offsets = listOffsets(admin, partitions, OffsetSpec.latest());
+      listOffsets(admin, partitions, OffsetSpec.forTimestamp(timestampMillis))
+          .forEach(
+              (partition, offset) ->
+                  offsets.merge(partition, offset, (end, found) -> found < 0 ? end : found));
+      return offsets;
+    };
+  }
+
+  private static OffsetSelector createFixedSelector(String key, TableOptions options) {
+    String expectation =
+        "an offset for each partition, such as 'partition:0,offset:42;partition:1,offset:300'";
+    Map<Integer, Long> offsets = new HashMap<>();
+    for (String entry : Splitter.on(';').trimResults().split(options.getString(key))) {
+      Matcher matcher = Pattern.compile("partition:(\\d{1,9}), *offset:(\\d{1,18})").matcher(entry);
+      if (!matcher.matches()) {
+        throw options.createValueError(key, expectation);
+      }
+      offsets.put(Integer.valueOf(matcher.group(1)), Long.valueOf(matcher.group(2)));
+    }
+    return (_, partitions) -> {
+      if (!partitions.stream()
+          .map(TopicPartition::partition)
+          .collect(Collectors.toSet())
+          .equals(offsets.keySet())) {
+        throw options.createValueError(key, expectation);
+      }
+      return Maps.toMap(
+          partitions, partition -> requireNonNull(offsets.get(partition.partition())));
+    };
+  }
+
+  private static Map<TopicPartition, Long> listOffsets(
+      Admin admin, List<TopicPartition> partitions, OffsetSpec specification)
+      throws ExecutionException, InterruptedException {
+    Map<TopicPartition, Long> offsets = new HashMap<>();
+    admin
+        .listOffsets(
+            Maps.toMap(partitions, _ -> specification),
+            new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
+        .all()
+        .get()
+        .forEach((partition, result) -> offsets.put(partition, result.offset()));
+    return offsets;
+  }
+}

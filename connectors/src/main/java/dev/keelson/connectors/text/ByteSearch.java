@@ -1,0 +1,54 @@
+package dev.keelson.connectors.text;
+
+import dev.keelson.columnar.LittleEndian;
+
+/** Finds bytes eight at a time. Arrays have the padding of {@link BufferPool}. */
+public final class ByteSearch {
+  private static final long LOW_BITS = 0x0101010101010101L;
+  private static final long HIGH_BITS = 0x8080808080808080L;
+
+  private ByteSearch() {}
+
+  /** Returns the index of {@code value} in {@code bytes[start..end)}, or {@code end}. */
+  public static int findByte(byte[] bytes, int start, int end, byte value) {
+    for (int offset = start; offset < end; offset += Long.BYTES) {
+      long matches = matchEqual(LittleEndian.getLong(bytes, offset), value);
+      if (matches != 0) {
+        return Math.min(end, offset + getFirstIndex(matches));
+      }
+    }
+    return end;
+  }
+
+  public static boolean isBlank(byte[] bytes, int start, int end) {
+    while (start < end && (bytes[start] == ' ' || bytes[start] == '\t' || bytes[start] == '\r')) {
+      start++;
+    }
+    return start == end;
+  }
+
+  // In the result of each match method, the lowest set bit is in the first matching byte. Higher
+  // bits may be set spuriously.
+
+  public static long matchEqual(long word, int value) {
+    return matchBelow(word ^ (LOW_BITS * (value & 0xFF)), 1);
+  }
+
+  /** Matches ASCII bytes less than {@code bound}. */
+  public static long matchBelow(long word, int bound) {
+    return (word - LOW_BITS * bound) & ~word & HIGH_BITS;
+  }
+
+  public static long matchNonAscii(long word) {
+    return word & HIGH_BITS;
+  }
+
+  public static long matchNonDigit(long word) {
+    return ((word - LOW_BITS * '0') | (word + LOW_BITS * (0x7F - '9'))) & HIGH_BITS;
+  }
+
+  /** Returns the index of the first matching byte, or 8. */
+  public static int getFirstIndex(long matches) {
+    return Long.numberOfTrailingZeros(matches) >>> 3;
+  }
+}

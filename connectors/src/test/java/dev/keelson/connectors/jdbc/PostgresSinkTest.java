@@ -1,0 +1,220 @@
+package dev.keelson.connectors.jdbc;
+
+import static dev.keelson.connectors.TestTables.TOKEN;
+import static dev.keelson.connectors.TestTables.assertFailure;
+import static dev.keelson.connectors.TestTables.createRow;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.keelson.api.connector.SinkCommit;
+import dev.keelson.api.connector.SinkCommitter;
+import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.connectors.RandomRows;
+import dev.keelson.connectors.SinkContract;
+import dev.keelson.connectors.TestTables;
+import dev.keelson.protocol.plan.SinkDefinition.Mode;
+import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.testservices.LoopbackPorts;
+import dev.keelson.testservices.PostgresServer;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+class PostgresSinkTest extends SinkContract {
+  private static PostgresServer server;
+
+  private String tableName;
+
+  @BeforeAll
+  static void startServer() throws IOException {
+    server = PostgresServer.start();
+  }
+
+  @AfterAll
+  static void stopServer() throws IOException {
+    server.close();
+  }
+
+  @Override
+  protected TableDefinition defineEmptyTable(String name) {
+    tableName = name;
+    return defineTable(COLUMNS);
+  }
+
+  @Override
+  protected List<List<Object>> readCommittedRows() throws SQLException {
+    return execute("SELECT id, name FROM %s").stream()
+        .map(row -> createRow(Long.valueOf(row.getFirst()), row.getLast()))
+        .toList();
+  }
+
+  @Override
+  protected void resetTable() throws SQLException {
+    execute("DROP TABLE %s");
+  }
+
+  @Test
+  void fencingDoesNotCreateTable() throws SQLException {
+    SinkCommitter committer = createCommitter(Mode.APPEND, TOKEN);
+
+    committer.fenceTable();
+    committer.verifyCommit(stageAppend("job", 1, 1));
+
+    assertThat(execute("SELECT FROM pg_class WHERE relname = '%s'")).isEmpty();
+  }
+
+  @Test
+  void writesEveryScalarType() throws SQLException {
+    List<List<Object>> rows = new RandomRows(1).createRows(RandomRows.SCALAR_COLUMNS, 500);
+
+    tables.writeRows(defineTable(RandomRows.SCALAR_COLUMNS), Mode.CREATE, rows);
+
+    List<DataType> types = TestTables.getTypes(RandomRows.SCALAR_COLUMNS);
+    assertThat(
+            ColumnValues.getRows(
+                types, ColumnValues.createBatch(types, execute("SELECT * FROM %s"))))
+        .isEqualTo(rows);
+  }
+
+  @Test
+  void quotesNamesAndConvertsText() throws SQLException {
+    execute(
+        "CREATE SCHEMA \"A b\"; CREATE TABLE \"A b\".%s (\"Odd\"\"?; --\" jsonb, day date, other int DEFAULT 7)");
+    tableName = "\"A b\"." + tableName;
+    List<Field> columns =
+        List.of(new Field("odd\"?; --", DataType.VARCHAR), new Field("DAY", DataType.DATE));
+
+    tables.writeRows(
+        defineTable(columns), Mode.APPEND, List.of(createRow("{\"a\":1}", LocalDate.of(-1, 2, 3))));
+
+    assertThat(execute("SELECT * FROM %s"))
+        .containsExactly(List.of("{\"a\": 1}", "0002-02-03 BC", "7"));
+  }
+
+  @Test
+  void reportsProblemsBeforeDecision() throws SQLException {
+    execute("CREATE TABLE %s (id bigint CHECK (id > 0), name text)");
+    TableDefinition keyed = table.toBuilder().addPrimaryKey("id").build();
+
+    assertFailure(
+        ErrorCode.SINK_CONFLICT,
+        () -> createCommitter(Mode.APPEND, TOKEN).verifyCommit(stageAppend("job", 1, -1)),
+        "check constraint");
+    assertFailure(
+        ErrorCode.SCHEMA_MISMATCH, () -> tables.writeRows(keyed, Mode.UPSERT, List.of()), "unique");
+    assertFailure(
+        ErrorCode.INVALID_ARGUMENT,
+        () -> tables.writeRows(keyed, Mode.UPSERT, List.of(createRow(null, "a", false))),
+        "NULL");
+    assertFailure(
+        ErrorCode.SCHEMA_MISMATCH,
+        () ->
+            tables.writeRows(
+                defineTable(List.of(new Field("absent", DataType.DATE))), Mode.APPEND, List.of()),
+        "absent");
+  }
+
+  @Test
+  void keepsSecretsOutOfErrors() {
+    String url =
+        "jdbc:postgresql://127.0.0.1:%d/billing?password=hunter2"
+            .formatted(LoopbackPorts.findFreePort());
+    TableDefinition unreachable = table.toBuilder().putOptions("url", url).build();
+
+    assertThatThrownBy(() -> tables.writeRows(unreachable, Mode.APPEND, List.of()))
+        .hasMessageContaining("/billing")
+        .hasMessageNotContaining("hunter2");
+    assertFailure(
+        ErrorCode.ACCESS_DENIED,
+        () ->
+            tables.writeRows(
+                table.toBuilder().putOptions("password", "wrong").build(), Mode.APPEND, List.of()),
+        tableName);
+  }
+
+  @Test
+  void stopsUpsertsAndReleasesOwnerAfterTruncation() throws SQLException {
+    table = table.toBuilder().addPrimaryKey("id").build();
+    SinkCommitter committer = createCommitter(Mode.UPSERT, TOKEN);
+    List<ByteString> writes =
+        tables.stageRows(table, Mode.UPSERT, "job", List.of(createRow(1L, "a", false)));
+    committer.publishCommit(new SinkCommit("first", 1, true, writes));
+
+    execute("TRUNCATE %s");
+
+    assertFailure(
+        ErrorCode.SINK_CONFLICT,
+        () -> committer.publishCommit(new SinkCommit("first", 2, true, writes)),
+        "holds commit 0");
+    committer.publishCommit(new SinkCommit("second", 1, true, writes));
+    assertThat(readCommittedRows()).hasSize(1);
+  }
+
+  @Test
+  void successorEndsTransactionOfBlockedLeader() throws Exception {
+    SinkCommitter staleCommitter = createCommitter(Mode.APPEND, TOKEN);
+    staleCommitter.publishCommit(stageAppend("job", 1, 1));
+    SinkCommit commit = stageAppend("job", 2, 2);
+    try (Connection blocker = server.openConnection()) {
+      blocker.setAutoCommit(false);
+      new SqlSession(blocker).execute("LOCK TABLE " + tableName + " IN SHARE MODE");
+      CompletableFuture<Void> stalePublish =
+          CompletableFuture.runAsync(() -> staleCommitter.publishCommit(commit));
+      while (!stalePublish.isDone()
+          && execute("SELECT FROM pg_locks WHERE NOT granted").isEmpty()) {
+        Thread.onSpinWait();
+      }
+
+      createCommitter(Mode.APPEND, NEXT_TOKEN).fenceTable();
+
+      assertThatThrownBy(stalePublish::join).hasMessageContaining("terminating connection");
+    }
+    assertFailure(ErrorCode.STALE_EPOCH, () -> staleCommitter.publishCommit(commit), "epoch 2");
+    assertThat(readCommittedRows()).hasSize(1);
+  }
+
+  @Test
+  void resolvesUnknownOutcomeAfterServerRestart() throws Exception {
+    SinkCommitter committer = createCommitter(Mode.APPEND, TOKEN);
+    SinkCommit commit = stageAppend("job", 1, 1);
+    committer.publishCommit(commit);
+
+    server.kill();
+    assertFailure(ErrorCode.SERVICE_UNAVAILABLE, () -> committer.publishCommit(commit), tableName);
+    server.restart();
+    committer.publishCommit(commit);
+
+    assertThat(readCommittedRows()).hasSize(1);
+  }
+
+  private TableDefinition defineTable(List<Field> columns) {
+    return TestTables.defineTable(
+        columns,
+        "connector",
+        "jdbc",
+        "url",
+        server.getJdbcUrl(),
+        "table-name",
+        tableName,
+        "username",
+        PostgresServer.USERNAME,
+        "password",
+        "${env:PASSWORD}");
+  }
+
+  private List<List<String>> execute(String template) throws SQLException {
+    try (Connection connection = server.openConnection()) {
+      return new SqlSession(connection).execute(template.replace("%s", tableName));
+    }
+  }
+}

@@ -1,0 +1,294 @@
+package dev.keelson.connectors.kafka;
+
+import static dev.keelson.connectors.TestTables.assertFailure;
+import static dev.keelson.connectors.TestTables.createRow;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.ByteString;
+import dev.keelson.api.connector.StreamReader;
+import dev.keelson.api.connector.TableSource;
+import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.connectors.SinkContract;
+import dev.keelson.connectors.TestTables;
+import dev.keelson.protocol.plan.SinkDefinition;
+import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.testservices.KafkaServer;
+import dev.keelson.testservices.LoopbackPorts;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class KafkaTest extends SinkContract {
+  private static KafkaServer server;
+  private static Admin admin;
+
+  private String topic;
+  private final List<List<Object>> rows = new ArrayList<>();
+  private final List<String> malformedRecords = new ArrayList<>();
+
+  @BeforeAll
+  static void startServer() throws IOException {
+    server = KafkaServer.start();
+    admin = server.createAdmin();
+  }
+
+  @AfterAll
+  static void stopServer() {
+    admin.close();
+    server.close();
+  }
+
+  @Override
+  protected TableDefinition defineEmptyTable(String name) {
+    topic = name;
+    server.createTopic(topic, 2);
+    return TestTables.defineTable(
+        COLUMNS,
+        "connector",
+        "kafka",
+        "topic",
+        topic,
+        "properties.bootstrap.servers",
+        server.getBootstrapServers(),
+        "format",
+        "json",
+        "scan.topic-partition-discovery.interval",
+        "50 ms");
+  }
+
+  /** Uses a plain consumer, and keeps the last value of each key as compaction would. */
+  @Override
+  protected List<List<Object>> readCommittedRows() throws IOException {
+    Map<String, Object> configuration =
+        Map.of(
+            "bootstrap.servers",
+            server.getBootstrapServers(),
+            "isolation.level",
+            "read_committed",
+            "auto.offset.reset",
+            "earliest",
+            "fetch.max.wait.ms",
+            10);
+    List<TopicPartition> partitions =
+        List.of(new TopicPartition(topic, 0), new TopicPartition(topic, 1));
+    Map<TopicPartition, Long> endOffsets = readLogEndOffsets(partitions);
+    Map<Object, String> values = new LinkedHashMap<>();
+    try (KafkaConsumer<String, String> consumer =
+        new KafkaConsumer<>(configuration, new StringDeserializer(), new StringDeserializer())) {
+      consumer.assign(partitions);
+      while (partitions.stream()
+          .anyMatch(partition -> consumer.position(partition) < endOffsets.get(partition))) {
+        consumer
+            .poll(Duration.ofMillis(10))
+            .forEach(
+                record ->
+                    values.put(record.key() == null ? new Object() : record.key(), record.value()));
+      }
+    }
+    List<List<Object>> result = new ArrayList<>();
+    ObjectMapper mapper = new ObjectMapper();
+    for (String value : values.values().stream().filter(Objects::nonNull).toList()) {
+      JsonNode object = mapper.readTree(value);
+      result.add(createRow(object.get("id").asLong(), object.get("name").textValue()));
+    }
+    return result;
+  }
+
+  @Override
+  protected void resetTable() throws Exception {
+    admin.deleteConsumerGroups(List.of("keelson-v1-" + topic + "-stream")).all().get();
+  }
+
+  @Test
+  void readsOnlyCommittedRecordsAndResumes() {
+    sendTransaction(true, 0, "{\"id\":1}", "not json", null);
+    sendTransaction(false, 0, "{\"id\":2}");
+    sendTransaction(true, 1, "{\"id\":3}");
+    Map<String, ByteString> positions = new HashMap<>(createSource().resolveStartPositions());
+    for (int readerIndex = 0; readerIndex < 2; readerIndex++) {
+      try (StreamReader reader = openReader(readerIndex, 2, positions)) {
+        pollUntil(reader, readerIndex + 1);
+        positions.putAll(reader.getPositions());
+      }
+    }
+    sendTransaction(true, 0, "{\"id\":4}");
+
+    try (StreamReader reader = openReader(0, 1, positions)) {
+      pollUntil(reader, 3);
+    }
+
+    assertThat(rows).extracting(List::getFirst).containsExactly(1L, 3L, 4L);
+    assertThat(malformedRecords).containsExactly(topic + "-0@1: not json", topic + "-0@2: ");
+  }
+
+  @Test
+  void pinsLatestOffsetsAndDiscoversPartitions() throws Exception {
+    sendTransaction(true, 0, "{\"id\":1}");
+    readCommittedRows();
+    table = table.toBuilder().putOptions("scan.startup.mode", "latest-offset").build();
+    Map<String, ByteString> positions = createSource().resolveStartPositions();
+    sendTransaction(true, 1, "{\"id\":2}");
+
+    try (StreamReader reader = openReader(0, 1, positions)) {
+      pollUntil(reader, 1);
+      admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(3))).all().get();
+      sendTransaction(true, 2, "{\"id\":3}");
+      pollUntil(reader, 2);
+    }
+
+    assertThat(rows).extracting(List::getFirst).containsExactly(2L, 3L);
+  }
+
+  @Test
+  void failsOnDeletedOffsets() throws Exception {
+    Map<String, ByteString> positions = createSource().resolveStartPositions();
+    sendTransaction(true, 1, "{}", "{}");
+    admin
+        .deleteRecords(Map.of(new TopicPartition(topic, 1), RecordsToDelete.beforeOffset(1)))
+        .all()
+        .get();
+
+    try (StreamReader reader = openReader(0, 1, positions)) {
+      assertFailure(
+          ErrorCode.OFFSET_OUT_OF_RANGE,
+          () -> pollUntil(reader, 1),
+          topic,
+          "partition 1",
+          "offset 0",
+          "offsets 1 to");
+    }
+  }
+
+  @Test
+  void keepsPositionsWhileBrokerIsUnreachable() {
+    Map<String, ByteString> positions = createSource().resolveStartPositions();
+    table =
+        table.toBuilder()
+            .putOptions("properties.bootstrap.servers", "127.0.0.1:" + LoopbackPorts.findFreePort())
+            .build();
+
+    try (StreamReader reader = openReader(0, 1, positions)) {
+      assertThat(reader.pollRecords(Duration.ofMillis(10), _ -> {})).isZero();
+      assertThat(reader.getPositions()).isEqualTo(positions);
+      assertThat(reader.getBacklog()).isEmpty();
+    }
+  }
+
+  @Test
+  void readsBoundedRangeThatEndsWithAbortedRecords() throws IOException {
+    sendTransaction(true, 0, "{\"id\":1}", "{\"id\":2}", "{\"id\":3}");
+    sendTransaction(false, 0, "{\"id\":4}");
+    readCommittedRows();
+    TableDefinition.Builder bounded =
+        table.toBuilder().putOptions("scan.bounded.mode", "latest-offset");
+    assertThat(tables.readRows(bounded.build()))
+        .extracting(List::getFirst)
+        .containsExactly(1L, 2L, 3L);
+
+    bounded
+        .putOptions("scan.bounded.mode", "specific-offsets")
+        .putOptions("scan.bounded.specific-offsets", "partition:0,offset:2;partition:1,offset:0");
+    assertThat(tables.readRows(bounded.build())).extracting(List::getFirst).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void namesMissingTopicAndReservedOptions() {
+    TableDefinition uncommitted =
+        table.toBuilder().putOptions("properties.isolation.level", "read_uncommitted").build();
+    assertFailure(
+        ErrorCode.INVALID_OPTION,
+        () -> tables.createSource(uncommitted),
+        "properties.isolation.level");
+
+    table = table.toBuilder().putOptions("topic", "absent").build();
+    assertFailure(ErrorCode.PATH_NOT_FOUND, createSource()::resolveStartPositions, "absent");
+    assertFailure(
+        ErrorCode.PATH_NOT_FOUND,
+        createCommitter(SinkDefinition.Mode.APPEND, TestTables.TOKEN)::fenceTable,
+        "absent");
+  }
+
+  private TableSource.Unbounded createSource() {
+    return (TableSource.Unbounded) tables.createSource(table);
+  }
+
+  private StreamReader openReader(
+      int readerIndex, int readerCount, Map<String, ByteString> positions) {
+    return createSource()
+        .openReader(
+            new int[] {0},
+            readerIndex,
+            readerCount,
+            positions,
+            (partition, offset, record, _) ->
+                malformedRecords.add(partition + "@" + offset + ": " + new String(record, UTF_8)));
+  }
+
+  private void pollUntil(StreamReader reader, int rowCount) {
+    while (rows.size() < rowCount) {
+      reader.pollRecords(
+          Duration.ofMillis(10),
+          batch -> rows.addAll(ColumnValues.getRows(List.of(DataType.BIGINT), batch)));
+    }
+  }
+
+  /**
+   * Includes open transactions, whose markers the broker writes after it acknowledges the commit.
+   */
+  private static Map<TopicPartition, Long> readLogEndOffsets(List<TopicPartition> partitions) {
+    Map<String, Object> configuration = Map.of("bootstrap.servers", server.getBootstrapServers());
+    try (KafkaConsumer<String, String> consumer =
+        new KafkaConsumer<>(configuration, new StringDeserializer(), new StringDeserializer())) {
+      return consumer.endOffsets(partitions);
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void sendTransaction(boolean commits, int partition, String... values) {
+    Map<String, Object> configuration =
+        Map.of(
+            "bootstrap.servers",
+            server.getBootstrapServers(),
+            "transactional.id",
+            UUID.randomUUID().toString());
+    try (KafkaProducer<String, String> producer =
+        new KafkaProducer<>(configuration, new StringSerializer(), new StringSerializer())) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      Arrays.stream(values)
+          .forEach(value -> producer.send(new ProducerRecord<>(topic, partition, null, value)));
+      producer.flush();
+      if (commits) {
+        producer.commitTransaction();
+      } else {
+        producer.abortTransaction();
+      }
+    }
+  }
+}
