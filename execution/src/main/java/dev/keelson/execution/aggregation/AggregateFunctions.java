@@ -30,7 +30,10 @@ public final class AggregateFunctions {
       case "count" -> true;
       case "sum", "avg" -> isUnary && isSummable(argumentTypes.getFirst());
       case "min", "max" -> isUnary && argumentTypes.getFirst().fields().isEmpty();
-      case "any_value" -> isUnary;
+      case "any_value", "array_agg" -> isUnary;
+      case "string_agg" ->
+          (isUnary || argumentTypes.size() == 2)
+              && argumentTypes.stream().allMatch(DataType.VARCHAR::equals);
       case "bool_and", "bool_or" -> argumentTypes.equals(List.of(DataType.BOOLEAN));
       default -> isVariance(functionName) && isUnary && isNumeric(argumentTypes.getFirst());
     };

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * The SINGLE, INTERMEDIATE and FINAL steps of an aggregation. Most calls accumulate the input as it
@@ -28,7 +29,7 @@ public final class AggregateOperator implements Operator {
   private final int[] stateColumns;
   private final List<DirectCall> directCalls = new ArrayList<>();
 
-  /** Calls that differ only in their function share a stage. */
+  /** DISTINCT calls that differ only in their function share a stage. */
   private final Map<AggregateCall, StagedCalls> stages = new LinkedHashMap<>();
 
   private final SpillingAggregation aggregation;
@@ -75,19 +76,26 @@ public final class AggregateOperator implements Operator {
   /** Registers the source of a call's arguments, and returns the call that accumulates them. */
   private AggregateCall planCall(
       AggregateCall call, int callIndex, List<DataType> inputTypes, OperatorContext context) {
+    if (AggregateFunctions.needsAllRows(call)) {
+      registerStage(call, callIndex, () -> new OrderedStage(keyColumns, call, inputTypes, context));
+      return OrderedStage.createResultCall(call);
+    }
     if (call.getIsDistinct()) {
-      stages
-          .computeIfAbsent(
-              call.toBuilder().clearFunctionName().clearResultType().build(),
-              _ ->
-                  new StagedCalls(
-                      new DistinctStage(keyColumns, call, inputTypes, context), new ArrayList<>()))
-          .callIndexes()
-          .add(callIndex);
+      registerStage(
+          call.toBuilder().clearFunctionName().clearResultType().build(),
+          callIndex,
+          () -> new DistinctStage(keyColumns, call, inputTypes, context));
     } else {
       directCalls.add(new DirectCall(callIndex, new CallArguments(call)));
     }
     return call;
+  }
+
+  private void registerStage(AggregateCall stageKey, int callIndex, Supplier<CallStage> factory) {
+    stages
+        .computeIfAbsent(stageKey, _ -> new StagedCalls(factory.get(), new ArrayList<>()))
+        .callIndexes()
+        .add(callIndex);
   }
 
   @Override
