@@ -12,6 +12,10 @@ import java.util.List;
  * @param lagMillis the time since its barrier: the age of the committed view
  * @param restartCount how often the tasks were restored from a checkpoint
  * @param workerIds the workers that run the tasks
+ * @param parallelism the task count of the widest stage
+ * @param backlogEventCount the events that the sources know to be unread
+ * @param deadLetterCount the events in the dead-letter table
+ * @param stateBytes the size of the checkpoint's state files
  */
 public record StreamStatus(
     long checkpointId,
@@ -21,4 +25,8 @@ public record StreamStatus(
     double eventsPerSecond,
     long lagMillis,
     int restartCount,
-    List<String> workerIds) {}
+    List<String> workerIds,
+    int parallelism,
+    long backlogEventCount,
+    long deadLetterCount,
+    long stateBytes) {}

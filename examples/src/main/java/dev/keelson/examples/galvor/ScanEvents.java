@@ -31,9 +31,17 @@ public final class ScanEvents {
   private final long[] scanCounts = new long[(DEPOT_COUNT + 1) * DAY_COUNT];
   private final long[] billedCents = new long[scanCounts.length];
   private final StringBuilder json = new StringBuilder();
+  private final boolean isDeduplicated;
   private long nextScanId;
+  private long countedEventCount;
 
   public ScanEvents(long seed) {
+    this(seed, false);
+  }
+
+  /** Creates a generator whose totals ignore retransmissions if {@code isDeduplicated}. */
+  public ScanEvents(long seed, boolean isDeduplicated) {
+    this.isDeduplicated = isDeduplicated;
     retransmissions = new SplittableRandom(seed);
     scanSeed = retransmissions.nextLong();
   }
@@ -51,8 +59,11 @@ public final class ScanEvents {
     int depotId = drawZipf(random, DEPOT_COUNT);
     int day = random.nextInt(DAY_COUNT);
     int feeCents = 5 + random.nextInt(40);
-    scanCounts[depotId * DAY_COUNT + day]++;
-    billedCents[depotId * DAY_COUNT + day] += feeCents;
+    if (!isRetransmission || !isDeduplicated) {
+      countedEventCount++;
+      scanCounts[depotId * DAY_COUNT + day]++;
+      billedCents[depotId * DAY_COUNT + day] += feeCents;
+    }
 
     long shipmentId = 1 + scanId / SCAN_TYPES.size();
     json.setLength(0);
@@ -81,6 +92,11 @@ public final class ScanEvents {
         .append(feeCents)
         .append('}');
     return json.toString().getBytes(UTF_8);
+  }
+
+  /** Returns the count of events that the totals include. */
+  public long getCountedEventCount() {
+    return countedEventCount;
   }
 
   /** Returns the result of the billing query over all events so far. */

@@ -17,6 +17,11 @@ public interface BillingEndpoints {
   /** Returns the time between two calls of {@link #readVisibleEventCount}. */
   Duration getReadInterval();
 
+  /** Returns whether the job ignores retransmitted events. */
+  default boolean isDeduplicated() {
+    return false;
+  }
+
   void appendEvents(List<byte[]> events) throws Exception;
 
   /** Returns the sum of {@code scan_count} in the sink's committed view. */

@@ -41,6 +41,9 @@ public final class BillingStream implements AutoCloseable {
   private final AtomicLong appendedEventCount = new AtomicLong();
   private volatile long visibleEventCount;
 
+  /** Includes the events that the job ignores. Only the producer accesses it. */
+  private long generatedEventCount;
+
   /** Submits the job, and returns when its first checkpoint with events is visible. */
   public static BillingStream start(
       KeelsonClient client,
@@ -74,7 +77,7 @@ public final class BillingStream implements AutoCloseable {
     this.endpoints = endpoints;
     this.jobId = jobId;
     this.eventsPerSecond = eventsPerSecond;
-    events = new ScanEvents(seed);
+    events = new ScanEvents(seed, endpoints.isDeduplicated());
     startTimeNanos = System.nanoTime();
     producer =
         new PeriodicTask("event producer", endpoints.getAppendInterval(), this::appendDueEvents);
@@ -159,14 +162,15 @@ public final class BillingStream implements AutoCloseable {
 
   private void appendDueEvents() throws Exception {
     long dueEventCount =
-        (long) ((System.nanoTime() - startTimeNanos) / 1e9 * eventsPerSecond)
-            - appendedEventCount.get();
+        (long) ((System.nanoTime() - startTimeNanos) / 1e9 * eventsPerSecond) - generatedEventCount;
     if (dueEventCount > 0) {
       List<byte[]> batch =
           Stream.generate(events::generateEvent)
               .limit(Math.min(dueEventCount, MAX_APPEND_EVENT_COUNT))
               .toList();
-      long totalEventCount = appendedEventCount.addAndGet(batch.size());
+      generatedEventCount += batch.size();
+      long totalEventCount = events.getCountedEventCount();
+      appendedEventCount.set(totalEventCount);
       endpoints.appendEvents(batch);
       appendSamples.add(new Sample(System.nanoTime(), totalEventCount));
     }

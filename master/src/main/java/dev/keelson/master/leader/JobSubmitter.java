@@ -16,6 +16,7 @@ import dev.keelson.master.leader.RequestRefusedException.Reason;
 import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.JobRecords;
+import dev.keelson.master.stream.ResumeCompatibility;
 import dev.keelson.planner.ClusterShape;
 import dev.keelson.planner.ScriptPlanner;
 import dev.keelson.planner.ScriptRequest;
@@ -158,6 +159,13 @@ public final class JobSubmitter {
         request.resumeJobId() == null
             ? StreamCheckpoint.getDefaultInstance()
             : addResumedCommit(jobId, request.resumeJobId(), submission);
+    ResumeCompatibility.findObstacle(plan.getStream(), checkpoint)
+        .ifPresent(
+            obstacle -> {
+              throw new RequestRefusedException(
+                  Reason.INVALID_REQUEST,
+                  "The script cannot resume job %s: %s".formatted(request.resumeJobId(), obstacle));
+            });
     verifySinks(jobId, plan, checkpoint);
     submission.setPlan(
         context.blobs().writeBlob(jobId, plan, BlobStore.MAX_TRANSIENT_INLINE_BYTES));

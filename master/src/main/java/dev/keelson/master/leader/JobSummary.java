@@ -59,7 +59,7 @@ record JobSummary(
   }
 
   StreamStatus getStreamOrEmpty() {
-    return stream != null ? stream : new StreamStatus(0, 0, 0, 0, 0, 0, 0, List.of());
+    return stream != null ? stream : new StreamStatus(0, 0, 0, 0, 0, 0, 0, List.of(), 0, 0, 0, 0);
   }
 
   /** Returns the form that the log keeps once the job has ended. */

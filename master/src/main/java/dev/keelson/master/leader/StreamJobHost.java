@@ -141,7 +141,11 @@ final class StreamJobHost {
             status.recordsPerSecond(),
             status.lagMillis(),
             status.restartCount(),
-            status.workerIds());
+            status.workerIds(),
+            status.parallelism(),
+            status.backlogRecordCount(),
+            status.deadLetterCount(),
+            status.stateBytes());
     return new JobSummary(
         0, Stream.ofNullable(status.waitCause()).toList(), TaskTotals.EMPTY, List.of(), stream);
   }

@@ -98,8 +98,10 @@ public final class CheckpointAssembler {
   private List<SourcePositions> mergeSources(
       StreamCheckpoint previous, List<TaskSnapshot> snapshots) {
     List<SourcePositions> parts = new ArrayList<>(previous.getSourcesList());
-    if (previous.getCheckpointId() == 0) {
-      parts.addAll(job.plan().getStream().getSettings().getStartPositionsList());
+    for (SourcePositions start : job.plan().getStream().getSettings().getStartPositionsList()) {
+      if (parts.stream().noneMatch(part -> part.getSourceId().equals(start.getSourceId()))) {
+        parts.add(start);
+      }
     }
     snapshots.forEach(snapshot -> parts.addAll(snapshot.getSourcesList()));
     Map<String, SourcePositions.Builder> sources = new LinkedHashMap<>();

@@ -39,6 +39,8 @@ public final class KafkaBillingEndpoints implements BillingEndpoints, AutoClosea
   private final Admin admin;
   private final KafkaProducer<byte[], byte[]> producer;
   private volatile @Nullable Exception sendFailure;
+  private String tableName = name;
+  private boolean isDeduplicated;
 
   public KafkaBillingEndpoints(
       String bootstrapServers, int partitionCount, String jdbcUrl, String username, String password)
@@ -48,10 +50,7 @@ public final class KafkaBillingEndpoints implements BillingEndpoints, AutoClosea
     this.jdbcUrl = jdbcUrl;
     this.username = username;
     connection = DriverManager.getConnection(jdbcUrl, username, password);
-    executeStatement(
-        "CREATE TABLE "
-            + name
-            + " (depot_id INT, billing_date DATE, scan_count BIGINT, billed_cents BIGINT, PRIMARY KEY (depot_id, billing_date))");
+    createTable();
     admin = Admin.create(Map.of("bootstrap.servers", bootstrapServers));
     admin
         .createTopics(List.of(new NewTopic(name, Optional.of(partitionCount), Optional.empty())))
@@ -66,6 +65,8 @@ public final class KafkaBillingEndpoints implements BillingEndpoints, AutoClosea
             Map.of(
                 "bootstrap.servers",
                 bootstrapServers,
+                "compression.type",
+                "lz4",
                 "batch.size",
                 512 << 10,
                 "linger.ms",
@@ -83,7 +84,7 @@ public final class KafkaBillingEndpoints implements BillingEndpoints, AutoClosea
   @Override
   public SubmitJobRequest createRequest(Duration checkpointInterval) {
     return GalvorJobs.createRequest(
-        "billing-kafka.sql",
+        isDeduplicated ? "billing-kafka-deduplicated.sql" : "billing-kafka.sql",
         Map.of(
             "kafka",
             bootstrapServers,
@@ -92,7 +93,7 @@ public final class KafkaBillingEndpoints implements BillingEndpoints, AutoClosea
             "url",
             jdbcUrl,
             "table",
-            name,
+            tableName,
             "username",
             username,
             "execution.checkpointing.interval",
@@ -135,7 +136,7 @@ public final class KafkaBillingEndpoints implements BillingEndpoints, AutoClosea
   public long readVisibleEventCount() throws SQLException {
     try (Statement statement = connection.createStatement();
         ResultSet rows =
-            statement.executeQuery("SELECT COALESCE(SUM(scan_count), 0) FROM " + name)) {
+            statement.executeQuery("SELECT COALESCE(SUM(scan_count), 0) FROM " + tableName)) {
       rows.next();
       return rows.getLong(1);
     }
@@ -147,7 +148,7 @@ public final class KafkaBillingEndpoints implements BillingEndpoints, AutoClosea
     try (Statement statement = connection.createStatement();
         ResultSet rows =
             statement.executeQuery(
-                "SELECT depot_id, billing_date, scan_count, billed_cents FROM " + name)) {
+                "SELECT depot_id, billing_date, scan_count, billed_cents FROM " + tableName)) {
       while (rows.next()) {
         totals.add(
             new DepotTotal(
@@ -158,6 +159,33 @@ public final class KafkaBillingEndpoints implements BillingEndpoints, AutoClosea
       }
     }
     return totals;
+  }
+
+  public String getTopic() {
+    return name;
+  }
+
+  @Override
+  public boolean isDeduplicated() {
+    return isDeduplicated;
+  }
+
+  public void setDeduplicated(boolean isDeduplicated) {
+    this.isDeduplicated = isDeduplicated;
+  }
+
+  /** Switches to a new, empty table, into which another job can read the same topic. */
+  public void replaceTable() throws SQLException {
+    executeStatement("DROP TABLE " + tableName);
+    tableName = name + "_" + Long.toHexString(new Random().nextLong());
+    createTable();
+  }
+
+  private void createTable() throws SQLException {
+    executeStatement(
+        "CREATE TABLE "
+            + tableName
+            + " (depot_id INT, billing_date DATE, scan_count BIGINT, billed_cents BIGINT, PRIMARY KEY (depot_id, billing_date))");
   }
 
   private void executeStatement(String sql) throws SQLException {
@@ -172,7 +200,7 @@ public final class KafkaBillingEndpoints implements BillingEndpoints, AutoClosea
         admin) {
       producer.close();
       admin.deleteTopics(List.of(name));
-      executeStatement("DROP TABLE " + name);
+      executeStatement("DROP TABLE " + tableName);
     }
   }
 }

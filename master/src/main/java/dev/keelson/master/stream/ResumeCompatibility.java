@@ -1,0 +1,50 @@
+package dev.keelson.master.stream;
+
+import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.SourcePositions;
+import dev.keelson.protocol.plan.Stage;
+import dev.keelson.protocol.plan.StreamPlan;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** Decides whether an edited script can continue from another job's checkpoint. */
+public final class ResumeCompatibility {
+  private ResumeCompatibility() {}
+
+  /** Returns why {@code plan} would give wrong results from {@code checkpoint}, if it would. */
+  public static Optional<String> findObstacle(StreamPlan plan, StreamCheckpoint checkpoint) {
+    if (checkpoint.getCheckpointId() == 0) {
+      return Optional.empty();
+    }
+    Set<String> oldSourceIds = listSourceIds(checkpoint.getSourcesList());
+    Set<String> newSourceIds = listSourceIds(plan.getSettings().getStartPositionsList());
+    if (!oldSourceIds.containsAll(newSourceIds) && !newSourceIds.containsAll(oldSourceIds)) {
+      return Optional.of(
+          "the script reads the tables %s, but the checkpoint has the positions of %s; keep the names"
+              .formatted(newSourceIds, oldSourceIds));
+    }
+    for (Stage stage : plan.getStagesList()) {
+      for (PlanNode node : stage.getFragment().getNodesList()) {
+        String id = node.getStream().getOperatorId();
+        if (!id.isEmpty()
+            && checkpoint.getOperatorsList().stream()
+                .noneMatch(state -> state.getOperatorId().startsWith(id + "/"))) {
+          return Optional.of(
+              "the checkpoint has no state for operator %s of %s, which is new or has other keys, functions or inputs"
+                  .formatted(id, stage.getName()));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static Set<String> listSourceIds(List<SourcePositions> sources) {
+    return sources.stream()
+        .map(SourcePositions::getSourceId)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+}
