@@ -7,6 +7,7 @@ import dev.keelson.protocol.control.MasterMessage;
 import dev.keelson.protocol.control.Registration;
 import dev.keelson.protocol.control.WorkerDescriptor;
 import dev.keelson.protocol.control.WorkerMessage;
+import dev.keelson.protocol.http.MetricsPage;
 import dev.keelson.protocol.transport.ConnectionKind;
 import dev.keelson.protocol.transport.NodeAddress;
 import dev.keelson.protocol.transport.Transport;
@@ -27,7 +28,9 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +45,7 @@ public final class WorkerNode implements AutoCloseable {
   private final StreamRuntime streamRuntime;
   private final BatchRuntime batchRuntime;
   private final WorkerDescriptor descriptor;
+  private @Nullable MonitoringServer monitoringServer;
 
   private WorkerNode(WorkerConfiguration configuration, Deque<AutoCloseable> resources)
       throws IOException {
@@ -90,6 +94,16 @@ public final class WorkerNode implements AutoCloseable {
                         ConnectionKind.STREAM,
                         streamRuntime.getConnectionAcceptor())));
     descriptor = createDescriptor(configuration, server.getPort());
+    if (configuration.httpBindAddress().isPresent()) {
+      monitoringServer =
+          addResource(
+              new MonitoringServer(
+                  configuration.httpBindAddress().get(),
+                  configuration.credentials().tlsFiles(),
+                  services.eventLoop(),
+                  session::isRegistered,
+                  this::addMetrics));
+    }
     session.startSession(new ControlHandler());
   }
 
@@ -115,6 +129,27 @@ public final class WorkerNode implements AutoCloseable {
   /** Returns whether a leader has accepted this worker's registration. */
   public boolean isRegistered() {
     return session.isRegistered();
+  }
+
+  /** Returns the port of the metrics and health checks, if this worker serves them. */
+  public Optional<Integer> getHttpPort() {
+    return Optional.ofNullable(monitoringServer).map(MonitoringServer::getPort);
+  }
+
+  private void addMetrics(MetricsPage page) {
+    page.addGauge(
+        "keelson_worker_registered",
+        "1 if a leader has this worker's state",
+        isRegistered() ? 1 : 0);
+    page.addGauge(
+        "keelson_worker_task_memory_bytes",
+        "Operator memory that is reserved",
+        services.memoryManager().getReservedBytes());
+    page.addGauge(
+        "keelson_worker_task_memory_limit_bytes",
+        "Operator memory of all slots",
+        services.memoryManager().getCapacityBytes());
+    batchRuntime.addMetrics(page);
   }
 
   private WorkerServices createServices(WorkerConfiguration configuration, long incarnation)

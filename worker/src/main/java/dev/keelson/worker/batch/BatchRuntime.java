@@ -11,6 +11,7 @@ import dev.keelson.protocol.control.OutputSources;
 import dev.keelson.protocol.control.SliceHint;
 import dev.keelson.protocol.control.StageDefinition;
 import dev.keelson.protocol.control.StageKey;
+import dev.keelson.protocol.http.MetricsPage;
 import dev.keelson.protocol.plan.Failure;
 import dev.keelson.protocol.transport.ConnectionAcceptor;
 import dev.keelson.worker.runtime.EventLoop;
@@ -97,6 +98,36 @@ public final class BatchRuntime implements AutoCloseable {
   /** Returns the complete state, for a registration. */
   public BatchReport createState() {
     return reporter.createState(attempts.values(), outputs.listResults());
+  }
+
+  public void addMetrics(MetricsPage page) {
+    page.addGauge("keelson_worker_attempts", "Unfinished batch attempts", attempts.size());
+    page.addGauge(
+        "keelson_worker_running_tasks",
+        "Batch tasks that hold a slot",
+        slots.getRunningTaskCount());
+    page.addGauge(
+        "keelson_worker_blocked_attempts",
+        "Attempts whose input no reachable worker has",
+        attempts.values().stream()
+            .filter(attempt -> attempt.findInput(ExchangeInput.State.BLOCKED) != null)
+            .count());
+    page.addGauge(
+        "keelson_worker_abandoned_threads",
+        "Task threads that ignore their termination",
+        threads.getAbandonedCount());
+    page.addGauge(
+        "keelson_shuffle_stored_bytes", "Task outputs on the local disk", outputs.getStoredBytes());
+    page.addCounter(
+        "keelson_shuffle_fetched_bytes_total",
+        "Bytes received from other workers",
+        Map.of(),
+        fetcher.getFetchedBytes());
+    page.addCounter(
+        "keelson_shuffle_served_bytes_total",
+        "Bytes sent to other workers",
+        Map.of(),
+        server.getServedBytes());
   }
 
   public void handleCommand(BatchCommand command) {

@@ -36,19 +36,19 @@ final class TaskThreads implements AutoCloseable {
   private final EventLoop eventLoop;
   private final Set<Run> runs = new LinkedHashSet<>();
   private final AtomicInteger threadCount = new AtomicInteger();
-  private final AtomicInteger abandonedCount = new AtomicInteger();
   private final ExecutorService executor =
       Executors.newCachedThreadPool(
           body -> new TaskThread(body, "worker-task-" + threadCount.incrementAndGet()));
+  private int abandonedCount;
 
   TaskThreads(EventLoop eventLoop) {
     this.eventLoop = eventLoop;
     eventLoop.scheduleRepeatedly(TICK_INTERVAL, () -> List.copyOf(runs).forEach(Run::handleTick));
   }
 
-  /** Returns the number of abandoned threads that are still running. Any thread may call it. */
+  /** Returns the number of abandoned threads that are still running. */
   int getAbandonedCount() {
-    return abandonedCount.get();
+    return abandonedCount;
   }
 
   /**
@@ -147,7 +147,7 @@ final class TaskThreads implements AutoCloseable {
 
     private void finishRun(AttemptOutcome outcome) {
       if (!runs.remove(this)) {
-        abandonedCount.decrementAndGet();
+        abandonedCount--;
         lateListener.accept(outcome);
       } else if (timeoutFailure != null && outcome instanceof AttemptOutcome.Failed) {
         listener.accept(new AttemptOutcome.Failed(timeoutFailure, false));
@@ -165,7 +165,7 @@ final class TaskThreads implements AutoCloseable {
         logger.error(
             "Abandoning a task thread that ignores its termination{}", body.describePosition());
         runs.remove(this);
-        abandonedCount.incrementAndGet();
+        abandonedCount++;
         Failure failure =
             timeoutFailure != null
                 ? timeoutFailure

@@ -26,10 +26,10 @@ public final class ShuffleFetcher {
   private final PeerPool peers;
   private final long memoryBudgetBytes;
   private final AtomicLong availableMemoryBytes;
-  private final AtomicLong fetchedBytes = new AtomicLong();
   private final Map<StageKey, List<String>> sourcesByStage = new HashMap<>();
   private final Set<ExchangeInput> incompleteInputs = new LinkedHashSet<>();
   private long inputCount;
+  private long fetchedBytes;
 
   /** Creates a fetcher that runs {@code stateListener} whenever an input's status may differ. */
   public ShuffleFetcher(
@@ -55,9 +55,9 @@ public final class ShuffleFetcher {
     return memoryBudgetBytes;
   }
 
-  /** Returns the bytes received from other workers. Any thread may call it. */
+  /** Returns the bytes received from other workers. */
   public long getFetchedBytes() {
-    return fetchedBytes.get();
+    return fetchedBytes;
   }
 
   /**
@@ -216,7 +216,7 @@ public final class ShuffleFetcher {
         return;
       }
       if (answer != null) {
-        fetchedBytes.addAndGet(answer.getByteCount());
+        fetchedBytes += answer.getByteCount();
         addAnswer(input, answer);
       }
       if (input.pendingReads.isEmpty()) {

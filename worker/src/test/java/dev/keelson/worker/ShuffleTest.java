@@ -1,0 +1,255 @@
+package dev.keelson.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.protocol.control.Assignment;
+import dev.keelson.protocol.control.AttemptId;
+import dev.keelson.protocol.control.AttemptResult;
+import dev.keelson.protocol.control.AttemptStatus;
+import dev.keelson.protocol.control.BatchCommand;
+import dev.keelson.protocol.control.StageDefinition;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The shuffle between real workers, with a test in the role of the scheduler. */
+class ShuffleTest {
+  private static final TestStages SMALL_JOB = new TestStages(2, 1000, 4, false);
+
+  @TempDir private Path directory;
+
+  enum Damage {
+    FLIPPED_BIT,
+    TRUNCATION,
+    DELETION;
+
+    void applyDamage(Path file) throws IOException {
+      byte[] content = Files.readAllBytes(file);
+      switch (this) {
+        case FLIPPED_BIT -> {
+          content[content.length / 2] ^= 1;
+          Files.write(file, content);
+        }
+        case TRUNCATION -> Files.write(file, Arrays.copyOf(content, content.length / 2));
+        case DELETION -> Files.delete(file);
+      }
+    }
+  }
+
+  // The last case exceeds the memory for fetched input and for the writer.
+  @ParameterizedTest
+  @CsvSource({"0, 3, 3", "5, 2000, 200", "50000, 2000, 40", "30000, 1, 1", "1500000, 7, 2"})
+  void deliversEveryRowOnce(int rowsPerMap, int partitionCount, int reducerCount) throws Exception {
+    TestStages job = new TestStages(6, rowsPerMap, partitionCount, false);
+    try (TestWorkers workers = new TestWorkers(directory, 3)) {
+      for (int map = 0; map < job.mapCount(); map++) {
+        workers.runMap(map % 3, job, map);
+      }
+      List<AttemptId> reducers = new ArrayList<>();
+      for (int task = 0; task < reducerCount; task++) {
+        workers.sendSources(task % 3, 0, 1, 2);
+        int start = task * partitionCount / reducerCount;
+        int end = (task + 1) * partitionCount / reducerCount;
+        reducers.add(
+            workers.assignTask(
+                task % 3, job.createReduceStage(), task, job.createReduceTask(start, end)));
+      }
+
+      assertHasAllRows(workers, reducers, job);
+      assertThat(workers.leader.getReports().getStatusesList()).isEmpty();
+      assertThat(workers.listFiles("worker-0/temporary")).isEmpty();
+    }
+  }
+
+  @Test
+  void takesEachMapFromOneAttempt() throws Exception {
+    TestStages job = new TestStages(3, 1000, 4, false);
+    try (TestWorkers workers = new TestWorkers(directory, 3)) {
+      workers.runMap(0, job, 0);
+      workers.runMap(0, job, 1);
+      workers.runMap(1, job, 1);
+      workers.runMap(1, job, 1);
+      workers.runMap(1, job, 2);
+      workers.sendSources(2, 0, 1);
+
+      assertHasAllRows(workers, List.of(workers.assignReducer(2, job)), job);
+    }
+  }
+
+  @Test
+  void waitsWithoutSlotForLostMapAndKeepsFetchedOnes() throws Exception {
+    try (TestWorkers workers = new TestWorkers(directory, 3)) {
+      workers.runMap(0, SMALL_JOB, 0);
+      workers.runMap(1, SMALL_JOB, 1);
+      workers.stopWorker(1);
+      workers.sendSources(2, 0, 1);
+      AttemptId reducer = workers.assignReducer(2, SMALL_JOB);
+
+      AttemptStatus status = workers.leader.waitUntilBlocked(reducer);
+      assertThat(status.getMissingMapIndexesList()).containsExactly(1);
+      assertThat(status.getUnreachableWorkerIndexesList()).containsExactly(1);
+
+      workers.stopWorker(0);
+      workers.runMap(2, SMALL_JOB, 1);
+      workers.sendSources(2, 2);
+      assertHasAllRows(workers, List.of(reducer), SMALL_JOB);
+    }
+  }
+
+  // Small outputs are copied into a frame, and large ones are sent as file regions.
+  @ParameterizedTest
+  @CsvSource({
+    "FLIPPED_BIT, 1000, 0", "TRUNCATION, 1000, 0", "DELETION, 1000, 0",
+    "FLIPPED_BIT, 1000, 1", "TRUNCATION, 1000, 1", "DELETION, 1000, 1",
+    "FLIPPED_BIT, 200000, 1", "TRUNCATION, 200000, 1", "DELETION, 200000, 1"
+  })
+  void reportsDamagedOutputAsLost(Damage damage, int rowsPerMap, int readerIndex) throws Exception {
+    TestStages job = new TestStages(2, rowsPerMap, 4, false);
+    try (TestWorkers workers = new TestWorkers(directory, 2)) {
+      AttemptId damagedMap = workers.runMap(0, job, 0);
+      workers.runMap(0, job, 1);
+      damage.applyDamage(workers.listFiles("worker-0/shuffle").getFirst());
+      workers.sendSources(readerIndex, 0);
+      AttemptId reducer = workers.assignReducer(readerIndex, job);
+
+      workers.leader.waitUntilLost(damagedMap);
+      workers.runMap(0, job, 0);
+
+      assertHasAllRows(workers, List.of(reducer), job);
+      assertThat(workers.leader.getReports().getLostOutputsList()).containsExactly(damagedMap);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FLIPPED_BIT", "TRUNCATION"})
+  void registersOnlyIntactOutputsAfterRestart(Damage damage) throws Exception {
+    try (TestWorkers workers = new TestWorkers(directory, 2)) {
+      workers.runMap(0, SMALL_JOB, 0);
+      AttemptResult intactResult = workers.leader.waitForResult(workers.runMap(0, SMALL_JOB, 1));
+      damage.applyDamage(workers.listFiles("worker-0/shuffle").getFirst());
+
+      assertThat(workers.restartWorker(0).getBatchState().getResultsList())
+          .containsExactly(intactResult);
+
+      workers.runMap(1, SMALL_JOB, 0);
+      workers.sendSources(1, 0, 1);
+      assertHasAllRows(workers, List.of(workers.assignReducer(1, SMALL_JOB)), SMALL_JOB);
+    }
+  }
+
+  @Test
+  void servesNondeterministicOutputOnlyAfterApproval() throws Exception {
+    TestStages job = new TestStages(1, 1000, 4, false);
+    StageDefinition stage = job.createMapStage().toBuilder().setIsNondeterministic(true).build();
+    try (TestWorkers workers = new TestWorkers(directory, 2)) {
+      AttemptResult original =
+          workers.leader.waitForResult(workers.assignTask(0, stage, 0, job.createMapTask(0)));
+      AttemptResult equal =
+          workers.leader.waitForResult(workers.assignTask(1, stage, 0, job.createMapTask(0)));
+      AttemptResult different =
+          workers.leader.waitForResult(workers.assignTask(1, stage, 0, job.createMapTask(1)));
+      assertThat(original.getDigest())
+          .isEqualTo(equal.getDigest())
+          .isNotEqualTo(different.getDigest());
+
+      workers.sendSources(1, 0, 1);
+      AttemptId reducer = workers.assignReducer(1, job);
+      workers.leader.waitUntilBlocked(reducer);
+      workers.sendCommand(0, BatchCommand.newBuilder().addApprovals(original.getAttempt()));
+
+      assertHasAllRows(workers, List.of(reducer), job);
+    }
+  }
+
+  @Test
+  void readsReplicasAndDownloadedCheckpoints() throws Exception {
+    try (TestWorkers workers = new TestWorkers(directory, 3)) {
+      AttemptResult original = workers.leader.waitForResult(workers.runMap(0, SMALL_JOB, 0));
+      workers.runMap(0, SMALL_JOB, 1);
+      AttemptResult replica =
+          workers.leader.waitForResult(workers.assignCopy(1, Assignment.Kind.REPLICATE, 0, 0));
+      workers.leader.waitForResult(workers.assignCopy(0, Assignment.Kind.UPLOAD, 1));
+      workers.stopWorker(0);
+      workers.leader.waitForResult(workers.assignCopy(1, Assignment.Kind.DOWNLOAD, 1));
+
+      assertThat(replica.getExchangesList()).isEqualTo(original.getExchangesList());
+      assertThat(workers.restartWorker(1).getBatchState().getResultsList()).contains(replica);
+      workers.sendSources(2, 1);
+      assertHasAllRows(workers, List.of(workers.assignReducer(2, SMALL_JOB)), SMALL_JOB);
+    }
+  }
+
+  @Test
+  void failsCopiesOfMissingOrCorruptOutputs() throws Exception {
+    try (TestWorkers workers = new TestWorkers(directory, 2)) {
+      workers.runMap(0, SMALL_JOB, 0);
+      workers.leader.waitForResult(workers.assignCopy(0, Assignment.Kind.UPLOAD, 0));
+      Damage.FLIPPED_BIT.applyDamage(workers.listFiles("storage").getFirst());
+
+      List<AttemptId> copies =
+          List.of(
+              workers.assignCopy(1, Assignment.Kind.DOWNLOAD, 0),
+              workers.assignCopy(1, Assignment.Kind.DOWNLOAD, 1),
+              workers.assignCopy(1, Assignment.Kind.REPLICATE, 1, 0));
+
+      assertThat(copies)
+          .map(id -> workers.leader.waitForFailure(id).getFailure().getCode())
+          .containsExactly("CORRUPT_DATA", "PATH_NOT_FOUND", "SERVICE_UNAVAILABLE");
+      assertThat(workers.listFiles("worker-1/shuffle")).isEmpty();
+    }
+  }
+
+  @Test
+  void relaysBroadcastFromPeerToPeer() throws Exception {
+    int workerCount = 30;
+    TestStages job = new TestStages(2, 20_000, 1, true);
+    try (TestWorkers workers = new TestWorkers(directory, workerCount)) {
+      workers.runMap(0, job, 0);
+      workers.runMap(0, job, 1);
+      long broadcastBytes = workers.getMetric(0, "keelson_shuffle_stored_bytes");
+      List<AttemptId> reducers = new ArrayList<>();
+      for (int task = 0; task < 2 * workerCount; task++) {
+        workers.sendSources(task / 2, 0);
+        reducers.add(workers.assignReducer(task / 2, job));
+      }
+
+      reducers.forEach(reducer -> assertHasAllRows(workers, List.of(reducer), job));
+      assertThat(workers.getMetric(0, "keelson_shuffle_served_bytes_total"))
+          .isLessThan(broadcastBytes * workerCount / 2);
+      assertThat(workers.getMetric(1, "keelson_shuffle_fetched_bytes_total"))
+          .isLessThanOrEqualTo(broadcastBytes);
+    }
+  }
+
+  @Test
+  void fetchesBroadcastFromSourcesWhenRelaysAreDown() throws Exception {
+    TestStages job = new TestStages(1, 1000, 1, true);
+    try (TestWorkers workers = new TestWorkers(directory, 26)) {
+      workers.runMap(0, job, 0);
+      for (int index = 3; index < 26; index++) {
+        workers.stopWorker(index);
+      }
+
+      for (int index = 1; index < 3; index++) {
+        workers.sendSources(index, 0);
+        assertHasAllRows(workers, List.of(workers.assignReducer(index, job)), job);
+      }
+    }
+  }
+
+  private static void assertHasAllRows(
+      TestWorkers workers, List<AttemptId> reducers, TestStages job) {
+    long[] expectedRows = LongStream.range(0, job.getRowCount()).toArray();
+    assertThat(Arrays.mismatch(workers.waitForRows(reducers), expectedRows))
+        .as("index of the first wrong row")
+        .isEqualTo(-1);
+  }
+}

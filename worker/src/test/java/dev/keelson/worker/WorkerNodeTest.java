@@ -1,0 +1,136 @@
+package dev.keelson.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.protocol.control.AttemptId;
+import dev.keelson.protocol.control.AttemptResult;
+import dev.keelson.protocol.control.AttemptStatus;
+import dev.keelson.protocol.control.BatchCommand;
+import dev.keelson.protocol.control.BatchReport;
+import dev.keelson.protocol.control.JobRetention;
+import dev.keelson.protocol.control.MasterMessage;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WorkerNodeTest {
+  private static final TestStages JOB = new TestStages(2, 1000, 4, false);
+
+  @TempDir private Path directory;
+
+  @Test
+  void registersWholeStateWithNewLeader() throws Exception {
+    try (TestWorkers workers = new TestWorkers(directory, 1)) {
+      AttemptId map = workers.runMap(0, JOB, 0);
+      AttemptId reducer = workers.assignReducer(0, JOB);
+      workers.leader.waitUntilBlocked(reducer);
+
+      workers.leader.changeEpoch(0);
+      workers.follower.changeEpoch(2);
+
+      BatchReport state = workers.waitForRegistration(workers.follower, 0).getBatchState();
+      assertThat(state.getResultsList()).map(AttemptResult::getAttempt).containsExactly(map);
+      assertThat(state.getStatusesList()).map(AttemptStatus::getAttempt).containsExactly(reducer);
+    }
+  }
+
+  @Test
+  void ignoresDeposedLeaderAfterRestart() throws Exception {
+    try (TestWorkers workers = new TestWorkers(directory, 1)) {
+      workers.leader.changeEpoch(5);
+      workers.waitForRegistration(workers.leader, 0);
+      workers.stopWorker(0);
+      workers.leader.changeEpoch(0);
+      workers.follower.changeEpoch(4);
+
+      workers.startWorker(0);
+      workers.follower.waitForHeartbeats(3);
+
+      assertThat(workers.follower.hasRegistrations()).isFalse();
+      assertThat(workers.sendHttpRequest(0, "/ready").statusCode()).isEqualTo(503);
+      assertThat(workers.sendHttpRequest(0, "/health").statusCode()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void refusesDirectoryThatIsInUse() throws Exception {
+    try (TestWorkers workers = new TestWorkers(directory, 1)) {
+      assertThatThrownBy(() -> workers.startWorker(0)).hasMessageContaining("in use");
+    }
+  }
+
+  @Test
+  void refusesDirectoryOfAnotherWorker() throws Exception {
+    try (TestWorkers workers = new TestWorkers(directory, 1)) {
+      workers.stopWorker(0);
+      Files.move(directory.resolve("worker-0"), directory.resolve("worker-1"));
+
+      assertThatThrownBy(() -> workers.startWorker(1))
+          .hasMessageContaining("worker-id 'worker-0'; expected 'worker-1'");
+    }
+  }
+
+  @Test
+  void reportsHistogramOfComputedRows() throws Exception {
+    try (TestWorkers workers = new TestWorkers(directory, 1)) {
+      workers.runMap(0, JOB, 0);
+
+      List<Long> rowCounts = workers.leader.getReports().getHistograms(0).getRowCountsList();
+
+      assertThat(rowCounts).hasSize(JOB.partitionCount());
+      assertThat(rowCounts.stream().mapToLong(Long::longValue).sum()).isEqualTo(JOB.rowsPerMap());
+    }
+  }
+
+  @Test
+  void freesSlotOfCancelledTask() throws Exception {
+    TestStages endlessJob = new TestStages(1, Integer.MAX_VALUE, 4, false);
+    try (TestWorkers workers = new TestWorkers(directory, 1)) {
+      AttemptId cancelled =
+          workers.assignTask(0, endlessJob.createMapStage(), 0, endlessJob.createMapTask(0));
+      workers.sendCommand(0, BatchCommand.newBuilder().addCancellations(cancelled));
+
+      AttemptId next = workers.runMap(0, JOB, 0);
+
+      BatchReport reports = workers.leader.getReports();
+      assertThat(reports.getResultsList()).map(AttemptResult::getAttempt).containsExactly(next);
+      assertThat(reports.getFailuresList()).isEmpty();
+      assertThat(workers.getMetric(0, "keelson_worker_task_memory_bytes")).isZero();
+      assertThat(workers.listFiles("worker-0/shuffle")).hasSize(1);
+    }
+  }
+
+  @Test
+  void deletesDataOfEndedJob() throws Exception {
+    try (TestWorkers workers = new TestWorkers(directory, 1)) {
+      workers.runMap(0, JOB, 0);
+      workers.sendMessage(
+          0,
+          MasterMessage.newBuilder()
+              .setJobRetention(JobRetention.newBuilder().addEndedJobIds(TestStages.JOB_ID)));
+
+      AttemptStatus status = workers.leader.waitUntilBlocked(workers.assignReducer(0, JOB));
+      workers.stopWorker(0);
+
+      assertThat(status.getMissingMapIndexesList()).containsExactly(0, 1);
+      assertThat(workers.listFiles("worker-0/shuffle")).isEmpty();
+    }
+  }
+
+  @Test
+  void failsTaskWhenDiskIsUnwritable() throws Exception {
+    try (TestWorkers workers = new TestWorkers(directory, 1)) {
+      Path shuffleDirectory = directory.resolve("worker-0/shuffle");
+      Files.delete(shuffleDirectory);
+      Files.createFile(shuffleDirectory);
+
+      AttemptId map = workers.assignTask(0, JOB.createMapStage(), 0, JOB.createMapTask(0));
+
+      assertThat(workers.leader.waitForFailure(map).getFailure().getCode())
+          .isEqualTo("LOCAL_DISK_FAILURE");
+    }
+  }
+}
