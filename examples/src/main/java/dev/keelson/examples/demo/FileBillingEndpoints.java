@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
  * A billing stream from a directory of JSON Lines files to a Delta table, which Keelson itself
  * reads back.
  */
-public final class FileBillingEndpoints implements BillingEndpoints {
+public class FileBillingEndpoints implements BillingEndpoints {
   private static final String TOTALS_TABLE =
       "CREATE TABLE totals WITH ('connector' = 'delta', 'path' = '${totals}');";
 

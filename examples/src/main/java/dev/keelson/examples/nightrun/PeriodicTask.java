@@ -7,8 +7,8 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Runs an action at a fixed rate on its own thread, until it is closed or the action throws. */
-final class PeriodicTask implements AutoCloseable {
-  interface Action {
+public final class PeriodicTask implements AutoCloseable {
+  public interface Action {
     void run() throws Exception;
   }
 
@@ -16,14 +16,14 @@ final class PeriodicTask implements AutoCloseable {
   private volatile boolean isClosed;
   private volatile @Nullable Exception failure;
 
-  PeriodicTask(String name, Duration interval, Action action) {
+  public PeriodicTask(String name, Duration interval, Action action) {
     thread =
         Thread.ofPlatform().name(name).daemon().unstarted(() -> repeatAction(interval, action));
     thread.start();
   }
 
   /** Throws if the action has thrown. */
-  void checkFailure() {
+  public void checkFailure() {
     Exception cause = failure;
     if (cause != null) {
       throw CommandException.createFailure(

@@ -158,7 +158,7 @@ public final class JobSubmitter {
     StreamCheckpoint checkpoint =
         request.resumeJobId() == null
             ? StreamCheckpoint.getDefaultInstance()
-            : addResumedCommit(jobId, request.resumeJobId(), submission);
+            : addResumedCommit(jobId, request.resumeJobId(), plan, submission);
     ResumeCompatibility.findObstacle(plan.getStream(), checkpoint)
         .ifPresent(
             obstacle -> {
@@ -204,16 +204,17 @@ public final class JobSubmitter {
   }
 
   private StreamCheckpoint addResumedCommit(
-      String jobId, String resumedJobId, Submission.Builder submission) {
+      String jobId, String resumedJobId, JobPlan plan, Submission.Builder submission) {
     JobRecord resumed = getResumableJob(resumedJobId);
     if (!submission.getIsStream()) {
       throw new RequestRefusedException(
           Reason.INVALID_REQUEST,
           "The script is a batch job; only a stream job can resume another");
     }
-    if (!submission
-        .getTableIdentitiesList()
-        .equals(resumed.getSubmission().getTableIdentitiesList())) {
+    if (!ResumeCompatibility.hasSameSinks(
+        plan,
+        submission.getTableIdentitiesList(),
+        resumed.getSubmission().getTableIdentitiesList())) {
       throw new RequestRefusedException(
           Reason.INVALID_REQUEST,
           "The script writes %s; expected the sinks of job %s in the same order: %s"

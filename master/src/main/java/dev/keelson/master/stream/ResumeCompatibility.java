@@ -1,6 +1,7 @@
 package dev.keelson.master.stream;
 
 import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.SourcePositions;
 import dev.keelson.protocol.plan.Stage;
@@ -14,6 +15,18 @@ import java.util.stream.Collectors;
 /** Decides whether an edited script can continue from another job's checkpoint. */
 public final class ResumeCompatibility {
   private ResumeCompatibility() {}
+
+  /** Returns whether the sinks are the old ones, in order, and at most a new dead-letter table. */
+  public static boolean hasSameSinks(
+      JobPlan plan, List<String> tableIdentities, List<String> oldTableIdentities) {
+    boolean hasDeadLetterSink =
+        plan.getStream().getStagesList().stream()
+            .flatMap(stage -> stage.getFragment().getNodesList().stream())
+            .anyMatch(node -> node.getStream().hasDeadLetter());
+    return tableIdentities.equals(oldTableIdentities)
+        || (hasDeadLetterSink
+            && tableIdentities.subList(0, tableIdentities.size() - 1).equals(oldTableIdentities));
+  }
 
   /** Returns why {@code plan} would give wrong results from {@code checkpoint}, if it would. */
   public static Optional<String> findObstacle(StreamPlan plan, StreamCheckpoint checkpoint) {

@@ -19,11 +19,6 @@ public final class JobOptions {
   public static final String STATE_RETENTION = "stream.state.retention";
   public static final String DEAD_LETTER_TABLE = "stream.dead-letter-table";
 
-  /** Table options that a WATERMARK clause sets. */
-  public static final String WATERMARK_COLUMN = "watermark.column";
-
-  public static final String WATERMARK_DELAY_MICROS = "watermark.delay-micros";
-
   private record Rule(String expectation, Predicate<String> isValid) {}
 
   private static final Rule POSITIVE_DURATION =

@@ -45,8 +45,7 @@ final class TableParser {
     if (cursor.accept("PARTITIONED", "BY")) {
       table.addAllPartitionColumns(resolveColumns(readColumnNames()));
     }
-    watermarkColumn.ifPresent(
-        column -> table.putOptions(JobOptions.WATERMARK_COLUMN, resolveColumn(column)));
+    watermarkColumn.ifPresent(column -> table.setWatermarkColumn(resolveColumn(column)));
     cursor.expect("WITH", "(");
     do {
       parseOption();
@@ -112,7 +111,7 @@ final class TableParser {
     }
     watermarkColumn = Optional.of(column);
     long delayMicros = cursor.accept("-") ? parseIntervalMicros() : 0;
-    table.putOptions(JobOptions.WATERMARK_DELAY_MICROS, Long.toString(delayMicros));
+    table.setWatermarkDelayMicros(delayMicros);
   }
 
   private long parseIntervalMicros() {

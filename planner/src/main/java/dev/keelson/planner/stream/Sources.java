@@ -4,7 +4,6 @@ import dev.keelson.api.connector.TableSource;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.Nodes;
-import dev.keelson.planner.script.JobOptions;
 import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ScanSplit;
@@ -98,11 +97,11 @@ final class Sources {
             if (keepsLateRecords) {
               columns.addAll(Nodes.listRange(0, table.getColumnsCount()));
             }
-            long delayMicros =
-                Long.parseLong(table.getOptionsOrDefault(JobOptions.WATERMARK_DELAY_MICROS, "0"));
+
             source
                 .setTimeColumn(columns.headSet(timeColumn).size())
-                .setHorizonDelayMicros(delayMicros + retentionMicros.getAsLong());
+                .setHorizonDelayMicros(
+                    table.getWatermarkDelayMicros() + retentionMicros.getAsLong());
           }
           StreamNode.Builder operator =
               StreamNode.newBuilder().setSource(source.addAllColumns(columns));
@@ -136,7 +135,7 @@ final class Sources {
     return table.getColumnsList().stream()
         .map(FieldDescriptor::getName)
         .toList()
-        .indexOf(table.getOptionsOrDefault(JobOptions.WATERMARK_COLUMN, ""));
+        .indexOf(table.getWatermarkColumn());
   }
 
   private static TableDefinition getTable(LogicalNode scan) {
