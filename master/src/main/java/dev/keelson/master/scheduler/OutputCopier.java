@@ -4,6 +4,7 @@ import dev.keelson.protocol.control.Assignment;
 import dev.keelson.protocol.control.LineageCheckpoint;
 import dev.keelson.protocol.control.SchedulerDecision;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.Predicate;
 
 /** Copies outputs in the background: for lineage checkpoints, and off workers that drain. */
@@ -33,17 +34,16 @@ final class OutputCopier {
     if (mode == SchedulingOptions.CheckpointMode.OFF || workers.getSlotCount() == 0) {
       return;
     }
-    for (ScheduledStage stage : job.stages) {
-      if (!stage.mayBeNeeded) {
-        continue;
-      }
-      if (stage.checkpointState == ScheduledStage.CheckpointState.NONE
-          && stage.hasExchanges()
-          && stage.unavailableOutputs.isEmpty()
-          && isWorthCheckpointing(stage)) {
+    List<ScheduledStage> cut = findCut(job);
+    boolean isCutWorthwhile = isWorthCheckpointing(job, cut);
+    for (ScheduledStage stage : cut) {
+      // Losing a nondeterministic output may restart all its descendants.
+      if (isCutWorthwhile || stage.needsChosenOutputs()) {
         stage.checkpointState = ScheduledStage.CheckpointState.COPYING;
       }
-      if (stage.checkpointState != ScheduledStage.CheckpointState.COPYING) {
+    }
+    for (ScheduledStage stage : job.stages) {
+      if (!stage.mayBeNeeded || stage.checkpointState != ScheduledStage.CheckpointState.COPYING) {
         continue;
       }
       if (mode == SchedulingOptions.CheckpointMode.STORAGE) {
@@ -74,28 +74,45 @@ final class OutputCopier {
     }
   }
 
-  private boolean isWorthCheckpointing(ScheduledStage stage) {
-    if (stage.needsChosenOutputs()) {
-      // Losing such an output may restart all its descendants.
-      return true;
-    }
-    double lineageSeconds = 0;
-    int[] depths = new int[stage.id + 1];
-    depths[stage.id] = 1;
-    int maxDepth = 0;
-    for (ScheduledStage ancestor : stage.job.stages.subList(0, stage.id + 1).reversed()) {
-      int depth = depths[ancestor.id];
-      if (depth > 0 && ancestor.checkpointState == ScheduledStage.CheckpointState.NONE) {
-        lineageSeconds += ancestor.statistics.getFirstRunSeconds();
-        maxDepth = Math.max(maxDepth, depth);
-        ancestor.producerIds.forEach(id -> depths[id] = Math.max(depths[id], depth + 1));
+  /**
+   * Returns the complete stages without a checkpoint that the rest of the job reads. Once all of
+   * them have one, no earlier stage is needed.
+   */
+  private static List<ScheduledStage> findCut(ScheduledJob job) {
+    BitSet readStageIds = new BitSet();
+    for (ScheduledStage stage : job.stages) {
+      if (stage.outstandingTaskCount > 0) {
+        stage.producerIds.forEach(readStageIds::set);
       }
     }
-    double copySeconds =
-        stage.statistics.getByteCount() / COPY_BYTES_PER_SECOND
-            + stage.tasks.length * COPY_SECONDS_PER_TASK;
+    return job.stages.stream()
+        .filter(stage -> job.isRetained(stage) || readStageIds.get(stage.id))
+        .filter(stage -> stage.checkpointState == ScheduledStage.CheckpointState.NONE)
+        .filter(stage -> stage.hasExchanges() && stage.unavailableOutputs.isEmpty())
+        .toList();
+  }
+
+  private boolean isWorthCheckpointing(ScheduledJob job, List<ScheduledStage> cut) {
+    double copySeconds = 0;
+    int[] depths = new int[job.stages.size()];
+    for (ScheduledStage stage : cut) {
+      depths[stage.id] = 1;
+      copySeconds +=
+          stage.statistics.getByteCount() / COPY_BYTES_PER_SECOND
+              + stage.tasks.length * COPY_SECONDS_PER_TASK;
+    }
+    double lineageSeconds = 0;
+    int maxDepth = 0;
+    for (ScheduledStage stage : job.stages.reversed()) {
+      int depth = depths[stage.id];
+      if (depth > 0 && stage.checkpointState == ScheduledStage.CheckpointState.NONE) {
+        lineageSeconds += stage.statistics.getFirstRunSeconds();
+        maxDepth = Math.max(maxDepth, depth);
+        stage.producerIds.forEach(id -> depths[id] = Math.max(depths[id], depth + 1));
+      }
+    }
     double wallSeconds = lineageSeconds / workers.getSlotCount() + maxDepth * STAGE_LATENCY_SECONDS;
-    double minSeconds = stage.job.options.minRecomputationSeconds();
+    double minSeconds = job.options.minRecomputationSeconds();
     return minSeconds == 0
         || (wallSeconds >= minSeconds && copySeconds <= MAX_COST_SHARE * lineageSeconds);
   }
