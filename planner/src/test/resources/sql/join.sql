@@ -34,3 +34,11 @@ WITH totals AS (SELECT customer_id, quantity, SUM(price) AS total FROM orders GR
 SELECT a.total, b.total FROM totals a JOIN totals b ON a.quantity = b.customer_id AND a.customer_id = b.quantity;
 SELECT c.id, t.n FROM customers c, LATERAL (SELECT COUNT(*) AS n FROM orders o WHERE o.customer_id = c.id) t;
 SELECT c.id, t.id FROM customers c LEFT JOIN LATERAL (SELECT id FROM orders o WHERE o.customer_id = c.id ORDER BY price, id LIMIT 2) t ON TRUE;
+SELECT a.is_urgent, COUNT(*), SUM(b.id) FROM orders a JOIN orders b ON a.is_urgent = b.is_urgent GROUP BY 1;
+SELECT o.id, r.name FROM orders o LEFT JOIN regions r ON o.quantity / 3 = r.id;
+WITH enriched AS (
+  SELECT o.id, o.price * 2 AS doubled, o.status, o.price - t.mean AS excess
+  FROM orders o LEFT JOIN (SELECT status, MIN(price) AS mean FROM orders GROUP BY 1) t ON o.status = t.status AND o.id > t.mean)
+SELECT e.id, e.excess, s.total FROM enriched e JOIN (SELECT status, SUM(doubled) AS total FROM enriched WHERE id > 5 GROUP BY 1) s ON e.status = s.status;
+SELECT o.id, r.name FROM orders o, customers c, regions r
+WHERE o.customer_id = c.id AND c.region_id = r.id AND o.id IN (SELECT id * 3 FROM customers);

@@ -18,3 +18,8 @@ WITH latest AS (SELECT * FROM orders QUALIFY ROW_NUMBER() OVER (PARTITION BY cus
 SELECT id, status, price FROM latest WHERE is_urgent UNION ALL SELECT id, NULL, price FROM latest WHERE quantity > 1;
 SELECT customer_id, status, n, SUM(n) OVER (PARTITION BY customer_id, status) FROM (SELECT customer_id, quantity, status, COUNT(*) AS n FROM orders GROUP BY 1, 2, 3) t;
 SELECT id, ROW_NUMBER() OVER (ORDER BY id) FROM no_rows;
+SELECT id, ROW_NUMBER() OVER (ORDER BY price DESC, id) FROM orders;
+SELECT id, RANK() OVER (ORDER BY quantity) FROM orders;
+SELECT id, RANK() OVER (PARTITION BY is_urgent ORDER BY quantity DESC) FROM orders;
+SELECT is_urgent, SUM(n), COUNT(*) FROM (SELECT is_urgent, ROW_NUMBER() OVER (PARTITION BY is_urgent ORDER BY quantity) AS n FROM orders) t GROUP BY 1;
+SELECT id, status, order_time FROM (SELECT *, LAG(id) OVER (PARTITION BY customer_id ORDER BY id) AS previous FROM orders) t WHERE quantity = 2 AND previous > 9;

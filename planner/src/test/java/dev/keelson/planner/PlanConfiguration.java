@@ -1,39 +1,38 @@
 package dev.keelson.planner;
+import com.google.common.collect.ImmutableMap;
 
 import java.util.List;
 import java.util.Map;
 
 /** Settings under which the same query gets different stages. */
 enum PlanConfiguration {
-  ADAPTIVE(0, Integer.MAX_VALUE, 256 << 20),
-  BROADCAST_JOINS(3, Integer.MAX_VALUE, 256 << 20),
-  SHUFFLE_JOINS(4, 0, 256 << 20),
-  LOW_MEMORY(0, 20, 1 << 20);
+  ADAPTIVE(Map.of(), 256 << 20),
+  BROADCAST_JOINS(Map.of("batch.shuffle.partitions", "3"), 256 << 20),
+  SHUFFLE_JOINS(
+      Map.of("batch.shuffle.partitions", "4", "batch.join.broadcast.max-rows", "0"), 256 << 20),
+  SKEW_SPLITS(
+      Map.of(
+          "batch.shuffle.partitions", "7",
+          "batch.join.broadcast.max-rows", "5",
+          "batch.skew.min-rows", "1"),
+      256 << 20),
+  LOW_MEMORY(Map.of("batch.join.broadcast.max-rows", "20"), 1 << 20);
 
   static final List<PlanConfiguration> ALL = List.of(values());
 
-  private final int partitionCount;
-  private final int maxBroadcastRowCount;
+  private final ImmutableMap<String, String> options;
   private final long taskMemoryBytes;
 
-  PlanConfiguration(int partitionCount, int maxBroadcastRowCount, long taskMemoryBytes) {
-    this.partitionCount = partitionCount;
-    this.maxBroadcastRowCount = maxBroadcastRowCount;
+  PlanConfiguration(Map<String, String> options, long taskMemoryBytes) {
+    this.options = ImmutableMap.copyOf(options);
     this.taskMemoryBytes = taskMemoryBytes;
   }
 
   Map<String, String> getOptions() {
-    String maxRows = String.valueOf(maxBroadcastRowCount);
-    return partitionCount == 0
-        ? Map.of("batch.join.broadcast.max-rows", maxRows)
-        : Map.of(
-            "batch.join.broadcast.max-rows",
-            maxRows,
-            "batch.shuffle.partitions",
-            String.valueOf(partitionCount));
+    return options;
   }
 
   ClusterShape getCluster() {
-    return new ClusterShape(2, 4, taskMemoryBytes);
+    return new ClusterShape(4, 8, taskMemoryBytes);
   }
 }

@@ -191,7 +191,10 @@ public final class JobCompiler {
   private Map<LogicalNode, List<PinnedSplit>> optimizePlan(LogicalPlan plan) {
     Optimizer.simplifyPlan(plan);
     Map<LogicalNode, List<PinnedSplit>> splits = SplitListing.listSplits(plan, scanSources);
-    Optimizer.finishPlan(plan);
+    boolean isBounded =
+        plan.listNodes().stream().allMatch(node -> !node.getOperator().hasScan() || splits.containsKey(node));
+    Optimizer.finishPlan(
+        plan, isBounded ? Optional.of(new SplitStatistics(splits, scanSources)) : Optional.empty());
     return splits;
   }
 
@@ -212,10 +215,7 @@ public final class JobCompiler {
         new RemainingPlan(
             plan,
             splits,
-            Integer.parseInt(settings.getOptionsOrDefault(JobOptions.SHUFFLE_PARTITIONS, "0")),
-            Long.parseLong(
-                settings.getOptionsOrDefault(
-                    JobOptions.BROADCAST_MAX_ROWS, String.valueOf(Integer.MAX_VALUE))));
+            JobOptions.getStageOptions(settings.getOptionsMap()));
     return job.addAllSinks(outputs.getSinks()).setBatchPlannerState(state.encodeState()).build();
   }
 

@@ -61,6 +61,10 @@ public final class Expressions {
         .build();
   }
 
+  public static Expression compareWithInteger(String functionName, Expression operand, long value) {
+    return createCall(functionName, BOOLEAN, operand, createLiteral(value, operand.getType()));
+  }
+
   /** Returns {@code value} as {@code type}, without a cast if it needs none. */
   public static Expression createCast(Expression value, TypeDescriptor type) {
     if (value.getType().equals(type)) {

@@ -33,6 +33,23 @@ public final class Joins {
     return LogicalNode.create(PlanNode.newBuilder().setJoin(join), types, probe, build);
   }
 
+  /** Returns the join {@code node} on a probe input with appended columns, emitting all columns. */
+  public static LogicalNode widenProbe(LogicalNode node, LogicalNode probe) {
+    int oldCount = node.getInput(0).getColumnCount();
+    int addedCount = probe.getColumnCount() - oldCount;
+    LogicalNode build = node.getInput(1);
+    JoinNode.Builder join =
+        node.getOperator().getJoin().toBuilder()
+            .clearOutputColumns()
+            .addAllOutputColumns(Nodes.listRange(0, probe.getColumnCount() + build.getColumnCount()));
+    if (join.hasResidualCondition()) {
+      join.setResidualCondition(
+          Expressions.remapColumns(
+              join.getResidualCondition(), column -> column < oldCount ? column : column + addedCount));
+    }
+    return createJoin(join, probe, build).setName(node.getName());
+  }
+
   /** Returns references to the columns of both inputs, as the join's condition sees them. */
   public static List<Expression> listInputColumns(LogicalNode probe, LogicalNode build) {
     List<Expression> columns = probe.getColumns();

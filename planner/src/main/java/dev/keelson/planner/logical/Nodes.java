@@ -1,4 +1,7 @@
 package dev.keelson.planner.logical;
+import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
+import dev.keelson.protocol.plan.SortKey;
 
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.AggregateNode;
@@ -86,6 +89,21 @@ public final class Nodes {
     window.getCallsList().forEach(call -> types.add(call.getFunction().getResultType()));
     return LogicalNode.create(PlanNode.newBuilder().setWindow(window), types, input)
         .setName(input.getName());
+  }
+
+  /** Makes the projection {@code node} read {@code input}, whose columns {@code mapping} finds. */
+  public static void redirectProject(LogicalNode node, LogicalNode input, IntUnaryOperator mapping) {
+    ProjectNode project = node.getOperator().getProject();
+    UnaryOperator<Expression> remap = expression -> Expressions.remapColumns(expression, mapping);
+    node.replaceWith(
+        input.addProject(
+            listConjuncts(project).stream().map(remap).toList(),
+            project.getProjectionsList().stream().map(remap).toList()));
+  }
+
+  /** Returns an ascending key with NULLs last. */
+  public static SortKey createSortKey(int columnIndex) {
+    return SortKey.newBuilder().setColumnIndex(columnIndex).build();
   }
 
   /** Returns whether {@code node} only drops, repeats or reorders columns. */

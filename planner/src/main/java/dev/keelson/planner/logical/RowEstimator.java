@@ -40,6 +40,10 @@ public final class RowEstimator {
     return rowCount;
   }
 
+  public static boolean isSemiJoin(LogicalNode node) {
+    return node.getOperator().getJoin().getType() == JoinNode.Type.SEMI;
+  }
+
   /** Returns the size of one row of {@code node} in memory. */
   public static int estimateRowBytes(LogicalNode node) {
     int byteCount = 0;
@@ -104,7 +108,7 @@ public final class RowEstimator {
   /** Assumes that the smaller input is unique on the keys. */
   private static double estimateJoinRows(JoinNode join, double probeRows, double buildRows) {
     if (!Joins.canSwapInputs(join.getType())) {
-      return probeRows;
+      return join.getType() == JoinNode.Type.SEMI ? probeRows * DEFAULT_SELECTIVITY : probeRows;
     }
     return join.getProbeKeyColumnsCount() == 0
         ? Math.max(1, probeRows) * Math.max(1, buildRows)

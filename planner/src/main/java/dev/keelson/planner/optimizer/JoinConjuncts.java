@@ -13,8 +13,6 @@ import java.util.Set;
 
 /** Divides a join's condition and the filter on its output among its inputs and itself. */
 final class JoinConjuncts {
-  private static final Set<String> COMPARISONS =
-      Set.of("equal", "not_equal", "less", "less_or_equal", "greater", "greater_or_equal");
   private static final Set<String> NULL_PROPAGATING_FUNCTIONS =
       Set.of("add", "subtract", "multiply", "divide", "negate", "cast", "not", "like");
 
@@ -113,7 +111,7 @@ final class JoinConjuncts {
       return readsOnly(expression, inputIndex);
     }
     String name = expression.getCall().getFunctionName();
-    return (COMPARISONS.contains(name) || NULL_PROPAGATING_FUNCTIONS.contains(name))
+    return (Predicates.isComparison(expression) || NULL_PROPAGATING_FUNCTIONS.contains(name))
         && Expressions.getArguments(expression).stream()
             .anyMatch(argument -> propagatesNull(argument, inputIndex));
   }
@@ -139,7 +137,7 @@ final class JoinConjuncts {
       disjuncts.add(
           Expressions.combineConjuncts(
               Expressions.splitConjuncts(disjunct).stream()
-                  .filter(term -> readsOnly(term, inputIndex) && isSimpleComparison(term))
+                  .filter(term -> readsOnly(term, inputIndex) && Predicates.isInfallible(term))
                   .toList()));
     }
     if (!disjuncts.contains(Expressions.TRUE)) {
@@ -171,7 +169,7 @@ final class JoinConjuncts {
   /** Returns whether {@code conjunct} compares a column with literals, which cannot fail. */
   private static boolean isSimpleComparison(Expression conjunct) {
     List<Expression> arguments = Expressions.getArguments(conjunct);
-    return (COMPARISONS.contains(conjunct.getCall().getFunctionName())
+    return (Predicates.isComparison(conjunct)
             || Expressions.isCall(conjunct, "in"))
         && arguments.getFirst().hasColumnIndex()
         && arguments.stream().skip(1).allMatch(Expression::hasLiteral);

@@ -1,4 +1,5 @@
 package dev.keelson.planner.optimizer;
+import java.util.Optional;
 
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
@@ -21,14 +22,26 @@ public final class Optimizer {
     narrowPlan(plan);
   }
 
-  /** Makes a simplified plan executable. */
-  public static void finishPlan(LogicalPlan plan) {
+  /**
+   * Makes a simplified plan executable.
+   *
+   * @param statistics absent for a stream job, whose plan must not change with its input
+   */
+  public static void finishPlan(LogicalPlan plan, Optional<TableStatistics> statistics) {
     for (LogicalNode node : plan.listNodes()) {
       if (node.getOperator().hasJoin()) {
         JoinKeys.extractKeys(node);
       }
     }
     narrowPlan(plan);
+    if (statistics.isPresent()) {
+      SemiJoinPushdown.pushSemiJoins(plan, new JoinCardinality(statistics.get()));
+      JoinOrdering.orderJoins(plan, new JoinCardinality(statistics.get()));
+      LeftJoinBypass.bypassJoins(plan);
+      narrowPlan(plan);
+      ColumnMasking.maskColumns(plan);
+      ProjectMerging.mergeProjects(plan);
+    }
     plan.listNodes().forEach(Optimizer::addTieBreakers);
   }
 
@@ -84,7 +97,7 @@ public final class Optimizer {
     order.forEach(key -> usedColumns.add(key.getColumnIndex()));
     return Nodes.listRange(0, node.getInput(0).getColumnCount()).stream()
         .filter(column -> !usedColumns.contains(column))
-        .map(column -> SortKey.newBuilder().setColumnIndex(column).build())
+        .map(Nodes::createSortKey)
         .toList();
   }
 }

@@ -1,4 +1,5 @@
 package dev.keelson.planner.script;
+import dev.keelson.protocol.planner.StageOptions;
 
 import dev.keelson.columnar.Durations;
 import dev.keelson.columnar.ErrorCode;
@@ -11,13 +12,14 @@ import java.util.function.Predicate;
 
 /** The options that SET and {@code -D} accept. Their readers can rely on valid values. */
 public final class JobOptions {
-  public static final String SHUFFLE_PARTITIONS = "batch.shuffle.partitions";
-  public static final String BROADCAST_MAX_ROWS = "batch.join.broadcast.max-rows";
+  private static final String SHUFFLE_PARTITIONS = "batch.shuffle.partitions";
+  private static final String BROADCAST_MAX_ROWS = "batch.join.broadcast.max-rows";
 
   public static final String CHECKPOINT_INTERVAL = "execution.checkpointing.interval";
   public static final String PARALLELISM = "parallelism.default";
   public static final String STATE_RETENTION = "stream.state.retention";
   public static final String DEAD_LETTER_TABLE = "stream.dead-letter-table";
+  private static final String SKEW_MIN_ROWS = "batch.skew.min-rows";
 
   private record Rule(String expectation, Predicate<String> isValid) {}
 
@@ -32,7 +34,8 @@ public final class JobOptions {
               "job.name", new Rule("1 to 200 characters", value -> value.matches(".{1,200}"))),
           Map.entry("job.weight", requireInteger(1, 1000)),
           Map.entry(SHUFFLE_PARTITIONS, requireInteger(1, 100_000)),
-          Map.entry(BROADCAST_MAX_ROWS, requireInteger(0, Integer.MAX_VALUE)),
+          Map.entry(SKEW_MIN_ROWS, requireInteger(1, Integer.MAX_VALUE)),
+Map.entry(BROADCAST_MAX_ROWS, requireInteger(0, Integer.MAX_VALUE)),
           Map.entry("batch.lineage-checkpoint.mode", requireChoice("storage", "replica", "off")),
           Map.entry(
               "batch.lineage-checkpoint.min-recomputation-seconds",
@@ -56,6 +59,15 @@ public final class JobOptions {
 
   private static Rule requireChoice(String... choices) {
     return new Rule("one of " + List.of(choices), List.of(choices)::contains);
+  }
+
+  /** Returns what the stage planner reads from validated {@code options}, with its defaults. */
+  public static StageOptions getStageOptions(Map<String, String> options) {
+    return StageOptions.newBuilder()
+        .setFixedPartitionCount(Integer.parseInt(options.getOrDefault(SHUFFLE_PARTITIONS, "0")))
+        .setMaxBroadcastRowCount(Long.parseLong(options.getOrDefault(BROADCAST_MAX_ROWS, "100000000")))
+        .setMinHotRowCount(Long.parseLong(options.getOrDefault(SKEW_MIN_ROWS, "250000")))
+        .build();
   }
 
   public static boolean isOption(String key) {

@@ -188,7 +188,7 @@ final class AggregateTranslator {
     List<Expression> arguments = new ArrayList<>();
     for (int index = 0; index < sets.size(); index++) {
       if (index < sets.size() - 1) {
-        arguments.add(RelTranslator.compareWithInteger("equal", setIndex, index));
+        arguments.add(Expressions.compareWithInteger("equal", setIndex, index));
       }
       long bits = 0;
       for (int column : columns) {

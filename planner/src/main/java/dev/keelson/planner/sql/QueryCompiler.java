@@ -170,20 +170,14 @@ public final class QueryCompiler {
         new SqlToRelConverter(null, validator, reader, cluster, new Convertlets(), CONVERTER_CONFIG)
             .convertQuery(validatedNode, false, true);
 
-    LogicalNode output =
-        new RelTranslator(catalog, expressions).translateRelation(root.rel, Domain.EMPTY);
+    RelTranslator translator = new RelTranslator(catalog, expressions);
+    LogicalNode output = translator.translateRelation(root.rel, Domain.EMPTY);
     List<Field> fields = TypeMapping.toFields(root.rel.getRowType());
     List<Field> columns = new ArrayList<>();
     root.fields.forEach((index, label) -> columns.add(new Field(label, fields.get(index).type())));
     output = output.selectColumns(root.fields.leftList());
-    nameNewNodes(output, name);
+    translator.nameNodes(output, name);
     return new Relation.View(columns, output);
-  }
-
-  private static void nameNewNodes(LogicalNode node, String name) {
-    if (node.getName().isEmpty()) {
-      node.setName(name).getInputs().forEach(input -> nameNewNodes(input, name));
-    }
   }
 
   private KeelsonException translateError(Throwable error) {

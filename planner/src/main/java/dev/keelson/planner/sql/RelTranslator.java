@@ -1,4 +1,6 @@
 package dev.keelson.planner.sql;
+import java.util.Set;
+import java.util.HashSet;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -45,10 +47,18 @@ final class RelTranslator {
 
   private final Catalog catalog;
   private final RexTranslator expressions;
+  private final Set<LogicalNode> namedNodes = new HashSet<>();
 
   RelTranslator(Catalog catalog, RexTranslator expressions) {
     this.catalog = catalog;
     this.expressions = expressions;
+  }
+
+  /** Gives {@code name} to the nodes of this query, down to the tables and views that it reads. */
+  void nameNodes(LogicalNode node, String name) {
+    if (namedNodes.add(node)) {
+      node.setName(name).getInputs().forEach(input -> nameNodes(input, name));
+    }
   }
 
   RexTranslator getExpressions() {
@@ -63,10 +73,12 @@ final class RelTranslator {
     }
     return switch (relation) {
       case TableScan scan ->
-          catalog
-              .findRelation(scan.getTable().getQualifiedName().getLast())
-              .orElseThrow()
-              .getNode();
+          {
+        String name = scan.getTable().getQualifiedName().getLast();
+        LogicalNode node = catalog.findRelation(name).orElseThrow().getNode();
+        namedNodes.add(node);
+        yield node;
+      }
       case Values values -> translateValues(values);
       case Project project -> translateProject(project, domain);
       case Filter filter -> {
@@ -243,17 +255,9 @@ final class RelTranslator {
     long lastRowNumber = operator.hasLimit() ? operator.getLimit() : MAX_ROW_COUNT;
     return numbered.addProject(
         List.of(
-            compareWithInteger("less_or_equal", rowNumber, operator.getOffset() + lastRowNumber),
-            compareWithInteger("greater", rowNumber, operator.getOffset())),
+            Expressions.compareWithInteger("less_or_equal", rowNumber, operator.getOffset() + lastRowNumber),
+            Expressions.compareWithInteger("greater", rowNumber, operator.getOffset())),
         input.getColumns());
-  }
-
-  static Expression compareWithInteger(String functionName, Expression operand, long value) {
-    return Expressions.createCall(
-        functionName,
-        Expressions.BOOLEAN,
-        operand,
-        Expressions.createLiteral(value, operand.getType()));
   }
 
   private static long getRowCount(RexNode count) {

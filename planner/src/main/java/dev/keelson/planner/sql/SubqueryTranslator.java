@@ -257,7 +257,7 @@ final class SubqueryTranslator {
     return createCall(
         "coalesce",
         BOOLEAN,
-        RelTranslator.compareWithInteger("greater", count, 0),
+        Expressions.compareWithInteger("greater", count, 0),
         Expressions.FALSE);
   }
 

@@ -1,4 +1,5 @@
 package dev.keelson.planner.stage;
+import dev.keelson.protocol.planner.ExchangeLayout;
 
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
@@ -46,7 +47,8 @@ final class JoinPlacer {
     }
     if (isColocated()) {
       getPlacement(0).getGroup().mergeGroup(getPlacement(1).getGroup());
-      return Optional.of(placeLocalJoin());
+      Placement placement = placeLocalJoin();
+      return Optional.of(splitHotPartitions() ? placement.withKeys(HashKeys.NONE) : placement);
     }
     OptionalInt candidate = findBroadcastCandidate();
     if (candidate.isPresent() && isMeasured(candidate.getAsInt())) {
@@ -103,6 +105,7 @@ final class JoinPlacer {
           && canBroadcast(inputIndex)
           && !isMeasured(inputIndex)
           && sizing.isSmallStage(placement.get().getGroup().getRowCount())
+          && sizing.isBroadcastFaster(estimateRows(inputIndex), estimateRows(1 - inputIndex) * SHUFFLE_COST)
           && !node.getInput(1 - inputIndex).getOperator().hasExchangeWrite()
           && !node.getInput(1 - inputIndex).getOperator().hasExchangeRead()) {
         placer.requestStorage(node.getInput(inputIndex));
@@ -125,6 +128,27 @@ final class JoinPlacer {
     return placeWithInput(getJoin().getType() == JoinNode.Type.RIGHT ? 1 : 0);
   }
 
+  /**
+   * Lets several tasks share a hot partition of one input; each reads the whole partition of the
+   * other. Only this join may read the group's leaves, because it alone tolerates the duplicates.
+   */
+  private boolean splitHotPartitions() {
+    TaskGroup group = getPlacement(0).getGroup();
+    if (!group.isPartitioned()
+        || !node.getInputs().stream().allMatch(input -> plan.hasLayout(input, ExchangeLayout.Kind.HASH))) {
+      return false;
+    }
+    for (int inputIndex = 0; inputIndex < 2; inputIndex++) {
+      LogicalNode input = node.getInput(inputIndex);
+      List<Integer> hotPartitions = sizing.findHotPartitions(plan.getPartitionRows(input), 1);
+      if (canBroadcast(1 - inputIndex) && !hotPartitions.isEmpty()) {
+        group.splitPartitions(input, hotPartitions);
+        return true;
+      }
+    }
+    return false;
+  }
+
   private Placement placeWithInput(int inputIndex) {
     Placement input = getPlacement(inputIndex);
     return input.withKeys(input.keys().mapThrough(node, inputIndex));
@@ -145,7 +169,7 @@ final class JoinPlacer {
   private boolean mayBroadcastPay(int inputIndex) {
     LogicalNode input = node.getInput(inputIndex);
     double rowCount = estimateRows(inputIndex);
-    if (!hasKnownSize(input) && isPartitionedOnKeys(inputIndex)) {
+    if (!hasKnownSize(input) && isPartitionedOnKeys(inputIndex) && inputIndex == getSmallerInput()) {
       // Storing this input keeps its partitioning, so a wrong guess costs no shuffle.
       rowCount /= ESTIMATE_ERROR;
     }
@@ -184,10 +208,7 @@ final class JoinPlacer {
       Joins.swapInputs(node);
     }
     LogicalNode build = node.getInput(1);
-    LogicalNode read = skipColumnSelection(build).copyNode();
-    PlanNode.Builder readOperator = read.getOperator().toBuilder();
-    readOperator.getExchangeReadBuilder().setIsBroadcast(true);
-    read.setOperator(readOperator);
+    LogicalNode read = plan.createBroadcast(skipColumnSelection(build));
 
     // A shared hash table is built from the exchange itself, so the join takes over the selection.
     IntUnaryOperator buildMapping =

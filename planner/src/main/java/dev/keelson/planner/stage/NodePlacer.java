@@ -1,10 +1,12 @@
 package dev.keelson.planner.stage;
+import dev.keelson.protocol.planner.ExchangeLayout;
+import dev.keelson.protocol.plan.SortNode;
+import dev.keelson.planner.logical.Nodes;
 
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.RowEstimator;
 import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.PlanNode;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,6 +20,9 @@ import java.util.Set;
  * above it are blocked until a later step.
  */
 final class NodePlacer {
+  /** Splitting a window takes four more stages, so it needs far more rows than splitting a join. */
+  private static final int MIN_WINDOW_ROWS_FACTOR = 16;
+
   private final RemainingPlan plan;
   private final Sizing sizing;
   private final RowEstimator estimator;
@@ -65,6 +70,7 @@ final class NodePlacer {
       case EXCHANGE_WRITE -> Optional.empty();
       case JOIN -> new JoinPlacer(this, plan, sizing, node).placeJoin();
       case UNION -> placeUnion(node);
+      case RANGE_INDEX -> placeRangeIndex(node);
       case AGGREGATE ->
           operator.getAggregate().getStep() == AggregateNode.Step.PARTIAL
               ? placeWithInput(node)
@@ -84,9 +90,13 @@ final class NodePlacer {
   /** Places an operator that needs all rows with equal {@code keyColumns} in one task. */
   private Optional<Placement> placeGrouped(LogicalNode node, List<Integer> keyColumns) {
     Optional<Placement> input = placeNode(node.getInput(0));
+    if (input.isPresent() && splitHotPartitions(node)) {
+      return computePlacement(node);
+    }
     if (input.isEmpty()
         || input.get().keys().isCoveredBy(keyColumns)
         || input.get().getGroup().isSingle()
+        || plan.hasLayout(node.getInput(0), ExchangeLayout.Kind.RANGE)
         || mergeIntoSingleTask(node.getInputs())) {
       return placeWithInput(node);
     }
@@ -94,6 +104,20 @@ final class NodePlacer {
       return computePlacement(node);
     }
     LogicalNode originalInput = node.getInput(0);
+    double rowCount = estimateRows(originalInput);
+    SortNode sort = node.getOperator().getSort();
+    if (node.getOperator().hasSort() && !sort.hasLimit() && sort.getOffset() == 0) {
+      int rangeCount = chooseRangeCount(originalInput);
+      LogicalNode indexed = RangePartitioning.addRangeIndex(originalInput, sort.getKeysList(), rowCount, rangeCount);
+      node.setInput(0, RangePartitioning.addRangeExchange(indexed, rangeCount));
+      return computePlacement(node);
+    }
+    if (keyColumns.isEmpty() && RankSplitting.canSplit(node)
+        && node.getOperator().getWindow().getOrderCount() > 0
+        && sizing.isWorthSplitting(rowCount, MIN_WINDOW_ROWS_FACTOR)) {
+      node.replaceWith(splitRanks(node, originalInput));
+      return computePlacement(node);
+    }
     Exchanges.distributeInput(node, keyColumns);
     placeLocalSteps(node.getInput(0).getInput(0), originalInput);
     return Optional.empty();
@@ -115,7 +139,7 @@ final class NodePlacer {
           Math.max(
               groups.stream().mapToDouble(TaskGroup::getRowCount).sum(),
               nodes.stream().mapToDouble(this::estimateRows).sum());
-      if (!sizing.fitsSingleTask(
+      if (!groups.stream().allMatch(TaskGroup::canBecomeSingle) || !sizing.fitsSingleTask(
           rowCount, groups.stream().mapToDouble(TaskGroup::getByteCount).sum())) {
         return false;
       }
@@ -129,7 +153,7 @@ final class NodePlacer {
     return nodes.stream().map(node -> placeNode(node).orElseThrow().getGroup()).distinct().toList();
   }
 
-  /** Unpartitioned groups can be concatenated, so the other inputs are stored unpartitioned. */
+  /** A single group may emit rows for empty input, so it cannot share a stage with other tasks. */
   private Optional<Placement> placeUnion(LogicalNode node) {
     if (node.getInputs().stream().anyMatch(input -> placeNode(input).isEmpty())) {
       return Optional.empty();
@@ -138,20 +162,55 @@ final class NodePlacer {
     if (groups.size() == 1 || mergeIntoSingleTask(node.getInputs())) {
       return Optional.of(new Placement(groups.getFirst(), HashKeys.NONE));
     }
-    List<TaskGroup> freeGroups = new ArrayList<>();
+    if (groups.stream().noneMatch(TaskGroup::isSingle)) {
+      return Optional.of(new Placement(TaskGroup.concatenateGroups(groups), HashKeys.NONE));
+    }
     for (int inputIndex = 0; inputIndex < node.getInputs().size(); inputIndex++) {
       LogicalNode input = node.getInput(inputIndex);
-      TaskGroup group = placeNode(input).orElseThrow().getGroup();
-      if (group.isSingle() || group.isPartitioned()) {
+      if (placeNode(input).orElseThrow().getGroup().isSingle()) {
         node.setInput(inputIndex, Exchanges.addUnpartitionedExchange(input));
-      } else {
-        freeGroups.add(group);
       }
     }
-    if (freeGroups.size() < node.getInputs().size()) {
+    return Optional.empty();
+  }
+
+  private Optional<Placement> placeRangeIndex(LogicalNode node) {
+    LogicalNode sample = node.getInput(1);
+    if (!plan.isMeasured(sample)) {
+      placeNode(sample).ifPresent(_ -> requestStorage(sample));
       return Optional.empty();
     }
-    groups.forEach(groups.getFirst()::mergeGroup);
-    return Optional.of(new Placement(groups.getFirst(), HashKeys.NONE));
+    node.setInput(1, plan.createBroadcast(sample));
+    return placeWithInput(node);
+  }
+
+  /** Rewrites a ranking window so that several tasks share each of its hot partitions. */
+  private boolean splitHotPartitions(LogicalNode node) {
+    LogicalNode input = node.getInput(0);
+    if (!RankSplitting.canSplit(node)
+        || !plan.hasLayout(input, ExchangeLayout.Kind.HASH)
+        || plan.isPartialRead(input)) {
+      return false;
+    }
+    List<Integer> hotPartitions =
+        sizing.findHotPartitions(plan.getPartitionRows(input), MIN_WINDOW_ROWS_FACTOR);
+    if (hotPartitions.isEmpty()) {
+      return false;
+    }
+    ExchangeLayout.Builder layout = plan.getLayout(input).toBuilder().addAllHotPartitions(hotPartitions);
+    LogicalNode coldRanks = node.copyNode();
+    coldRanks.setInput(0, plan.copyRead(input, layout.build()));
+    LogicalNode hotRows = plan.copyRead(input, layout.setKind(ExchangeLayout.Kind.HOT).clearKeys().build());
+    node.replaceWith(Nodes.createUnion(List.of(coldRanks, splitRanks(node, hotRows.setName(node.getName())))));
+    return true;
+  }
+
+  private LogicalNode splitRanks(LogicalNode window, LogicalNode input) {
+    return RankSplitting.splitWindow(
+        window.getOperator().getWindow(), input, estimateRows(input), chooseRangeCount(input));
+  }
+
+  private int chooseRangeCount(LogicalNode input) {
+    return sizing.choosePartitionCount(estimateRows(input), RowEstimator.estimateRowBytes(input));
   }
 }

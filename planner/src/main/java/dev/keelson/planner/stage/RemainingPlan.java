@@ -1,4 +1,6 @@
 package dev.keelson.planner.stage;
+import java.util.Arrays;
+import dev.keelson.protocol.planner.StageOptions;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -28,26 +30,19 @@ public final class RemainingPlan {
 
   private final List<LogicalNode> roots;
   private final Map<LogicalNode, List<PinnedSplit>> splits;
-  private final Map<ExchangeId, ExchangeLayout> layouts = new HashMap<>();
+  private final Map<LogicalNode, ExchangeLayout> layouts = new HashMap<>();
   private final Map<ExchangeId, ExchangeStatistics> statistics = new HashMap<>();
-  private final int fixedPartitionCount;
-  private final long maxBroadcastRowCount;
+  private final StageOptions options;
   private int nextStageId;
 
-  /**
-   * Creates the plan of a job that has no stage yet.
-   *
-   * @param fixedPartitionCount 0 to choose partition counts from sizes
-   */
+  /** Creates the plan of a job that has no stage yet. */
   public RemainingPlan(
       LogicalPlan plan,
       Map<LogicalNode, List<PinnedSplit>> splits,
-      int fixedPartitionCount,
-      long maxBroadcastRowCount) {
+      StageOptions options) {
     this.roots = new ArrayList<>(plan.roots());
     this.splits = new HashMap<>(splits);
-    this.fixedPartitionCount = fixedPartitionCount;
-    this.maxBroadcastRowCount = maxBroadcastRowCount;
+    this.options = options;
   }
 
   public static RemainingPlan decodeState(
@@ -58,14 +53,13 @@ public final class RemainingPlan {
         new RemainingPlan(
             new LogicalPlan(nodes.stream().filter(RemainingPlan::isRoot).toList()),
             Map.of(),
-            state.getFixedPartitionCount(),
-            state.getMaxBroadcastRowCount());
+            state.getOptions());
     plan.nextStageId = state.getNextStageId();
     for (int nodeIndex = 0; nodeIndex < nodes.size(); nodeIndex++) {
       NodeState nodeState = state.getNodes(nodeIndex);
       LogicalNode node = nodes.get(nodeIndex).setName(nodeState.getName());
       if (nodeState.hasLayout()) {
-        plan.layouts.put(getExchangeId(node), nodeState.getLayout());
+        plan.layouts.put(node, nodeState.getLayout());
       }
       plan.splits.put(node, nodeState.getSplitsList());
     }
@@ -95,8 +89,7 @@ public final class RemainingPlan {
             .setVersion(STATE_VERSION)
             .setPlan(getPlan().encodeFragment())
             .setNextStageId(nextStageId)
-            .setFixedPartitionCount(fixedPartitionCount)
-            .setMaxBroadcastRowCount(maxBroadcastRowCount);
+            .setOptions(options);
     for (LogicalNode node : getPlan().listNodes()) {
       NodeState.Builder nodeState =
           state.addNodesBuilder().setName(node.getName()).addAllSplits(getSplits(node));
@@ -123,12 +116,8 @@ public final class RemainingPlan {
     roots.remove(root);
   }
 
-  int getFixedPartitionCount() {
-    return fixedPartitionCount;
-  }
-
-  long getMaxBroadcastRowCount() {
-    return maxBroadcastRowCount;
+  StageOptions getOptions() {
+    return options;
   }
 
   int allocateStageId() {
@@ -140,15 +129,38 @@ public final class RemainingPlan {
   }
 
   ExchangeLayout getLayout(LogicalNode read) {
-    return Objects.requireNonNull(layouts.get(getExchangeId(read)));
+    return Objects.requireNonNull(layouts.get(read));
+  }
+
+  boolean hasLayout(LogicalNode node, ExchangeLayout.Kind kind) {
+    return layouts.containsKey(node) && getLayout(node).getKind() == kind;
+  }
+
+  /** Returns whether {@code node} reads only some partitions of its exchange. */
+  boolean isPartialRead(LogicalNode node) {
+    return layouts.containsKey(node) && getLayout(node).getHotPartitionsCount() > 0;
+  }
+
+  /** Returns another leaf for the exchange that {@code read} reads. */
+  LogicalNode copyRead(LogicalNode read, ExchangeLayout layout) {
+    return addExchange(getExchangeId(read), read.getTypes(), layout);
+  }
+
+  /** Returns a leaf that gives the whole exchange of {@code read} to every task. */
+  LogicalNode createBroadcast(LogicalNode read) {
+    LogicalNode broadcast = copyRead(read, getLayout(read));
+    PlanNode.Builder operator = broadcast.getOperator().toBuilder();
+    operator.getExchangeReadBuilder().setIsBroadcast(true);
+    broadcast.setOperator(operator);
+    return broadcast;
   }
 
   /** Returns a leaf that reads a newly planned exchange. */
   LogicalNode addExchange(ExchangeId id, List<TypeDescriptor> types, ExchangeLayout layout) {
-    layouts.put(id, layout);
-    return LogicalNode.create(
-        PlanNode.newBuilder().setExchangeRead(ExchangeReadNode.newBuilder().setExchange(id)),
-        types);
+    LogicalNode read = LogicalNode.create(
+        PlanNode.newBuilder().setExchangeRead(ExchangeReadNode.newBuilder().setExchange(id)), types);
+    layouts.put(read, layout);
+    return read;
   }
 
   /** Returns whether {@code node} reads an exchange whose stage has finished. */
@@ -156,13 +168,42 @@ public final class RemainingPlan {
     return node.getOperator().hasExchangeRead() && statistics.containsKey(getExchangeId(node));
   }
 
-  ExchangeStatistics getStatistics(LogicalNode read) {
+  private ExchangeStatistics getStatistics(LogicalNode read) {
     return Objects.requireNonNull(statistics.get(getExchangeId(read)));
+  }
+
+  /** Returns the rows that the measured leaf {@code read} takes from each partition. */
+  double[] getPartitionRows(LogicalNode read) {
+    ExchangeLayout layout = getLayout(read);
+    double[] rows =
+        divideRows(read, getStatistics(read).getPartitionRowCountsList(), layout.getPartitionCount());
+    boolean readsHotPartitions = layout.getKind() == ExchangeLayout.Kind.HOT;
+    for (int partition = 0; partition < rows.length; partition++) {
+      if (layout.getHotPartitionsList().contains(partition) != readsHotPartitions) {
+        rows[partition] = 0;
+      }
+    }
+    return rows;
+  }
+
+  double[] getMapRows(LogicalNode read) {
+    return divideRows(read, getStatistics(read).getMapRowCountsList(), getLayout(read).getMapCount());
+  }
+
+  /** Returns {@code rowCounts}, or an even division if they were not measured. */
+  private double[] divideRows(LogicalNode read, List<Long> rowCounts, int count) {
+    double[] rows = new double[count];
+    double meanRows = (double) getStatistics(read).getRowCount() / count;
+    Arrays.setAll(rows, index -> rowCounts.size() == count ? (double) rowCounts.get(index) : meanRows);
+    return rows;
   }
 
   double getLeafRowCount(LogicalNode leaf) {
     if (!leaf.getOperator().hasExchangeRead()) {
       return getSplits(leaf).stream().mapToDouble(PinnedSplit::getRowCount).sum();
+    }
+    if (isPartialRead(leaf)) {
+      return Arrays.stream(getPartitionRows(leaf)).sum();
     }
     return isMeasured(leaf)
         ? (double) getStatistics(leaf).getRowCount()

@@ -1,4 +1,8 @@
 package dev.keelson.planner.stage;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import dev.keelson.protocol.planner.StageOptions;
 
 import dev.keelson.planner.ClusterShape;
 
@@ -31,21 +35,20 @@ final class Sizing {
   /** An operator's memory per byte of its input. */
   private static final double WORKING_SET_FACTOR = 3;
 
+  private static final double HOT_PARTITION_FACTOR = 1.5;
   private static final double BROADCAST_MEMORY_FRACTION = 0.5;
   private static final double ALWAYS_BROADCAST_ROWS = 65_536;
 
   private final ClusterShape cluster;
-  private final int fixedPartitionCount;
-  private final long maxBroadcastRowCount;
+  private final StageOptions options;
 
-  Sizing(ClusterShape cluster, RemainingPlan plan) {
+  Sizing(ClusterShape cluster, StageOptions options) {
     this.cluster = cluster;
-    this.fixedPartitionCount = plan.getFixedPartitionCount();
-    this.maxBroadcastRowCount = plan.getMaxBroadcastRowCount();
+    this.options = options;
   }
 
   boolean hasFixedPartitionCount() {
-    return fixedPartitionCount > 0;
+    return options.getFixedPartitionCount() > 0;
   }
 
   boolean fitsSingleTask(double rowCount, double byteCount) {
@@ -56,7 +59,7 @@ final class Sizing {
 
   int choosePartitionCount(double rowCount, double rowBytes) {
     if (hasFixedPartitionCount()) {
-      return fixedPartitionCount;
+      return options.getFixedPartitionCount();
     }
     // Twice as many partitions as tasks let the reader balance uneven partitions.
     double parallelCount = 2.0 * TASKS_PER_SLOT * cluster.slotCount();
@@ -78,7 +81,7 @@ final class Sizing {
   }
 
   double getLocalTaskRows() {
-    return MIN_LOCAL_TASK_ROWS;
+    return hasFixedPartitionCount() ? 0 : MIN_LOCAL_TASK_ROWS;
   }
 
   /** Aims at whole waves of tasks, so that no slot idles during the last one. */
@@ -98,7 +101,7 @@ final class Sizing {
 
   /** Returns whether every worker can hold a hash table of this input. */
   boolean fitsBroadcast(double rowCount, double byteCount) {
-    return rowCount <= maxBroadcastRowCount
+    return rowCount <= options.getMaxBroadcastRowCount()
         && byteCount * WORKING_SET_FACTOR
             <= cluster.getTaskMemoryBytesPerWorker() * BROADCAST_MEMORY_FRACTION;
   }
@@ -110,6 +113,24 @@ final class Sizing {
   boolean isBroadcastFaster(double buildRowCount, double shuffledRowCount) {
     return buildRowCount <= ALWAYS_BROADCAST_ROWS
         || buildRowCount * cluster.slotCount() <= shuffledRowCount;
+  }
+
+  /**
+   * Returns the partitions that would keep one slot busy for longer than an even share of the whole
+   * stage, and that have at least {@code minRowsFactor} times batch.skew.min-rows rows.
+   */
+  List<Integer> findHotPartitions(double[] partitionRows, int minRowsFactor) {
+    double evenShare =
+        Arrays.stream(partitionRows).sum() / Math.min(cluster.slotCount(), partitionRows.length);
+    return IntStream.range(0, partitionRows.length)
+        .filter(partition -> partitionRows[partition] > HOT_PARTITION_FACTOR * evenShare)
+        .filter(partition -> isWorthSplitting(partitionRows[partition], minRowsFactor))
+        .boxed()
+        .toList();
+  }
+
+  boolean isWorthSplitting(double rowCount, int minRowsFactor) {
+    return rowCount >= (double) minRowsFactor * options.getMinHotRowCount();
   }
 
   /** Returns whether a stage of this size leaves slots idle, so that it should start early. */

@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -148,7 +147,7 @@ final class StageBuilder {
     LogicalNode selection = node.selectColumns(columns);
     for (Edge edge : readers) {
       if (columns.size() < node.getColumnCount()) {
-        remapProject(edge.consumer(), columns);
+        Nodes.redirectProject(edge.consumer(), node, columns::indexOf);
       }
     }
     HashKeys keys = placer.placeNode(node).orElseThrow().keys().mapToOutput(columns);
@@ -156,29 +155,11 @@ final class StageBuilder {
         new Output(Exchanges.addUnpartitionedExchange(selection), readers, Optional.of(keys)));
   }
 
-  private static void remapProject(LogicalNode node, List<Integer> inputColumns) {
-    ProjectNode.Builder project = node.getOperator().getProject().toBuilder();
-    if (project.hasCondition()) {
-      project.setCondition(Expressions.remapColumns(project.getCondition(), inputColumns::indexOf));
-    }
-    for (int index = 0; index < project.getProjectionsCount(); index++) {
-      Expression projection = project.getProjections(index);
-      project.setProjections(index, Expressions.remapColumns(projection, inputColumns::indexOf));
-    }
-    node.setOperator(node.getOperator().toBuilder().setProject(project));
-  }
-
   private Stage createStage(LogicalPlan fragmentPlan) {
     List<LogicalNode> nodes = fragmentPlan.listNodes();
     Map<LogicalNode, Integer> nodeIndexes = new HashMap<>();
-    Map<LogicalNode, Integer> leafIndexes = new LinkedHashMap<>();
-    for (LogicalNode node : nodes) {
-      if (node.getInputs().isEmpty() && !node.getOperator().getExchangeRead().getIsBroadcast()) {
-        leafIndexes.put(node, nodeIndexes.size());
-      }
-      nodeIndexes.put(node, nodeIndexes.size());
-    }
-    TaskLayout tasks = new TaskLayout(plan, sizing, group, leafIndexes);
+    nodes.forEach(node -> nodeIndexes.put(node, nodeIndexes.size()));
+    TaskLayout tasks = new TaskLayout(plan, sizing, group, nodeIndexes);
     RowEstimator estimator = new RowEstimator(plan::getLeafRowCount);
     Fragment.Builder fragment = fragmentPlan.encodeFragment().toBuilder();
     Stage.Builder stage =
@@ -222,7 +203,7 @@ final class StageBuilder {
       return layout.setKind(ExchangeLayout.Kind.GATHERED);
     }
     HashKeys keys = output.storedKeys().orElse(HashKeys.NONE);
-    if (keys.isKnown() && group.isPartitioned()) {
+    if (keys.isKnown() && group.isPartitioned() && group.getSplitPartitions().isEmpty()) {
       layout
           .setPartitionCount(group.getPartitionCount())
           .addAllKeys(keys.encodeKeys())
@@ -233,8 +214,7 @@ final class StageBuilder {
 
   private static String createName(List<LogicalNode> nodes) {
     List<String> names =
-        nodes.stream()
-            .map(LogicalNode::getName)
+        nodes.stream().filter(node -> !Nodes.isColumnSelection(node)).map(LogicalNode::getName)
             .filter(name -> !name.isEmpty())
             .distinct()
             .toList();

@@ -19,7 +19,7 @@ public final class StepPlanner {
 
   /** Removes the planned nodes from {@code plan}. Returns nothing if no stage can start. */
   public static Optional<PlanStep> planStep(RemainingPlan plan, ClusterShape cluster) {
-    Sizing sizing = new Sizing(cluster, plan);
+    Sizing sizing = new Sizing(cluster, plan.getOptions());
     NodePlacer placer = new NodePlacer(plan, sizing);
     plan.getPlan().listNodes().forEach(placer::placeNode);
 

@@ -3,7 +3,6 @@ package dev.keelson.planner.stage;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.RowEstimator;
 import dev.keelson.protocol.plan.ExchangeSlice;
-import dev.keelson.protocol.plan.ExchangeStatistics;
 import dev.keelson.protocol.plan.Task;
 import dev.keelson.protocol.planner.ExchangeLayout;
 import dev.keelson.protocol.planner.PinnedSplit;
@@ -12,29 +11,39 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
 
-/** Divides the leaves of a stage among its tasks. */
+/**
+ * Divides the leaves of a stage among its tasks. A <em>unit</em> is a split of a scan, or one map's
+ * output of an exchange.
+ */
 final class TaskLayout {
   private final RemainingPlan plan;
   private final Sizing sizing;
-  private final Map<LogicalNode, Integer> leafIndexes;
+  private final Map<LogicalNode, Integer> nodeIndexes;
   private final List<Task> tasks = new ArrayList<>();
   private final List<Integer> boundaries = new ArrayList<>();
 
-  /** {@code leafIndexes} has the leaves of {@code group} that the fragment reads, in its order. */
+  /** {@code nodeIndexes} has the nodes of the stage's fragment. */
   TaskLayout(
-      RemainingPlan plan, Sizing sizing, TaskGroup group, Map<LogicalNode, Integer> leafIndexes) {
+      RemainingPlan plan, Sizing sizing, TaskGroup group, Map<LogicalNode, Integer> nodeIndexes) {
     this.plan = plan;
     this.sizing = sizing;
-    this.leafIndexes = leafIndexes;
-    if (group.isPartitioned()) {
-      dividePartitions(group);
-    } else if (group.isSingle()) {
+    this.nodeIndexes = nodeIndexes;
+    if (group.isSingle()) {
       Task.Builder task = Task.newBuilder();
-      leafIndexes.keySet().forEach(leaf -> addUnits(task, leaf, 0, getUnitRows(leaf).length));
+      listLeaves(group).forEach(leaf -> addUnits(task, leaf, 0, getUnitRows(leaf).length));
       tasks.add(task.build());
-    } else {
-      leafIndexes.keySet().forEach(leaf -> divideUnits(leaf, group));
+      return;
+    }
+    for (TaskGroup part : group.getParts()) {
+      List<LogicalNode> leaves = listLeaves(part);
+      if (part.isPartitioned() && !leaves.isEmpty()) {
+        dividePartitions(part, leaves);
+      } else {
+        leaves.forEach(leaf -> divideUnits(leaf, group));
+      }
     }
     if (tasks.isEmpty()) {
       tasks.add(Task.getDefaultInstance());
@@ -45,20 +54,29 @@ final class TaskLayout {
     return tasks;
   }
 
-  /** Returns the first partition of each task and the partition count, if there are partitions. */
+  /** For a partitioned group, returns the first partition of each task and the partition count. */
   List<Integer> getBoundaries() {
     return boundaries;
   }
 
+  private List<LogicalNode> listLeaves(TaskGroup group) {
+    return group.getLeaves().stream().filter(nodeIndexes::containsKey).toList();
+  }
+
   private void divideUnits(LogicalNode leaf, TaskGroup group) {
+    if (plan.hasLayout(leaf, ExchangeLayout.Kind.HOT)) {
+      double[] partitionRows = plan.getPartitionRows(leaf);
+      double taskRows = sizing.getScanTaskRows(group.getRowCount(), 0);
+      for (int partition : plan.getLayout(leaf).getHotPartitionsList()) {
+        addSplitTasks(Task.getDefaultInstance(), leaf, partition, partitionRows[partition] / taskRows);
+      }
+      return;
+    }
     double taskRows =
         leaf.getOperator().hasScan()
             ? sizing.getScanTaskRows(group.getRowCount(), group.getByteCount())
             : sizing.getLocalTaskRows();
-    List<Integer> cuts =
-        findCuts(
-            getUnitRows(leaf),
-            sizing.hasFixedPartitionCount() && leaf.getOperator().hasExchangeRead() ? 0 : taskRows);
+    List<Integer> cuts = findCuts(getUnitRows(leaf), taskRows);
     for (int index = 0; index + 1 < cuts.size(); index++) {
       Task.Builder task = Task.newBuilder();
       addUnits(task, leaf, cuts.get(index), cuts.get(index + 1));
@@ -66,121 +84,116 @@ final class TaskLayout {
     }
   }
 
-  /** Returns the row count of each split of a scan, or of each map output of an exchange. */
   private double[] getUnitRows(LogicalNode leaf) {
-    if (!leaf.getOperator().hasExchangeRead()) {
-      return plan.getSplits(leaf).stream()
-          .mapToDouble(split -> split.getRowCount() + Sizing.SPLIT_OPEN_ROWS)
-          .toArray();
-    }
-    ExchangeStatistics statistics = plan.getStatistics(leaf);
-    return getRowCounts(
-        statistics.getMapRowCountsList(), plan.getLayout(leaf).getMapCount(), statistics);
-  }
-
-  /** Returns {@code rowCounts}, or an even division if they were not measured. */
-  static double[] getRowCounts(List<Long> rowCounts, int count, ExchangeStatistics statistics) {
-    return rowCounts.size() == count
-        ? rowCounts.stream().mapToDouble(Long::doubleValue).toArray()
-        : Collections.nCopies(count, (double) statistics.getRowCount() / count).stream()
-            .mapToDouble(Double::doubleValue)
+    return leaf.getOperator().hasExchangeRead()
+        ? plan.getMapRows(leaf)
+        : plan.getSplits(leaf).stream()
+            .mapToDouble(split -> split.getRowCount() + Sizing.SPLIT_OPEN_ROWS)
             .toArray();
   }
 
   private void addUnits(Task.Builder task, LogicalNode leaf, int start, int end) {
     if (leaf.getOperator().hasExchangeRead()) {
-      ExchangeLayout layout = plan.getLayout(leaf);
-      int partitionCount = isShuffle(layout) ? layout.getPartitionCount() : 1;
-      addSlice(task, leaf, 0, partitionCount, start, end);
+      int partitionCount = isShuffle(leaf) ? plan.getLayout(leaf).getPartitionCount() : 1;
+      task.addSlices(createSlice(leaf, 0, partitionCount).setMapStart(start).setMapEnd(end));
       return;
     }
     for (PinnedSplit split : plan.getSplits(leaf).subList(start, end)) {
-      task.addSplits(split.getSplit().toBuilder().setNodeIndex(getLeafIndex(leaf)));
+      task.addSplits(split.getSplit().toBuilder().setNodeIndex(getNodeIndex(leaf)));
     }
   }
 
-  private void dividePartitions(TaskGroup group) {
+  private void dividePartitions(TaskGroup group, List<LogicalNode> leaves) {
     int[] allowedBoundaries = group.getBoundaries();
     double[] rangeRows = new double[allowedBoundaries.length - 1];
     double storedRows = 0;
-    double rowBytes = 0;
-    for (LogicalNode leaf : leafIndexes.keySet()) {
+    double rowBytes = group.getByteCount() / Math.max(1, group.getRowCount());
+    TreeSet<Integer> starts = new TreeSet<>();
+    for (LogicalNode leaf : leaves) {
       ExchangeLayout layout = plan.getLayout(leaf);
-      ExchangeStatistics statistics = plan.getStatistics(leaf);
-      double[] unitRows =
-          isShuffle(layout)
-              ? getRowCounts(
-                  statistics.getPartitionRowCountsList(), layout.getPartitionCount(), statistics)
-              : getUnitRows(leaf);
+      double[] unitRows = isShuffle(leaf) ? plan.getPartitionRows(leaf) : plan.getMapRows(leaf);
       for (int unit = 0; unit < unitRows.length; unit++) {
-        int partition = isShuffle(layout) ? unit : layout.getMapBoundaries(unit);
+        int partition = isShuffle(leaf) ? unit : layout.getMapBoundaries(unit);
         int position = Arrays.binarySearch(allowedBoundaries, partition);
         rangeRows[position >= 0 ? position : -position - 2] += unitRows[unit];
       }
-      storedRows += isShuffle(layout) ? 0 : statistics.getRowCount();
+      storedRows += isShuffle(leaf) ? 0 : plan.getLeafRowCount(leaf);
       rowBytes = Math.max(rowBytes, RowEstimator.estimateRowBytes(leaf));
+      layout.getHotPartitionsList().forEach(hot -> starts.addAll(List.of(hot, hot + 1)));
     }
     double rowCount = Arrays.stream(rangeRows).sum();
-    rowBytes = Math.max(rowBytes, group.getByteCount() / Math.max(1, group.getRowCount()));
-    double taskRows =
-        4 * storedRows > rowCount
-            ? sizing.getLocalTaskRows()
-            : sizing.getShuffleTaskRows(rowCount, rowBytes);
-    findCuts(rangeRows, sizing.hasFixedPartitionCount() ? 0 : taskRows)
-        .forEach(cut -> boundaries.add(allowedBoundaries[cut]));
-    for (int index = 0; index + 1 < boundaries.size(); index++) {
-      tasks.add(createRangeTask(boundaries.get(index), boundaries.get(index + 1)));
+    double taskRows = sizing.getShuffleTaskRows(rowCount, rowBytes);
+    boolean keepsTasks = sizing.hasFixedPartitionCount() || 4 * storedRows > rowCount;
+    findCuts(rangeRows, keepsTasks ? sizing.getLocalTaskRows() : taskRows)
+        .forEach(cut -> starts.add(allowedBoundaries[cut]));
+    group.getSplitPartitions().forEach(hot -> starts.addAll(List.of(hot, hot + 1)));
+    boundaries.addAll(starts);
+    List<Integer> taskStarts = List.copyOf(starts);
+    for (int index = 0; index + 1 < taskStarts.size(); index++) {
+      int start = taskStarts.get(index);
+      if (group.getSplitPartitions().contains(start)) {
+        LogicalNode splitLeaf = group.getSplitLeaf();
+        List<LogicalNode> others = leaves.stream().filter(leaf -> !leaf.equals(splitLeaf)).toList();
+        addSplitTasks(
+            createRangeTask(others, start, start + 1), splitLeaf, start, rangeRows[start] / taskRows);
+      } else {
+        tasks.add(createRangeTask(leaves, start, taskStarts.get(index + 1)));
+      }
     }
   }
 
-  private Task createRangeTask(int start, int end) {
+  /** Adds copies of {@code template} that divide the maps of one partition of {@code leaf}. */
+  private void addSplitTasks(Task template, LogicalNode leaf, int partition, double taskCount) {
+    long mapCount = plan.getLayout(leaf).getMapCount();
+    long splitCount = Math.clamp((long) Math.ceil(taskCount), Math.min(2, mapCount), mapCount);
+    for (int index = 0; index < splitCount; index++) {
+      ExchangeSlice.Builder slice =
+          createSlice(leaf, partition, partition + 1)
+              .setMapStart((int) (mapCount * index / splitCount))
+              .setMapEnd((int) (mapCount * (index + 1) / splitCount));
+      tasks.add(template.toBuilder().addSlices(slice).build());
+    }
+  }
+
+  private Task createRangeTask(List<LogicalNode> leaves, int start, int end) {
     Task.Builder task = Task.newBuilder();
-    for (LogicalNode leaf : leafIndexes.keySet()) {
+    for (LogicalNode leaf : leaves) {
       ExchangeLayout layout = plan.getLayout(leaf);
-      if (isShuffle(layout)) {
-        addSlice(task, leaf, start, end, 0, layout.getMapCount());
-      } else {
+      if (!isShuffle(leaf)) {
         List<Integer> mapBoundaries = layout.getMapBoundariesList();
         addUnits(
             task,
             leaf,
             Collections.binarySearch(mapBoundaries, start),
             Collections.binarySearch(mapBoundaries, end));
+      } else if (!layout.getHotPartitionsList().contains(start)) {
+        task.addSlices(createSlice(leaf, start, end).setMapEnd(layout.getMapCount()));
       }
     }
     return task.build();
   }
 
-  private static boolean isShuffle(ExchangeLayout layout) {
-    return layout.getKind() == ExchangeLayout.Kind.HASH
-        || layout.getKind() == ExchangeLayout.Kind.RANGE;
+  private boolean isShuffle(LogicalNode leaf) {
+    return plan.hasLayout(leaf, ExchangeLayout.Kind.HASH)
+        || plan.hasLayout(leaf, ExchangeLayout.Kind.RANGE);
   }
 
-  private void addSlice(
-      Task.Builder task,
-      LogicalNode leaf,
-      int partitionStart,
-      int partitionEnd,
-      int mapStart,
-      int mapEnd) {
-    task.addSlices(
-        ExchangeSlice.newBuilder()
-            .setNodeIndex(getLeafIndex(leaf))
-            .setPartitionStart(partitionStart)
-            .setPartitionEnd(partitionEnd)
-            .setMapStart(mapStart)
-            .setMapEnd(mapEnd));
+  private ExchangeSlice.Builder createSlice(LogicalNode leaf, int partitionStart, int partitionEnd) {
+    return ExchangeSlice.newBuilder()
+        .setNodeIndex(getNodeIndex(leaf))
+        .setPartitionStart(partitionStart)
+        .setPartitionEnd(partitionEnd);
   }
 
-  private int getLeafIndex(LogicalNode leaf) {
-    return leafIndexes.getOrDefault(leaf, -1);
+  private int getNodeIndex(LogicalNode leaf) {
+    return Objects.requireNonNull(nodeIndexes.get(leaf));
   }
 
   /**
    * Divides consecutive units into runs of about {@code taskRows}, or into single units if that is
    * 0. Returns the index at which each run starts, then the unit count.
    */
-  static List<Integer> findCuts(double[] unitRows, double taskRows) {
+  private static List<Integer> findCuts(double[] unitRows, double taskRows) {
     List<Integer> cuts = new ArrayList<>();
     double runRows = 0;
     // Carrying the rounding error over to the next run keeps the run count at the intended one.
@@ -188,10 +201,8 @@ final class TaskLayout {
     for (int unit = 0; unit < unitRows.length; unit++) {
       if (unit == 0 || taskRows == 0 || excessRows + runRows + unitRows[unit] / 2 > taskRows) {
         cuts.add(unit);
-        excessRows =
-            unit == 0
-                ? 0
-                : Math.clamp(excessRows + runRows - taskRows, -taskRows / 2, taskRows / 2);
+        double error = unit == 0 ? 0 : excessRows + runRows - taskRows;
+        excessRows = Math.clamp(error, -taskRows / 2, taskRows / 2);
         runRows = 0;
       }
       runRows += unitRows[unit];

@@ -1,0 +1,26 @@
+package dev.keelson.planner.job;
+
+import dev.keelson.api.connector.TableSource;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.optimizer.TableStatistics;
+import dev.keelson.protocol.planner.PinnedSplit;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/** The statistics that the sources know once their splits are listed. */
+record SplitStatistics(
+    Map<LogicalNode, List<PinnedSplit>> splits, Map<LogicalNode, TableSource> scanSources)
+    implements TableStatistics {
+  @Override
+  public double getRowCount(LogicalNode scan) {
+    return splits.getOrDefault(scan, List.of()).stream().mapToDouble(PinnedSplit::getRowCount).sum();
+  }
+
+  @Override
+  public OptionalLong getDistinctCount(LogicalNode scan, int columnIndex) {
+    return scanSources.get(scan) instanceof TableSource.Bounded source
+        ? source.estimateDistinctCount(scan.getOperator().getScan().getColumns(columnIndex))
+        : OptionalLong.empty();
+  }
+}

@@ -1,0 +1,175 @@
+package dev.keelson.planner.optimizer;
+
+import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.logical.Joins;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.logical.RowEstimator;
+import dev.keelson.planner.optimizer.JoinKeys.Equality;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.JoinNode;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * A tree of inner joins as its inputs and conjuncts. Columns are numbered across all inputs, and a
+ * set of inputs is a {@code BitSet} of their indexes.
+ */
+final class JoinGraph {
+  private final JoinCardinality cardinality;
+  private final List<LogicalNode> inputs = new ArrayList<>();
+  private final List<Integer> inputOfColumn = new ArrayList<>();
+  private final List<Expression> conjuncts = new ArrayList<>();
+  private final List<BitSet> writtenJoins = new ArrayList<>();
+  private final List<Expression> outputs;
+
+  /** The factor by which the conjuncts that read exactly these inputs reduce their product. */
+  private final Map<BitSet, Double> selectivities = new HashMap<>();
+
+  /** Flattens the tree at {@code root}, and adds its joins to {@code visitedJoins}. */
+  JoinGraph(
+      LogicalNode root,
+      LogicalPlan.Consumers consumers,
+      JoinCardinality cardinality,
+      Set<LogicalNode> visitedJoins) {
+    this.cardinality = cardinality;
+    this.outputs = flattenJoin(root, consumers, visitedJoins);
+    Map<BitSet, List<Expression>> conjunctsByInputs = new HashMap<>();
+    for (Expression conjunct : conjuncts) {
+      conjunctsByInputs.computeIfAbsent(findInputs(conjunct), _ -> new ArrayList<>()).add(conjunct);
+    }
+    conjunctsByInputs.forEach((key, terms) -> selectivities.put(key, estimateSelectivity(key, terms)));
+  }
+
+  static boolean isReorderable(LogicalNode node) {
+    return node.getOperator().hasJoin()
+        && node.getOperator().getJoin().getType() == JoinNode.Type.INNER
+        && Nodes.isDeterministic(node.getOperator());
+  }
+
+  private List<Expression> flattenJoin(
+      LogicalNode join, LogicalPlan.Consumers consumers, Set<LogicalNode> visitedJoins) {
+    visitedJoins.add(join);
+    int firstInput = inputs.size();
+    List<Expression> columns = new ArrayList<>();
+    for (LogicalNode input : join.getInputs()) {
+      boolean isSelection = Nodes.isColumnSelection(input) && !consumers.isShared(input);
+      LogicalNode source = isSelection ? input.getInput(0) : input;
+      if (!isReorderable(source) || consumers.isShared(source)) {
+        columns.addAll(addInput(input));
+        continue;
+      }
+      List<Expression> sourceColumns = flattenJoin(source, consumers, visitedJoins);
+      columns.addAll(
+          isSelection
+              ? Expressions.substituteAll(
+                  input.getOperator().getProject().getProjectionsList(), sourceColumns::get)
+              : sourceColumns);
+    }
+    conjuncts.addAll(Expressions.substituteAll(Joins.listConjuncts(join), columns::get));
+    BitSet joinedInputs = new BitSet();
+    joinedInputs.set(firstInput, inputs.size());
+    writtenJoins.add(joinedInputs);
+    return join.getOperator().getJoin().getOutputColumnsList().stream().map(columns::get).toList();
+  }
+
+  private List<Expression> addInput(LogicalNode input) {
+    int firstColumn = inputOfColumn.size();
+    input.getTypes().forEach(_ -> inputOfColumn.add(inputs.size()));
+    inputs.add(input);
+    return input.getColumns().stream()
+        .map(column -> Expressions.remapColumns(column, index -> firstColumn + index))
+        .toList();
+  }
+
+  List<LogicalNode> getInputs() {
+    return inputs;
+  }
+
+  List<Expression> getConjuncts() {
+    return conjuncts;
+  }
+
+  List<Expression> getOutputs() {
+    return outputs;
+  }
+
+  /** Returns the inputs of each join in the order that the query gives. */
+  List<BitSet> getWrittenJoins() {
+    return writtenJoins;
+  }
+
+  List<Integer> listColumns(int inputIndex) {
+    int firstColumn = Math.max(0, inputOfColumn.indexOf(inputIndex));
+    return Nodes.listRange(firstColumn, firstColumn + inputs.get(inputIndex).getColumnCount());
+  }
+
+  BitSet findInputs(Expression expression) {
+    BitSet inputIndexes = new BitSet();
+    Expressions.findColumns(expression).stream().map(inputOfColumn::get).forEach(inputIndexes::set);
+    return inputIndexes;
+  }
+
+  static boolean containsAll(BitSet superset, BitSet subset) {
+    return subset.stream().allMatch(superset::get);
+  }
+
+  /** Returns whether a conjunct relates the two sets, so that their join is no cross product. */
+  boolean isConnected(BitSet left, BitSet right) {
+    return selectivities.keySet().stream()
+        .anyMatch(
+            key ->
+                key.intersects(left)
+                    && key.intersects(right)
+                    && key.stream().allMatch(input -> left.get(input) || right.get(input)));
+  }
+
+  double estimateRows(BitSet inputIndexes) {
+    double logRows =
+        inputIndexes.stream()
+            .mapToDouble(input -> Math.log(cardinality.estimateRows(inputs.get(input))))
+            .sum();
+    for (Map.Entry<BitSet, Double> entry : selectivities.entrySet()) {
+      logRows += containsAll(inputIndexes, entry.getKey()) ? Math.log(entry.getValue()) : 0;
+    }
+    return Math.max(1, Math.exp(logRows));
+  }
+
+  /** Together, equalities have at most as many distinct values as the smallest input has rows. */
+  private double estimateSelectivity(BitSet inputIndexes, List<Expression> terms) {
+    double keyCount = 1;
+    double selectivity = 1;
+    for (Expression term : terms) {
+      Optional<Equality> equality = Equality.parseConjunct(term);
+      if (equality.isPresent()) {
+        keyCount *=
+            Math.max(
+                estimateDistinctCount(equality.get().left()),
+                estimateDistinctCount(equality.get().right()));
+      } else {
+        selectivity *= RowEstimator.estimateSelectivity(term);
+      }
+    }
+    double maxKeyCount =
+        inputIndexes.stream()
+            .mapToDouble(input -> cardinality.estimateUnfilteredRows(inputs.get(input)))
+            .min()
+            .orElse(1);
+    return selectivity / Math.min(keyCount, maxKeyCount);
+  }
+
+  private double estimateDistinctCount(Expression key) {
+    if (!key.hasColumnIndex()) {
+      return 1;
+    }
+    int inputIndex = inputOfColumn.get(key.getColumnIndex());
+    return cardinality.estimateDistinctCount(
+        inputs.get(inputIndex), key.getColumnIndex() - inputOfColumn.indexOf(inputIndex));
+  }
+}

@@ -1,0 +1,111 @@
+package dev.keelson.planner.optimizer;
+
+import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.logical.Joins;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.logical.Nodes;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.JoinNode;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Reorders inner joins greedily: the connected pair with the fewest estimated result rows comes
+ * first. The stage planner chooses the build sides later, from measured sizes.
+ */
+final class JoinOrdering {
+  /** The query's own order stays unless the new one has clearly fewer intermediate rows. */
+  private static final double MAX_COST_RATIO = 0.7;
+
+  /** The search takes cubic time in the number of inputs. */
+  private static final int MAX_INPUT_COUNT = 64;
+
+  /** A join of the graph's {@code inputs}, which emits the graph's {@code columns}. */
+  private record Tree(LogicalNode node, BitSet inputs, List<Integer> columns, double cost) {}
+
+  private JoinOrdering() {}
+
+  static void orderJoins(LogicalPlan plan, JoinCardinality cardinality) {
+    LogicalPlan.Consumers consumers = plan.findConsumers();
+    Set<LogicalNode> visitedJoins = new HashSet<>();
+    for (LogicalNode node : plan.listNodes().reversed()) {
+      if (JoinGraph.isReorderable(node) && !visitedJoins.contains(node)) {
+        JoinGraph graph = new JoinGraph(node, consumers, cardinality, visitedJoins);
+        if (graph.getInputs().size() > 2 && graph.getInputs().size() <= MAX_INPUT_COUNT) {
+          reorderGraph(node, graph);
+        }
+      }
+    }
+  }
+
+  private static void reorderGraph(LogicalNode root, JoinGraph graph) {
+    List<Tree> trees = new ArrayList<>();
+    for (LogicalNode input : graph.getInputs()) {
+      BitSet inputs = new BitSet();
+      inputs.set(trees.size());
+      trees.add(new Tree(input, inputs, graph.listColumns(trees.size()), 0));
+    }
+    List<Expression> conjuncts = new ArrayList<>(graph.getConjuncts());
+    while (trees.size() > 1) {
+      List<Tree> pair = findBestPair(graph, trees);
+      trees.removeAll(pair);
+      trees.add(joinTrees(graph, pair.getFirst(), pair.getLast(), conjuncts, root.getName()));
+    }
+    Tree tree = trees.getFirst();
+    double resultRows = graph.estimateRows(tree.inputs());
+    double writtenCost = graph.getWrittenJoins().stream().mapToDouble(graph::estimateRows).sum();
+    if (tree.cost() - resultRows < MAX_COST_RATIO * (writtenCost - resultRows)) {
+      root.replaceWith(tree.node().addProject(List.of(), mapColumns(graph.getOutputs(), tree.columns())));
+    }
+  }
+
+  private static List<Tree> findBestPair(JoinGraph graph, List<Tree> trees) {
+    List<Tree> bestPair = List.of();
+    boolean isBestConnected = false;
+    double bestRows = 0;
+    for (int leftIndex = 0; leftIndex < trees.size(); leftIndex++) {
+      Tree left = trees.get(leftIndex);
+      for (Tree right : trees.subList(leftIndex + 1, trees.size())) {
+        boolean isConnected = graph.isConnected(left.inputs(), right.inputs());
+        if (isBestConnected && !isConnected) {
+          continue;
+        }
+        double rows = graph.estimateRows(combineInputs(left, right));
+        if (bestPair.isEmpty() || isConnected != isBestConnected || rows < bestRows) {
+          bestPair = List.of(left, right);
+          isBestConnected = isConnected;
+          bestRows = rows;
+        }
+      }
+    }
+    return bestPair;
+  }
+
+  private static BitSet combineInputs(Tree left, Tree right) {
+    BitSet inputs = (BitSet) left.inputs().clone();
+    inputs.or(right.inputs());
+    return inputs;
+  }
+
+  /** Joins two trees on those of {@code conjuncts} that become evaluable, and removes these. */
+  private static Tree joinTrees(
+      JoinGraph graph, Tree left, Tree right, List<Expression> conjuncts, String name) {
+    BitSet inputs = combineInputs(left, right);
+    List<Integer> columns = Nodes.concatenate(left.columns(), right.columns());
+    List<Expression> condition =
+        conjuncts.stream().filter(term -> JoinGraph.containsAll(inputs, graph.findInputs(term))).toList();
+    conjuncts.removeAll(condition);
+    LogicalNode join =
+        Joins.createJoin(JoinNode.Type.INNER, left.node(), right.node(), mapColumns(condition, columns));
+    JoinKeys.extractKeys(join.setName(name));
+    return new Tree(join, inputs, columns, left.cost() + right.cost() + graph.estimateRows(inputs));
+  }
+
+  private static List<Expression> mapColumns(List<Expression> expressions, List<Integer> columns) {
+    return expressions.stream().map(term -> Expressions.remapColumns(term, columns::indexOf)).toList();
+  }
+}
