@@ -21,7 +21,7 @@ import java.util.regex.Pattern;
 /** Gives the same tables to DuckDB and to scripts, and compares the rows of a query on both. */
 final class DuckDbOracle implements AutoCloseable {
   private static final int FILES_PER_TABLE = 3;
-  private static final Pattern OUTERMOST_ORDER_BY = Pattern.compile("ORDER BY [^()]*$");
+  private static final Pattern OUTERMOST_ORDER_BY = Pattern.compile("ORDER BY\\s[^()]*$");
 
   /** DuckDB averages and divides decimals as doubles; Keelson rounds them to six digits. */
   private static final double TOLERANCE = 1e-6;

@@ -84,9 +84,9 @@ class TpchTest {
   void plansNoCrossProductOfTables(int number) throws IOException {
     var job = LocalJobRunner.runScript(oracle.getDeclarations() + readQuery(number), directory);
 
-    // Queries 11 and 22 compare with an uncorrelated scalar subquery.
+    // Query 7 pairs two nations; the others join the one row of an uncorrelated aggregate.
     assertThat(job.listNodes(PlanNode.KindCase.JOIN))
         .filteredOn(node -> node.getJoin().getProbeKeyColumnsCount() == 0)
-        .hasSize(List.of(11, 22).contains(number) ? 1 : 0);
+        .hasSize(List.of(7, 11, 16, 22).contains(number) ? 1 : 0);
   }
 }

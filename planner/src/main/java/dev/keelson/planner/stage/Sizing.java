@@ -36,7 +36,12 @@ final class Sizing {
   private static final double WORKING_SET_FACTOR = 3;
 
   private static final double HOT_PARTITION_FACTOR = 1.5;
-  private static final double BROADCAST_MEMORY_FRACTION = 0.5;
+  /** The share of a worker's memory that its memory manager grants to shared hash tables. */
+  private static final double BROADCAST_MEMORY_FRACTION = 0.375;
+
+  /** A hash table's memory per byte of its input. */
+  private static final double HASH_TABLE_FACTOR = 2;
+
   private static final double ALWAYS_BROADCAST_ROWS = 65_536;
 
   private final ClusterShape cluster;
@@ -102,7 +107,7 @@ final class Sizing {
   /** Returns whether every worker can hold a hash table of this input. */
   boolean fitsBroadcast(double rowCount, double byteCount) {
     return rowCount <= options.getMaxBroadcastRowCount()
-        && byteCount * WORKING_SET_FACTOR
+        && byteCount * HASH_TABLE_FACTOR
             <= cluster.getTaskMemoryBytesPerWorker() * BROADCAST_MEMORY_FRACTION;
   }
 
