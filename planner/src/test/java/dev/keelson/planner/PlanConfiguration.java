@@ -1,6 +1,6 @@
 package dev.keelson.planner;
-import com.google.common.collect.ImmutableMap;
 
+import com.google.common.collect.ImmutableMap;
 import java.util.List;
 import java.util.Map;
 

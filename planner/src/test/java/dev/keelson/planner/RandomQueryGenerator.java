@@ -49,7 +49,8 @@ final class RandomQueryGenerator {
   }
 
   private String chooseView() {
-    return "v" + (random.nextBoolean() ? definitions.size() - 1 : random.nextInt(definitions.size()));
+    return "v"
+        + (random.nextBoolean() ? definitions.size() - 1 : random.nextInt(definitions.size()));
   }
 
   private String generateView() {
@@ -65,7 +66,8 @@ final class RandomQueryGenerator {
                 "SELECT * FROM %s %s SELECT * FROM %s"
                     .formatted(
                         chooseView(),
-                        choose(List.of("UNION", "UNION ALL", "UNION ALL", "INTERSECT", "EXCEPT ALL")),
+                        choose(
+                            List.of("UNION", "UNION ALL", "UNION ALL", "INTERSECT", "EXCEPT ALL")),
                         chooseView()),
             () -> "SELECT * FROM %s ORDER BY b DESC, a, c, s LIMIT 12".formatted(chooseView()));
     return choose(generators).get();
@@ -73,7 +75,8 @@ final class RandomQueryGenerator {
 
   private String generateFilter() {
     return "SELECT %s AS a, %s AS b, c, s FROM %s x WHERE %s"
-        .formatted(generateInteger("x"), chooseColumn("x"), chooseView(), generateCondition("x", "x"));
+        .formatted(
+            generateInteger("x"), chooseColumn("x"), chooseView(), generateCondition("x", "x"));
   }
 
   private String generateJoin() {
@@ -84,7 +87,8 @@ final class RandomQueryGenerator {
     String right =
         random.nextBoolean()
             ? "v" + random.nextInt(2)
-            : "(SELECT a, MIN(b) AS b, COUNT(*) AS c, MAX(s) AS s FROM %s GROUP BY a)".formatted(chooseView());
+            : "(SELECT a, MIN(b) AS b, COUNT(*) AS c, MAX(s) AS s FROM %s GROUP BY a)"
+                .formatted(chooseView());
     return "SELECT %s AS a, %s AS b, %s AS c, %s.s FROM %s x %s JOIN %s y ON %s%s%s"
         .formatted(
             chooseColumn("x"),
@@ -101,7 +105,13 @@ final class RandomQueryGenerator {
 
   private String generateAggregate() {
     String call =
-        choose(List.of("SUM(c)", "COUNT(*)", "COUNT(DISTINCT c)", "MAX(c)", "COUNT(s) FILTER (WHERE c > 1)"));
+        choose(
+            List.of(
+                "SUM(c)",
+                "COUNT(*)",
+                "COUNT(DISTINCT c)",
+                "MAX(c)",
+                "COUNT(s) FILTER (WHERE c > 1)"));
     return choose(
             List.of(
                 "SELECT a, b, %s AS c, MIN(s) AS s FROM %s GROUP BY a, b",
@@ -125,7 +135,10 @@ final class RandomQueryGenerator {
                     "LAG(c) OVER (%s ORDER BY a, b, s, c)"))
             .formatted(partition);
     return "SELECT * FROM (SELECT a, b, %s AS c, s FROM %s) x%s"
-        .formatted(call, chooseView(), choose(List.of("", " WHERE c = 1", " WHERE c <= 3", " WHERE a > 1")));
+        .formatted(
+            call,
+            chooseView(),
+            choose(List.of("", " WHERE c = 1", " WHERE c <= 3", " WHERE a > 1")));
   }
 
   private String generateSubquery() {
@@ -159,10 +172,13 @@ final class RandomQueryGenerator {
       case 0, 1 ->
           "(%s %s %s)"
               .formatted(
-                  generateCondition(left, right), choose(List.of("AND", "OR")), generateCondition(right, left));
+                  generateCondition(left, right),
+                  choose(List.of("AND", "OR")),
+                  generateCondition(right, left));
       case 2 -> "NOT (%s)".formatted(generateCondition(right, left));
       case 3 -> chooseColumn(right) + choose(List.of(" IS NULL", " IS NOT NULL", " IN (0, 1, 4)"));
-      case 4 -> "%s.s %s %s".formatted(left, operator, choose(List.of("'paid'", "'ﬁ'", right + ".s")));
+      case 4 ->
+          "%s.s %s %s".formatted(left, operator, choose(List.of("'paid'", "'ﬁ'", right + ".s")));
       case 5, 6 -> "%s %s %d".formatted(generateInteger(left), operator, random.nextInt(4));
       default -> "%s %s %s".formatted(generateInteger(left), operator, generateInteger(right));
     };

@@ -41,9 +41,12 @@ class TpchTest {
       }
       Path file = Files.write(directory.resolve(table.getTableName() + ".tbl"), lines);
       String columns =
-          table.getColumns().stream().map(TpchTest::declareColumn).collect(Collectors.joining(", "));
+          table.getColumns().stream()
+              .map(TpchTest::declareColumn)
+              .collect(Collectors.joining(", "));
       oracle.execute("CREATE TABLE %s (%s)".formatted(table.getTableName(), columns));
-      oracle.execute("COPY %s FROM '%s' (DELIMITER '|', HEADER false)".formatted(table.getTableName(), file));
+      oracle.execute(
+          "COPY %s FROM '%s' (DELIMITER '|', HEADER false)".formatted(table.getTableName(), file));
     }
     oracle.exportTables();
   }

@@ -14,6 +14,7 @@ public final class OperatorTable {
           SqlLibraryOperators.ARRAY_AGG,
           SqlLibraryOperators.BOOL_AND,
           SqlLibraryOperators.BOOL_OR,
+          SqlLibraryOperators.DATE,
           SqlLibraryOperators.GREATEST_PG,
           SqlLibraryOperators.IF,
           SqlLibraryOperators.IFNULL,

@@ -192,7 +192,8 @@ public final class JobCompiler {
     Optimizer.simplifyPlan(plan);
     Map<LogicalNode, List<PinnedSplit>> splits = SplitListing.listSplits(plan, scanSources);
     boolean isBounded =
-        plan.listNodes().stream().allMatch(node -> !node.getOperator().hasScan() || splits.containsKey(node));
+        plan.listNodes().stream()
+            .allMatch(node -> !node.getOperator().hasScan() || splits.containsKey(node));
     Optimizer.finishPlan(
         plan, isBounded ? Optional.of(new SplitStatistics(splits, scanSources)) : Optional.empty());
     return splits;
@@ -212,10 +213,7 @@ public final class JobCompiler {
       return job.setStream(planner.planStream()).addAllSinks(outputs.getSinks()).build();
     }
     RemainingPlan state =
-        new RemainingPlan(
-            plan,
-            splits,
-            JobOptions.getStageOptions(settings.getOptionsMap()));
+        new RemainingPlan(plan, splits, JobOptions.getStageOptions(settings.getOptionsMap()));
     return job.addAllSinks(outputs.getSinks()).setBatchPlannerState(state.encodeState()).build();
   }
 

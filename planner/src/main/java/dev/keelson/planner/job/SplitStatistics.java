@@ -14,7 +14,9 @@ record SplitStatistics(
     implements TableStatistics {
   @Override
   public double getRowCount(LogicalNode scan) {
-    return splits.getOrDefault(scan, List.of()).stream().mapToDouble(PinnedSplit::getRowCount).sum();
+    return splits.getOrDefault(scan, List.of()).stream()
+        .mapToDouble(PinnedSplit::getRowCount)
+        .sum();
   }
 
   @Override

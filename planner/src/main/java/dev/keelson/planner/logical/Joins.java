@@ -41,11 +41,13 @@ public final class Joins {
     JoinNode.Builder join =
         node.getOperator().getJoin().toBuilder()
             .clearOutputColumns()
-            .addAllOutputColumns(Nodes.listRange(0, probe.getColumnCount() + build.getColumnCount()));
+            .addAllOutputColumns(
+                Nodes.listRange(0, probe.getColumnCount() + build.getColumnCount()));
     if (join.hasResidualCondition()) {
       join.setResidualCondition(
           Expressions.remapColumns(
-              join.getResidualCondition(), column -> column < oldCount ? column : column + addedCount));
+              join.getResidualCondition(),
+              column -> column < oldCount ? column : column + addedCount));
     }
     return createJoin(join, probe, build).setName(node.getName());
   }

@@ -1,7 +1,4 @@
 package dev.keelson.planner.logical;
-import java.util.function.IntUnaryOperator;
-import java.util.function.UnaryOperator;
-import dev.keelson.protocol.plan.SortKey;
 
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.AggregateNode;
@@ -9,12 +6,15 @@ import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.Literal;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ProjectNode;
+import dev.keelson.protocol.plan.SortKey;
 import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.protocol.plan.UnionNode;
 import dev.keelson.protocol.plan.ValuesNode;
 import dev.keelson.protocol.plan.WindowNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Builds and inspects nodes other than joins. */
@@ -92,7 +92,8 @@ public final class Nodes {
   }
 
   /** Makes the projection {@code node} read {@code input}, whose columns {@code mapping} finds. */
-  public static void redirectProject(LogicalNode node, LogicalNode input, IntUnaryOperator mapping) {
+  public static void redirectProject(
+      LogicalNode node, LogicalNode input, IntUnaryOperator mapping) {
     ProjectNode project = node.getOperator().getProject();
     UnaryOperator<Expression> remap = expression -> Expressions.remapColumns(expression, mapping);
     node.replaceWith(

@@ -40,7 +40,8 @@ final class ColumnMasking {
   private static void maskInput(LogicalNode node, List<ProjectNode> readers) {
     LogicalNode input = node.getInput(0);
     BitSet requiredColumns = findOperands(node.getOperator());
-    readers.forEach(reader -> requiredColumns.or(Expressions.findColumns(Nodes.listConjuncts(reader))));
+    readers.forEach(
+        reader -> requiredColumns.or(Expressions.findColumns(Nodes.listConjuncts(reader))));
     List<Expression> columnsWithMasks = input.getColumns();
     List<Expression> outputs = input.getColumns();
     for (int column = 0; column < input.getColumnCount(); column++) {
@@ -54,7 +55,11 @@ final class ColumnMasking {
         outputs.set(
             column,
             Expressions.createCall(
-                "case", value.getType(), maskColumn, value, Expressions.createNull(value.getType())));
+                "case",
+                value.getType(),
+                maskColumn,
+                value,
+                Expressions.createNull(value.getType())));
       }
     }
     node.setInput(0, input.addProject(columnsWithMasks).addProject(outputs));
@@ -83,7 +88,8 @@ final class ColumnMasking {
     operator.getWindow().getPartitionColumnsList().forEach(columns::set);
     operator.getTopRank().getPartitionColumnsList().forEach(columns::set);
     List<SortKey> order =
-        Nodes.concatenate(operator.getWindow().getOrderList(), operator.getTopRank().getOrderList());
+        Nodes.concatenate(
+            operator.getWindow().getOrderList(), operator.getTopRank().getOrderList());
     order.forEach(key -> columns.set(key.getColumnIndex()));
     operator.getWindow().getCallsList().stream()
         .map(WindowCall::getFunction)

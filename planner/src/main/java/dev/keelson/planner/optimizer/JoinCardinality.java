@@ -43,7 +43,9 @@ final class JoinCardinality {
           case PROJECT -> {
             Expression value = operator.getProject().getProjections(column);
             Expression source =
-                Expressions.isCall(value, "cast") ? Expressions.getArguments(value).getFirst() : value;
+                Expressions.isCall(value, "cast")
+                    ? Expressions.getArguments(value).getFirst()
+                    : value;
             yield source.hasColumnIndex()
                 ? estimateDistinctCount(node.getInput(0), source.getColumnIndex())
                 : defaultCount;

@@ -169,8 +169,7 @@ final class JoinConjuncts {
   /** Returns whether {@code conjunct} compares a column with literals, which cannot fail. */
   private static boolean isSimpleComparison(Expression conjunct) {
     List<Expression> arguments = Expressions.getArguments(conjunct);
-    return (Predicates.isComparison(conjunct)
-            || Expressions.isCall(conjunct, "in"))
+    return (Predicates.isComparison(conjunct) || Expressions.isCall(conjunct, "in"))
         && arguments.getFirst().hasColumnIndex()
         && arguments.stream().skip(1).allMatch(Expression::hasLiteral);
   }

@@ -44,7 +44,8 @@ final class JoinGraph {
     for (Expression conjunct : conjuncts) {
       conjunctsByInputs.computeIfAbsent(findInputs(conjunct), _ -> new ArrayList<>()).add(conjunct);
     }
-    conjunctsByInputs.forEach((key, terms) -> selectivities.put(key, estimateSelectivity(key, terms)));
+    conjunctsByInputs.forEach(
+        (key, terms) -> selectivities.put(key, estimateSelectivity(key, terms)));
   }
 
   static boolean isReorderable(LogicalNode node) {

@@ -59,7 +59,8 @@ final class JoinOrdering {
     double resultRows = graph.estimateRows(tree.inputs());
     double writtenCost = graph.getWrittenJoins().stream().mapToDouble(graph::estimateRows).sum();
     if (tree.cost() - resultRows < MAX_COST_RATIO * (writtenCost - resultRows)) {
-      root.replaceWith(tree.node().addProject(List.of(), mapColumns(graph.getOutputs(), tree.columns())));
+      root.replaceWith(
+          tree.node().addProject(List.of(), mapColumns(graph.getOutputs(), tree.columns())));
     }
   }
 
@@ -97,15 +98,20 @@ final class JoinOrdering {
     BitSet inputs = combineInputs(left, right);
     List<Integer> columns = Nodes.concatenate(left.columns(), right.columns());
     List<Expression> condition =
-        conjuncts.stream().filter(term -> JoinGraph.containsAll(inputs, graph.findInputs(term))).toList();
+        conjuncts.stream()
+            .filter(term -> JoinGraph.containsAll(inputs, graph.findInputs(term)))
+            .toList();
     conjuncts.removeAll(condition);
     LogicalNode join =
-        Joins.createJoin(JoinNode.Type.INNER, left.node(), right.node(), mapColumns(condition, columns));
+        Joins.createJoin(
+            JoinNode.Type.INNER, left.node(), right.node(), mapColumns(condition, columns));
     JoinKeys.extractKeys(join.setName(name));
     return new Tree(join, inputs, columns, left.cost() + right.cost() + graph.estimateRows(inputs));
   }
 
   private static List<Expression> mapColumns(List<Expression> expressions, List<Integer> columns) {
-    return expressions.stream().map(term -> Expressions.remapColumns(term, columns::indexOf)).toList();
+    return expressions.stream()
+        .map(term -> Expressions.remapColumns(term, columns::indexOf))
+        .toList();
   }
 }

@@ -24,14 +24,17 @@ final class LeftJoinBypass {
     LogicalPlan.Consumers consumers = plan.findConsumers();
     for (LogicalNode node : plan.listNodes()) {
       JoinNode join = node.getOperator().getJoin();
-      if (join.getType() != JoinNode.Type.LEFT || !Nodes.isDeterministic(node.getOperator())
+      if (join.getType() != JoinNode.Type.LEFT
+          || !Nodes.isDeterministic(node.getOperator())
           || !UniqueKeys.isUnique(node.getInput(1), join.getBuildKeyColumnsList())) {
         continue;
       }
       LogicalNode probe = node.getInput(0);
       List<Edge> edges = consumers.getEdges(node);
-      if (join.getOutputColumnsList().stream().allMatch(column -> column < probe.getColumnCount())) {
-        List<Expression> columns = join.getOutputColumnsList().stream().map(probe::getColumn).toList();
+      if (join.getOutputColumnsList().stream()
+          .allMatch(column -> column < probe.getColumnCount())) {
+        List<Expression> columns =
+            join.getOutputColumnsList().stream().map(probe::getColumn).toList();
         node.replaceWith(probe.addProject(List.of(), columns));
       } else if (edges.size() == 1 && edges.getFirst().consumer().getOperator().hasProject()) {
         LogicalNode view = edges.getFirst().consumer();
@@ -54,10 +57,12 @@ final class LeftJoinBypass {
     BitSet movedOutputs = new BitSet();
     for (Edge edge : viewEdges) {
       BitSet columns =
-          Expressions.findColumns(Nodes.listExpressions(edge.consumer().getOperator().getProject()));
+          Expressions.findColumns(
+              Nodes.listExpressions(edge.consumer().getOperator().getProject()));
       if (edge.consumer().getOperator().hasProject()
           && columns.stream()
-              .allMatch(column -> Expressions.findColumns(outputs.get(column)).length() <= probeCount)) {
+              .allMatch(
+                  column -> Expressions.findColumns(outputs.get(column)).length() <= probeCount)) {
         readers.add(edge.consumer());
         movedOutputs.or(columns);
       }
@@ -69,9 +74,11 @@ final class LeftJoinBypass {
     List<Expression> probeColumns = probe.getColumns();
     int[] probeIndexes = new int[outputs.size()];
     movedOutputs.stream()
-        .forEach(column -> probeIndexes[column] = Nodes.findOrAdd(probeColumns, outputs.get(column)));
+        .forEach(
+            column -> probeIndexes[column] = Nodes.findOrAdd(probeColumns, outputs.get(column)));
     LogicalNode newProbe = probe.addProject(probeColumns).setName(view.getName());
-    readers.forEach(reader -> Nodes.redirectProject(reader, newProbe, column -> probeIndexes[column]));
+    readers.forEach(
+        reader -> Nodes.redirectProject(reader, newProbe, column -> probeIndexes[column]));
 
     LogicalNode newJoin = Joins.widenProbe(joinNode, newProbe);
     int addedCount = probeColumns.size() - probeCount;

@@ -1,5 +1,4 @@
 package dev.keelson.planner.optimizer;
-import java.util.Optional;
 
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
@@ -9,6 +8,7 @@ import dev.keelson.protocol.plan.SortKey;
 import dev.keelson.protocol.plan.SortNode;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** The rewrites that do not depend on measured sizes. Scan and root nodes keep their identity. */

@@ -1,6 +1,5 @@
 package dev.keelson.planner.optimizer;
 
-import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
@@ -8,9 +7,10 @@ import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.logical.RowEstimator;
 import dev.keelson.protocol.plan.JoinNode;
 import java.util.List;
-import java.util.Optional;
 
-/** Moves a semi join below inner joins, to the input that has its keys, if it reduces that input. */
+/**
+ * Moves a semi join below inner joins, to the input that has its keys, if it reduces that input.
+ */
 final class SemiJoinPushdown {
   private final LogicalPlan.Consumers consumers;
   private final JoinCardinality cardinality;
@@ -36,7 +36,8 @@ final class SemiJoinPushdown {
     LogicalNode probe = node.getInput(0);
     if (pushBelow(probe, join.getProbeKeyColumnsList(), node)) {
       node.replaceWith(
-          probe.addProject(List.of(), join.getOutputColumnsList().stream().map(probe::getColumn).toList()));
+          probe.addProject(
+              List.of(), join.getOutputColumnsList().stream().map(probe::getColumn).toList()));
     }
   }
 
@@ -56,7 +57,8 @@ final class SemiJoinPushdown {
       return false;
     }
     int probeCount = node.getInput(0).getColumnCount();
-    List<Integer> sources = keys.stream().map(node.getOperator().getJoin()::getOutputColumns).toList();
+    List<Integer> sources =
+        keys.stream().map(node.getOperator().getJoin()::getOutputColumns).toList();
     int inputIndex = sources.getFirst() < probeCount ? 0 : 1;
     if (sources.stream().anyMatch(source -> (source < probeCount) != (inputIndex == 0))) {
       return false;

@@ -1,10 +1,10 @@
 package dev.keelson.planner.script;
-import dev.keelson.protocol.planner.StageOptions;
 
 import dev.keelson.columnar.Durations;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.execution.stream.state.KeyGroupRange;
+import dev.keelson.protocol.planner.StageOptions;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
@@ -35,7 +35,7 @@ public final class JobOptions {
           Map.entry("job.weight", requireInteger(1, 1000)),
           Map.entry(SHUFFLE_PARTITIONS, requireInteger(1, 100_000)),
           Map.entry(SKEW_MIN_ROWS, requireInteger(1, Integer.MAX_VALUE)),
-Map.entry(BROADCAST_MAX_ROWS, requireInteger(0, Integer.MAX_VALUE)),
+          Map.entry(BROADCAST_MAX_ROWS, requireInteger(0, Integer.MAX_VALUE)),
           Map.entry("batch.lineage-checkpoint.mode", requireChoice("storage", "replica", "off")),
           Map.entry(
               "batch.lineage-checkpoint.min-recomputation-seconds",
@@ -65,7 +65,8 @@ Map.entry(BROADCAST_MAX_ROWS, requireInteger(0, Integer.MAX_VALUE)),
   public static StageOptions getStageOptions(Map<String, String> options) {
     return StageOptions.newBuilder()
         .setFixedPartitionCount(Integer.parseInt(options.getOrDefault(SHUFFLE_PARTITIONS, "0")))
-        .setMaxBroadcastRowCount(Long.parseLong(options.getOrDefault(BROADCAST_MAX_ROWS, "100000000")))
+        .setMaxBroadcastRowCount(
+            Long.parseLong(options.getOrDefault(BROADCAST_MAX_ROWS, "100000000")))
         .setMinHotRowCount(Long.parseLong(options.getOrDefault(SKEW_MIN_ROWS, "250000")))
         .build();
   }

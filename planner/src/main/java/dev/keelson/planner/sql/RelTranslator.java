@@ -1,6 +1,4 @@
 package dev.keelson.planner.sql;
-import java.util.Set;
-import java.util.HashSet;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -20,8 +18,10 @@ import dev.keelson.protocol.plan.SortNode;
 import dev.keelson.protocol.plan.TypeDescriptor;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelFieldCollation;
 import org.apache.calcite.rel.RelNode;
@@ -72,8 +72,7 @@ final class RelTranslator {
           JoinNode.Type.INNER, translateRelation(relation, Domain.EMPTY), domain.node(), List.of());
     }
     return switch (relation) {
-      case TableScan scan ->
-          {
+      case TableScan scan -> {
         String name = scan.getTable().getQualifiedName().getLast();
         LogicalNode node = catalog.findRelation(name).orElseThrow().getNode();
         namedNodes.add(node);
@@ -255,7 +254,8 @@ final class RelTranslator {
     long lastRowNumber = operator.hasLimit() ? operator.getLimit() : MAX_ROW_COUNT;
     return numbered.addProject(
         List.of(
-            Expressions.compareWithInteger("less_or_equal", rowNumber, operator.getOffset() + lastRowNumber),
+            Expressions.compareWithInteger(
+                "less_or_equal", rowNumber, operator.getOffset() + lastRowNumber),
             Expressions.compareWithInteger("greater", rowNumber, operator.getOffset())),
         input.getColumns());
   }

@@ -1,5 +1,4 @@
 package dev.keelson.planner.stage;
-import dev.keelson.protocol.planner.ExchangeLayout;
 
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
@@ -8,6 +7,7 @@ import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.logical.RowEstimator;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.planner.ExchangeLayout;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -105,7 +105,8 @@ final class JoinPlacer {
           && canBroadcast(inputIndex)
           && !isMeasured(inputIndex)
           && sizing.isSmallStage(placement.get().getGroup().getRowCount())
-          && sizing.isBroadcastFaster(estimateRows(inputIndex), estimateRows(1 - inputIndex) * SHUFFLE_COST)
+          && sizing.isBroadcastFaster(
+              estimateRows(inputIndex), estimateRows(1 - inputIndex) * SHUFFLE_COST)
           && !node.getInput(1 - inputIndex).getOperator().hasExchangeWrite()
           && !node.getInput(1 - inputIndex).getOperator().hasExchangeRead()) {
         placer.requestStorage(node.getInput(inputIndex));
@@ -135,7 +136,8 @@ final class JoinPlacer {
   private boolean splitHotPartitions() {
     TaskGroup group = getPlacement(0).getGroup();
     if (!group.isPartitioned()
-        || !node.getInputs().stream().allMatch(input -> plan.hasLayout(input, ExchangeLayout.Kind.HASH))) {
+        || !node.getInputs().stream()
+            .allMatch(input -> plan.hasLayout(input, ExchangeLayout.Kind.HASH))) {
       return false;
     }
     for (int inputIndex = 0; inputIndex < 2; inputIndex++) {
@@ -169,7 +171,9 @@ final class JoinPlacer {
   private boolean mayBroadcastPay(int inputIndex) {
     LogicalNode input = node.getInput(inputIndex);
     double rowCount = estimateRows(inputIndex);
-    if (!hasKnownSize(input) && isPartitionedOnKeys(inputIndex) && inputIndex == getSmallerInput()) {
+    if (!hasKnownSize(input)
+        && isPartitionedOnKeys(inputIndex)
+        && inputIndex == getSmallerInput()) {
       // Storing this input keeps its partitioning, so a wrong guess costs no shuffle.
       rowCount /= ESTIMATE_ERROR;
     }

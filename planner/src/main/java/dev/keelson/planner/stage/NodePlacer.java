@@ -1,12 +1,12 @@
 package dev.keelson.planner.stage;
-import dev.keelson.protocol.planner.ExchangeLayout;
-import dev.keelson.protocol.plan.SortNode;
-import dev.keelson.planner.logical.Nodes;
 
 import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.logical.RowEstimator;
 import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.SortNode;
+import dev.keelson.protocol.planner.ExchangeLayout;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -108,11 +108,13 @@ final class NodePlacer {
     SortNode sort = node.getOperator().getSort();
     if (node.getOperator().hasSort() && !sort.hasLimit() && sort.getOffset() == 0) {
       int rangeCount = chooseRangeCount(originalInput);
-      LogicalNode indexed = RangePartitioning.addRangeIndex(originalInput, sort.getKeysList(), rowCount, rangeCount);
+      LogicalNode indexed =
+          RangePartitioning.addRangeIndex(originalInput, sort.getKeysList(), rowCount, rangeCount);
       node.setInput(0, RangePartitioning.addRangeExchange(indexed, rangeCount));
       return computePlacement(node);
     }
-    if (keyColumns.isEmpty() && RankSplitting.canSplit(node)
+    if (keyColumns.isEmpty()
+        && RankSplitting.canSplit(node)
         && node.getOperator().getWindow().getOrderCount() > 0
         && sizing.isWorthSplitting(rowCount, MIN_WINDOW_ROWS_FACTOR)) {
       node.replaceWith(splitRanks(node, originalInput));
@@ -139,8 +141,9 @@ final class NodePlacer {
           Math.max(
               groups.stream().mapToDouble(TaskGroup::getRowCount).sum(),
               nodes.stream().mapToDouble(this::estimateRows).sum());
-      if (!groups.stream().allMatch(TaskGroup::canBecomeSingle) || !sizing.fitsSingleTask(
-          rowCount, groups.stream().mapToDouble(TaskGroup::getByteCount).sum())) {
+      if (!groups.stream().allMatch(TaskGroup::canBecomeSingle)
+          || !sizing.fitsSingleTask(
+              rowCount, groups.stream().mapToDouble(TaskGroup::getByteCount).sum())) {
         return false;
       }
     }
@@ -197,11 +200,14 @@ final class NodePlacer {
     if (hotPartitions.isEmpty()) {
       return false;
     }
-    ExchangeLayout.Builder layout = plan.getLayout(input).toBuilder().addAllHotPartitions(hotPartitions);
+    ExchangeLayout.Builder layout =
+        plan.getLayout(input).toBuilder().addAllHotPartitions(hotPartitions);
     LogicalNode coldRanks = node.copyNode();
     coldRanks.setInput(0, plan.copyRead(input, layout.build()));
-    LogicalNode hotRows = plan.copyRead(input, layout.setKind(ExchangeLayout.Kind.HOT).clearKeys().build());
-    node.replaceWith(Nodes.createUnion(List.of(coldRanks, splitRanks(node, hotRows.setName(node.getName())))));
+    LogicalNode hotRows =
+        plan.copyRead(input, layout.setKind(ExchangeLayout.Kind.HOT).clearKeys().build());
+    node.replaceWith(
+        Nodes.createUnion(List.of(coldRanks, splitRanks(node, hotRows.setName(node.getName())))));
     return true;
   }
 

@@ -15,9 +15,9 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Computes ROW_NUMBER and RANK over partitions that are too large for one task. The rows are divided
- * into ranges of the window's order. A row's rank is its rank within its range, plus the rows that
- * its partition has in earlier ranges.
+ * Computes ROW_NUMBER and RANK over partitions that are too large for one task. The rows are
+ * divided into ranges of the window's order. A row's rank is its rank within its range, plus the
+ * rows that its partition has in earlier ranges.
  */
 final class RankSplitting {
   private static final Set<String> FUNCTIONS = Set.of("row_number", "rank");
@@ -96,6 +96,7 @@ final class RankSplitting {
                 .addCalls(runningSum));
     Expression offset =
         Expressions.createCall("subtract", Expressions.BIGINT, sums.getColumn(keyCount + 1), count);
-    return sums.addProject(Nodes.concatenate(sums.getColumns().subList(0, keyCount), List.of(offset)));
+    return sums.addProject(
+        Nodes.concatenate(sums.getColumns().subList(0, keyCount), List.of(offset)));
   }
 }

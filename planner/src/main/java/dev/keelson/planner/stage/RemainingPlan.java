@@ -1,6 +1,4 @@
 package dev.keelson.planner.stage;
-import java.util.Arrays;
-import dev.keelson.protocol.planner.StageOptions;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -17,7 +15,9 @@ import dev.keelson.protocol.planner.ExchangeLayout;
 import dev.keelson.protocol.planner.NodeState;
 import dev.keelson.protocol.planner.PinnedSplit;
 import dev.keelson.protocol.planner.PlannerState;
+import dev.keelson.protocol.planner.StageOptions;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -37,9 +37,7 @@ public final class RemainingPlan {
 
   /** Creates the plan of a job that has no stage yet. */
   public RemainingPlan(
-      LogicalPlan plan,
-      Map<LogicalNode, List<PinnedSplit>> splits,
-      StageOptions options) {
+      LogicalPlan plan, Map<LogicalNode, List<PinnedSplit>> splits, StageOptions options) {
     this.roots = new ArrayList<>(plan.roots());
     this.splits = new HashMap<>(splits);
     this.options = options;
@@ -157,8 +155,10 @@ public final class RemainingPlan {
 
   /** Returns a leaf that reads a newly planned exchange. */
   LogicalNode addExchange(ExchangeId id, List<TypeDescriptor> types, ExchangeLayout layout) {
-    LogicalNode read = LogicalNode.create(
-        PlanNode.newBuilder().setExchangeRead(ExchangeReadNode.newBuilder().setExchange(id)), types);
+    LogicalNode read =
+        LogicalNode.create(
+            PlanNode.newBuilder().setExchangeRead(ExchangeReadNode.newBuilder().setExchange(id)),
+            types);
     layouts.put(read, layout);
     return read;
   }
@@ -176,7 +176,8 @@ public final class RemainingPlan {
   double[] getPartitionRows(LogicalNode read) {
     ExchangeLayout layout = getLayout(read);
     double[] rows =
-        divideRows(read, getStatistics(read).getPartitionRowCountsList(), layout.getPartitionCount());
+        divideRows(
+            read, getStatistics(read).getPartitionRowCountsList(), layout.getPartitionCount());
     boolean readsHotPartitions = layout.getKind() == ExchangeLayout.Kind.HOT;
     for (int partition = 0; partition < rows.length; partition++) {
       if (layout.getHotPartitionsList().contains(partition) != readsHotPartitions) {
@@ -187,14 +188,16 @@ public final class RemainingPlan {
   }
 
   double[] getMapRows(LogicalNode read) {
-    return divideRows(read, getStatistics(read).getMapRowCountsList(), getLayout(read).getMapCount());
+    return divideRows(
+        read, getStatistics(read).getMapRowCountsList(), getLayout(read).getMapCount());
   }
 
   /** Returns {@code rowCounts}, or an even division if they were not measured. */
   private double[] divideRows(LogicalNode read, List<Long> rowCounts, int count) {
     double[] rows = new double[count];
     double meanRows = (double) getStatistics(read).getRowCount() / count;
-    Arrays.setAll(rows, index -> rowCounts.size() == count ? (double) rowCounts.get(index) : meanRows);
+    Arrays.setAll(
+        rows, index -> rowCounts.size() == count ? (double) rowCounts.get(index) : meanRows);
     return rows;
   }
 

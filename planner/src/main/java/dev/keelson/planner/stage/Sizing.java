@@ -1,10 +1,10 @@
 package dev.keelson.planner.stage;
+
+import dev.keelson.planner.ClusterShape;
+import dev.keelson.protocol.planner.StageOptions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import dev.keelson.protocol.planner.StageOptions;
-
-import dev.keelson.planner.ClusterShape;
 
 /** The thresholds that turn sizes into partition counts, task sizes and join strategies. */
 final class Sizing {
@@ -36,8 +36,9 @@ final class Sizing {
   private static final double WORKING_SET_FACTOR = 3;
 
   private static final double HOT_PARTITION_FACTOR = 1.5;
+
   /** The share of a worker's memory that its memory manager grants to shared hash tables. */
-  private static final double BROADCAST_MEMORY_FRACTION = 0.375;
+  private static final double BROADCAST_MEMORY_FRACTION = 0.5;
 
   /** A hash table's memory per byte of its input. */
   private static final double HASH_TABLE_FACTOR = 2;

@@ -8,10 +8,8 @@ import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.logical.RowEstimator;
 import dev.keelson.protocol.plan.ExchangeId;
 import dev.keelson.protocol.plan.ExchangeWriteNode;
-import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.plan.PlanNode;
-import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.protocol.plan.Stage;
 import dev.keelson.protocol.planner.ExchangeLayout;
 import java.util.ArrayList;
@@ -214,7 +212,9 @@ final class StageBuilder {
 
   private static String createName(List<LogicalNode> nodes) {
     List<String> names =
-        nodes.stream().filter(node -> !Nodes.isColumnSelection(node)).map(LogicalNode::getName)
+        nodes.stream()
+            .filter(node -> !Nodes.isColumnSelection(node))
+            .map(LogicalNode::getName)
             .filter(name -> !name.isEmpty())
             .distinct()
             .toList();

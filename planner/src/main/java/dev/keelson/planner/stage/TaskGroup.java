@@ -24,7 +24,9 @@ final class TaskGroup {
   private int partitionCount;
   private boolean hasPartialRead;
 
-  /** Partitions of {@code splitLeaf} that several tasks share; each reads all of the other leaves. */
+  /**
+   * Partitions of {@code splitLeaf} that several tasks share; each reads all of the other leaves.
+   */
   private List<Integer> splitPartitions = List.of();
 
   private LogicalNode splitLeaf;

@@ -68,7 +68,8 @@ final class TaskLayout {
       double[] partitionRows = plan.getPartitionRows(leaf);
       double taskRows = sizing.getScanTaskRows(group.getRowCount(), 0);
       for (int partition : plan.getLayout(leaf).getHotPartitionsList()) {
-        addSplitTasks(Task.getDefaultInstance(), leaf, partition, partitionRows[partition] / taskRows);
+        addSplitTasks(
+            Task.getDefaultInstance(), leaf, partition, partitionRows[partition] / taskRows);
       }
       return;
     }
@@ -135,7 +136,10 @@ final class TaskLayout {
         LogicalNode splitLeaf = group.getSplitLeaf();
         List<LogicalNode> others = leaves.stream().filter(leaf -> !leaf.equals(splitLeaf)).toList();
         addSplitTasks(
-            createRangeTask(others, start, start + 1), splitLeaf, start, rangeRows[start] / taskRows);
+            createRangeTask(others, start, start + 1),
+            splitLeaf,
+            start,
+            rangeRows[start] / taskRows);
       } else {
         tasks.add(createRangeTask(leaves, start, taskStarts.get(index + 1)));
       }
@@ -178,7 +182,8 @@ final class TaskLayout {
         || plan.hasLayout(leaf, ExchangeLayout.Kind.RANGE);
   }
 
-  private ExchangeSlice.Builder createSlice(LogicalNode leaf, int partitionStart, int partitionEnd) {
+  private ExchangeSlice.Builder createSlice(
+      LogicalNode leaf, int partitionStart, int partitionEnd) {
     return ExchangeSlice.newBuilder()
         .setNodeIndex(getNodeIndex(leaf))
         .setPartitionStart(partitionStart)
