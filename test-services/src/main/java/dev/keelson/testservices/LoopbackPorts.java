@@ -22,7 +22,7 @@ public final class LoopbackPorts {
       try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
         return port;
       } catch (BindException e) {
-        continue;
+        // The port is in use; try another.
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

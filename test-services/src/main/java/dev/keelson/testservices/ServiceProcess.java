@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A server process whose files live in a temporary directory that {@link #close} deletes. */
 final class ServiceProcess implements AutoCloseable {
-  private static final Duration START_TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
 
   /** Succeeds when the server accepts requests, and throws until then. */
   interface ReadinessProbe {

@@ -100,6 +100,7 @@ public final class SqlCommand implements Callable<Integer> {
     }
   }
 
+  @SuppressWarnings("SystemConsoleNull") // JDK 25 again returns null without a terminal.
   private static boolean isInteractive() {
     Console console = System.console();
     return console != null && console.isTerminal();

@@ -40,18 +40,28 @@ public final class MasterCommand extends NodeLauncher {
   @Override
   AutoCloseable startNode() throws IOException {
     CredentialsDirectory credentials = getCredentialsDirectory();
-    return MasterNode.start(
-        new MasterConfiguration(
-            nodeId,
-            directory.toAbsolutePath(),
-            nodeAddress,
-            restAddress,
-            parseMasters(),
-            readCredentials(nodeAddress, restAddress),
-            new MasterConfiguration.ClientTokens(
-                credentials.findSubmitterToken(), credentials.findViewerToken()),
-            resolveStorageUri(),
-            readAllowedEnvironment(),
-            options));
+    MasterNode node =
+        MasterNode.start(
+            new MasterConfiguration(
+                nodeId,
+                directory.toAbsolutePath(),
+                nodeAddress,
+                restAddress,
+                parseMasters(),
+                readCredentials(nodeAddress, restAddress),
+                new MasterConfiguration.ClientTokens(
+                    credentials.findSubmitterToken(), credentials.findViewerToken()),
+                resolveStorageUri(),
+                readAllowedEnvironment(),
+                options));
+    var _ =
+        node.getTermination()
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null) {
+                    exitAfterFailure(failure);
+                  }
+                });
+    return node;
   }
 }

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
@@ -86,13 +86,15 @@ abstract class NodeLauncher implements Callable<Integer> {
   @Option(names = "--owner-pid", hidden = true, description = "Exit when this process exits.")
   private @Nullable Long ownerPid;
 
+  private final CompletableFuture<Integer> exitStatus = new CompletableFuture<>();
+
   abstract List<String> createJvmOptions();
 
   abstract AutoCloseable startNode() throws IOException;
 
-  /** Runs the node until a signal ends the process. */
+  /** Runs the node until it fails or a signal ends the process. */
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException {
     if (!nodeId.matches("[A-Za-z0-9][A-Za-z0-9_.-]{0,62}")) {
       throw CommandException.createUsageError(
           "--id is '%s'; expected 1 to 63 letters, digits, '_', '.' or '-'".formatted(nodeId));
@@ -103,12 +105,20 @@ abstract class NodeLauncher implements Callable<Integer> {
     if (readyFile != null) {
       Files.writeString(readyFile, "");
     }
-    if (ownerPid == null) {
-      new CountDownLatch(1).await();
-    } else {
-      ProcessHandle.of(ownerPid).ifPresent(owner -> owner.onExit().join());
+    if (ownerPid != null) {
+      ProcessHandle.of(ownerPid)
+          .ifPresentOrElse(
+              owner -> {
+                var _ = owner.onExit().thenRun(() -> exitStatus.complete(0));
+              },
+              () -> exitStatus.complete(0));
     }
-    return 0;
+    return exitStatus.join();
+  }
+
+  /** Makes the command fail with {@code cause}. */
+  void exitAfterFailure(Throwable cause) {
+    exitStatus.completeExceptionally(cause);
   }
 
   List<RaftMember> parseMasters() {
@@ -130,7 +140,7 @@ abstract class NodeLauncher implements Callable<Integer> {
     for (NodeAddress address : bindAddresses) {
       if (!address.isLoopback() && tlsFiles.isEmpty() && !trustedNetwork) {
         throw CommandException.createUsageError(
-            ("The address %s is not loopback and %s has no TLS certificate; create one with 'keelson credentials --tls-host', or pass --trusted-network")
+            "The address %s is not loopback and %s has no TLS certificate; create one with 'keelson credentials --tls-host', or pass --trusted-network"
                 .formatted(address, credentialsDirectory));
       }
     }
