@@ -1,0 +1,327 @@
+package dev.keelson.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.api.client.JobState;
+import dev.keelson.api.client.JobStatus;
+import dev.keelson.api.client.KeelsonClient;
+import dev.keelson.api.client.StreamStatus;
+import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.cli.cluster.ClusterSettings;
+import dev.keelson.cli.node.MemorySize;
+import dev.keelson.examples.demo.FileBillingEndpoints;
+import dev.keelson.examples.nightrun.BillingStream;
+import dev.keelson.systemtests.harness.KafkaBillingEndpoints;
+import dev.keelson.systemtests.harness.ProcessCluster;
+import dev.keelson.systemtests.harness.ProxyNetwork;
+import dev.keelson.testservices.KafkaServer;
+import dev.keelson.testservices.MinioServer;
+import dev.keelson.testservices.PostgresServer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Runs stream jobs on real processes, with their checkpoints in S3, while a reader checks that the
+ * sink only ever shows growing prefixes of the input.
+ */
+final class StreamFaultTest {
+  private static final Duration OUTAGE_TIME =
+      Duration.ofSeconds(Long.getLong("keelson.test.outage-seconds", 5));
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  static Path directory;
+
+  private static MinioServer minio;
+  private static KafkaServer kafka;
+  private static PostgresServer postgres;
+  private static ProcessCluster cluster;
+  private static KeelsonClient client;
+
+  private PrefixCheckedStream stream;
+  private String jobId;
+
+  @BeforeAll
+  static void startServers() throws Exception {
+    minio = MinioServer.start();
+    kafka = KafkaServer.start();
+    postgres = PostgresServer.start();
+    Map<String, String> environment = new HashMap<>(minio.getClientEnvironment());
+    environment.put(KafkaBillingEndpoints.PASSWORD_VARIABLE, PostgresServer.PASSWORD);
+    ClusterSettings settings =
+        ClusterSettings.create(3, 3)
+            .withWorkerSize(2, MemorySize.parse("512m"))
+            .withStorageUri("s3://" + MinioServer.BUCKET + "/cluster");
+    cluster =
+        new ProcessCluster(
+            directory.resolve("cluster"), settings, ProxyNetwork.Scope.MASTER_LINKS, environment);
+    client = cluster.getClient();
+  }
+
+  @AfterAll
+  static void stopServers() throws Exception {
+    try (MinioServer _ = minio;
+        KafkaServer _ = kafka;
+        PostgresServer _ = postgres;
+        ProcessCluster _ = cluster) {
+      // Closes those that were started.
+    }
+  }
+
+  @BeforeEach
+  void startLoad() throws Exception {
+    stream = new PrefixCheckedStream(kafka, postgres);
+  }
+
+  @AfterEach
+  void stopJobAndRestoreNodes() throws IOException {
+    try (PrefixCheckedStream _ = stream) {
+      cluster.restoreAllNodes();
+      if (!client.getJob(jobId).state().isTerminal()) {
+        client.cancelJob(jobId);
+      }
+    }
+  }
+
+  @Test
+  void recoversFromKilledAndPausedWorkers() throws Exception {
+    startJob(stream.createRequest());
+
+    cluster.destroyNodes(List.of(getStatus().workerIds().getFirst()));
+    stream.waitUntilCaughtUp();
+    List<String> pausedIds = List.of(getStatus().workerIds().getFirst());
+    cluster.pauseNodes(pausedIds);
+    stream.waitUntil(() -> !getStatus().workerIds().containsAll(pausedIds));
+    stream.waitUntilCaughtUp();
+    cluster.resumeNodes(pausedIds);
+    stream.waitUntilCaughtUp();
+
+    assertThat(getStatus().restartCount()).isEqualTo(2);
+  }
+
+  @Test
+  void keepsTasksRunningThroughLeaderChanges() throws Exception {
+    startJob(stream.createRequest());
+
+    String isolatedId = cluster.getLeaderId();
+    cluster.isolateMaster(isolatedId);
+    stream.waitUntil(() -> !cluster.getLeaderId().equals(isolatedId));
+    stream.waitUntilCaughtUp();
+    cluster.reconnectMaster(isolatedId);
+    cluster.killNodes(List.of(cluster.getLeaderId()));
+    stream.waitUntilCaughtUp();
+
+    assertThat(getStatus().restartCount()).isZero();
+  }
+
+  /** The lock holds the leader inside the transaction of a checkpoint that it has decided. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void finishesDecidedCommitAfterLeaderIsLost(boolean isKilled) throws Exception {
+    startJob(stream.createRequest());
+    List<String> leaderIds = List.of(cluster.getLeaderId());
+    try (Connection connection = postgres.openConnection();
+        Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      statement.execute("LOCK TABLE " + stream.getName() + " IN EXCLUSIVE MODE");
+      waitForCause("sinks");
+      cluster.destroyNodes(List.of(getStatus().workerIds().getFirst()));
+      if (isKilled) {
+        cluster.killNodes(leaderIds);
+      } else {
+        cluster.pauseNodes(leaderIds);
+      }
+    }
+
+    stream.waitUntilCaughtUp();
+    cluster.resumeNodes(leaderIds);
+    stream.waitUntilCaughtUp();
+
+    assertThat(client.getJob(jobId).state()).isEqualTo(JobState.RUNNING);
+  }
+
+  @Test
+  void outlastsOutagesOfSinkSourceAndStorage() throws Exception {
+    startJob(stream.createRequest());
+
+    postgres.kill();
+    waitForCause("sinks");
+    Thread.sleep(OUTAGE_TIME);
+    postgres.restart();
+    stream.waitUntilCaughtUp();
+    kafka.kill();
+    long checkpointId = getStatus().checkpointId();
+    Thread.sleep(OUTAGE_TIME);
+    stream.waitUntil(() -> getStatus().checkpointId() > checkpointId + 2);
+    kafka.restart();
+    stream.waitUntilCaughtUp();
+    assertThat(getStatus().restartCount()).isZero();
+    minio.kill();
+    Thread.sleep(OUTAGE_TIME);
+    minio.restart();
+    stream.waitUntilCaughtUp();
+
+    assertThat(client.getJob(jobId).state()).isEqualTo(JobState.RUNNING);
+  }
+
+  @Test
+  void commitsOtherPartitionsWhileOneIsStalled() throws Exception {
+    stream.setStalled(0, true);
+    startJob(stream.createRequest());
+
+    Thread.sleep(OUTAGE_TIME);
+    stream.waitUntilCaughtUp();
+    stream.setStalled(0, false);
+    stream.waitUntilCaughtUp();
+
+    assertThat(getStatus().restartCount()).isZero();
+  }
+
+  /**
+   * The join compares each event with every number, so the job falls further and further behind.
+   */
+  @Test
+  void keepsCommittingBehindSlowOperator() throws Exception {
+    jobId =
+        client.submitJob(
+            stream.createRequest(
+                """
+                CREATE TABLE numbers WITH ('connector' = 'range', 'start' = '0', 'end' = '50000');
+                CREATE VIEW exchanged AS SELECT * FROM events WHERE p < 2 UNION ALL SELECT * FROM events WHERE p >= 2;
+                CREATE VIEW slow AS SELECT p, id FROM exchanged JOIN numbers AS n (x) ON MOD(id + x, 50000) = 0;
+                INSERT INTO totals
+                """
+                    + PrefixCheckedStream.TOTALS_QUERY.formatted("slow")));
+
+    for (int commitCount = 0; commitCount < 3; commitCount++) {
+      long visibleCount = stream.getVisibleCount();
+      stream.waitUntil(() -> stream.getVisibleCount() > visibleCount);
+    }
+
+    assertThat(getStatus().restartCount()).isZero();
+  }
+
+  @Test
+  void resumesStoppedJobAtOtherParallelismsAndAfterCompatibleEdit() throws Exception {
+    startJob(stream.createRequest());
+    stopJob();
+
+    assertThatThrownBy(() -> client.submitJob(stream.createRequest())).hasMessageContaining(jobId);
+    SubmitJobRequest incompatible =
+        stream.createRequest(
+            "INSERT INTO totals SELECT p, MOD(id, 7), COUNT(*), MAX(id), 0 FROM events GROUP BY p, MOD(id, 7)");
+    assertThatThrownBy(() -> client.submitJob(incompatible.withResumeJobId(jobId)))
+        .hasMessageContaining("has no state for operator");
+
+    startJob(
+        stream
+            .createRequest()
+            .withOptions(Map.of("parallelism.default", "1"))
+            .withResumeJobId(jobId));
+    assertThat(getStatus().parallelism()).isEqualTo(1);
+    stopJob();
+    startJob(
+        stream
+            .createRequest(
+                "INSERT INTO totals "
+                    + PrefixCheckedStream.TOTALS_QUERY.formatted("events WHERE id >= 0"))
+            .withOptions(Map.of("parallelism.default", "5"))
+            .withResumeJobId(jobId));
+    assertThat(getStatus().parallelism()).isEqualTo(5);
+  }
+
+  @Test
+  void failsOnMalformedRecordAndResumesWithDeadLetterTable() throws Exception {
+    startJob(stream.createRequest());
+    long offset = stream.appendRecord(2, "{\"p\": 2, \"id\": ");
+
+    JobStatus failed = client.waitForJob(jobId, _ -> {});
+    assertThat(failed.state()).isEqualTo(JobState.FAILED);
+    assertThat(failed.error().message()).contains(stream.getName(), "offset " + offset);
+
+    String table =
+        "CREATE TABLE rejects WITH ('connector' = 'delta', 'path' = '%s');"
+            .formatted(directory.resolve("rejects"));
+    startJob(
+        stream
+            .createRequest(
+                table
+                    + "INSERT INTO totals "
+                    + PrefixCheckedStream.TOTALS_QUERY.formatted("events"))
+            .withOptions(Map.of("stream.dead-letter-table", "rejects"))
+            .withResumeJobId(jobId));
+    assertThat(getStatus().deadLetterCount()).isEqualTo(1);
+    stopJob();
+
+    assertThat(
+            cluster.getRunner().runQuery(table + "SELECT source_table, source_offset FROM rejects"))
+        .containsExactly(List.of("events", String.valueOf(offset)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void billsFromDirectoryToDeltaThroughWorkerAndLeaderKills(boolean isDeduplicated)
+      throws Exception {
+    FileBillingEndpoints endpoints =
+        new FileBillingEndpoints(
+            cluster.getRunner(), directory.resolve("billing-" + isDeduplicated)) {
+          @Override
+          public boolean isDeduplicated() {
+            return isDeduplicated;
+          }
+
+          @Override
+          public SubmitJobRequest createRequest(Duration checkpointInterval) {
+            SubmitJobRequest request = super.createRequest(checkpointInterval);
+            String events = isDeduplicated ? "(SELECT DISTINCT * FROM scan_events)" : "scan_events";
+            return SubmitJobRequest.forScript(
+                    request.script().replace("FROM scan_events", "FROM " + events))
+                .withOptions(request.options());
+          }
+        };
+    try (BillingStream billing =
+        BillingStream.start(client, endpoints, Duration.ofMillis(500), 20_000, 1)) {
+      jobId = billing.getJobId();
+      cluster.destroyNodes(List.of(getStatus().workerIds().getFirst()));
+      billing.waitUntilVisible(billing.getAppendedEventCount());
+      cluster.killNodes(List.of(cluster.getLeaderId()));
+      billing.waitUntilVisible(billing.getAppendedEventCount() + 1);
+
+      billing.finishAndVerify();
+    }
+  }
+
+  private void startJob(SubmitJobRequest request) throws InterruptedException {
+    jobId = client.submitJob(request);
+    stream.waitUntilCaughtUp();
+  }
+
+  private void stopJob() {
+    client.stopJob(jobId);
+    assertThat(client.waitForJob(jobId, _ -> {}).state()).isEqualTo(JobState.STOPPED);
+  }
+
+  private void waitForCause(String word) throws InterruptedException {
+    stream.waitUntil(
+        () -> client.getJob(jobId).waitCauses().stream().anyMatch(cause -> cause.contains(word)));
+  }
+
+  private StreamStatus getStatus() {
+    return client.getJob(jobId).stream();
+  }
+}
