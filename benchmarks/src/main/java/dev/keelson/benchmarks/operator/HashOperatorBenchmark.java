@@ -10,6 +10,8 @@ import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,8 +22,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * Times aggregations and joins on one thread, in nanoseconds per input row: the first run, which is
- * cold if it is the JVM's only case, and the median of the later runs.
+ * Times aggregations and joins in nanoseconds of thread CPU time per input row: the first run,
+ * which is cold if it is the JVM's only case, and the median of the later runs.
  *
  * <p>Arguments: a regular expression for the case names, and optionally a memory limit in MiB.
  */
@@ -71,12 +73,14 @@ public final class HashOperatorBenchmark {
   }
 
   private static void measureCase(String name, OperatorWorkload workload, long spillLimitBytes) {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     double[] nanosPerRow = new double[RUN_COUNT];
     long outputRowCount = 0;
     for (int run = 0; run < RUN_COUNT; run++) {
-      long startNanos = System.nanoTime();
+      long startNanos = threads.getCurrentThreadCpuTime();
       outputRowCount = workload.runTask(spillLimitBytes);
-      nanosPerRow[run] = (System.nanoTime() - startNanos) / (double) workload.getInputRowCount();
+      nanosPerRow[run] =
+          (threads.getCurrentThreadCpuTime() - startNanos) / (double) workload.getInputRowCount();
     }
     Arrays.sort(nanosPerRow, 1, RUN_COUNT);
     System.out.printf(

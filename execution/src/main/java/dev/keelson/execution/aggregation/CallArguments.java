@@ -1,10 +1,9 @@
 package dev.keelson.execution.aggregation;
 
 import dev.keelson.columnar.Column;
-import dev.keelson.columnar.ColumnBuilder;
-import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.ColumnIndexes;
+import dev.keelson.execution.NullMasks;
 import dev.keelson.protocol.plan.AggregateCall;
 
 /**
@@ -31,30 +30,7 @@ public final class CallArguments {
       return arguments;
     }
     Column[] columns = arguments.getColumns().toArray(new Column[0]);
-    columns[0] = maskRows(columns[0], input.getLongColumn(filterColumnIndex).getValues());
+    columns[0] = NullMasks.maskRows(columns[0], input.getLongColumn(filterColumnIndex).getValues());
     return new RowBatch(input.getRowCount(), columns);
-  }
-
-  /** Returns {@code column} with NULL in the rows whose condition is 0. */
-  private static Column maskRows(Column column, long[] conditions) {
-    int rowCount = column.getRowCount();
-    if (column instanceof LongColumn longs) {
-      long[] values = new long[rowCount];
-      boolean[] nulls = new boolean[rowCount];
-      for (int row = 0; row < rowCount; row++) {
-        values[row] = longs.getLong(row) & -conditions[row];
-        nulls[row] = longs.isNull(row) || conditions[row] == 0;
-      }
-      return new LongColumn(rowCount, values, nulls);
-    }
-    ColumnBuilder builder = ColumnBuilder.create(column.getLayout(), rowCount);
-    for (int row = 0; row < rowCount; row++) {
-      if (conditions[row] == 0) {
-        builder.appendNull();
-      } else {
-        builder.appendRow(column, row);
-      }
-    }
-    return builder.build();
   }
 }

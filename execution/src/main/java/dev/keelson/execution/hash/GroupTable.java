@@ -20,7 +20,10 @@ public final class GroupTable implements GroupFinder {
   public static final long MAX_RETAINED_BYTES = 1L << 30;
 
   private static final int MAX_DIRECT_BIT_COUNT = 28;
-  private static final int DIRECT_SLOTS_PER_KEY = 16;
+  private static final int DIRECT_SLOTS_PER_KEY = 8;
+
+  /** An array of up to this many index bits may be twice as sparse. */
+  private static final int MAX_SMALL_DIRECT_BIT_COUNT = 22;
 
   /** Below this size a hash table quadruples, which saves rehashing and costs little memory. */
   private static final int FAST_GROWTH_KEY_COUNT = 1 << 16;
@@ -48,6 +51,18 @@ public final class GroupTable implements GroupFinder {
     this.schema = new KeySchema(keyTypes);
     this.encoder = schema.createEncoder();
     this.layout = schema.createInitialLayout();
+  }
+
+  /** Creates a table that neither grows nor repacks for the keys that {@code bounds} has seen. */
+  public GroupTable(RowBounds bounds) {
+    this(bounds.getTypes(), bounds.getTypes().isEmpty() ? 1 : bounds.getRowCount());
+    changeLayout(bounds.createLayout(), 0);
+  }
+
+  static long computeIndexBytes(KeyLayout keyLayout, int keyCount) {
+    return isDense(keyLayout, keyCount)
+        ? (long) Integer.BYTES << keyLayout.getBitCount()
+        : (long) Long.BYTES * HashSlots.computeSlotCount(keyCount);
   }
 
   public int getGroupCount() {
@@ -154,8 +169,11 @@ public final class GroupTable implements GroupFinder {
   }
 
   private static boolean isDense(KeyLayout keyLayout, int keyCount) {
-    return keyLayout.getBitCount() <= MAX_DIRECT_BIT_COUNT
-        && 1L << keyLayout.getBitCount() <= (long) DIRECT_SLOTS_PER_KEY * Math.max(keyCount, 64);
+    int bitCount = keyLayout.getBitCount();
+    long slotsPerKey =
+        bitCount <= MAX_SMALL_DIRECT_BIT_COUNT ? 2 * DIRECT_SLOTS_PER_KEY : DIRECT_SLOTS_PER_KEY;
+    return bitCount <= MAX_DIRECT_BIT_COUNT
+        && 1L << bitCount <= slotsPerKey * Math.max(keyCount, 64);
   }
 
   /** Repacks and reindexes the keys, with capacity for {@code newKeyCount} more. */

@@ -15,6 +15,22 @@ import org.jspecify.annotations.Nullable;
 record KeyComponent(long @Nullable [] values, boolean @Nullable [] nulls) {
   static final KeyComponent ZEROS = new KeyComponent(null, null);
 
+  /** The smallest and the largest value; {@code min > max} if there is no value. */
+  record Bounds(long min, long max) {}
+
+  Bounds computeBounds(int rowCount) {
+    long min = Long.MAX_VALUE;
+    long max = Long.MIN_VALUE;
+    long[] source = values == null ? new long[0] : values;
+    for (int row = 0; row < Math.min(rowCount, source.length); row++) {
+      if (nulls == null || !nulls[row]) {
+        min = Math.min(min, source[row]);
+        max = Math.max(max, source[row]);
+      }
+    }
+    return new Bounds(min, max);
+  }
+
   /** Returns a copy of the rows {@code [start, start + count)}. */
   static KeyComponent[] sliceComponents(KeyComponent[] components, int start, int count) {
     KeyComponent[] slices = new KeyComponent[components.length];

@@ -60,26 +60,10 @@ final class KeyLayout {
   KeyLayout widenLayout(KeyComponent[] components, int rowCount) {
     ValueRange[] widened = ranges.clone();
     for (int index = 0; index < ranges.length; index++) {
-      long[] values = components[index].values();
-      if (values != null) {
-        widened[index] = widenRange(ranges[index], values, components[index], rowCount);
-      }
+      KeyComponent.Bounds bounds = components[index].computeBounds(rowCount);
+      widened[index] = ranges[index].widenRange(bounds.min(), bounds.max());
     }
     return Arrays.equals(widened, ranges) ? this : new KeyLayout(widened);
-  }
-
-  private static ValueRange widenRange(
-      ValueRange range, long[] values, KeyComponent component, int rowCount) {
-    boolean[] nulls = component.nulls();
-    long min = Long.MAX_VALUE;
-    long max = Long.MIN_VALUE;
-    for (int row = 0; row < rowCount; row++) {
-      if (nulls == null || !nulls[row]) {
-        min = Math.min(min, values[row]);
-        max = Math.max(max, values[row]);
-      }
-    }
-    return min > max ? range : range.widenRange(min, max);
   }
 
   /**
@@ -155,17 +139,15 @@ final class KeyLayout {
     }
   }
 
-  /** Returns one component of the keys of {@code groupIndexes[0..count)}. */
-  long[] unpackComponent(int componentIndex, PackedKeys keys, int[] groupIndexes, int count) {
-    long[] words = keys.getWords();
+  /** Returns one component of the keys whose words are {@code words[..][row]}. */
+  long[] unpackComponent(int componentIndex, long[][] words) {
+    long[] source = words[wordIndexes[componentIndex]];
     long base = ranges[componentIndex].base();
     long mask = ranges[componentIndex].getMask();
-    int wordIndex = wordIndexes[componentIndex];
     int shift = shifts[componentIndex];
-    long[] values = new long[count];
-    for (int index = 0; index < count; index++) {
-      values[index] =
-          base + ((words[groupIndexes[index] * wordCount + wordIndex] >>> shift) & mask);
+    long[] values = new long[source.length];
+    for (int row = 0; row < values.length; row++) {
+      values[row] = base + ((source[row] >>> shift) & mask);
     }
     return values;
   }

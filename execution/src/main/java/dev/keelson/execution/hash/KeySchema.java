@@ -48,28 +48,48 @@ final class KeySchema {
     return new Encoder();
   }
 
-  /** Returns the components of stored keys. The values of a NULL row are zero. */
+  int getComponentCount() {
+    return componentCount;
+  }
+
+  int getFlagIndex(int column) {
+    return flagIndexes[column];
+  }
+
+  /** Returns the components of stored keys. */
   KeyComponent[] unpackKeys(KeyLayout layout, PackedKeys keys, int[] groupIndexes, int count) {
+    long[][] words = keys.gatherWords(groupIndexes, count);
     KeyComponent[] components = new KeyComponent[componentCount];
     for (int column = 0; column < layouts.length; column++) {
-      int flagIndex = flagIndexes[column];
-      boolean[] nulls = null;
-      components[flagIndex] = KeyComponent.ZEROS;
-      if (!layout.isAlwaysZero(flagIndex)) {
-        long[] flags = layout.unpackComponent(flagIndex, keys, groupIndexes, count);
-        components[flagIndex] = new KeyComponent(flags, null);
-        nulls = convertFlagsToNulls(flags);
-      }
-      int end = column + 1 < layouts.length ? flagIndexes[column + 1] : componentCount;
-      for (int index = flagIndex + 1; index < end; index++) {
-        long[] values = layout.unpackComponent(index, keys, groupIndexes, count);
-        for (int row = 0; nulls != null && row < count; row++) {
-          values[row] = nulls[row] ? 0 : values[row];
-        }
-        components[index] = new KeyComponent(values, nulls);
-      }
+      unpackColumn(layout, words, column, components);
     }
     return components;
+  }
+
+  /** Sets one column's elements of {@code components}. The values of a NULL row are zero. */
+  void unpackColumn(KeyLayout layout, long[][] words, int column, KeyComponent[] components) {
+    int flagIndex = flagIndexes[column];
+    boolean[] nulls = null;
+    components[flagIndex] = KeyComponent.ZEROS;
+    if (!layout.isAlwaysZero(flagIndex)) {
+      long[] flags = layout.unpackComponent(flagIndex, words);
+      components[flagIndex] = new KeyComponent(flags, null);
+      nulls = convertFlagsToNulls(flags);
+    }
+    int end = column + 1 < layouts.length ? flagIndexes[column + 1] : componentCount;
+    for (int index = flagIndex + 1; index < end; index++) {
+      long[] values = layout.unpackComponent(index, words);
+      if (nulls != null) {
+        clearFlaggedValues(values, components[flagIndex].getValues());
+      }
+      components[index] = new KeyComponent(values, nulls);
+    }
+  }
+
+  private static void clearFlaggedValues(long[] values, long[] flags) {
+    for (int row = 0; row < values.length; row++) {
+      values[row] &= flags[row] - 1;
+    }
   }
 
   private static boolean @Nullable [] convertFlagsToNulls(long[] flags) {
@@ -86,18 +106,21 @@ final class KeySchema {
   RowBatch createKeyColumns(KeyComponent[] components, int rowCount) {
     Column[] columns = new Column[layouts.length];
     for (int column = 0; column < layouts.length; column++) {
-      int index = flagIndexes[column] + 1;
-      long[] values = components[index].getValues();
-      boolean[] nulls = components[index].nulls();
-      columns[column] =
-          switch (layouts[column]) {
-            case LONG -> new LongColumn(rowCount, values, nulls);
-            case INT128 ->
-                new Int128Column(rowCount, values, components[index + 1].getValues(), nulls);
-            case BYTES -> dictionaries[column].createColumn(values, nulls);
-          };
+      columns[column] = createColumn(components, column);
     }
     return new RowBatch(rowCount, columns);
+  }
+
+  Column createColumn(KeyComponent[] components, int column) {
+    int index = flagIndexes[column] + 1;
+    long[] values = components[index].getValues();
+    boolean[] nulls = components[index].nulls();
+    return switch (layouts[column]) {
+      case LONG -> new LongColumn(values.length, values, nulls);
+      case INT128 ->
+          new Int128Column(values.length, values, components[index + 1].getValues(), nulls);
+      case BYTES -> dictionaries[column].createColumn(values, nulls);
+    };
   }
 
   boolean hasDictionary() {

@@ -1,5 +1,8 @@
 package dev.keelson.execution.hash;
 
+import dev.keelson.columnar.RowBatch;
+import java.util.Arrays;
+
 /** The packed key of each group, with the words of one key adjacent. */
 final class PackedKeys {
   private final int wordCount;
@@ -30,6 +33,38 @@ final class PackedKeys {
       words[start + wordIndex] = batchWords[wordIndex][row];
     }
     return keyCount++;
+  }
+
+  /** Appends {@code batchWords[..][0..count)}, for which there is capacity. */
+  void addKeys(long[][] batchWords, int count) {
+    for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
+      long[] source = batchWords[wordIndex];
+      for (int row = 0; row < count; row++) {
+        words[(keyCount + row) * wordCount + wordIndex] = source[row];
+      }
+    }
+    keyCount += count;
+  }
+
+  /** Returns for each word an array with that word of {@code groupIndexes[0..count)}. */
+  long[][] gatherWords(int[] groupIndexes, int count) {
+    long[][] result = new long[wordCount][];
+    for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
+      result[wordIndex] = new long[count];
+      loadWords(groupIndexes, count, wordIndex, result[wordIndex]);
+    }
+    return result;
+  }
+
+  PackedKeys gatherKeys(int[] groupIndexes) {
+    PackedKeys result = new PackedKeys(wordCount);
+    result.ensureCapacity(groupIndexes.length);
+    for (int start = 0; start < groupIndexes.length; start += RowBatch.TARGET_ROW_COUNT) {
+      int end = Math.min(groupIndexes.length, start + RowBatch.TARGET_ROW_COUNT);
+      result.addKeys(
+          gatherWords(Arrays.copyOfRange(groupIndexes, start, end), end - start), end - start);
+    }
+    return result;
   }
 
   boolean isEqual(int groupIndex, long[][] batchWords, int row) {

@@ -19,7 +19,7 @@ record ValueRange(long base, int bitCount, boolean isUnset) {
    */
   ValueRange widenRange(long min, long max) {
     long last = base + getMask();
-    if (!isUnset && min >= base && max <= last) {
+    if (min > max || (!isUnset && min >= base && max <= last)) {
       return this;
     }
     long low = isUnset ? min : Math.min(min, base);

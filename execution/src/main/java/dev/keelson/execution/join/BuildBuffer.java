@@ -1,62 +1,127 @@
 package dev.keelson.execution.join;
 
+import dev.keelson.columnar.BatchCodec;
 import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
-import dev.keelson.columnar.RowBatches;
+import dev.keelson.execution.ColumnIndexes;
 import dev.keelson.execution.hash.GroupTable;
+import dev.keelson.execution.hash.RowBounds;
 import dev.keelson.execution.memory.BatchSizes;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Queue;
 
-/** Collects reduced build batches, and reserves the memory that it takes to index them. */
+/**
+ * Collects reduced build batches and their value ranges, and reserves the memory that it takes to
+ * index them. Beyond a few megabytes it keeps them bit-packed.
+ */
 final class BuildBuffer {
-  /** Slots, packed keys, group indexes and the row order. */
-  private static final int INDEX_BYTES_PER_ROW = 48;
+  private static final long MAX_UNENCODED_BYTES = 4 << 20;
+
+  /** The group of each row and the row order, if keys repeat. */
+  private static final int ORDER_BYTES_PER_ROW = 8;
+
+  /** The slots of a dictionary. */
+  private static final int BYTES_PER_KEY_STRING = 32;
 
   private final JoinSchema schema;
-  private final MemoryReservation reservation;
-  private final List<RowBatch> batches = new ArrayList<>();
-  private long estimatedBytes;
+  private final int[] bytesKeyColumns;
+  private final Queue<RowBatch> batches = new ArrayDeque<>();
+  private final Queue<byte[]> encodedBatches = new ArrayDeque<>();
+  private MemoryReservation reservation;
+  private RowBounds keyBounds;
+  private RowBounds fixedWidthBounds;
+
+  /** The batches, and the table's copies of their byte strings. */
+  private long bufferedBytes;
 
   BuildBuffer(JoinSchema schema, MemoryReservation reservation) {
     this.schema = schema;
     this.reservation = reservation;
+    this.bytesKeyColumns =
+        Arrays.stream(schema.build.keyColumns)
+            .filter(column -> schema.build.types.get(column).getLayout() == ColumnLayout.BYTES)
+            .toArray();
+    this.keyBounds = createBounds(schema.build.keyColumns);
+    this.fixedWidthBounds = createBounds(schema.fixedWidthBuildColumns);
   }
 
-  /** Adds {@code batch} unless it does not fit. An empty buffer accepts any batch. */
-  boolean tryAddBatch(RowBatch batch) {
-    long copyBytes = BatchSizes.computeCopyBytes(batch);
-    long keyBytes = BatchSizes.computeCopyBytes(batch.selectColumns(schema.build.keyColumns));
-    long byteCount =
-        estimatedBytes
-            + 2 * copyBytes
-            + keyBytes
-            + (long) INDEX_BYTES_PER_ROW * batch.getRowCount();
-    if (batches.isEmpty()) {
-      reservation.resize(byteCount);
-    } else if (byteCount > 2 * GroupTable.MAX_RETAINED_BYTES || !reservation.tryResize(byteCount)) {
-      return false;
+  private RowBounds createBounds(int[] columns) {
+    return new RowBounds(ColumnIndexes.selectTypes(schema.build.types, columns));
+  }
+
+  /**
+   * Adds {@code batch}, and returns false if the buffer is now too large for its reservation. One
+   * batch is never too large.
+   */
+  boolean addBatch(RowBatch batch) {
+    keyBounds.addBatch(batch.selectColumns(schema.build.keyColumns));
+    fixedWidthBounds.addBatch(batch.selectColumns(schema.fixedWidthBuildColumns));
+    if (bufferedBytes + batch.getRetainedBytes() <= MAX_UNENCODED_BYTES) {
+      batches.add(batch);
+      bufferedBytes += batch.getRetainedBytes();
+    } else {
+      byte[] encoded = BatchCodec.encode(batch);
+      encodedBatches.add(encoded);
+      bufferedBytes += encoded.length;
     }
-    estimatedBytes = byteCount;
-    batches.add(batch.getRetainedBytes() > 2 * copyBytes ? RowBatches.compact(batch) : batch);
-    return true;
+    // Growing arrays of strings may be half empty.
+    bufferedBytes +=
+        2 * BatchSizes.computeCopyBytes(batch.selectColumns(schema.bytesBuildColumns))
+            + 2 * BatchSizes.computeCopyBytes(batch.selectColumns(bytesKeyColumns))
+            + (long) BYTES_PER_KEY_STRING * bytesKeyColumns.length * batch.getRowCount();
+    if (keyBounds.getRowCount() == batch.getRowCount()) {
+      reservation.resize(estimateBytes());
+      return true;
+    }
+    return tryReserve();
+  }
+
+  private long estimateBytes() {
+    return bufferedBytes
+        + keyBounds.computeGroupTableBytes()
+        + fixedWidthBounds.computePackedBytes()
+        + (long) ORDER_BYTES_PER_ROW * keyBounds.getRowCount();
+  }
+
+  private boolean tryReserve() {
+    long byteCount = estimateBytes();
+    return byteCount <= 3 * GroupTable.MAX_RETAINED_BYTES && reservation.tryResize(byteCount);
+  }
+
+  /** Releases the current reservation, and returns whether {@code replacement} is large enough. */
+  boolean replaceReservation(MemoryReservation replacement) {
+    reservation.resize(0);
+    reservation = replacement;
+    return tryReserve();
   }
 
   /** Empties the buffer into a table. The reservation covers the table until the next batch. */
   JoinTable buildTable() {
-    JoinTable table = new JoinTable(schema, batches);
-    batches.clear();
-    reservation.resize(Math.min(estimatedBytes, table.getRetainedBytes()));
-    estimatedBytes = 0;
+    JoinTable.Builder builder = new JoinTable.Builder(schema, keyBounds, fixedWidthBounds);
+    emitBatches(builder::addBatch);
+    JoinTable table = builder.buildTable();
+    reservation.resize(Math.min(reservation.getReservedBytes(), table.getRetainedBytes()));
     return table;
   }
 
   /** Empties the buffer into {@code output}. */
   void drainBatches(BatchConsumer output) {
-    batches.forEach(output::addBatch);
-    batches.clear();
-    estimatedBytes = 0;
+    emitBatches(output);
     reservation.resize(0);
+  }
+
+  private void emitBatches(BatchConsumer output) {
+    while (!batches.isEmpty()) {
+      output.addBatch(batches.remove());
+    }
+    while (!encodedBatches.isEmpty()) {
+      output.addBatch(BatchCodec.decode(encodedBatches.remove()));
+    }
+    keyBounds = createBounds(schema.build.keyColumns);
+    fixedWidthBounds = createBounds(schema.fixedWidthBuildColumns);
+    bufferedBytes = 0;
   }
 }

@@ -61,7 +61,10 @@ public final class JoinOperator implements Operator {
           prober = createProber(table);
           openInputCount--;
         }
-        case SharedJoinBuilds.Claimed _ -> claimedBuilds = sharedBuilds;
+        case SharedJoinBuilds.Claimed(MemoryReservation sharedReservation) -> {
+          claimedBuilds = sharedBuilds;
+          buildBuffer.replaceReservation(sharedReservation);
+        }
         case SharedJoinBuilds.Unshared _ -> {}
       }
     }
@@ -87,15 +90,21 @@ public final class JoinOperator implements Operator {
   }
 
   private void addBuildBatch(RowBatch batch) {
-    if (spilledJoin == null) {
-      if (buildBuffer.tryAddBatch(batch)) {
-        return;
-      }
-      releaseClaim(true);
+    if (spilledJoin != null) {
+      spilledJoin.addBuildBatch(batch);
+    } else if (!buildBuffer.addBatch(batch) && !tryKeepUnshared()) {
       spilledJoin = new SpilledJoin(schema, context, buildBuffer, this::createProber, 0);
       drainEarlyProbeRows();
     }
-    spilledJoin.addBuildBatch(batch);
+  }
+
+  /** Gives up sharing a table that is too large, and returns whether it fits the task's memory. */
+  private boolean tryKeepUnshared() {
+    if (claimedBuilds == null) {
+      return false;
+    }
+    releaseClaim(true);
+    return buildBuffer.replaceReservation(reservation);
   }
 
   private void addProbeBatch(RowBatch batch) {
@@ -123,10 +132,10 @@ public final class JoinOperator implements Operator {
     isBuildFinished |= inputIndex == BUILD_INPUT;
     if (inputIndex == BUILD_INPUT && spilledJoin == null) {
       JoinTable table = buildBuffer.buildTable();
-      if (claimedBuilds != null && claimedBuilds.tryPublishTable(nodeIndex, table)) {
-        reservation.resize(0);
+      if (claimedBuilds != null) {
+        claimedBuilds.publishTable(nodeIndex, table);
+        claimedBuilds = null;
       }
-      claimedBuilds = null;
       prober = createProber(table);
       drainEarlyProbeRows();
     }

@@ -52,7 +52,7 @@ final class JoinProber {
     int rowCount = probe.getRowCount();
     if (table.getGroupStarts() == null
         && residualFilter == null
-        && BatchSizes.limitRowCount(rowCount, table.getMaxRowBytes()) == rowCount) {
+        && BatchSizes.limitRowCount(rowCount, table.getPayload().getMaxRowBytes()) == rowCount) {
       probeUniqueKeys(probe);
       return;
     }
@@ -87,13 +87,13 @@ final class JoinProber {
     markBuildRows(groupIndexes, rowCount);
     boolean isAnti = schema.type == JoinNode.Type.ANTI;
     if (matchCount == (isAnti ? 0 : rowCount)) {
-      emitPairs(probe, null, table.getPayload(), groupIndexes, rowCount);
+      emitPairs(probe, null, groupIndexes, rowCount, false);
     } else if (schema.keepsUnmatchedProbeRows() && !isAnti) {
       padMissingRows(groupIndexes, rowCount, table.getRowCount());
-      emitPairs(probe, null, table.getPaddedPayload(), groupIndexes, rowCount);
+      emitPairs(probe, null, groupIndexes, rowCount, true);
     } else {
       int pairCount = selectPairs(rowCount, isAnti ? 0 : 1);
-      emitPairs(probe, probeRows, table.getPayload(), buildRows, pairCount);
+      emitPairs(probe, probeRows, buildRows, pairCount, false);
     }
   }
 
@@ -141,7 +141,7 @@ final class JoinProber {
   void emitMatches(RowBatch probe, boolean[] isMatched) {
     findGroups(probe);
     int[] groupStarts = table.getGroupStarts();
-    long pairBytes = table.getMaxRowBytes() + BatchSizes.computeMaxRowBytes(probe);
+    long pairBytes = table.getPayload().getMaxRowBytes() + BatchSizes.computeMaxRowBytes(probe);
     int maxPairCount = BatchSizes.limitRowCount(RowBatch.TARGET_ROW_COUNT, pairBytes);
     ensurePairCapacity(maxPairCount);
     boolean needsOneMatch = schema.isFilter();
@@ -173,7 +173,7 @@ final class JoinProber {
       pairCount = markProbeRows(pairCount, isMatched);
     }
     if (schema.type != JoinNode.Type.ANTI) {
-      emitPairs(probe, probeRows, table.getPayload(), buildRows, pairCount);
+      emitPairs(probe, probeRows, buildRows, pairCount, false);
     }
   }
 
@@ -184,7 +184,7 @@ final class JoinProber {
     selectedPairs = ArrayGrowth.ensureLength(selectedPairs, pairCount);
     RowBatch pairs =
         schema.residualColumns.gatherPairs(
-            probe, probeRows, table.getPayload(), buildRows, pairCount);
+            probe, probeRows, table.getPayload(), buildRows, pairCount, false);
     int selectedCount = residualFilter.selectRows(pairs, selectedPairs);
     for (int index = 0; index < selectedCount; index++) {
       probeRows[index] = probeRows[selectedPairs[index]];
@@ -215,17 +215,18 @@ final class JoinProber {
     if (schema.keepsUnmatchedProbeRows()) {
       int count = selectUnmatchedRows(isMatched, 0, probe.getRowCount());
       Arrays.fill(buildRows, 0, count, table.getRowCount());
-      emitPairs(probe, probeRows, table.getPaddedPayload(), buildRows, count);
+      emitPairs(probe, probeRows, buildRows, count, true);
     }
   }
 
   /** Emits the build rows that no probe row has matched, if the join keeps them. */
   void emitUnmatchedBuildRows() {
-    int step = BatchSizes.limitRowCount(RowBatch.TARGET_ROW_COUNT, table.getMaxRowBytes());
+    int step =
+        BatchSizes.limitRowCount(RowBatch.TARGET_ROW_COUNT, table.getPayload().getMaxRowBytes());
     for (int start = 0; start < isBuildRowMatched.length; start += step) {
       int end = Math.min(isBuildRowMatched.length, start + step);
       int count = selectUnmatchedRows(isBuildRowMatched, start, end);
-      emitPairs(schema.probe.createNullRows(count), null, table.getPayload(), probeRows, count);
+      emitPairs(schema.probe.createNullRows(count), null, probeRows, count, false);
     }
   }
 
@@ -243,12 +244,13 @@ final class JoinProber {
   private void emitPairs(
       RowBatch probe,
       int @Nullable [] probeIndexes,
-      RowBatch build,
       int[] buildIndexes,
-      int count) {
+      int count,
+      boolean hasPadding) {
     if (count > 0) {
       output.addBatch(
-          schema.outputColumns.gatherPairs(probe, probeIndexes, build, buildIndexes, count));
+          schema.outputColumns.gatherPairs(
+              probe, probeIndexes, table.getPayload(), buildIndexes, count, hasPadding));
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.keelson.execution.join;
 
 import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
@@ -9,6 +10,7 @@ import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,12 @@ final class JoinSchema {
       types = ColumnIndexes.selectTypes(inputTypes, inputColumns);
     }
 
+    private int[] selectPayloadColumns(boolean areBytes) {
+      return IntStream.range(0, payloadColumnCount)
+          .filter(column -> (types.get(column).getLayout() == ColumnLayout.BYTES) == areBytes)
+          .toArray();
+    }
+
     RowBatch createNullRows(int rowCount) {
       Column[] columns = new Column[types.size()];
       for (int index = 0; index < columns.length; index++) {
@@ -43,36 +51,11 @@ final class JoinSchema {
     }
   }
 
-  /** A list of payload columns of either side. */
-  static final class ColumnSelection {
-    /** A probe column's index, or the complement of a build column's index. */
-    private final int[] sources;
-
-    private ColumnSelection(List<Integer> sources) {
-      this.sources = ColumnIndexes.toArray(sources);
-    }
-
-    /** Returns {@code count} pairs of rows. Null row indexes select the whole batch, uncopied. */
-    RowBatch gatherPairs(
-        RowBatch probe,
-        int @Nullable [] probeRows,
-        RowBatch build,
-        int @Nullable [] buildRows,
-        int count) {
-      Column[] columns = new Column[sources.length];
-      for (int index = 0; index < columns.length; index++) {
-        int source = sources[index];
-        Column column = source >= 0 ? probe.getColumn(source) : build.getColumn(~source);
-        int[] rows = source >= 0 ? probeRows : buildRows;
-        columns[index] = rows == null ? column : column.gather(rows, 0, count);
-      }
-      return new RowBatch(count, columns);
-    }
-  }
-
   final JoinNode.Type type;
   final Side probe;
   final Side build;
+  final int[] fixedWidthBuildColumns;
+  final int[] bytesBuildColumns;
   final ColumnSelection outputColumns;
   final ColumnSelection residualColumns;
 
@@ -93,15 +76,20 @@ final class JoinSchema {
     for (int column : node.getOutputColumnsList()) {
       outputSources.add(addPayloadColumn(column));
     }
-    outputColumns = new ColumnSelection(outputSources);
+
     List<Integer> residualSources = new ArrayList<>();
     residualCondition =
         node.hasResidualCondition()
             ? renumberColumns(node.getResidualCondition(), residualSources)
             : null;
-    residualColumns = new ColumnSelection(residualSources);
+
     probe = new Side(probeTypes, probePayload, node.getProbeKeyColumnsList());
     build = new Side(buildTypes, buildPayload, node.getBuildKeyColumnsList());
+    fixedWidthBuildColumns = build.selectPayloadColumns(false);
+    bytesBuildColumns = build.selectPayloadColumns(true);
+    outputColumns = new ColumnSelection(outputSources, fixedWidthBuildColumns, bytesBuildColumns);
+    residualColumns =
+        new ColumnSelection(residualSources, fixedWidthBuildColumns, bytesBuildColumns);
     List<Integer> columns = new ArrayList<>();
     for (int index = 0; index < probe.keyColumns.length; index++) {
       if (node.getNullsMatchCount() == 0 || !node.getNullsMatch(index)) {

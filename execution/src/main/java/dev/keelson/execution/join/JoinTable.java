@@ -1,17 +1,13 @@
 package dev.keelson.execution.join;
 
-import dev.keelson.columnar.BytesColumn;
-import dev.keelson.columnar.Column;
-import dev.keelson.columnar.Int128Column;
-import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatchBuilder;
 import dev.keelson.execution.ColumnIndexes;
+import dev.keelson.execution.hash.ArrayGrowth;
 import dev.keelson.execution.hash.GroupFinder;
 import dev.keelson.execution.hash.GroupTable;
-import dev.keelson.execution.memory.BatchSizes;
-import java.util.Arrays;
-import java.util.List;
+import dev.keelson.execution.hash.PackedRows;
+import dev.keelson.execution.hash.RowBounds;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,82 +18,14 @@ final class JoinTable {
   private final GroupTable keys;
   private final int rowCount;
   private final int @Nullable [] groupStarts;
-  private final RowBatch payload;
-  private final RowBatch paddedPayload;
-  private final long maxRowBytes;
+  private final JoinPayload payload;
 
-  /** Creates a table of reduced build batches. */
-  JoinTable(JoinSchema schema, List<RowBatch> batches) {
-    JoinSchema.Side side = schema.build;
-    rowCount = batches.stream().mapToInt(RowBatch::getRowCount).sum();
-    RowBatchBuilder builder = RowBatchBuilder.forTypes(side.types, rowCount + 1);
-    batches.forEach(builder::appendBatch);
-    if (schema.keepsUnmatchedProbeRows()) {
-      builder.appendBatch(side.createNullRows(1));
-    }
-    RowBatch rows = builder.build();
-    keys =
-        new GroupTable(
-            ColumnIndexes.selectTypes(side.types, side.keyColumns),
-            side.keyColumns.length == 0 ? 1 : rowCount);
-    int[] groupIndexes = new int[rowCount];
-    keys.findOrAddGroups(getPrefix(rows.selectColumns(side.keyColumns), rowCount), groupIndexes);
-
-    rows = rows.selectColumns(GroupTable.createSequence(0, side.payloadColumnCount));
-    boolean needsOneRowPerKey = schema.isFilter() && schema.residualCondition == null;
-    if (keys.getGroupCount() == rowCount || needsOneRowPerKey) {
-      groupStarts = null;
-    } else {
-      groupStarts = new int[keys.getGroupCount() + 1];
-      rows = rows.gather(sortRows(groupIndexes, groupStarts), 0, rows.getRowCount());
-    }
-    paddedPayload = rows;
-    payload = getPrefix(rows, rowCount);
-    maxRowBytes = BatchSizes.computeMaxRowBytes(payload);
-  }
-
-  /** Returns the row indexes in group order, then the padding row, and fills {@code starts}. */
-  private static int[] sortRows(int[] groupIndexes, int[] starts) {
-    for (int groupIndex : groupIndexes) {
-      starts[groupIndex]++;
-    }
-    for (int groupIndex = 1; groupIndex < starts.length; groupIndex++) {
-      starts[groupIndex] += starts[groupIndex - 1];
-    }
-    int[] rowIndexes = new int[groupIndexes.length + 1];
-    rowIndexes[groupIndexes.length] = groupIndexes.length;
-    for (int row = groupIndexes.length - 1; row >= 0; row--) {
-      rowIndexes[--starts[groupIndexes[row]]] = row;
-    }
-    return rowIndexes;
-  }
-
-  private static RowBatch getPrefix(RowBatch batch, int rowCount) {
-    Column[] columns = new Column[batch.getColumnCount()];
-    Arrays.setAll(columns, index -> getPrefix(batch.getColumn(index), rowCount));
-    return new RowBatch(rowCount, columns);
-  }
-
-  /** Returns a view of the first rows of {@code column}, without NULL flags if none is set. */
-  private static Column getPrefix(Column column, int rowCount) {
-    boolean hasNull = false;
-    for (int row = 0; column.getNulls() != null && row < rowCount && !hasNull; row++) {
-      hasNull = column.isNull(row);
-    }
-    boolean[] nulls = hasNull ? column.getNulls() : null;
-    return switch (column) {
-      case LongColumn longs -> new LongColumn(rowCount, longs.getValues(), nulls);
-      case Int128Column decimals ->
-          new Int128Column(rowCount, decimals.getHighWords(), decimals.getLowWords(), nulls);
-      case BytesColumn bytes ->
-          new BytesColumn(
-              rowCount,
-              bytes.getData(),
-              bytes.getOffsets(),
-              bytes.getEntryCount(),
-              bytes.getEntryIndexes(),
-              nulls);
-    };
+  private JoinTable(
+      GroupTable keys, int rowCount, int @Nullable [] groupStarts, JoinPayload payload) {
+    this.keys = keys;
+    this.rowCount = rowCount;
+    this.groupStarts = groupStarts;
+    this.payload = payload;
   }
 
   GroupFinder createFinder() {
@@ -116,21 +44,85 @@ final class JoinTable {
     return groupStarts;
   }
 
-  RowBatch getPayload() {
+  JoinPayload getPayload() {
     return payload;
-  }
-
-  /** Returns the payload followed by a NULL row, in a join that keeps unmatched probe rows. */
-  RowBatch getPaddedPayload() {
-    return paddedPayload;
-  }
-
-  long getMaxRowBytes() {
-    return maxRowBytes;
   }
 
   long getRetainedBytes() {
     long startBytes = groupStarts == null ? 0 : (long) Integer.BYTES * groupStarts.length;
-    return keys.getRetainedBytes() + paddedPayload.getRetainedBytes() + startBytes;
+    return keys.getRetainedBytes() + payload.getRetainedBytes() + startBytes;
+  }
+
+  /** Receives the reduced build batches that its bounds have seen. */
+  static final class Builder {
+    private final JoinSchema schema;
+    private final int totalRowCount;
+    private final GroupTable keys;
+    private final PackedRows fixedWidthRows;
+    private final RowBatchBuilder byteStrings;
+    private int[] batchGroups = new int[0];
+    private int rowCount;
+
+    /** The group of each row, from the first repeated key on. */
+    private int @Nullable [] rowGroups;
+
+    Builder(JoinSchema schema, RowBounds keyBounds, RowBounds fixedWidthBounds) {
+      this.schema = schema;
+      this.totalRowCount = keyBounds.getRowCount();
+      this.keys = new GroupTable(keyBounds);
+      this.fixedWidthRows = new PackedRows(fixedWidthBounds);
+      this.byteStrings =
+          RowBatchBuilder.forTypes(
+              ColumnIndexes.selectTypes(schema.build.types, schema.bytesBuildColumns),
+              totalRowCount + 1);
+    }
+
+    void addBatch(RowBatch batch) {
+      int count = batch.getRowCount();
+      batchGroups = ArrayGrowth.ensureLength(batchGroups, count);
+      keys.findOrAddGroups(batch.selectColumns(schema.build.keyColumns), batchGroups);
+      boolean needsEveryRow = !schema.isFilter() || schema.residualCondition != null;
+      if (rowGroups == null && keys.getGroupCount() < rowCount + count && needsEveryRow) {
+        rowGroups = GroupTable.createSequence(0, totalRowCount);
+      }
+      if (rowGroups != null) {
+        System.arraycopy(batchGroups, 0, rowGroups, rowCount, count);
+      }
+      fixedWidthRows.addBatch(batch.selectColumns(schema.fixedWidthBuildColumns));
+      byteStrings.appendBatch(batch.selectColumns(schema.bytesBuildColumns));
+      rowCount += count;
+    }
+
+    JoinTable buildTable() {
+      byteStrings.appendBatch(
+          schema.build.createNullRows(1).selectColumns(schema.bytesBuildColumns));
+      RowBatch strings = byteStrings.build();
+      int[] groupStarts = null;
+      if (rowGroups != null) {
+        groupStarts = new int[keys.getGroupCount() + 1];
+        int[] rowIndexes = sortRows(rowGroups, groupStarts);
+        rowGroups = null;
+        fixedWidthRows.reorderRows(rowIndexes);
+        strings = strings.gather(rowIndexes, 0, rowIndexes.length);
+      }
+      return new JoinTable(
+          keys, rowCount, groupStarts, new JoinPayload(rowCount, fixedWidthRows, strings));
+    }
+
+    /** Returns the row indexes in group order, then the padding row, and fills {@code starts}. */
+    private static int[] sortRows(int[] groupIndexes, int[] starts) {
+      for (int groupIndex : groupIndexes) {
+        starts[groupIndex]++;
+      }
+      for (int groupIndex = 1; groupIndex < starts.length; groupIndex++) {
+        starts[groupIndex] += starts[groupIndex - 1];
+      }
+      int[] rowIndexes = new int[groupIndexes.length + 1];
+      rowIndexes[groupIndexes.length] = groupIndexes.length;
+      for (int row = groupIndexes.length - 1; row >= 0; row--) {
+        rowIndexes[--starts[groupIndexes[row]]] = row;
+      }
+      return rowIndexes;
+    }
   }
 }

@@ -5,8 +5,11 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.memory.MemoryManager;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * The join tables that the tasks of one stage share on one worker. Thread-safe. The worker creates
@@ -24,18 +27,19 @@ public final class SharedJoinBuilds implements AutoCloseable {
   /** The table exists. */
   record Available(JoinTable table) implements Claim {}
 
-  /** The task builds the table, then calls {@link #tryPublishTable} or {@link #releaseClaim}. */
-  record Claimed() implements Claim {}
+  /** The task builds the table in {@code reservation}, then publishes it or releases the claim. */
+  record Claimed(MemoryReservation reservation) implements Claim {}
 
   /** The table is too large to share, so each task builds its own. */
   record Unshared() implements Claim {}
 
-  private final MemoryReservation reservation;
+  private final MemoryManager memoryManager;
+  private final List<MemoryReservation> tableReservations = new ArrayList<>();
   private final Map<Integer, Claim> states = new HashMap<>();
   private boolean isClosed;
 
   public SharedJoinBuilds(MemoryManager memoryManager) {
-    this.reservation = memoryManager.createSharedReservation("Shared join tables");
+    this.memoryManager = memoryManager;
   }
 
   /** Waits until no other task is building the table of {@code nodeIndex}. */
@@ -50,33 +54,37 @@ public final class SharedJoinBuilds implements AutoCloseable {
             ErrorCode.CANCELLED, "The task was interrupted while it waited for a join table", e);
       }
     }
-    return states.computeIfAbsent(nodeIndex, _ -> new Claimed());
+    return states.computeIfAbsent(
+        nodeIndex, _ -> new Claimed(memoryManager.createSharedReservation("A shared join table")));
   }
 
-  /** Ends a claim. If it returns true, the table's memory is now accounted for here. */
-  synchronized boolean tryPublishTable(int nodeIndex, JoinTable table) {
-    boolean isShared =
-        !isClosed
-            && reservation.tryResize(reservation.getReservedBytes() + table.getRetainedBytes());
-    states.put(nodeIndex, isShared ? new Available(table) : new Unshared());
+  /** Ends a claim with its table, whose memory stays reserved until {@link #close}. */
+  synchronized void publishTable(int nodeIndex, JoinTable table) {
+    tableReservations.add(removeClaim(nodeIndex));
+    states.put(nodeIndex, new Available(table));
+    if (isClosed) {
+      close();
+    }
     notifyAll();
-    return isShared;
   }
 
   /** Ends a claim without a table. Unless it is too large, the next task claims it. */
   synchronized void releaseClaim(int nodeIndex, boolean isTooLarge) {
+    removeClaim(nodeIndex).close();
     if (isTooLarge) {
       states.put(nodeIndex, new Unshared());
-    } else {
-      states.remove(nodeIndex);
     }
     notifyAll();
+  }
+
+  private MemoryReservation removeClaim(int nodeIndex) {
+    return ((Claimed) Objects.requireNonNull(states.remove(nodeIndex))).reservation();
   }
 
   @Override
   public synchronized void close() {
     isClosed = true;
     states.values().removeIf(Available.class::isInstance);
-    reservation.close();
+    tableReservations.forEach(MemoryReservation::close);
   }
 }

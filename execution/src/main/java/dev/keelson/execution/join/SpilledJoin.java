@@ -78,14 +78,13 @@ final class SpilledJoin implements AutoCloseable {
     List<BitSet> earlierMatches = new ArrayList<>();
     Iterator<RowBatch> buildBatches = PartitionedSpill.readCombinedBatches(buildFile, context);
     while (buildBatches.hasNext()) {
-      RowBatch batch = buildBatches.next();
-      if (buffer.tryAddBatch(batch)) {
+      if (buffer.addBatch(buildBatches.next()) || !buildBatches.hasNext()) {
         continue;
       }
       if (canPartition) {
         try (SpilledJoin join =
             new SpilledJoin(schema, context, buffer, proberFactory, level + 1)) {
-          join.addBuildBatch(batch);
+
           buildBatches.forEachRemaining(join::addBuildBatch);
           PartitionedSpill.readCombinedBatches(probeFile, context)
               .forEachRemaining(join::addProbeBatch);
@@ -94,7 +93,6 @@ final class SpilledJoin implements AutoCloseable {
         return;
       }
       joinBlock(probeFile, earlierMatches, false);
-      buffer.tryAddBatch(batch);
     }
     joinBlock(probeFile, earlierMatches, true);
   }

@@ -67,7 +67,8 @@ public final class MemoryManager {
 
   /**
    * Creates a reservation that belongs to no task, for data such as a shared hash table or a cache.
-   * Together these get at most half of the spillable memory. Any thread may call it.
+   * Together these get at most two thirds of the spillable memory that stream tasks leave. Any
+   * thread may call it.
    */
   public MemoryReservation createSharedReservation(String ownerName) {
     return new SharedReservation(ownerName);
@@ -230,7 +231,11 @@ public final class MemoryManager {
 
     @Override
     long computeLimit() {
-      return spillLimitBytes / 2 - (sharedBytes - getReservedBytes());
+      long poolBytes = spillLimitBytes;
+      for (TaskMemory task : tasks) {
+        poolBytes -= task.kind == TaskKind.STREAM ? task.taskBytes : 0;
+      }
+      return poolBytes / 3 * 2 - (sharedBytes - getReservedBytes());
     }
 
     @Override

@@ -64,7 +64,7 @@ class MemoryManagerTest {
   void limitsSharedDataAndReleasesATasksMemoryWhenItCloses() {
     MemoryReservation shared = manager.createSharedReservation("Cache");
     TaskMemory task = manager.createTaskMemory(TaskKind.BATCH);
-    assertThat(shared.tryResize(1601)).isFalse();
+    assertThat(shared.tryResize(2200)).isFalse();
     assertThat(shared.tryResize(1600)).isTrue();
     reserveAll(task);
 

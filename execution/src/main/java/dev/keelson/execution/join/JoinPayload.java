@@ -1,0 +1,59 @@
+package dev.keelson.execution.join;
+
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.NullMasks;
+import dev.keelson.execution.hash.PackedRows;
+import dev.keelson.execution.memory.BatchSizes;
+
+/**
+ * The payload columns of a join's build rows. Immutable. Index {@code rowCount} is the padding row,
+ * which is NULL in every column.
+ */
+final class JoinPayload {
+  private final int rowCount;
+  private final PackedRows fixedWidthRows;
+  private final RowBatch byteStrings;
+  private final long maxRowBytes;
+
+  /** Creates a payload whose {@code byteStrings} include the padding row. */
+  JoinPayload(int rowCount, PackedRows fixedWidthRows, RowBatch byteStrings) {
+    this.rowCount = rowCount;
+    this.fixedWidthRows = fixedWidthRows;
+    this.byteStrings = byteStrings;
+    this.maxRowBytes = BatchSizes.computeMaxRowBytes(byteStrings);
+  }
+
+  /**
+   * Returns fixed-width columns of the rows {@code rowIndexes[0..count)}.
+   *
+   * @param hasPadding whether the padding row may be among them
+   */
+  Column[] gatherFixedWidthColumns(
+      int[] columnIndexes, int[] rowIndexes, int count, boolean hasPadding) {
+    Column[] columns = fixedWidthRows.gatherColumns(columnIndexes, rowIndexes, count);
+    if (hasPadding && columns.length > 0) {
+      long[] isBuildRow = new long[count];
+      for (int index = 0; index < count; index++) {
+        isBuildRow[index] = (rowIndexes[index] - rowCount) >>> 31;
+      }
+      for (int index = 0; index < columns.length; index++) {
+        columns[index] = NullMasks.maskRows(columns[index], isBuildRow);
+      }
+    }
+    return columns;
+  }
+
+  Column gatherBytesColumn(int columnIndex, int[] rowIndexes, int count) {
+    return byteStrings.getColumn(columnIndex).gather(rowIndexes, 0, count);
+  }
+
+  /** Returns an upper bound on the length of one row's byte strings. */
+  long getMaxRowBytes() {
+    return maxRowBytes;
+  }
+
+  long getRetainedBytes() {
+    return fixedWidthRows.getRetainedBytes() + byteStrings.getRetainedBytes();
+  }
+}
