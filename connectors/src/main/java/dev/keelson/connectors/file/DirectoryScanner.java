@@ -49,6 +49,7 @@ final class DirectoryScanner implements AutoCloseable {
   private final Map<ObjectMetadata, Long> incompleteSinceNanos = new HashMap<>();
 
   /** Whole lines of a file, in {@code bytes[0..length)}, and the file's position after them. */
+  @SuppressWarnings("ArrayRecordComponent") // Chunks are never compared.
   record Chunk(String name, byte[] bytes, int length, FilePosition position) {}
 
   DirectoryScanner(

@@ -12,6 +12,7 @@ public final class BufferPool {
   /** Every buffer has this many bytes beyond the requested size, so that word reads may overrun. */
   public static final int PADDING_BYTES = 64;
 
+  @SuppressWarnings("MutablePublicArray") // It has only padding, whose content is undefined.
   public static final byte[] EMPTY_BUFFER = new byte[PADDING_BYTES];
 
   private static final int MIN_POOLED_BYTES = 16 * 1024;
@@ -36,10 +37,17 @@ public final class BufferPool {
 
   /** Returns {@code buffer} if it can hold {@code size} bytes; otherwise replaces it. */
   public static byte[] ensureCapacity(byte[] buffer, int size) {
+    return compactBuffer(buffer, 0, 0, size);
+  }
+
+  /** Like {@link #ensureCapacity}, and moves {@code count} bytes from {@code offset} to index 0. */
+  public static byte[] compactBuffer(byte[] buffer, int offset, int count, int size) {
     if (buffer.length - PADDING_BYTES >= size) {
+      System.arraycopy(buffer, offset, buffer, 0, count);
       return buffer;
     }
     byte[] replacement = acquireBuffer(size);
+    System.arraycopy(buffer, offset, replacement, 0, count);
     releaseBuffer(buffer);
     return replacement;
   }

@@ -56,14 +56,7 @@ public final class RangeInput extends InputStream {
       return;
     }
     int size = (int) Math.min(getRemainingBytes(), Math.max(count, readAheadBytes));
-    byte[] previous = buffer;
-    if (buffer.length - BufferPool.PADDING_BYTES < size) {
-      buffer = BufferPool.acquireBuffer(size);
-    }
-    System.arraycopy(previous, offset, buffer, 0, bufferedCount);
-    if (previous != buffer) {
-      BufferPool.releaseBuffer(previous);
-    }
+    buffer = BufferPool.compactBuffer(buffer, offset, bufferedCount, size);
     offset = 0;
     limit = bufferedCount;
     store.readRange(object, fetchPosition, ByteBuffer.wrap(buffer, limit, size - limit));

@@ -40,8 +40,8 @@ final class MemberPrefix {
 
   boolean matches(byte[] bytes, int offset) {
     long difference =
-        (LittleEndian.getLong(bytes, offset) & firstMask ^ firstWord)
-            | (LittleEndian.getLong(bytes, offset + lastWordOffset) & firstMask ^ lastWord);
+        ((LittleEndian.getLong(bytes, offset) & firstMask) ^ firstWord)
+            | ((LittleEndian.getLong(bytes, offset + lastWordOffset) & firstMask) ^ lastWord);
     for (int index = Long.BYTES; index < lastWordOffset; index += Long.BYTES) {
       difference |= LittleEndian.getLong(bytes, offset + index) ^ LittleEndian.getLong(text, index);
     }

@@ -59,7 +59,7 @@ final class ChunkReader implements AutoCloseable {
       DataType type,
       int readAheadBytes) {
     this.leaf = leaf;
-    this.codec = chunk.getCodec();
+    this.codec = requireNonNull(chunk.getCodec());
     this.converter = LeafType.resolveType(leaf.element(), type).converter();
     this.unopenedEntryCount = chunk.getNum_values();
     long start = chunk.getData_page_offset();
@@ -137,7 +137,7 @@ final class ChunkReader implements AutoCloseable {
 
   private ValueDecoder createPhysicalDecoder(Encoding encoding, PageInput values) {
     return ValueDecoder.createDecoder(
-        encoding, leaf.element().getType(), leaf.element().getType_length(), values);
+        encoding, leaf.getPhysicalType(), leaf.element().getType_length(), values);
   }
 
   private Column decodePlain(PageInput values, int count) {
@@ -161,17 +161,17 @@ final class ChunkReader implements AutoCloseable {
     PageInput body = new PageInput(input.getBuffer(), offset, size);
     int length = header.getUncompressed_page_size();
     if (header.isSetDictionary_page_header()) {
-      int entryCount = header.getDictionary_page_header().getNum_values();
+      int entryCount = requireNonNull(header.getDictionary_page_header()).getNum_values();
       dictionary =
           DictionaryDecoder.prepareDictionary(decodePlain(decompress(body, length), entryCount));
     } else if (header.isSetData_page_header()) {
-      openPage(header.getData_page_header(), decompress(body, length));
+      openPage(requireNonNull(header.getData_page_header()), decompress(body, length));
       if (codec != CompressionCodec.UNCOMPRESSED && input.getRemainingBytes() == 0) {
         // Lets the next column use the buffer, when each chunk is one large page.
         input.close();
       }
     } else if (header.isSetData_page_header_v2()) {
-      openPage(header.getData_page_header_v2(), body, length);
+      openPage(requireNonNull(header.getData_page_header_v2()), body, length);
     }
   }
 
@@ -194,7 +194,12 @@ final class ChunkReader implements AutoCloseable {
         consumeLevels(body, leaf.repetitionLevel(), header.getRepetition_level_encoding());
     PageInput definitionLevels =
         consumeLevels(body, leaf.definitionLevel(), header.getDefinition_level_encoding());
-    setPage(header.getNum_values(), repetitionLevels, definitionLevels, header.getEncoding(), body);
+    setPage(
+        header.getNum_values(),
+        repetitionLevels,
+        definitionLevels,
+        requireNonNull(header.getEncoding()),
+        body);
   }
 
   private void openPage(DataPageHeaderV2 header, PageInput body, int length) {
@@ -204,7 +209,11 @@ final class ChunkReader implements AutoCloseable {
         length - repetitionLevels.getRemainingBytes() - definitionLevels.getRemainingBytes();
     PageInput values = header.isIs_compressed() ? decompress(body, valueBytes) : body;
     setPage(
-        header.getNum_values(), repetitionLevels, definitionLevels, header.getEncoding(), values);
+        header.getNum_values(),
+        repetitionLevels,
+        definitionLevels,
+        requireNonNull(header.getEncoding()),
+        values);
   }
 
   private void setPage(
@@ -228,7 +237,8 @@ final class ChunkReader implements AutoCloseable {
             values);
   }
 
-  private static PageInput consumeLevels(PageInput body, int maxLevel, Encoding encoding) {
+  private static PageInput consumeLevels(
+      PageInput body, int maxLevel, @Nullable Encoding encoding) {
     if (maxLevel == 0) {
       return body.consumeSection(0);
     }

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.zip.CRC32;
-import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeader;
@@ -53,7 +52,7 @@ final class ChunkWriter {
     this.leaf = leaf;
     this.codec = codec;
     this.buffers = buffers;
-    this.values = ValueEncoder.createEncoder(leaf.type(), leaf.node().element().getType());
+    this.values = ValueEncoder.createEncoder(leaf.type(), leaf.node().getPhysicalType());
   }
 
   long getBufferedBytes() {
@@ -93,7 +92,7 @@ final class ChunkWriter {
   }
 
   /** Writes the chunk, which starts at {@code filePosition}. This writer cannot be used again. */
-  ColumnChunk writeChunk(ObjectUpload output, long filePosition) {
+  ColumnMetaData writeChunk(ObjectUpload output, long filePosition) {
     flushPage();
     long dataBytes = compressedBytes;
     int dictionaryEntryCount = values.writeDictionary(buffers.plain());
@@ -109,7 +108,7 @@ final class ChunkWriter {
     values.setBounds(statistics);
     ColumnMetaData metadata =
         new ColumnMetaData()
-            .setType(leaf.node().element().getType())
+            .setType(leaf.node().getPhysicalType())
             .setEncodings(List.copyOf(encodings))
             .setPath_in_schema(leaf.node().path())
             .setCodec(codec)
@@ -121,7 +120,7 @@ final class ChunkWriter {
     if (dictionaryEntryCount > 0) {
       metadata.setDictionary_page_offset(filePosition);
     }
-    return new ColumnChunk(0).setMeta_data(metadata);
+    return metadata;
   }
 
   private void flushPage() {

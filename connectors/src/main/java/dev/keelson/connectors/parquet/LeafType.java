@@ -1,5 +1,7 @@
 package dev.keelson.connectors.parquet;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.BytesColumnBuilder;
 import dev.keelson.columnar.Column;
@@ -36,7 +38,7 @@ record LeafType(DataType type, UnaryOperator<Column> converter) {
     if (logical.isSetDECIMAL()) {
       return inferDecimal(element, logical);
     }
-    return switch (element.getType()) {
+    return switch (requireNonNull(element.getType())) {
       case BOOLEAN -> createUnconverted(DataType.BOOLEAN);
       case INT32, INT64 -> inferInteger(element.getType() == Type.INT64, logical);
       case INT96 -> new LeafType(DataType.TIMESTAMP, LeafType::convertInt96);
@@ -60,12 +62,13 @@ record LeafType(DataType type, UnaryOperator<Column> converter) {
       return createUnconverted(DataType.DATE);
     }
     if (logical.isSetTIME()) {
-      return createTemporal(DataType.TIME, logical.getTIME().getUnit());
+      return createTemporal(DataType.TIME, requireNonNull(logical.getTIME().getUnit()));
     }
     if (logical.isSetTIMESTAMP()) {
       boolean isInstant = logical.getTIMESTAMP().isIsAdjustedToUTC();
       return createTemporal(
-          isInstant ? DataType.TIMESTAMP_TZ : DataType.TIMESTAMP, logical.getTIMESTAMP().getUnit());
+          isInstant ? DataType.TIMESTAMP_TZ : DataType.TIMESTAMP,
+          requireNonNull(logical.getTIMESTAMP().getUnit()));
     }
     int bitWidth = logical.isSetINTEGER() ? logical.getINTEGER().getBitWidth() : 0;
     if (!logical.isSetINTEGER() || logical.getINTEGER().isIsSigned()) {
@@ -111,7 +114,7 @@ record LeafType(DataType type, UnaryOperator<Column> converter) {
     DataType type =
         DataType.ofDecimal(logical.getDECIMAL().getPrecision(), logical.getDECIMAL().getScale());
     boolean isWide = type.getLayout() == ColumnLayout.INT128;
-    return switch (element.getType()) {
+    return switch (requireNonNull(element.getType())) {
       case INT32, INT64 ->
           new LeafType(type, values -> isWide ? ColumnCoercions.widenToInt128(values) : values);
       case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY ->

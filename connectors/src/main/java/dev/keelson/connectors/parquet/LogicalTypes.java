@@ -1,5 +1,7 @@
 package dev.keelson.connectors.parquet;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
@@ -31,7 +33,7 @@ final class LogicalTypes {
   /** Returns the logical type of {@code element}; without an annotation, one with no field set. */
   static LogicalType resolveLogicalType(SchemaElement element) {
     if (element.isSetLogicalType()) {
-      return element.getLogicalType();
+      return requireNonNull(element.getLogicalType());
     }
     return switch (element.getConverted_type()) {
       case null -> new LogicalType();

@@ -1,5 +1,7 @@
 package dev.keelson.connectors.parquet;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.keelson.columnar.Field;
@@ -19,8 +21,9 @@ import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Util;
 
-/** A file's metadata. Callers do not modify {@code metadata}, because instances are shared. */
-record ParquetFooter(ObjectMetadata file, FileMetaData metadata, SchemaNode root, int byteCount) {
+/** A file's metadata. Callers do not modify {@code rowGroups}, because instances are shared. */
+record ParquetFooter(
+    ObjectMetadata file, List<RowGroup> rowGroups, SchemaNode root, int byteCount) {
   static final int MAGIC = 0x31524150; // "PAR1"
   private static final int TRAILER_BYTES = 8;
   private static final int FIRST_READ_BYTES = 32 * 1024;
@@ -56,12 +59,10 @@ record ParquetFooter(ObjectMetadata file, FileMetaData metadata, SchemaNode root
   }
 
   ColumnMetaData getChunk(int rowGroupIndex, SchemaNode leaf) {
-    return metadata
-        .getRow_groups()
-        .get(rowGroupIndex)
-        .getColumns()
-        .get(leaf.leafIndex())
-        .getMeta_data();
+    return requireNonNull(
+        requireNonNull(rowGroups.get(rowGroupIndex).getColumns())
+            .get(leaf.leafIndex())
+            .getMeta_data());
   }
 
   /** Returns the size of the pages of {@code columns} after decompression. */
@@ -100,10 +101,11 @@ record ParquetFooter(ObjectMetadata file, FileMetaData metadata, SchemaNode root
   private static ParquetFooter parseFooter(ObjectMetadata file, byte[] bytes) {
     try {
       FileMetaData metadata = Util.readFileMetaData(new ByteArrayInputStream(bytes), bytes.length);
-      SchemaNode root = SchemaNode.parseSchema(metadata.getSchema());
+      SchemaNode root = SchemaNode.parseSchema(requireNonNull(metadata.getSchema()));
       List<SchemaNode> leaves = root.getLeaves();
-      metadata.getRow_groups().forEach(rowGroup -> validateRowGroup(rowGroup, leaves));
-      return new ParquetFooter(file, metadata, root, bytes.length);
+      List<RowGroup> rowGroups = requireNonNull(metadata.getRow_groups());
+      rowGroups.forEach(rowGroup -> validateRowGroup(rowGroup, leaves));
+      return new ParquetFooter(file, rowGroups, root, bytes.length);
     } catch (IOException | RuntimeException e) {
       throw createFooterError(file, String.valueOf(e.getMessage()));
     }
@@ -114,7 +116,7 @@ record ParquetFooter(ObjectMetadata file, FileMetaData metadata, SchemaNode root
       throw PageInput.createFormatError("a row group does not match the schema");
     }
     for (SchemaNode leaf : leaves) {
-      ColumnChunk chunk = rowGroup.getColumns().get(leaf.leafIndex());
+      ColumnChunk chunk = requireNonNull(rowGroup.getColumns()).get(leaf.leafIndex());
       if (!chunk.isSetMeta_data() || chunk.isSetCrypto_metadata()) {
         throw PageInput.createFormatError("column %s is encrypted".formatted(leaf.path()));
       }

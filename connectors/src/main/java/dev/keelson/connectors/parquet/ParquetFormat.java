@@ -67,9 +67,9 @@ public final class ParquetFormat implements FileFormat {
     ParquetFooter footer = ParquetFooter.readFooter(store, file);
     columns.forEach(column -> validateColumn(footer, column));
     List<FileRange> ranges = new ArrayList<>();
-    for (int index = 0; index < footer.metadata().getRow_groupsSize(); index++) {
+    for (int index = 0; index < footer.rowGroups().size(); index++) {
       int rowGroupIndex = index;
-      long rowCount = footer.metadata().getRow_groups().get(index).getNum_rows();
+      long rowCount = footer.rowGroups().get(index).getNum_rows();
       if (rowCount > 0
           && filter.canMatch(
               column -> RowGroupStatistics.getRange(footer, rowGroupIndex, column))) {
@@ -90,9 +90,7 @@ public final class ParquetFormat implements FileFormat {
       ObjectMetadata file, long start, long end, List<Field> columns, BatchConsumer output) {
     ParquetFooter footer = ParquetFooter.readFooter(store, file);
     columns.forEach(column -> validateColumn(footer, column));
-    for (long index = start;
-        index < Math.min(end, footer.metadata().getRow_groupsSize());
-        index++) {
+    for (long index = start; index < Math.min(end, footer.rowGroups().size()); index++) {
       try (RowGroupReader reader = new RowGroupReader(store, footer, (int) index)) {
         reader.readColumns(columns, output);
       }
@@ -102,7 +100,7 @@ public final class ParquetFormat implements FileFormat {
   @Override
   public List<ValueRange> readValueRanges(ObjectMetadata file, Field column) {
     ParquetFooter footer = ParquetFooter.readFooter(store, file);
-    return IntStream.range(0, footer.metadata().getRow_groupsSize())
+    return IntStream.range(0, footer.rowGroups().size())
         .mapToObj(index -> RowGroupStatistics.getRange(footer, index, column))
         .toList();
   }

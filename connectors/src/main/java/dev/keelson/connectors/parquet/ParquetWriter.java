@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.FileMetaData;
@@ -134,10 +135,10 @@ final class ParquetWriter implements FormatWriter {
     List<ColumnChunk> writtenChunks = new ArrayList<>();
     long uncompressedBytes = 0;
     for (ChunkWriter chunk : chunks) {
-      ColumnChunk written = chunk.writeChunk(output, filePosition);
-      writtenChunks.add(written);
-      filePosition += written.getMeta_data().getTotal_compressed_size();
-      uncompressedBytes += written.getMeta_data().getTotal_uncompressed_size();
+      ColumnMetaData written = chunk.writeChunk(output, filePosition);
+      writtenChunks.add(new ColumnChunk(0).setMeta_data(written));
+      filePosition += written.getTotal_compressed_size();
+      uncompressedBytes += written.getTotal_uncompressed_size();
     }
     rowGroups.add(new RowGroup(writtenChunks, uncompressedBytes, bufferedRowCount));
     chunks.clear();

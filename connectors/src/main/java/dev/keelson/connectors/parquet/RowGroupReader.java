@@ -35,7 +35,7 @@ final class RowGroupReader implements AutoCloseable {
 
   /** Emits {@code columns}; those that the file lacks are NULL. */
   void readColumns(List<Field> columns, BatchConsumer output) {
-    long rowCount = footer.metadata().getRow_groups().get(rowGroupIndex).getNum_rows();
+    long rowCount = footer.rowGroups().get(rowGroupIndex).getNum_rows();
     if (rowCount == 0) {
       return;
     }

@@ -1,5 +1,7 @@
 package dev.keelson.connectors.parquet;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.DataType;
@@ -27,7 +29,7 @@ final class RowGroupStatistics {
       return ValueRange.UNKNOWN;
     }
     ColumnMetaData chunk = footer.getChunk(rowGroupIndex, leaf);
-    Statistics statistics = chunk.getStatistics();
+    Statistics statistics = requireNonNull(chunk.getStatistics());
     boolean hasNullCount = statistics.isSetNull_count();
     return new ValueRange(
         !hasNullCount || statistics.getNull_count() != 0,
@@ -55,7 +57,10 @@ final class RowGroupStatistics {
     try {
       Column bounds =
           ValueDecoder.createDecoder(
-                  Encoding.PLAIN, element.getType(), element.getType_length(), input)
+                  Encoding.PLAIN,
+                  requireNonNull(element.getType()),
+                  element.getType_length(),
+                  input)
               .decodeValues(2);
       return input.getRemainingBytes() == 0
           ? LeafType.resolveType(element, type).converter().apply(bounds)

@@ -1,5 +1,7 @@
 package dev.keelson.connectors.parquet;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keelson.connectors.parquet.encoding.PageInput;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,7 +36,11 @@ record SchemaNode(
   }
 
   String getName() {
-    return element.getName();
+    return requireNonNull(element.getName());
+  }
+
+  Type getPhysicalType() {
+    return requireNonNull(element.getType());
   }
 
   boolean isLeaf() {

@@ -60,11 +60,7 @@ public final class TextInput implements AutoCloseable {
   public boolean fillBuffer() {
     int count = limit - offset;
     checkRecordLength(count);
-    byte[] previous = buffer;
-    if (2 * count > buffer.length) {
-      buffer = BufferPool.acquireBuffer(2 * count);
-    }
-    System.arraycopy(previous, offset, buffer, 0, count);
+    buffer = BufferPool.compactBuffer(buffer, offset, count, count + count / 2 + 1);
     bufferPosition += offset;
     offset = 0;
     limit = count;

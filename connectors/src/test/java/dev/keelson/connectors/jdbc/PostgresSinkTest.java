@@ -83,7 +83,7 @@ class PostgresSinkTest extends SinkContract {
     assertThat(
             ColumnValues.getRows(
                 types, ColumnValues.createBatch(types, execute("SELECT * FROM %s"))))
-        .isEqualTo(rows);
+        .containsExactlyInAnyOrderElementsOf(rows);
   }
 
   @Test

@@ -55,7 +55,7 @@ class JsonDecoderTest {
       delimiter = '|',
       textBlock =
           """
-          {"name":"x","id":2147483648}  | column id: '2147483648' is not a valid INTEGER
+          {"name":"x","id":2147483648}  | column id: 2147483648 is out of range for INTEGER
           {"name":"x","id":1.5}         | column id
           {"name":"x","id":true}        | column id
           {"name":"x","id":01}          | leading zeros
@@ -124,7 +124,8 @@ class JsonDecoderTest {
       decode(decoder, record);
       assertThat(flushRows(decoder, columns))
           .as(record)
-          .containsExactly(createRow(expected.path("name").textValue()));
+          .containsExactly(
+              createRow(expected.path(expected.has("namE") ? "namE" : "name").textValue()));
     }
   }
 

@@ -115,7 +115,7 @@ class KafkaTest extends SinkContract {
     ObjectMapper mapper = new ObjectMapper();
     for (String value : values.values().stream().filter(Objects::nonNull).toList()) {
       JsonNode object = mapper.readTree(value);
-      result.add(createRow(object.get("id").asLong(), object.get("name").textValue()));
+      result.add(createRow(object.get("id").asLong(), object.path("name").textValue()));
     }
     return result;
   }

@@ -100,7 +100,8 @@ class ParquetTest {
 
     assertThat(columns)
         .hasSize(3)
-        .allMatch(column -> column.getOffsets() == columns.getFirst().getOffsets());
+        .allSatisfy(
+            column -> assertThat(column.getOffsets()).isSameAs(columns.getFirst().getOffsets()));
     assertThat(columns.getFirst().getLength(0)).isZero();
   }
 

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class FastValueParserTest {
-  private interface Parser {
+  interface Parser {
     long parseText(byte[] bytes, int start, int end);
   }
 
