@@ -5,13 +5,12 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.master.leader.LeaderSettings;
 import dev.keelson.master.membership.MembershipSettings;
 import java.util.Map;
-import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.TreeMap;
 
-/** The parsed form of {@link MasterConfiguration#options()}; see docs/master-configuration.md. */
+/** The parsed form of {@link MasterConfiguration#options()}; see docs/configuration.md. */
 final class MasterOptions {
   private final Map<String, String> values;
-  private final SortedSet<String> knownKeys = new TreeSet<>();
+  private final Map<String, String> defaultValues = new TreeMap<>();
 
   final LeaderSettings leaderSettings;
   final int snapshotIntervalEntries;
@@ -34,16 +33,17 @@ final class MasterOptions {
     snapshotIntervalEntries = parseInteger("log.snapshot-interval-entries", 2048);
     skipsVoteGate = parseBoolean("log.skip-vote-gate");
     for (String key : values.keySet()) {
-      if (!knownKeys.contains(key)) {
+      if (!defaultValues.containsKey(key)) {
         throw new KeelsonException(
             ErrorCode.INVALID_OPTION,
-            "Master option '%s' is unknown; expected one of %s".formatted(key, knownKeys));
+            "Master option '%s' is unknown; expected one of %s"
+                .formatted(key, defaultValues.keySet()));
       }
     }
   }
 
-  SortedSet<String> getKnownKeys() {
-    return knownKeys;
+  Map<String, String> getDefaultValues() {
+    return defaultValues;
   }
 
   private int parseInteger(String key, long defaultValue) {
@@ -57,7 +57,7 @@ final class MasterOptions {
   }
 
   private String getValue(String key, String defaultValue, String pattern, String expectation) {
-    knownKeys.add(key);
+    defaultValues.put(key, defaultValue);
     String value = values.getOrDefault(key, defaultValue);
     if (!value.matches(pattern)) {
       throw new KeelsonException(

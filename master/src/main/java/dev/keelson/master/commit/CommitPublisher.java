@@ -88,7 +88,10 @@ public final class CommitPublisher {
     CommitContent content =
         retrier.call(
             "Reading the commit", () -> CommitContent.readCommit(context.blobs(), job, commit));
-    readIsolation.beginPublication(job);
+    try (WaitCauses.Wait wait = context.waitCauses().startWait(job.getJobId())) {
+      readIsolation.beginPublication(
+          job, () -> wait.setCause("Another job is pinning one of the tables as its input"));
+    }
     for (SinkWrites writes : content.sinks()) {
       if (writes.getHasCommit()) {
         retrier.run(

@@ -64,7 +64,8 @@ public final class ReadIsolation {
   }
 
   /** Blocks until no session has read the job's tables, and then blocks their reads. Idempotent. */
-  public synchronized void beginPublication(JobRecord job) throws InterruptedException {
+  public synchronized void beginPublication(JobRecord job, Runnable waitListener)
+      throws InterruptedException {
     if (job.getSubmission().getSinksCount() < 2) {
       return;
     }
@@ -77,6 +78,7 @@ public final class ReadIsolation {
     while (sessions.stream()
         .flatMap(session -> session.readUris.stream())
         .anyMatch(uri -> isInTable(uri, paths))) {
+      waitListener.run();
       wait();
     }
     publishingPathsByJobId.put(job.getJobId(), paths);

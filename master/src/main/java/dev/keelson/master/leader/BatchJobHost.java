@@ -68,8 +68,9 @@ final class BatchJobHost {
     this.maxRunningJobCount = maxRunningJobCount;
   }
 
+  /** Jobs are admitted in log order, so a new leader admits those that its predecessor ran. */
   void addJob(String jobId, BatchJob job) {
-    if (admittedJobs.size() < maxRunningJobCount || !job.steps().isEmpty()) {
+    if (admittedJobs.size() < maxRunningJobCount) {
       admitJob(jobId, job);
     } else {
       queuedJobs.put(jobId, job);

@@ -53,7 +53,7 @@ final class JobHost {
     List<JobRecord> jobs = context.state().listUnfinishedJobs();
     for (JobRecord job : jobs) {
       if (job.getPendingCommitsCount() > 0) {
-        readIsolation.beginPublication(job);
+        readIsolation.beginPublication(job, () -> {});
       }
     }
     for (JobRecord job : jobs) {
@@ -106,7 +106,8 @@ final class JobHost {
   }
 
   /** Starts a job that this leader has logged, unless it was cancelled meanwhile. */
-  void startJob(String jobId, JobPlan plan, StreamCheckpoint resumedCheckpoint) {
+  void startJob(
+      String jobId, JobPlan plan, List<PlanStep> steps, StreamCheckpoint resumedCheckpoint) {
     context
         .state()
         .findJob(jobId)
@@ -116,7 +117,7 @@ final class JobHost {
               if (plan.hasStream()) {
                 streamJobs.addJob(job, plan, resumedCheckpoint, false);
               } else {
-                batchJobs.addJob(jobId, new BatchJobHost.BatchJob(plan, List.of(), List.of()));
+                batchJobs.addJob(jobId, new BatchJobHost.BatchJob(plan, steps, List.of()));
               }
             });
   }

@@ -20,12 +20,14 @@ import dev.keelson.master.stream.ResumeCompatibility;
 import dev.keelson.planner.ClusterShape;
 import dev.keelson.planner.ScriptPlanner;
 import dev.keelson.planner.ScriptRequest;
+import dev.keelson.planner.StagePlanner;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Commit;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.JobPlan;
+import dev.keelson.protocol.plan.PlanStep;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -51,6 +53,7 @@ public final class JobSubmitter {
       DateTimeFormatter.ofPattern("yyyyMMdd-HHmmss").withZone(ZoneOffset.UTC);
   // Bounds the memory and the CPU that planning takes from the rest of the leader.
   private static final int MAX_CONCURRENT_PLAN_COUNT = 8;
+  private static final ClusterShape UNKNOWN_SHAPE = new ClusterShape(1, 1, 256 << 20);
   private static final SecureRandom random = new SecureRandom();
 
   private final LeaderContext context;
@@ -142,7 +145,17 @@ public final class JobSubmitter {
     }
     Instant now = Instant.now();
     String jobId = "%s-%010x".formatted(JOB_ID_TIME.format(now), random.nextLong(1L << 40));
-    JobPlan plan = planJob(request, now);
+    // The loop runs only after recovery, so this call also waits until `readIsolation` knows the
+    // inherited publications.
+    Optional<ClusterShape> shape = loop.call(workers::findClusterShape);
+    JobPlan plan = planJob(request, now, shape.orElse(UNKNOWN_SHAPE));
+    List<PlanStep> steps =
+        shape
+            .filter(_ -> !plan.hasStream())
+            .flatMap(
+                known -> StagePlanner.planNextStep(plan.getBatchPlannerState(), List.of(), known))
+            .stream()
+            .toList();
     Submission.Builder submission =
         Submission.newBuilder()
             .setRequestId(request.requestId())
@@ -169,6 +182,10 @@ public final class JobSubmitter {
     verifySinks(jobId, plan, checkpoint);
     submission.setPlan(
         context.blobs().writeBlob(jobId, plan, BlobStore.MAX_TRANSIENT_INLINE_BYTES));
+    steps.forEach(
+        step ->
+            submission.addPlanSteps(
+                context.blobs().writeBlob(jobId, step, BlobStore.MAX_TRANSIENT_INLINE_BYTES)));
     LogRecord.Builder record = LogRecord.newBuilder().setJobId(jobId).setSubmission(submission);
     if (plan.hasStream()) {
       synchronized (streamSubmissionLock) {
@@ -179,10 +196,10 @@ public final class JobSubmitter {
       context.log().appendRecord(record);
     }
     logger.info("Job {} is submitted", jobId);
-    loop.execute(() -> jobs.startJob(jobId, plan, checkpoint));
+    loop.execute(() -> jobs.startJob(jobId, plan, steps, checkpoint));
   }
 
-  private JobPlan planJob(SubmitJobRequest request, Instant now) {
+  private JobPlan planJob(SubmitJobRequest request, Instant now, ClusterShape shape) {
     ConnectorContext shared = context.connectorContext();
     ScriptRequest script =
         new ScriptRequest(
@@ -190,9 +207,7 @@ public final class JobSubmitter {
             request.options(),
             Objects.requireNonNullElse(request.baseDirectory(), "/"),
             ChronoUnit.MICROS.between(Instant.EPOCH, now));
-    // The loop runs only after recovery, so this call also waits for the inherited publications to
-    // be registered with `readIsolation`.
-    ClusterShape shape = loop.call(workers::getClusterShape);
+
     planPermits.acquireUninterruptibly();
     try (ReadIsolation.ReadSession session = readIsolation.openSession()) {
       ObservedObjectStore store = new ObservedObjectStore(shared.objectStore(), session::beginRead);

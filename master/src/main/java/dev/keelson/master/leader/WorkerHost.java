@@ -192,19 +192,25 @@ final class WorkerHost {
     return state.isWorkerDraining(member.getWorkerId(), member.descriptor().getIncarnation());
   }
 
-  ClusterShape getClusterShape() {
+  /** Returns nothing while no worker has registered or more are about to. */
+  Optional<ClusterShape> findClusterShape() {
     List<WorkerDescriptor> workers =
         membership.getMembers().stream()
-            .filter(member -> member.state() != WorkerState.LOST)
+            .filter(member -> member.state() != WorkerState.LOST && !isDraining(member))
             .map(Member::descriptor)
             .toList();
-    return new ClusterShape(
-        workers.size(),
-        workers.stream().mapToInt(WorkerDescriptor::getSlotCount).sum(),
-        workers.stream()
-            .mapToLong(worker -> worker.getTaskMemoryBytes() / Math.max(1, worker.getSlotCount()))
-            .min()
-            .orElse(0));
+    if (workers.isEmpty() || scheduler.isAwaitingRegistrations()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new ClusterShape(
+            workers.size(),
+            workers.stream().mapToInt(WorkerDescriptor::getSlotCount).sum(),
+            workers.stream()
+                .mapToLong(
+                    worker -> worker.getTaskMemoryBytes() / Math.max(1, worker.getSlotCount()))
+                .min()
+                .orElse(0)));
   }
 
   List<NodeStatus> listWorkers() {

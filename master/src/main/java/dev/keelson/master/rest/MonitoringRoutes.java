@@ -124,6 +124,21 @@ final class MonitoringRoutes {
             "Input events in decided checkpoints",
             labels,
             stream.eventCount());
+        page.addGauge(
+            "keelson_stream_backlog_events",
+            "Events that the sources know to be unread",
+            labels,
+            stream.backlogEventCount());
+        page.addGauge(
+            "keelson_stream_state_bytes",
+            "Size of the last checkpoint's state",
+            labels,
+            stream.stateBytes());
+        page.addCounter(
+            "keelson_stream_dead_letters_total",
+            "Events in the dead-letter table",
+            labels,
+            stream.deadLetterCount());
         page.addCounter(
             "keelson_stream_restarts_total",
             "Restores under this leader",

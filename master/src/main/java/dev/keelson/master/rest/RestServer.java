@@ -68,7 +68,7 @@ public final class RestServer implements AutoCloseable {
             + new NodeAddress(getAdvertisedHost(configuration), getPort());
   }
 
-  static List<Route> listRoutes(MasterGroup masters) {
+  private static List<Route> listRoutes(MasterGroup masters) {
     return Stream.of(
             new ApiRoutes(masters).listRoutes(),
             new MonitoringRoutes(masters).listRoutes(),

@@ -31,7 +31,8 @@ final class JobTransitions {
     JobRecord.Builder job =
         JobRecord.newBuilder()
             .setJobId(record.getJobId())
-            .setSubmission(submission.toBuilder().clearResumedCommit())
+            .setSubmission(submission.toBuilder().clearResumedCommit().clearPlanSteps())
+            .addAllPlanSteps(submission.getPlanStepsList())
             .setSubmitTimeMillis(record.getTimeMillis());
     addEvent(job, record, "INFO", "Submitted with request id " + submission.getRequestId());
     if (submission.hasResumedCommit()) {
