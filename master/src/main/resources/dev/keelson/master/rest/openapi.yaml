@@ -232,6 +232,10 @@ components:
         lagMillis: { type: integer }
         restartCount: { type: integer }
         workerIds: { type: array, items: { type: string } }
+        parallelism: { type: integer }
+        backlogEventCount: { type: integer }
+        deadLetterCount: { type: integer }
+        stateBytes: { type: integer }
     JobLog:
       properties:
         entries: { type: array, items: { $ref: "#/components/schemas/Entry" } }

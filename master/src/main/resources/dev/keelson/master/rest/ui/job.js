@@ -62,7 +62,10 @@ function createStreamSections(job, samples, faultTimes) {
       "Events/s": formatCount(job.stream.eventsPerSecond),
       Lag: formatSeconds(job.stream.lagMillis / 1000),
       Restarts: job.stream.restartCount,
-      Workers: job.stream.workerIds.length,
+      Parallelism: job.stream.parallelism,
+      Backlog: formatCount(job.stream.backlogEventCount),
+      "Dead letters": formatCount(job.stream.deadLetterCount),
+      State: formatBytes(job.stream.stateBytes),
       Duration: formatJobDuration(job),
     }),
     samples.length > 1 &&

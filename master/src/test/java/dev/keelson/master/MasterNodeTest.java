@@ -1,0 +1,230 @@
+package dev.keelson.master;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.api.client.JobState;
+import dev.keelson.api.client.JobStatus;
+import dev.keelson.api.client.KeelsonClient;
+import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.master.raft.RaftMember;
+import dev.keelson.protocol.transport.ClusterCredentials;
+import dev.keelson.protocol.transport.NodeAddress;
+import dev.keelson.storage.ObjectUris;
+import dev.keelson.testservices.LoopbackPorts;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Tests one master through its REST API. It has no workers, so its jobs keep running. */
+@Execution(ExecutionMode.CONCURRENT)
+@Timeout(60)
+class MasterNodeTest {
+  private static final Map<String, String> OPTIONS =
+      Map.of("jobs.max-running", "1", "jobs.max-unfinished", "3");
+
+  @TempDir Path directory;
+  private final RaftMember member =
+      new RaftMember("master-1", NodeAddress.createLoopback(LoopbackPorts.findFreePort()));
+  private final HttpClient httpClient = HttpClient.newHttpClient();
+  private MasterNode node;
+  private KeelsonClient client;
+
+  @BeforeEach
+  void startMaster() throws IOException {
+    node = MasterNode.start(createConfiguration(directory, List.of(member), OPTIONS));
+    client = new KeelsonClient(List.of(createUri("")), "node-token");
+    assertThat(client.getCluster().getLeaderId()).isEqualTo("master-1");
+  }
+
+  @AfterEach
+  void stopMaster() {
+    client.close();
+    node.close();
+  }
+
+  @Test
+  void oneRequestIdCreatesOneJobAcrossConcurrentRetriesAndARestart() throws IOException {
+    SubmitJobRequest request = SubmitJobRequest.forScript("SELECT 1");
+    CompletableFuture<String> concurrentJobId =
+        CompletableFuture.supplyAsync(() -> client.submitJob(request));
+    String jobId = client.submitJob(request);
+    assertThat(concurrentJobId.join()).isEqualTo(jobId);
+
+    stopMaster();
+    startMaster();
+
+    assertThat(client.submitJob(request)).isEqualTo(jobId);
+    assertThat(client.listJobs()).extracting(JobStatus::id).containsExactly(jobId);
+    assertThatThrownBy(
+            () ->
+                client.submitJob(
+                    SubmitJobRequest.forScript("SELECT 2").withRequestId(request.requestId())))
+        .hasMessageContaining("belongs to job " + jobId);
+  }
+
+  @Test
+  void queuesAndThenRefusesJobsBeyondTheLimits() {
+    List<String> jobIds = Stream.generate(this::submitJob).limit(3).toList();
+
+    assertThat(client.listJobs())
+        .extracting(JobStatus::state)
+        .containsExactly(JobState.RUNNING, JobState.QUEUED, JobState.QUEUED);
+    assertThat(client.getJob(jobIds.getFirst()).waitCauses()).isNotEmpty();
+    assertThat(client.getJob(jobIds.getLast()).waitCauses())
+        .singleElement()
+        .asString()
+        .contains("jobs.max-running");
+    assertThatThrownBy(this::submitJob).hasMessageContaining("jobs.max-unfinished is 3");
+
+    assertThat(client.cancelJob(jobIds.getFirst()).state()).isEqualTo(JobState.CANCELLED);
+    assertThat(client.listJobs())
+        .extracting(JobStatus::state)
+        .containsExactly(JobState.CANCELLED, JobState.RUNNING, JobState.QUEUED);
+    assertThat(client.getJobLog(jobIds.getFirst()).getLast().message())
+        .isEqualTo("Finished as CANCELLED");
+  }
+
+  @Test
+  void refusesCommandsThatDoNotFitTheJob() {
+    String jobId = submitJob();
+
+    assertThatThrownBy(() -> client.stopJob(jobId)).hasMessageContaining("is a batch job");
+    assertThatThrownBy(() -> client.resolveJob(jobId))
+        .hasMessageContaining("is RUNNING; expected COMMITTING");
+    assertThatThrownBy(() -> client.readResult(jobId, _ -> {}))
+        .hasMessageContaining("it is RUNNING");
+    assertThatThrownBy(
+            () -> client.submitJob(SubmitJobRequest.forScript("SELECT 1").withResumeJobId(jobId)))
+        .hasMessageContaining("cannot be resumed: it is a batch job");
+    assertThatThrownBy(() -> client.getJob("absent"))
+        .hasMessageContaining("'absent' does not exist");
+    assertThatThrownBy(() -> client.drainWorker("absent"))
+        .hasMessageContaining("'absent' is not registered");
+  }
+
+  @Test
+  void eachTokenAllowsOnlyItsRole() throws Exception {
+    String jobPath = "/api/v1/jobs/" + submitJob();
+
+    assertThat(sendRequest("/ready", "", null).statusCode()).isEqualTo(200);
+    assertThat(sendRequest("/", "", null).body()).contains("<title>Keelson</title>");
+    assertThat(sendRequest(jobPath, "wrong", null).statusCode()).isEqualTo(401);
+    assertThat(sendRequest("/metrics", "", null).statusCode()).isEqualTo(401);
+    assertThat(sendRequest("/metrics", "viewer-token", null).body())
+        .contains("keelson_master_leader 1\n", "keelson_jobs{state=\"RUNNING\"} 1\n");
+    assertThat(sendRequest(jobPath, "viewer-token", null).statusCode()).isEqualTo(200);
+    assertThat(sendRequest(jobPath + "/result", "viewer-token", null).statusCode()).isEqualTo(403);
+    assertThat(sendRequest(jobPath + "/cancel", "viewer-token", "{}").statusCode()).isEqualTo(403);
+    assertThat(sendRequest("/api/v1/jobs", "viewer-token", "{}").statusCode()).isEqualTo(403);
+    assertThat(sendRequest("/api/v1/nodes/w/drain", "submitter-token", "{}").statusCode())
+        .isEqualTo(403);
+    assertThat(sendRequest(jobPath + "/cancel", "submitter-token", "{}").statusCode())
+        .isEqualTo(200);
+  }
+
+  @Test
+  void refusesMalformedAndOversizedRequestsWithoutEchoingThem() throws Exception {
+    for (String body :
+        List.of(
+            "",
+            "null",
+            "{\"script\": secret}",
+            "{\"script\": \"SELECT 1\"}",
+            "{\"requestId\": \"1\"}",
+            "{\"requestId\": \"1\", \"script\": \"SELECT 1\", \"options\": {\"a\": null}}",
+            "{\"requestId\": \"1\", \"script\": \"SELECT " + "(".repeat(100_000) + "\"}",
+            "{\"options\": " + "[".repeat(100_000))) {
+      HttpResponse<String> response = sendRequest("/api/v1/jobs", "node-token", body);
+      assertThat(response.statusCode()).as(response.body()).isEqualTo(400);
+      assertThat(response.body()).doesNotContain("secret");
+    }
+    assertThat(sendRequest("/api/v1/jobs", "node-token", " ".repeat((8 << 20) + 1)).statusCode())
+        .isEqualTo(413);
+    assertThat(sendRequest("/api/v1/jobs/1?waitMillis=-1", "node-token", null).statusCode())
+        .isEqualTo(400);
+    assertThat(sendRequest("/ui/../openapi.yaml", "", null).statusCode()).isEqualTo(404);
+    assertThat(client.listJobs()).isEmpty();
+  }
+
+  @Test
+  void masterThatAwaitsAnotherIsHealthyButNotReady(@TempDir Path otherDirectory) throws Exception {
+    stopMaster();
+    RaftMember absent =
+        new RaftMember("master-2", NodeAddress.createLoopback(LoopbackPorts.findFreePort()));
+    node = MasterNode.start(createConfiguration(otherDirectory, List.of(member, absent), OPTIONS));
+
+    assertThat(sendRequest("/health", "", null).statusCode()).isEqualTo(200);
+    assertThat(sendRequest("/ready", "", null).statusCode()).isEqualTo(503);
+    HttpResponse<String> response =
+        sendRequest(
+            "/api/v1/jobs", "node-token", "{\"requestId\": \"1\", \"script\": \"SELECT 1\"}");
+    assertThat(response.statusCode()).isEqualTo(503);
+    assertThat(response.body()).contains("does not vote until");
+  }
+
+  @Test
+  void refusesInvalidOptionsAndDocumentsAllValidOnes() throws IOException {
+    assertThatThrownBy(() -> new MasterOptions(Map.of("jobs.max", "1")))
+        .hasMessageContaining("'jobs.max' is unknown");
+    assertThatThrownBy(() -> new MasterOptions(Map.of("jobs.max-running", "0")))
+        .hasMessageContaining("is '0'; expected an integer");
+    String documentation = Files.readString(Path.of("../docs/configuration.md"));
+    new MasterOptions(Map.of())
+        .getDefaultValues()
+        .forEach(
+            (key, value) ->
+                assertThat(documentation).contains("| `%s` | `%s` |".formatted(key, value)));
+  }
+
+  private static MasterConfiguration createConfiguration(
+      Path directory, List<RaftMember> masters, Map<String, String> options) {
+    return new MasterConfiguration(
+        masters.getFirst().nodeId(),
+        directory.resolve("node"),
+        masters.getFirst().address(),
+        NodeAddress.createLoopback(0),
+        masters,
+        new ClusterCredentials("cluster", "node-token"),
+        new MasterConfiguration.ClientTokens(
+            Optional.of("submitter-token"), Optional.of("viewer-token")),
+        ObjectUris.toUri(directory.resolve("storage")),
+        Map.of(),
+        options);
+  }
+
+  private String submitJob() {
+    return client.submitJob(SubmitJobRequest.forScript("SELECT 1"));
+  }
+
+  private URI createUri(String path) {
+    return URI.create("http://127.0.0.1:" + node.getRestPort() + path);
+  }
+
+  /** Sends a GET if {@code body} is null, and otherwise a POST. */
+  private HttpResponse<String> sendRequest(String path, String token, String body)
+      throws Exception {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(createUri(path)).header("Authorization", "Bearer " + token);
+    if (body != null) {
+      request.POST(HttpRequest.BodyPublishers.ofString(body));
+    }
+    return httpClient.send(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+}

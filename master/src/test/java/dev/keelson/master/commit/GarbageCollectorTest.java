@@ -1,0 +1,195 @@
+package dev.keelson.master.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.protocol.control.OperatorSnapshot;
+import dev.keelson.protocol.control.StateFile;
+import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.log.Commit;
+import dev.keelson.protocol.log.Garbage;
+import dev.keelson.protocol.log.JobOutcome;
+import dev.keelson.protocol.log.JobRecord;
+import dev.keelson.protocol.log.LogRecord;
+import dev.keelson.storage.ObjectMetadata;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GarbageCollectorTest {
+  private static final int MAX_HISTORY_JOB_COUNT = 1;
+  private static final long SWEEP_INTERVAL_MILLIS = 200_000;
+
+  private CommitFixture fixture;
+  private GarbageCollector collector;
+  private long nowMillis;
+
+  @BeforeEach
+  void createFixture(@TempDir Path directory) {
+    fixture = new CommitFixture(directory);
+    collector = new GarbageCollector(fixture.context, MAX_HISTORY_JOB_COUNT);
+  }
+
+  @Test
+  void deletesOnlyTheDataOfFinishedJobsIncludingLateWrites() throws Exception {
+    fixture.submitJob("live", false, "a");
+    fixture.submitJob("cancelled", false, "a");
+    fixture.submitJob("committing", true, "b");
+    fixture.endJob("cancelled", JobOutcome.CANCELLED);
+    fixture.decideCheckpoint(
+        "committing", StreamCheckpoint.newBuilder(), Garbage.getDefaultInstance());
+    fixture.endJob("committing", JobOutcome.CANCELLED);
+    List<String> expectedUris =
+        List.of(writeFile("committing", "rows"), writeFile("live", "lineage"));
+    writeFile("cancelled", "lineage");
+
+    sweep(1);
+    assertThat(listFiles("jobs")).isEqualTo(expectedUris);
+    writeFile("cancelled", "written-by-a-paused-worker");
+    sweep(2);
+
+    assertThat(listFiles("jobs")).isEqualTo(expectedUris);
+    assertThat(fixture.getTable("a").sweptJobIds).containsOnly("cancelled");
+    assertThat(fixture.getTable("b").sweptJobIds).isEmpty();
+    assertThat(fixture.getJob("cancelled").getIsSwept()).isTrue();
+  }
+
+  @Test
+  void keepsAJobInTheHistoryUntilItsFilesAreDeleted() throws Exception {
+    for (String jobId : List.of("old", "new")) {
+      fixture.submitJob(jobId, false, jobId);
+      fixture.commitBatchJob(jobId);
+    }
+    fixture.stepHook =
+        step -> {
+          if (step.equals("before delete old")) {
+            throw new KeelsonException(ErrorCode.SERVICE_UNAVAILABLE, "storage is down");
+          }
+        };
+
+    sweep(5);
+    assertThat(listJobIds()).containsExactly("old", "new");
+    fixture.stepHook = _ -> {};
+    sweep(5);
+
+    assertThat(listJobIds()).containsExactly("new");
+    assertThat(fixture.context.state().findJobByRequestId("old")).isEmpty();
+    assertThat(fixture.context.state().listGarbage()).isEmpty();
+  }
+
+  @Test
+  void deletesSupersededStateButNotAnUnpublishedCheckpoint() throws Exception {
+    fixture.submitJob("stream", true, "a");
+    String supersededUri = writeFile("stream", "state/1/old");
+    String retainedUri = writeFile("stream", "state/1/base");
+    writeFile("stream", "state/1/undecided");
+    fixture.decideCheckpoint(
+        "stream", createCheckpoint(supersededUri), Garbage.getDefaultInstance());
+    fixture.decideCheckpoint(
+        "stream",
+        createCheckpoint(retainedUri),
+        Garbage.newBuilder()
+            .addFileUris(supersededUri)
+            .addDirectoryUris(fixture.connectorContext.getJobDirectory("stream") + "/state/1")
+            .addRetainedUris(retainedUri)
+            .build());
+
+    sweep(3);
+    assertThat(listFiles("jobs")).containsExactly(retainedUri);
+    assertThat(listFiles("log")).hasSize(2);
+    fixture
+        .context
+        .log()
+        .appendRecord(LogRecord.newBuilder().setJobId("stream").setPublishedCheckpointId(2));
+    sweep(1);
+
+    assertThat(listFiles("log"))
+        .containsExactly(fixture.getJob("stream").getLastCommit().getContent().getUri());
+  }
+
+  @Test
+  void keepsTheStateOfAResumedJobUntilItsSuccessorLeavesTheHistory() throws Exception {
+    String stateUri = writeFile("first", "state/base");
+    runStreamJob("first", stateUri);
+    runBatchJobs("batch-1", "batch-2");
+    sweep(5);
+    assertThat(listJobIds()).containsExactly("first", "batch-2");
+    Commit.Builder commit =
+        Commit.newBuilder()
+            .setCheckpointId(1)
+            .setContent(
+                fixture.context.blobs().writeBlob("second", createCheckpoint(stateUri).build(), 0));
+    fixture
+        .context
+        .log()
+        .appendRecord(
+            LogRecord.newBuilder()
+                .setJobId("second")
+                .setSubmission(
+                    CommitFixture.createSubmission("second", true, "first")
+                        .setResumedJobId("first")
+                        .setResumedCommit(commit)));
+    fixture.endJob("second", JobOutcome.STOPPED);
+
+    sweep(5);
+    assertThat(listJobIds()).containsExactly("batch-2", "second");
+    assertThat(listFiles("jobs")).containsExactly(stateUri);
+    String otherStateUri = writeFile("other", "state/base");
+    runStreamJob("other", otherStateUri);
+    sweep(5);
+
+    assertThat(listJobIds()).containsExactly("batch-2", "other");
+    assertThat(listFiles("jobs")).containsExactly(otherStateUri);
+    assertThat(listFiles("log")).hasSize(1);
+  }
+
+  private void runStreamJob(String jobId, String stateUri) throws InterruptedException {
+    fixture.submitJob(jobId, true, jobId);
+    fixture.decideCheckpoint(jobId, createCheckpoint(stateUri), Garbage.getDefaultInstance());
+    fixture.endJob(jobId, JobOutcome.STOPPED);
+    fixture.publishCommits(jobId);
+  }
+
+  private void runBatchJobs(String... jobIds) throws InterruptedException {
+    for (String jobId : jobIds) {
+      fixture.submitJob(jobId, false);
+      fixture.commitBatchJob(jobId);
+    }
+  }
+
+  private static StreamCheckpoint.Builder createCheckpoint(String stateUri) {
+    return StreamCheckpoint.newBuilder()
+        .addOperators(
+            OperatorSnapshot.newBuilder().addFiles(StateFile.newBuilder().setUri(stateUri)));
+  }
+
+  private void sweep(int count) throws InterruptedException {
+    for (int index = 0; index < count; index++) {
+      nowMillis += SWEEP_INTERVAL_MILLIS;
+      collector.collectGarbage(nowMillis);
+    }
+  }
+
+  private String writeFile(String jobId, String name) {
+    String uri = fixture.connectorContext.getJobDirectory(jobId) + "/" + name;
+    fixture.connectorContext.objectStore().writeObject(uri, new byte[1]);
+    return uri;
+  }
+
+  private List<String> listFiles(String directoryName) {
+    return fixture
+        .connectorContext
+        .objectStore()
+        .listObjects(fixture.connectorContext.storageUri() + "/" + directoryName)
+        .stream()
+        .map(ObjectMetadata::uri)
+        .toList();
+  }
+
+  private List<String> listJobIds() {
+    return fixture.context.state().listJobs().stream().map(JobRecord::getJobId).toList();
+  }
+}
