@@ -9,12 +9,12 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Locates the server programs that {@code scripts/install-test-services} installs. */
-final class Programs {
+/** Locates the programs that {@code scripts/install-test-services} installs. */
+public final class Programs {
   private Programs() {}
 
   /** Searches the install cache, {@code PATH}, and the directories of Debian's PostgreSQL. */
-  static Path findProgram(String name) throws IOException {
+  public static Path findProgram(String name) throws IOException {
     List<Path> directories = new ArrayList<>();
     String cacheHome =
         System.getenv().getOrDefault("XDG_CACHE_HOME", System.getProperty("user.home") + "/.cache");

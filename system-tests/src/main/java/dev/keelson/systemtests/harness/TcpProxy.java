@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /**
  * Forwards loopback TCP connections to one port. While it is blocked it forwards nothing, not even
@@ -18,12 +19,25 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class TcpProxy implements AutoCloseable {
   private static final int BUFFER_BYTES = 16 << 10;
 
+  /** Sees the bytes of one connection before they are forwarded. It may block. */
+  interface ChunkFilter {
+    /** Returns false to drop the chunk and close the connection. */
+    boolean acceptChunk(boolean isFromClient, byte[] buffer, int length)
+        throws InterruptedException;
+  }
+
+  private final Supplier<ChunkFilter> filterFactory;
   private final ServerSocket serverSocket;
   private final int targetPort;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private boolean isBlocked;
 
   public TcpProxy(int targetPort) {
+    this(targetPort, () -> (_, _, _) -> true);
+  }
+
+  TcpProxy(int targetPort, Supplier<ChunkFilter> filterFactory) {
+    this.filterFactory = filterFactory;
     this.targetPort = targetPort;
     try {
       serverSocket = new ServerSocket(0, 1024, InetAddress.getLoopbackAddress());
@@ -65,20 +79,22 @@ public final class TcpProxy implements AutoCloseable {
     try {
       waitUntilUnblocked();
       target.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), targetPort));
-      Thread.startVirtualThread(() -> forwardBytes(target, client));
-      forwardBytes(client, target);
+      ChunkFilter filter = filterFactory.get();
+      Thread.startVirtualThread(() -> forwardBytes(target, client, filter, false));
+      forwardBytes(client, target, filter, true);
     } catch (IOException | InterruptedException e) {
       closeSockets(List.of(client, target));
     }
   }
 
-  private void forwardBytes(Socket source, Socket destination) {
+  private void forwardBytes(
+      Socket source, Socket destination, ChunkFilter filter, boolean isFromClient) {
     byte[] buffer = new byte[BUFFER_BYTES];
     try {
       try {
         destination.setTcpNoDelay(true);
         for (int length = source.getInputStream().read(buffer);
-            length >= 0;
+            length >= 0 && filter.acceptChunk(isFromClient, buffer, length);
             length = source.getInputStream().read(buffer)) {
           waitUntilUnblocked();
           destination.getOutputStream().write(buffer, 0, length);
