@@ -49,6 +49,10 @@ public record DataType(TypeKind kind, int precision, int scale, List<Field> fiel
     return new DataType(TypeKind.DECIMAL, precision, scale, List.of());
   }
 
+  public static DataType ofArray(DataType elementType) {
+    return new DataType(TypeKind.ARRAY, 0, 0, List.of(new Field("element", elementType)));
+  }
+
   public ColumnLayout getLayout() {
     return switch (kind) {
       case VARCHAR, VARBINARY, ARRAY, MAP, ROW -> ColumnLayout.BYTES;

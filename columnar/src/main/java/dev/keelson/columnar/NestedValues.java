@@ -39,6 +39,13 @@ public final class NestedValues {
     }
   }
 
+  /** Writes {@code data[offset..offset + length)} as a component with the BYTES layout. */
+  public static void writeBytesComponent(byte[] data, int offset, int length, ByteWriter output) {
+    output.writeByte(1);
+    output.writeVarint(length);
+    output.writeBytes(data, offset, length);
+  }
+
   /** Reads one component and appends it to {@code builder}. */
   public static void readComponent(ByteReader input, ColumnBuilder builder) {
     if (input.readUnsignedByte() == 0) {

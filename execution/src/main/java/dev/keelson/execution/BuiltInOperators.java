@@ -7,6 +7,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.execution.aggregation.AggregateOperator;
 import dev.keelson.execution.expression.ExpandOperator;
 import dev.keelson.execution.expression.ProjectOperator;
+import dev.keelson.execution.expression.UnnestOperator;
 import dev.keelson.execution.expression.ValuesOperator;
 import dev.keelson.execution.join.JoinOperator;
 import dev.keelson.execution.join.SharedJoinBuilds;
@@ -43,6 +44,7 @@ final class BuiltInOperators {
       case AGGREGATE ->
           AggregateOperator.create(node.getAggregate(), inputTypes.getFirst(), context, output);
       case JOIN -> new JoinOperator(specification, sharedBuilds);
+      case UNNEST -> new UnnestOperator(node.getUnnest(), inputTypes.getFirst(), context, output);
       case SORT -> new SortOperator(node.getSort(), inputTypes.getFirst(), context, output);
       case WINDOW -> new WindowOperator(node.getWindow(), inputTypes.getFirst(), context, output);
       case TOP_RANK ->

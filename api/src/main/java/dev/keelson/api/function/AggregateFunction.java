@@ -1,7 +1,6 @@
 package dev.keelson.api.function;
 
 import dev.keelson.columnar.ColumnValues;
-import dev.keelson.columnar.DataType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,11 +12,10 @@ import org.jspecify.annotations.Nullable;
  * call's ORDER BY clause, and then of the arguments. A group without rows has the result NULL.
  */
 public interface AggregateFunction {
-  /** Returns the type of the result, or throws if {@code argumentTypes} are not acceptable. */
-  DataType getResultType(List<DataType> argumentTypes);
 
   /** Receives one row's arguments, in which null is NULL. */
   void addRow(List<@Nullable Object> arguments);
 
+  /** The implementation's return type gives the SQL type, as for a {@link ScalarFunction}. */
   @Nullable Object getResult();
 }

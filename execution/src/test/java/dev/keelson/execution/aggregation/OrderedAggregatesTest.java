@@ -48,11 +48,6 @@ public class OrderedAggregatesTest {
     private final List<Object> values = new ArrayList<>();
 
     @Override
-    public DataType getResultType(List<DataType> argumentTypes) {
-      return argumentTypes.getFirst();
-    }
-
-    @Override
     public void addRow(List<Object> arguments) {
       values.add(arguments.getFirst());
     }

@@ -64,6 +64,9 @@ public final class CallTranslator {
 
   /** The result of DECIMAL arithmetic may have fewer digits than the type of {@code call}. */
   Expression translateCall(RexCall call, List<Expression> arguments) {
+    if (call.getOperator() instanceof UserOperators.Scalar userFunction) {
+      return userFunction.createCall(arguments);
+    }
     TypeDescriptor type = TypeMapping.toDescriptor(call.getType());
     SqlKind kind = call.getKind();
     if (COMPARISON_NAMES.containsKey(kind)) {
@@ -137,7 +140,9 @@ public final class CallTranslator {
       case "current_time", "localtime" ->
           Expressions.createLiteral(Math.floorMod(submissionTimeMicros, MICROS_PER_DAY), type);
       case "abs" -> createCall(name, type, Coercions.castAll(arguments, type));
-      default -> createCall(name, type, arguments);
+      case "is not json value", "is not json object", "is not json array", "is not json scalar" ->
+          createCall("not", type, createCall(name.replace("not ", ""), type, arguments));
+      default -> NestedCalls.translateCall(name, type, arguments);
     };
   }
 

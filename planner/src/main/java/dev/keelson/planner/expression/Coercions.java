@@ -43,6 +43,15 @@ public final class Coercions {
         || source.kind() == TypeKind.VARCHAR;
   }
 
+  /** Refuses an ARRAY, a MAP or a ROW, whose bytes do not sort in the SQL order. */
+  public static Expression checkOrderable(Expression key) {
+    if (key.getType().getFieldsCount() > 0) {
+      throw new KeelsonException(
+          ErrorCode.UNSUPPORTED, "Ordering by %s is not supported".formatted(getType(key)));
+    }
+    return key;
+  }
+
   public static List<Expression> castAll(List<Expression> operands, TypeDescriptor type) {
     return operands.stream().map(operand -> Expressions.createCast(operand, type)).toList();
   }

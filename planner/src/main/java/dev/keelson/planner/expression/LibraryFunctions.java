@@ -1,8 +1,13 @@
 package dev.keelson.planner.expression;
 
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.type.ReturnTypes;
 import org.apache.calcite.sql.type.SqlReturnTypeInference;
@@ -23,13 +28,82 @@ final class LibraryFunctions {
     library.addFunctions(DataType.DOUBLE, "log log2 pow sinh cosh tanh random");
     library.addFunctions(
         DataType.VARCHAR,
-        "concat concat_ws split_part btrim ltrim rtrim lpad rpad repeat reverse chr translate3");
+        "concat concat_ws split_part btrim ltrim rtrim lpad rpad repeat reverse chr");
     library.addFunctions(DataType.VARCHAR, "regexp_extract regexp_substr regexp_replace");
     library.addFunctions(DataType.VARCHAR, "md5 sha1 sha256 hex to_hex to_base64 uuid");
     library.addFunctions(DataType.VARBINARY, "from_hex unhex from_base64");
-    library.addFunctions(DataType.TIMESTAMP, "now");
+    library.addFunctions(DataType.DATE, "to_date make_date date_add date_sub add_months");
+    library.addFunctions(
+        DataType.TIMESTAMP,
+        "now to_timestamp make_timestamp timestamp_seconds timestamp_millis timestamp_micros");
+    library.addFunctions(
+        DataType.TIMESTAMP, "from_utc_timestamp to_utc_timestamp convert_timezone");
+    library.addFunctions(2, deriveType(LibraryFunctions::deriveTimeZoneType), "timezone");
+    library.addFunctions(2, ReturnTypes.ARG1, "date_trunc");
+    library.addFunctions(
+        DataType.BIGINT,
+        "date_part day datediff unix_timestamp unix_seconds unix_millis unix_micros");
+    library.addFunctions(DataType.VARCHAR, "date_format to_char dayname monthname");
+    library.addFunctions(
+        DataType.VARCHAR, "get_json_object json_extract_string to_json array_join array_to_string");
+    library.addFunctions(DataType.INTEGER, "json_array_length array_length size array_position");
+    library.addFunctions(DataType.BOOLEAN, "array_contains map_contains_key");
+    library.addFunctions(DataType.ofArray(DataType.VARCHAR), "split string_to_array");
+    library.addFunctions(DataType.ofArray(DataType.BIGINT), "sequence");
+    library.addFunctions(
+        1,
+        ReturnTypes.ARG0,
+        "array_slice array_reverse array_distinct array_sort array_concat array_append");
+    library.addFunctions(2, ReturnTypes.ARG1, "array_prepend");
+    library.addFunctions(
+        1,
+        deriveType(types -> getFields(types, 0).getLast().type()),
+        "element_at array_min array_max");
+    library.addFunctions(
+        1,
+        deriveType(types -> DataType.ofArray(getFields(types, 0).getFirst().type())),
+        "map_keys");
+    library.addFunctions(
+        1,
+        deriveType(types -> DataType.ofArray(getFields(types, 0).getLast().type())),
+        "map_values");
+    library.addFunctions(
+        1,
+        deriveType(
+            types -> DataType.ofArray(new DataType(TypeKind.ROW, 0, 0, getFields(types, 0)))),
+        "map_entries");
+    library.addFunctions(2, deriveType(LibraryFunctions::deriveMapType), "map_from_arrays");
     library.addFunctions(1, ReturnTypes.ARG0, "substr left right trunc shiftleft shiftright");
     return library.functions;
+  }
+
+  private static SqlReturnTypeInference deriveType(Function<List<DataType>, DataType> rule) {
+    return binding ->
+        TypeMapping.toCalciteType(
+            rule.apply(
+                binding.collectOperandTypes().stream().map(TypeMapping::toDataType).toList()));
+  }
+
+  private static DataType deriveTimeZoneType(List<DataType> types) {
+    return types.get(1).kind() == TypeKind.TIMESTAMP_TZ
+        ? DataType.TIMESTAMP
+        : DataType.TIMESTAMP_TZ;
+  }
+
+  private static DataType deriveMapType(List<DataType> types) {
+    Field key = new Field("key", getFields(types, 0).getFirst().type());
+    Field value = new Field("value", getFields(types, 1).getFirst().type());
+    return new DataType(TypeKind.MAP, 0, 0, List.of(key, value));
+  }
+
+  private static List<Field> getFields(List<DataType> types, int argumentIndex) {
+    DataType type = types.get(argumentIndex);
+    if (type.fields().isEmpty()) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_SQL,
+          "Argument %d is %s; expected an ARRAY or a MAP".formatted(argumentIndex + 1, type));
+    }
+    return type.fields();
   }
 
   private void addFunctions(DataType resultType, String names) {

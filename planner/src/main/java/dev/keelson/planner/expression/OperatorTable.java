@@ -1,5 +1,6 @@
 package dev.keelson.planner.expression;
 
+import java.util.Collection;
 import java.util.List;
 import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlOperatorTable;
@@ -26,6 +27,7 @@ public final class OperatorTable {
           SqlLibraryOperators.NOT_ILIKE,
           SqlLibraryOperators.NVL,
           SqlLibraryOperators.STRING_AGG,
+          SqlLibraryOperators.TRANSLATE3,
           SqlLibraryOperators.TRY_CAST);
 
   public static final SqlOperatorTable BUILT_IN_OPERATORS =
@@ -35,4 +37,16 @@ public final class OperatorTable {
           SqlOperatorTables.of(LibraryFunctions.createFunctions()));
 
   private OperatorTable() {}
+
+  public static boolean isBuiltIn(String name) {
+    return BUILT_IN_OPERATORS.getOperatorList().stream()
+        .anyMatch(operator -> operator.getName().equalsIgnoreCase(name));
+  }
+
+  /** Returns the built-in operators and {@code functions}. */
+  public static SqlOperatorTable addFunctions(Collection<SqlOperator> functions) {
+    return functions.isEmpty()
+        ? BUILT_IN_OPERATORS
+        : SqlOperatorTables.chain(BUILT_IN_OPERATORS, SqlOperatorTables.of(functions));
+  }
 }

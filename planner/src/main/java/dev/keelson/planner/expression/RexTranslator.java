@@ -22,6 +22,7 @@ import org.apache.calcite.rex.RexSubQuery;
 import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.sql.type.SqlTypeName;
 
 /** Translates the expressions of one query, and refuses those that no kernel implements. */
 public final class RexTranslator {
@@ -46,10 +47,14 @@ public final class RexTranslator {
   /** Returns an expression that has the type of {@code node}. */
   public Expression translateExpression(RexNode node, Scope scope) {
     List<TranslatedCall> calls = new ArrayList<>();
+    Expression translated = translateNode(node, scope, calls);
+    // A table function, whose type is CURSOR, becomes a call that returns an ARRAY.
+    boolean isTableFunction = node.getType().getSqlTypeName() == SqlTypeName.CURSOR;
     Expression expression =
         Simplifier.simplifyExpression(
-            Expressions.createCast(
-                translateNode(node, scope, calls), TypeMapping.toDescriptor(node.getType())));
+            isTableFunction
+                ? translated
+                : Expressions.createCast(translated, TypeMapping.toDescriptor(node.getType())));
     try {
       validateExpression(expression);
     } catch (KeelsonException e) {

@@ -52,9 +52,11 @@ public final class JobCompiler {
   private final Map<LogicalNode, TableSource> scanSources = new HashMap<>();
   private final JobSettings.Builder settings = JobSettings.newBuilder();
   private final JobOutputs outputs;
+  private final UserJars jars;
 
   public JobCompiler(ScriptRequest request, ConnectorContext context, ClusterShape cluster) {
     this.request = request;
+    this.jars = new UserJars(context);
     this.cluster = cluster;
     this.connectors = new ConnectorRegistry(context);
     this.outputs = new JobOutputs(connectors);
@@ -97,14 +99,29 @@ public final class JobCompiler {
       case Statement.Insert insert -> insertRows(insert, target);
       case Statement.Select select -> target.addResult(compileQuery(select.query(), "query"));
       case Statement.Explain explain -> target.addResult(explainStatement(explain.statement()));
-      case Statement.AddJar _, Statement.CreateFunction _ ->
-          throw subject.createError(ErrorCode.UNSUPPORTED, "Java functions are not supported");
+      case Statement.AddJar _ -> {
+        catalog.setUserClassLoader(
+            subject.reportErrors(
+                () -> jars.addJar(subject.value(), Path.of(request.baseDirectory()))));
+        settings.clearJarUris().addAllJarUris(jars.getUris());
+      }
+      case Statement.CreateFunction function -> createFunction(function);
+    }
+  }
+
+  private void createFunction(Statement.CreateFunction statement) {
+    Token name = statement.subject();
+    if (acceptName(name, statement.conflictPolicy(), catalog.hasFunction(name.value()))) {
+      name.reportErrors(() -> catalog.putFunction(name.value(), statement.className()));
     }
   }
 
   /** Returns whether a CREATE statement takes effect, and throws if its name is taken. */
   private boolean acceptName(Token name, ConflictPolicy policy) {
-    boolean isTaken = catalog.findRelation(name.value()).isPresent();
+    return acceptName(name, policy, catalog.findRelation(name.value()).isPresent());
+  }
+
+  private static boolean acceptName(Token name, ConflictPolicy policy, boolean isTaken) {
     if (isTaken && policy == ConflictPolicy.FAIL) {
       throw name.createError(ErrorCode.INVALID_SQL, name.value() + " is already defined");
     }

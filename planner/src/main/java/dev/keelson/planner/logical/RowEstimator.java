@@ -17,6 +17,7 @@ import java.util.function.ToDoubleFunction;
  * and how many partitions an exchange gets, so they are simple and lean toward too many rows.
  */
 public final class RowEstimator {
+  private static final double ELEMENTS_PER_ARRAY = 10;
   private static final double GROUPS_PER_ROW = 0.25;
   private static final double EQUALITY_SELECTIVITY = 0.1;
   private static final double DEFAULT_SELECTIVITY = 0.5;
@@ -86,6 +87,7 @@ public final class RowEstimator {
           operator.getProject().hasCondition()
               ? inputRows * estimateSelectivity(operator.getProject().getCondition())
               : inputRows;
+      case UNNEST -> inputRows * ELEMENTS_PER_ARRAY;
       case EXPAND -> inputRows * operator.getExpand().getProjectionsCount();
       case UNION -> node.getInputs().stream().mapToDouble(this::estimateRows).sum();
       case AGGREGATE -> {

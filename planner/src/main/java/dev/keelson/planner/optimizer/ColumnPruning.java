@@ -71,6 +71,10 @@ final class ColumnPruning {
     switch (node.getKind()) {
       case SINK, RESULT -> inputs.set(0, firstInputCount);
       case AGGREGATE -> outputs.set(0, operator.getAggregate().getKeyColumnsCount());
+      case UNNEST -> {
+        outputs.set(firstInputCount - 1, firstInputCount + 1);
+        inputs.or(outputs.get(0, firstInputCount));
+      }
       case UNION, SORT, WINDOW, TOP_RANK -> inputs.or(outputs.get(0, firstInputCount));
       default -> {}
     }

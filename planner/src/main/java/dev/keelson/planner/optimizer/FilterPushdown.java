@@ -82,6 +82,10 @@ final class FilterPushdown {
         List<Integer> keys = operator.getWindow().getPartitionColumnsList();
         yield convertToTopRank(node, pushOnKeys(node, conjuncts, keys, keys));
       }
+      case UNNEST -> {
+        List<Integer> rowColumns = Nodes.listRange(0, node.getColumnCount() - 2);
+        yield pushOnKeys(node, conjuncts, rowColumns, rowColumns);
+      }
       case TOP_RANK -> {
         List<Integer> keys = operator.getTopRank().getPartitionColumnsList();
         yield pushOnKeys(node, conjuncts, keys, keys);

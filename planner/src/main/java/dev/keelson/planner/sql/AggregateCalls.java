@@ -1,7 +1,9 @@
 package dev.keelson.planner.sql;
 
 import dev.keelson.execution.aggregation.AggregateFunctions;
+import dev.keelson.planner.expression.Coercions;
 import dev.keelson.planner.expression.TypeMapping;
+import dev.keelson.planner.expression.UserOperators;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.protocol.TypeCodec;
@@ -47,7 +49,17 @@ final class AggregateCalls {
       List<Expression> argumentColumns,
       boolean isOverWindow) {
     String sqlName = function.getName().toLowerCase(Locale.ROOT);
+    if (function instanceof UserOperators.Aggregate userFunction) {
+      return Nodes.createAggregateCall(
+              sqlName, TypeMapping.toDescriptor(resultType), argumentColumns)
+          .toBuilder()
+          .setClassName(userFunction.getClassName())
+          .build();
+    }
     String name = ALIASES.getOrDefault(sqlName, sqlName);
+    if (name.equals("min") || name.equals("max")) {
+      argumentColumns.forEach(Coercions::checkOrderable);
+    }
     var argumentTypes = TypeCodec.decodeTypes(Expressions.getTypes(argumentColumns));
     if (!(isOverWindow && WINDOW_FUNCTIONS.contains(name))
         && !AggregateFunctions.isSupported(name, argumentTypes)) {

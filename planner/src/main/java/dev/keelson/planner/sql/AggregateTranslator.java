@@ -87,7 +87,7 @@ final class AggregateTranslator {
     }
     call.getCollation()
         .getFieldCollations()
-        .forEach(key -> result.addOrder(RelTranslator.translateKey(key)));
+        .forEach(key -> result.addOrder(RelTranslator.translateKey(key, input)));
     return result.build();
   }
 

@@ -1,8 +1,12 @@
 package dev.keelson.planner.sql;
 
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.execution.expression.function.UserFunction;
 import dev.keelson.planner.expression.OperatorTable;
 import dev.keelson.planner.expression.TypeMapping;
+import dev.keelson.planner.expression.UserOperators;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,6 +18,7 @@ import org.apache.calcite.prepare.CalciteCatalogReader;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.schema.impl.AbstractTable;
+import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlOperatorTable;
 
 /** The relations and functions that a script has defined so far. Names ignore case. */
@@ -30,6 +35,9 @@ public final class Catalog {
 
   private final Map<String, Relation> relations = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
+  private final Map<String, SqlOperator> functions = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private ClassLoader userClassLoader = Catalog.class.getClassLoader();
+
   public Optional<Relation> findRelation(String name) {
     return Optional.ofNullable(relations.get(name));
   }
@@ -39,18 +47,39 @@ public final class Catalog {
   }
 
   public ClassLoader getUserClassLoader() {
-    return Catalog.class.getClassLoader();
+    return userClassLoader;
+  }
+
+  public void setUserClassLoader(ClassLoader loader) {
+    userClassLoader = loader;
+  }
+
+  public boolean hasFunction(String name) {
+    return functions.containsKey(name);
+  }
+
+  public SqlOperator putFunction(String name, String className) {
+    if (OperatorTable.isBuiltIn(name)) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_SQL, name + " is the name of a built-in function");
+    }
+    SqlOperator function =
+        UserOperators.createOperator(name, UserFunction.loadClass(className, userClassLoader));
+    functions.put(name, function);
+    return function;
   }
 
   /** Returns a catalog whose later definitions do not affect this one. */
   Catalog copyCatalog() {
     Catalog copy = new Catalog();
     copy.relations.putAll(relations);
+    copy.functions.putAll(functions);
+    copy.userClassLoader = userClassLoader;
     return copy;
   }
 
   SqlOperatorTable getOperators() {
-    return OperatorTable.BUILT_IN_OPERATORS;
+    return OperatorTable.addFunctions(functions.values());
   }
 
   CalciteCatalogReader createReader() {

@@ -2,6 +2,7 @@ package dev.keelson.planner.sql;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.planner.expression.Coercions;
 import dev.keelson.planner.expression.LiteralTranslator;
 import dev.keelson.planner.expression.RexTranslator;
 import dev.keelson.planner.expression.TypeMapping;
@@ -35,6 +36,7 @@ import org.apache.calcite.rel.core.SetOp;
 import org.apache.calcite.rel.core.Sort;
 import org.apache.calcite.rel.core.TableFunctionScan;
 import org.apache.calcite.rel.core.TableScan;
+import org.apache.calcite.rel.core.Uncollect;
 import org.apache.calcite.rel.core.Values;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
@@ -77,6 +79,20 @@ final class RelTranslator {
         LogicalNode node = catalog.findRelation(name).orElseThrow().getNode();
         namedNodes.add(node);
         yield node;
+      }
+      case RelNode _ when UnnestTranslator.isRowExpansion(relation) -> {
+        RowScope scope = new RowScope(this, domain.node(), domain);
+        yield scope.projectRow(UnnestTranslator.expandRow(scope, relation, false));
+      }
+      case Uncollect uncollect -> {
+        RowScope scope = createScope(uncollect.getInput(), domain);
+        List<Expression> collections =
+            scope
+                .getNode()
+                .getColumns()
+                .subList(0, uncollect.getInput().getRowType().getFieldCount());
+        yield scope.projectRow(
+            UnnestTranslator.unnestCollections(scope, collections, uncollect, false));
       }
       case Values values -> translateValues(values);
       case Project project -> translateProject(project, domain);
@@ -182,8 +198,11 @@ final class RelTranslator {
     int leftFieldCount = correlate.getLeft().getRowType().getFieldCount();
     List<Expression> fields = scope.getNode().getColumns().subList(0, leftFieldCount);
     List<Expression> rightFields =
-        new SubqueryTranslator(this, scope)
-            .joinRelation(translateJoinType(correlate.getJoinType()), correlate.getRight());
+        UnnestTranslator.isRowExpansion(correlate.getRight())
+            ? UnnestTranslator.expandRow(
+                scope, correlate.getRight(), correlate.getJoinType() == JoinRelType.LEFT)
+            : new SubqueryTranslator(this, scope)
+                .joinRelation(translateJoinType(correlate.getJoinType()), correlate.getRight());
     return scope.projectRow(Nodes.concatenate(fields, rightFields));
   }
 
@@ -237,7 +256,9 @@ final class RelTranslator {
   private LogicalNode translateSort(Sort sort, Domain domain) {
     LogicalNode input = translateRelation(sort.getInput(), domain);
     SortNode.Builder operator = SortNode.newBuilder();
-    sort.getCollation().getFieldCollations().forEach(key -> operator.addKeys(translateKey(key)));
+    sort.getCollation()
+        .getFieldCollations()
+        .forEach(key -> operator.addKeys(translateKey(key, input)));
     if (sort.offset != null) {
       operator.setOffset(getRowCount(sort.offset));
     }
@@ -269,7 +290,8 @@ final class RelTranslator {
         .longValue();
   }
 
-  static SortKey translateKey(RelFieldCollation key) {
+  static SortKey translateKey(RelFieldCollation key, LogicalNode input) {
+    Coercions.checkOrderable(input.getColumn(key.getFieldIndex()));
     return createSortKey(key.getFieldIndex(), key.getDirection(), key.nullDirection);
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.planner.sql;
 
+import dev.keelson.planner.expression.Coercions;
 import dev.keelson.planner.expression.RexTranslator;
 import dev.keelson.planner.expression.TypeMapping;
 import dev.keelson.planner.logical.Expressions;
@@ -121,7 +122,8 @@ final class WindowTranslator {
     scope.getDomainColumns().forEach(column -> partitionColumns.add(column.getColumnIndex()));
     List<SortKey> order = new ArrayList<>();
     for (RexFieldCollation key : window.orderKeys) {
-      int columnIndex = addColumn(scope.translateExpression(key.left)).getColumnIndex();
+      int columnIndex =
+          addColumn(Coercions.checkOrderable(scope.translateExpression(key.left))).getColumnIndex();
       order.add(
           RelTranslator.createSortKey(columnIndex, key.getDirection(), key.getNullDirection()));
     }

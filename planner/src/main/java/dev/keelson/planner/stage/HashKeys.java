@@ -2,6 +2,7 @@ package dev.keelson.planner.stage;
 
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.Nodes;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.planner.ExchangeLayout;
@@ -93,6 +94,7 @@ record HashKeys(List<Set<Integer>> keys) {
                   .map(HashKeys::getSourceColumn)
                   .toList());
       case AGGREGATE -> mapToOutput(node.getOperator().getAggregate().getKeyColumnsList());
+      case UNNEST -> mapToOutput(Nodes.listRange(0, node.getColumnCount() - 2));
       case JOIN -> mapThroughJoin(node, inputIndex);
       case WINDOW, TOP_RANK, SORT -> this;
       default -> NONE;

@@ -92,6 +92,7 @@ final class OperatorIds extends NodeAnalysis<OperatorIds.Signature> {
     boolean isStateless =
         node.getKind() == PlanNode.KindCase.UNION
             || node.getKind() == PlanNode.KindCase.EXPAND
+            || node.getKind() == PlanNode.KindCase.UNNEST
             || !boundedInputs.isEmpty();
     return new Signature(
         rows,

@@ -54,6 +54,7 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
           case SCAN -> planScan(node.getOperator().getScan());
           case PROJECT -> planProject(node);
           case EXPAND -> planExpand(node);
+          case UNNEST -> planUnnest(node);
           case UNION -> planUnion(node);
           case AGGREGATE -> planAggregate(node);
           case JOIN -> planJoin(node);
@@ -123,6 +124,15 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
     }
     return new StreamRelation(
         new LogicalNode(operator.build(), List.of(input.node())), input.isChanging(), null);
+  }
+
+  private StreamRelation planUnnest(LogicalNode node) {
+    StreamRelation input = getResult(node.getInput(0));
+    if (input.isChanging()) {
+      throw createUnsupportedError(node, "UNNEST or a table function on rows that can be updated");
+    }
+    return new StreamRelation(
+        new LogicalNode(node.getOperator(), List.of(input.node())), false, null);
   }
 
   private StreamRelation planUnion(LogicalNode node) {

@@ -1,10 +1,6 @@
 package dev.keelson.worker.runtime;
 
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.KeelsonException;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.InputStream;
+import dev.keelson.execution.JarClassLoader;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
 import java.lang.classfile.ClassTransform;
@@ -16,57 +12,23 @@ import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Loads a job's classes from memory. The JVM cannot stop a thread, so this loader makes every loop
  * in user code call {@link TaskThread#checkTermination}.
  */
-final class UserClassLoader extends ClassLoader {
+final class UserClassLoader extends JarClassLoader {
   private static final ClassDesc TASK_THREAD = ClassDesc.of(TaskThread.class.getName());
 
-  private final Map<String, byte[]> resources = new HashMap<>();
-
   UserClassLoader(String name, List<byte[]> jars) {
-    super(name, UserClassLoader.class.getClassLoader());
-    for (byte[] jar : jars) {
-      try (ZipInputStream input = new ZipInputStream(new ByteArrayInputStream(jar))) {
-        for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
-          resources.putIfAbsent(entry.getName(), input.readAllBytes());
-        }
-      } catch (IOException e) {
-        throw new KeelsonException(
-            ErrorCode.FUNCTION_FAILED,
-            "A JAR of %s is not a valid archive: %s".formatted(name, e),
-            e);
-      }
-    }
+    super(name, jars);
   }
 
   @Override
-  protected Class<?> findClass(String name) throws ClassNotFoundException {
-    byte[] original = resources.get(name.replace('.', '/') + ".class");
-    if (original == null) {
-      throw new ClassNotFoundException(name);
-    }
-    byte[] instrumented = instrumentLoops(original);
-    return defineClass(name, instrumented, 0, instrumented.length);
-  }
-
-  @Override
-  public @Nullable InputStream getResourceAsStream(String name) {
-    byte[] content = resources.get(name);
-    return content == null ? super.getResourceAsStream(name) : new ByteArrayInputStream(content);
-  }
-
-  private byte[] instrumentLoops(byte[] original) {
+  protected byte[] transformClass(byte[] original) {
     ClassFile classFile =
         ClassFile.of(
             ClassFile.ClassHierarchyResolverOption.of(

@@ -79,7 +79,8 @@ public record CallSignature(
   /**
    * Checks the arguments against {@code pattern}, which has one letter per parameter: {@code s} for
    * VARCHAR or VARBINARY, {@code i} for an integer, {@code n} for a number, {@code t} for a date or
-   * time, {@code a} for any type. Parameters after {@code [} are optional.
+   * time, {@code A}, {@code M} and {@code R} for ARRAY, MAP and ROW, {@code a} for any type.
+   * Parameters after {@code [} are optional.
    */
   void checkArguments(String pattern) {
     String letters = pattern.replace("[", "");
@@ -95,6 +96,9 @@ public record CallSignature(
             case 'i' -> Types.isInteger(type);
             case 'n' -> Types.isNumeric(type);
             case 't' -> Types.isDateTime(type);
+            case 'A' -> type.kind() == TypeKind.ARRAY;
+            case 'M' -> type.kind() == TypeKind.MAP;
+            case 'R' -> type.kind() == TypeKind.ROW;
             default -> true;
           };
       if (!isAccepted) {

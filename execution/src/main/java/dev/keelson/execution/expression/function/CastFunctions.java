@@ -69,6 +69,11 @@ final class CastFunctions {
       return RowKernels.chainKernels(
           bindCast(source, DataType.DOUBLE), RowKernels.mapLongs(bits -> bits == 0 ? 0 : 1));
     }
+    if (Types.isNested(source)
+        && source.kind() == target.kind()
+        && source.fields().size() == target.fields().size()) {
+      return NestedKernels.bindCast(source, target);
+    }
     Kernel kernel = bindDateTimeCast(source, target);
     if (kernel == null) {
       throw new KeelsonException(

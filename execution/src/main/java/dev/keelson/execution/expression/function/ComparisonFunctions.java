@@ -52,6 +52,11 @@ final class ComparisonFunctions {
     call.checkArguments("aa");
     DataType type = getCommonType(call);
     long flipMask = ValueOrder.getFlipMask(type);
+    if (Types.isNested(type)
+        && comparison != Comparison.EQUAL
+        && comparison != Comparison.NOT_EQUAL) {
+      throw call.createUnsupportedError();
+    }
     if (type.getLayout() != ColumnLayout.LONG) {
       return (arguments, rowCount) -> compareRows(arguments, rowCount, comparison);
     }
@@ -187,6 +192,9 @@ final class ComparisonFunctions {
   /** LEAST and GREATEST ignore NULL arguments, as in PostgreSQL. */
   private static Kernel bindExtremum(CallSignature call, boolean isGreatest) {
     DataType type = getCommonType(call);
+    if (Types.isNested(type)) {
+      throw call.createUnsupportedError();
+    }
     long flipMask = ValueOrder.getFlipMask(type);
     return (arguments, rowCount) -> {
       if (type.getLayout() == ColumnLayout.LONG && Nulls.mergeNulls(arguments, rowCount) == null) {

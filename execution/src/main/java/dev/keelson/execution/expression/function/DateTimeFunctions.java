@@ -6,6 +6,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.TypeKind;
+import java.time.LocalDate;
 import org.jspecify.annotations.Nullable;
 
 /** Functions of dates, times and timestamps. */
@@ -30,6 +31,11 @@ final class DateTimeFunctions {
       case "timestampdiff" -> bindDifference(call);
       case "timestampadd" -> bindAddition(call);
       case "date_bin" -> bindBinning(call);
+      case "date_add" -> bindDateShift(call, TimeUnit.DAY, 1);
+      case "date_sub" -> bindDateShift(call, TimeUnit.DAY, -1);
+      case "add_months" -> bindDateShift(call, TimeUnit.MONTH, 1);
+      case "last_day" -> bindDates(call, "t", RowKernels.mapLongs(DateTimeFunctions::findLastDay));
+      case "datediff" -> bindDates(call, "tt", RowKernels.mapLongPairs(Math::subtractExact));
       case "date_trunc" -> bindRounding(call, false);
       default -> null;
     };
@@ -76,6 +82,26 @@ final class DateTimeFunctions {
           return micros
               - Math.floorMod(micros - RowKernels.getLong(arguments[2], rowIndex), strideMicros);
         });
+  }
+
+  private static Kernel bindDates(CallSignature call, String pattern, Kernel kernel) {
+    call.checkArguments(pattern);
+    return CastFunctions.castArguments(call, DataType.DATE, kernel);
+  }
+
+  private static long findLastDay(long days) {
+    LocalDate date = LocalDate.ofEpochDay(days);
+    return date.withDayOfMonth(date.lengthOfMonth()).toEpochDay();
+  }
+
+  private static Kernel bindDateShift(CallSignature call, TimeUnit unit, long sign) {
+    call.checkArguments("ti");
+    long scale = DateTimeArithmetic.getMicroScale(call.getType(0));
+    return RowKernels.mapLongPairs(
+        (value, count) ->
+            DateTimeArithmetic.fromMicros(
+                unit.addUnits(Math.multiplyExact(value, scale), Math.multiplyExact(count, sign)),
+                TypeKind.DATE));
   }
 
   private static Kernel bindField(CallSignature call, String pattern, String field) {

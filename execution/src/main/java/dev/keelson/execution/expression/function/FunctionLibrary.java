@@ -21,7 +21,11 @@ public final class FunctionLibrary {
           call -> SubstringFunctions.bindFunction(call),
           call -> StringFunctions.bindFunction(call),
           call -> PatternFunctions.bindFunction(call),
-          call -> EncodingFunctions.bindFunction(call));
+          call -> EncodingFunctions.bindFunction(call),
+          call -> DateTimeConversions.bindFunction(call),
+          call -> NestedFunctions.bindFunction(call),
+          call -> ArrayFunctions.bindFunction(call),
+          call -> JsonFunctions.bindFunction(call));
 
   private static final Set<String> NONDETERMINISTIC_NAMES =
       Set.of("rand", "random", "rand_integer", "uuid");
@@ -45,6 +49,6 @@ public final class FunctionLibrary {
   }
 
   public static Kernel bindUserFunction(CallSignature call, String className, ClassLoader loader) {
-    throw call.createUnsupportedError();
+    return new UserFunction(UserFunction.loadClass(className, loader)).bindFunction(call);
   }
 }

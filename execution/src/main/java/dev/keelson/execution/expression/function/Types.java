@@ -27,6 +27,10 @@ final class Types {
     return type.kind() == TypeKind.VARCHAR || type.kind() == TypeKind.VARBINARY;
   }
 
+  static boolean isNested(DataType type) {
+    return !type.fields().isEmpty();
+  }
+
   static boolean isDateTime(DataType type) {
     return switch (type.kind()) {
       case DATE, TIME, TIMESTAMP, TIMESTAMP_TZ -> true;

@@ -1,0 +1,248 @@
+package dev.keelson.execution.expression.function;
+
+import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnBuilder;
+import dev.keelson.columnar.ColumnLayout;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.LongColumnBuilder;
+import dev.keelson.columnar.NestedValues;
+import dev.keelson.columnar.RowBatches;
+import dev.keelson.columnar.ValueOrder;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Functions of arrays. Positions start at 1. */
+final class ArrayFunctions {
+  private ArrayFunctions() {}
+
+  static @Nullable Kernel bindFunction(CallSignature call) {
+    return switch (call.functionName()) {
+      case "array_contains" ->
+          NestedKernels.readNested(
+              call,
+              "Aa",
+              (nested, arguments, row, output) ->
+                  ((LongColumnBuilder) output)
+                      .appendLong(
+                          NestedFunctions.findEntry(nested, arguments[1], row) >= 0 ? 1 : 0));
+      case "array_position" -> NestedKernels.readNested(call, "Aa", ArrayFunctions::writePosition);
+      case "array_min" -> bindExtremum(call, -1);
+      case "array_max" -> bindExtremum(call, 1);
+      case "array_slice" -> NestedKernels.transformNested(call, "Aii", ArrayFunctions::writeSlice);
+      case "array_reverse" ->
+          NestedKernels.transformNested(call, "A", ArrayFunctions::writeReversed);
+      case "array_distinct" ->
+          NestedKernels.transformNested(call, "A", ArrayFunctions::writeDistinct);
+      case "array_sort" -> bindSort(call);
+      case "array_concat" -> bindConcatenation(call);
+      case "array_zip" -> bindZip(call);
+      case "array_join", "array_to_string" -> bindJoin(call);
+      case "split", "string_to_array" -> bindSplit(call);
+      case "sequence" ->
+          call.bindBytes("ii[i", NestedKernels.toRowWriter(ArrayFunctions::writeSequence));
+      default -> null;
+    };
+  }
+
+  /** An array is the concatenation of its elements' bytes. A NULL array is empty. */
+  private static Kernel bindConcatenation(CallSignature call) {
+    call.checkArguments("A".repeat(call.getArgumentCount()));
+    return FunctionLibrary.bindFunction(
+        new CallSignature("concat", call.resultType(), call.argumentTypes(), call.constants()));
+  }
+
+  private static void writePosition(
+      NestedColumn nested, Column[] arguments, int row, ColumnBuilder output) {
+    int entry = NestedFunctions.findEntry(nested, arguments[1], row);
+    if (entry < 0) {
+      output.appendNull();
+    } else {
+      ((LongColumnBuilder) output).appendLong(entry - nested.getStart(row) + 1L);
+    }
+  }
+
+  /** Returns the flip mask of the elements, which must have an order. */
+  private static long getFlipMask(CallSignature call) {
+    call.checkArguments("A");
+    DataType elementType = call.getType(0).fields().getFirst().type();
+    if (Types.isNested(elementType)) {
+      throw call.createUnsupportedError();
+    }
+    return ValueOrder.getFlipMask(elementType);
+  }
+
+  private static Kernel bindExtremum(CallSignature call, int sign) {
+    long flipMask = getFlipMask(call);
+    return NestedKernels.readNested(
+        call,
+        "A",
+        (nested, _, row, output) -> {
+          Column elements = nested.getField(0);
+          int best = -1;
+          for (int entry = nested.getStart(row); entry < nested.getEnd(row); entry++) {
+            if (!elements.isNull(entry)
+                && (best < 0
+                    || Integer.signum(
+                            ValueOrder.compareValues(elements, entry, elements, best, flipMask))
+                        == sign)) {
+              best = entry;
+            }
+          }
+          if (best < 0) {
+            output.appendNull();
+          } else {
+            output.appendRow(elements, best);
+          }
+        });
+  }
+
+  private static Comparator<Integer> createEntryComparator(Column elements, long flipMask) {
+    return Comparator.<Integer, Boolean>comparing(elements::isNull)
+        .thenComparing(
+            (left, right) -> ValueOrder.compareValues(elements, left, elements, right, flipMask));
+  }
+
+  private static Kernel bindSort(CallSignature call) {
+    long flipMask = getFlipMask(call);
+    return NestedKernels.transformNested(
+        call,
+        "A",
+        (nested, _, row, output) ->
+            IntStream.range(nested.getStart(row), nested.getEnd(row))
+                .boxed()
+                .sorted(createEntryComparator(nested.getField(0), flipMask))
+                .forEach(entry -> nested.writeEntry(entry, output)));
+  }
+
+  private static void writeDistinct(
+      NestedColumn nested, Column[] arguments, int row, ByteWriter output) {
+    Set<Integer> written = new TreeSet<>(createEntryComparator(nested.getField(0), 0));
+    for (int entry = nested.getStart(row); entry < nested.getEnd(row); entry++) {
+      if (written.add(entry)) {
+        nested.writeEntry(entry, output);
+      }
+    }
+  }
+
+  /** Both bounds are inclusive. */
+  private static void writeSlice(
+      NestedColumn nested, Column[] arguments, int row, ByteWriter output) {
+    int length = nested.getLength(row);
+    int start = Math.clamp(RowKernels.getLong(arguments[1], row), 1, length + 1) - 1;
+    int end = Math.clamp(RowKernels.getLong(arguments[2], row), 0, length);
+    nested.writeEntries(nested.getStart(row) + start, nested.getStart(row) + end, output);
+  }
+
+  private static void writeReversed(
+      NestedColumn nested, Column[] arguments, int row, ByteWriter output) {
+    for (int entry = nested.getEnd(row) - 1; entry >= nested.getStart(row); entry--) {
+      nested.writeEntry(entry, output);
+    }
+  }
+
+  /** Pairs elements by position. NULL pads the shorter arrays, and a NULL array is empty. */
+  private static Kernel bindZip(CallSignature call) {
+    call.checkArguments("A".repeat(call.getArgumentCount()));
+    ByteWriter fields = new ByteWriter(64);
+    Column nullValue = RowBatches.createNullColumn(ColumnLayout.LONG, 1);
+    return (arguments, rowCount) -> {
+      List<NestedColumn> arrays =
+          IntStream.range(0, arguments.length)
+              .mapToObj(index -> NestedColumn.decodeColumn(call.getType(index), arguments[index]))
+              .toList();
+      NestedKernels.ComponentWriter writer =
+          (_, row, output) -> {
+            int length = arrays.stream().mapToInt(array -> array.getLength(row)).max().orElse(0);
+            for (int index = 0; index < length; index++) {
+              for (NestedColumn array : arrays) {
+                boolean isPresent = index < array.getLength(row);
+                NestedValues.writeComponent(
+                    isPresent ? array.getField(0) : nullValue,
+                    isPresent ? array.getStart(row) + index : 0,
+                    fields);
+              }
+              NestedKernels.writeNestedComponent(fields, output);
+            }
+          };
+      return RowKernels.writeBytesWithNulls(NestedKernels.toRowWriter(writer))
+          .computeColumn(arguments, rowCount);
+    };
+  }
+
+  private static Kernel bindJoin(CallSignature call) {
+    call.checkArguments("As");
+    DataType textArray = DataType.ofArray(DataType.VARCHAR);
+    Kernel toText = CastFunctions.bindCast(call.getType(0), textArray);
+    Slice slice = new Slice();
+    Kernel join =
+        NestedKernels.transformNested(
+            CallSignature.create(
+                call.functionName(), DataType.VARCHAR, textArray, DataType.VARCHAR),
+            "As",
+            (nested, arguments, row, output) -> {
+              boolean isFirst = true;
+              for (int entry = nested.getStart(row); entry < nested.getEnd(row); entry++) {
+                if (!nested.getField(0).isNull(entry)) {
+                  if (!isFirst) {
+                    slice.readRow(arguments[1], row).writeTo(output);
+                  }
+                  slice.readRow(nested.getField(0), entry).writeTo(output);
+                  isFirst = false;
+                }
+              }
+            });
+    return (arguments, rowCount) ->
+        join.computeColumn(
+            new Column[] {
+              toText.computeColumn(new Column[] {arguments[0]}, rowCount), arguments[1]
+            },
+            rowCount);
+  }
+
+  /** The separator is a plain string. An empty one leaves the text whole. */
+  private static Kernel bindSplit(CallSignature call) {
+    Slice text = new Slice();
+    Slice separator = new Slice();
+    return call.bindBytes(
+        "ss",
+        NestedKernels.toRowWriter(
+            (arguments, row, output) -> {
+              text.readRow(arguments[0], row);
+              separator.readRow(arguments[1], row);
+              int start = text.start;
+              int end = separator.getLength() == 0 ? -1 : text.findSlice(separator, start);
+              for (; end >= 0; end = text.findSlice(separator, start)) {
+                NestedValues.writeBytesComponent(text.data, start, end - start, output);
+                start = end + separator.getLength();
+              }
+              NestedValues.writeBytesComponent(text.data, start, text.end - start, output);
+            }));
+  }
+
+  /** Both bounds are inclusive. */
+  private static void writeSequence(Column[] arguments, int row, ByteWriter output) {
+    long first = RowKernels.getLong(arguments[0], row);
+    long step = arguments.length > 2 ? RowKernels.getLong(arguments[2], row) : 1;
+    if (step == 0) {
+      throw new KeelsonException(ErrorCode.INVALID_ARGUMENT, "The step of sequence must not be 0");
+    }
+    long lastIndex =
+        Math.floorDivExact(Math.subtractExact(RowKernels.getLong(arguments[1], row), first), step);
+    Slice.checkResultLength(Math.clamp(lastIndex, 0, Integer.MAX_VALUE) * (long) Long.BYTES);
+    long[] values = new long[(int) Math.max(0, lastIndex + 1)];
+    Arrays.setAll(values, index -> first + index * step);
+    Column column = new LongColumn(values.length, values, null);
+    for (int index = 0; index < values.length; index++) {
+      NestedValues.writeComponent(column, index, output);
+    }
+  }
+}

@@ -1,0 +1,187 @@
+package dev.keelson.execution.expression.function;
+
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.TypeKind;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoField;
+import java.time.temporal.ChronoUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The functions that convert timestamps to and from text, numbers and other time zones. */
+final class DateTimeConversions {
+  private DateTimeConversions() {}
+
+  static @Nullable Kernel bindFunction(CallSignature call) {
+    return switch (call.functionName()) {
+      case "date_format" -> bindFormatter(call, DateTimeFormats::compileJavaPattern);
+      case "to_char" -> bindFormatter(call, DateTimeFormats::compileEither);
+      case "dayname" -> bindFixedFormatter(call, "EEEE");
+      case "monthname" -> bindFixedFormatter(call, "MMMM");
+      case "to_date", "to_timestamp" -> bindParser(call);
+      case "make_date" ->
+          call.bindLongs("iii", (arguments, row) -> getDate(arguments, row).toEpochDay());
+      case "make_timestamp" -> bindMakeTimestamp(call);
+      case "unix_seconds", "unix_timestamp" -> bindToEpoch(call, TimeUnit.SECOND);
+      case "unix_millis" -> bindToEpoch(call, TimeUnit.MILLISECOND);
+      case "unix_micros" -> bindToEpoch(call, TimeUnit.MICROSECOND);
+      case "timestamp_seconds" -> bindFromEpoch(call, TimeUnit.SECOND);
+      case "timestamp_millis" -> bindFromEpoch(call, TimeUnit.MILLISECOND);
+      case "timestamp_micros" -> bindFromEpoch(call, TimeUnit.MICROSECOND);
+      case "timezone" ->
+          call.getKind(1) == TypeKind.TIMESTAMP_TZ
+              ? bindZoneShift(call, "st", -1, 0)
+              : bindZoneShift(call, "st", 0, -1);
+      case "from_utc_timestamp" -> bindZoneShift(call, "ts", -1, 1);
+      case "to_utc_timestamp" -> bindZoneShift(call, "ts", 1, -1);
+      case "convert_timezone" -> bindZoneShift(call, "sst", 0, 1);
+      default -> null;
+    };
+  }
+
+  private static long getMicros(
+      CallSignature call, Column[] arguments, int argumentIndex, int row) {
+    return Math.multiplyExact(
+        RowKernels.getLong(arguments[argumentIndex], row),
+        DateTimeArithmetic.getMicroScale(call.getType(argumentIndex)));
+  }
+
+  private static OffsetDateTime toDateTime(long micros) {
+    return Instant.EPOCH.plus(micros, ChronoUnit.MICROS).atOffset(ZoneOffset.UTC);
+  }
+
+  private static Kernel bindFormatter(
+      CallSignature call, Function<String, DateTimeFormatter> compiler) {
+    ArgumentCache<DateTimeFormatter> formatters = new ArgumentCache<>(call, 1, compiler);
+    return call.bindBytes(
+        "ts",
+        (arguments, row, output) ->
+            output.appendString(
+                formatters
+                    .getValue(arguments, row)
+                    .format(toDateTime(getMicros(call, arguments, 0, row)))));
+  }
+
+  private static Kernel bindFixedFormatter(CallSignature call, String pattern) {
+    DateTimeFormatter formatter = DateTimeFormats.compileJavaPattern(pattern);
+    return call.bindBytes(
+        "t",
+        (arguments, row, output) ->
+            output.appendString(formatter.format(toDateTime(getMicros(call, arguments, 0, row)))));
+  }
+
+  private static Kernel bindParser(CallSignature call) {
+    if (call.getArgumentCount() == 1) {
+      return Types.isNumeric(call.getType(0)) && Types.isTimestamp(call.resultType())
+          ? bindFromEpoch(call, TimeUnit.SECOND)
+          : CastFunctions.bindCast(call.getType(0), call.resultType());
+    }
+    ArgumentCache<DateTimeFormatter> formatters =
+        new ArgumentCache<>(call, 1, DateTimeFormats::compileEither);
+    TypeKind kind = call.resultType().kind();
+    return call.bindLongs(
+        "ss",
+        (arguments, row) ->
+            DateTimeArithmetic.fromMicros(
+                DateTimeFormats.parseTimestamp(
+                    formatters.getValue(arguments, row), RowKernels.getString(arguments[0], row)),
+                kind));
+  }
+
+  private static LocalDate getDate(Column[] arguments, int row) {
+    return LocalDate.of(
+        getInt(arguments[0], row), getInt(arguments[1], row), getInt(arguments[2], row));
+  }
+
+  private static int getInt(Column column, int row) {
+    return Math.toIntExact(RowKernels.getLong(column, row));
+  }
+
+  private static Kernel bindMakeTimestamp(CallSignature call) {
+    call.checkArguments("iiiiin");
+    Kernel toMicros = CastFunctions.bindCast(call.getType(5), DataType.ofDecimal(8, 6));
+    Kernel kernel =
+        RowKernels.computeLongs(
+            (arguments, row) -> {
+              long micros = RowKernels.getLong(arguments[5], row);
+              ChronoField.SECOND_OF_MINUTE.checkValidValue(
+                  Math.floorDiv(micros, TimeUnit.MICROS_PER_SECOND));
+              LocalDateTime minute =
+                  getDate(arguments, row)
+                      .atTime(getInt(arguments[3], row), getInt(arguments[4], row));
+              return Math.addExact(ColumnValues.encodeLong(DataType.TIMESTAMP, minute), micros);
+            });
+    return (arguments, rowCount) -> {
+      Column[] converted = arguments.clone();
+      converted[5] = toMicros.computeColumn(new Column[] {arguments[5]}, rowCount);
+      return kernel.computeColumn(converted, rowCount);
+    };
+  }
+
+  private static Kernel bindToEpoch(CallSignature call, TimeUnit unit) {
+    return call.bindLongs(
+        "t",
+        (arguments, row) ->
+            Math.floorDiv(getMicros(call, arguments, 0, row), unit.getMicroCount()));
+  }
+
+  private static Kernel bindFromEpoch(CallSignature call, TimeUnit unit) {
+    call.checkArguments("n");
+    // The unscaled value of a DECIMAL with this scale is a number of microseconds.
+    int scale = String.valueOf(unit.getMicroCount()).length() - 1;
+    return CastFunctions.bindCast(
+        call.getType(0), DataType.ofDecimal(DataType.MAX_LONG_DECIMAL_PRECISION, scale));
+  }
+
+  /**
+   * Converts a time of day from one zone to another. An index of -1 stands for UTC. A time in a gap
+   * or an overlap is taken as standard time, as in PostgreSQL.
+   */
+  private static Kernel bindZoneShift(
+      CallSignature call, String pattern, int sourceIndex, int targetIndex) {
+    ArgumentCache<ZoneId> sources =
+        sourceIndex < 0
+            ? null
+            : new ArgumentCache<>(call, sourceIndex, DateTimeConversions::parseZone);
+    ArgumentCache<ZoneId> targets =
+        targetIndex < 0
+            ? null
+            : new ArgumentCache<>(call, targetIndex, DateTimeConversions::parseZone);
+    int valueIndex = pattern.indexOf('t');
+    return call.bindLongs(
+        pattern,
+        (arguments, row) -> {
+          long micros = getMicros(call, arguments, valueIndex, row);
+          ZoneId source = sources == null ? ZoneOffset.UTC : sources.getValue(arguments, row);
+          ZoneId target = targets == null ? ZoneOffset.UTC : targets.getValue(arguments, row);
+          ZonedDateTime time =
+              toDateTime(micros).toLocalDateTime().atZone(source).withLaterOffsetAtOverlap();
+          return ColumnValues.encodeLong(
+              DataType.TIMESTAMP, time.withZoneSameInstant(target).toLocalDateTime());
+        });
+  }
+
+  private static ZoneId parseZone(String name) {
+    try {
+      return ZoneId.of(name);
+    } catch (DateTimeException e) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The time zone is '%s'; expected a name such as Europe/Warsaw or an offset such as +01:00"
+              .formatted(name),
+          e);
+    }
+  }
+}

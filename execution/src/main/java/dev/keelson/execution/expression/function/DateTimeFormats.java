@@ -1,0 +1,129 @@
+package dev.keelson.execution.expression.function;
+
+import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+
+/** Compiles the patterns with which timestamps are formatted and parsed. Names are English. */
+final class DateTimeFormats {
+  /** PostgreSQL's template tokens and their Java patterns. A token precedes its prefixes. */
+  private static final List<List<String>> TEMPLATE_TOKENS =
+      List.of(
+          List.of("YYYY", "uuuu"),
+          List.of("YY", "uu"),
+          List.of("MONTH", "MMMM"),
+          List.of("MON", "MMM"),
+          List.of("MM", "MM"),
+          List.of("DAY", "EEEE"),
+          List.of("DY", "EEE"),
+          List.of("DDD", "DDD"),
+          List.of("DD", "dd"),
+          List.of("HH24", "HH"),
+          List.of("HH12", "hh"),
+          List.of("HH", "hh"),
+          List.of("MI", "mm"),
+          List.of("SS", "ss"),
+          List.of("MS", "SSS"),
+          List.of("US", "SSSSSS"),
+          List.of("AM", "a"),
+          List.of("PM", "a"),
+          List.of("Q", "Q"));
+
+  private DateTimeFormats() {}
+
+  /** Compiles a pattern of {@link DateTimeFormatter}, as Spark and Flink use. */
+  static DateTimeFormatter compileJavaPattern(String pattern) {
+    try {
+      // Strict resolution needs an era for the letter y.
+      return finishFormatter(
+          new DateTimeFormatterBuilder()
+              .parseCaseInsensitive()
+              .appendPattern(pattern)
+              .parseDefaulting(ChronoField.ERA, 1));
+    } catch (IllegalArgumentException e) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The pattern '%s' is invalid: %s".formatted(pattern, e.getMessage()),
+          e);
+    }
+  }
+
+  /** Compiles a PostgreSQL template. Letters that are no token must be in double quotes. */
+  static DateTimeFormatter compileTemplate(String template) {
+    DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
+    boolean isQuoted = false;
+    int position = 0;
+    while (position < template.length()) {
+      char character = template.charAt(position);
+      if (!isQuoted && Character.isLetter(character)) {
+        List<String> token = findToken(template, position);
+        builder.appendPattern(token.getLast());
+        position += token.getFirst().length();
+      } else {
+        isQuoted ^= character == '"';
+        builder.appendLiteral(character == '"' ? "" : String.valueOf(character));
+        position++;
+      }
+    }
+    return finishFormatter(builder);
+  }
+
+  /** Compiles a Java pattern if it has {@code yy} and {@code MM}, and otherwise a template. */
+  static DateTimeFormatter compileEither(String pattern) {
+    return pattern.contains("yy") && pattern.contains("MM")
+        ? compileJavaPattern(pattern)
+        : compileTemplate(pattern);
+  }
+
+  /**
+   * Returns microseconds, in UTC if the text has an offset. The time of day defaults to midnight.
+   */
+  static long parseTimestamp(DateTimeFormatter formatter, String text) {
+    TemporalAccessor parsed = formatter.parse(text);
+    LocalTime time = parsed.query(TemporalQueries.localTime());
+    if (time == null
+        && (parsed.isSupported(ChronoField.HOUR_OF_AMPM)
+            || parsed.isSupported(ChronoField.MINUTE_OF_HOUR))) {
+      throw new DateTimeException("The pattern needs a 24-hour field, or AM or PM");
+    }
+    ZoneId zone = Objects.requireNonNullElse(parsed.query(TemporalQueries.zone()), ZoneOffset.UTC);
+    Instant instant =
+        LocalDate.from(parsed)
+            .atTime(time == null ? LocalTime.MIDNIGHT : time)
+            .atZone(zone)
+            .toInstant();
+    return ColumnValues.encodeLong(DataType.TIMESTAMP_TZ, instant);
+  }
+
+  private static List<String> findToken(String template, int position) {
+    for (List<String> token : TEMPLATE_TOKENS) {
+      if (template.regionMatches(true, position, token.getFirst(), 0, token.getFirst().length())) {
+        return token;
+      }
+    }
+    throw new KeelsonException(
+        ErrorCode.INVALID_ARGUMENT,
+        "The template '%s' has an unsupported token at position %d"
+            .formatted(template, position + 1));
+  }
+
+  private static DateTimeFormatter finishFormatter(DateTimeFormatterBuilder builder) {
+    return builder.toFormatter(Locale.US).withResolverStyle(ResolverStyle.STRICT);
+  }
+}

@@ -1,0 +1,89 @@
+package dev.keelson.execution.expression.function;
+
+import dev.keelson.columnar.ByteReader;
+import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.BytesColumn;
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.NestedValues;
+import dev.keelson.columnar.RowBatchBuilder;
+import java.util.List;
+
+/**
+ * A column of ARRAY, MAP or ROW values, decoded into one flat column per field. An entry is an
+ * element, a key with its value, or the fields of a ROW. A NULL row has no entry.
+ */
+public final class NestedColumn {
+  private final int[] offsets;
+  private final Column[] fields;
+
+  private NestedColumn(int[] offsets, Column[] fields) {
+    this.offsets = offsets;
+    this.fields = fields;
+  }
+
+  public static NestedColumn decodeColumn(DataType type, Column column) {
+    BytesColumn bytes = (BytesColumn) column;
+    int rowCount = column.getRowCount();
+    List<DataType> fieldTypes = type.fields().stream().map(Field::type).toList();
+    RowBatchBuilder entries = RowBatchBuilder.forTypes(fieldTypes, rowCount);
+    int[] offsets = new int[rowCount + 1];
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      ByteReader input =
+          new ByteReader(bytes.getData(), bytes.getStart(rowIndex), bytes.getEnd(rowIndex));
+      while (input.hasRemaining()) {
+        for (int index = 0; index < fieldTypes.size(); index++) {
+          NestedValues.readComponent(input, entries.getColumnBuilder(index));
+        }
+        entries.finishRow();
+      }
+      offsets[rowIndex + 1] = entries.getRowCount();
+    }
+    return new NestedColumn(offsets, entries.build().getColumns().toArray(Column[]::new));
+  }
+
+  /** Returns the index of the first entry of a row. */
+  public int getStart(int rowIndex) {
+    return offsets[rowIndex];
+  }
+
+  public int getEnd(int rowIndex) {
+    return offsets[rowIndex + 1];
+  }
+
+  int getLength(int rowIndex) {
+    return getEnd(rowIndex) - getStart(rowIndex);
+  }
+
+  /** Returns one field of all entries. */
+  public Column getField(int fieldIndex) {
+    return fields[fieldIndex];
+  }
+
+  /** Returns the same rows with other fields. */
+  NestedColumn withFields(Column... newFields) {
+    return new NestedColumn(offsets, newFields);
+  }
+
+  void writeEntry(int entryIndex, ByteWriter output) {
+    for (Column field : fields) {
+      NestedValues.writeComponent(field, entryIndex, output);
+    }
+  }
+
+  void writeEntries(int start, int end, ByteWriter output) {
+    for (int entryIndex = start; entryIndex < end; entryIndex++) {
+      writeEntry(entryIndex, output);
+    }
+  }
+
+  /** Writes a row's entries as a MAP, whose keys must be distinct and not NULL. */
+  void writeMap(int rowIndex, ByteWriter output) {
+    MapEntries entries = new MapEntries();
+    for (int entryIndex = getStart(rowIndex); entryIndex < getEnd(rowIndex); entryIndex++) {
+      entries.addEntry(fields[0], entryIndex, fields[1], entryIndex);
+    }
+    entries.writeMap(output);
+  }
+}

@@ -1,0 +1,156 @@
+package dev.keelson.execution.expression.function;
+
+import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnBuilder;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.LongColumnBuilder;
+import dev.keelson.columnar.NestedValues;
+import dev.keelson.columnar.TypeKind;
+import dev.keelson.columnar.ValueOrder;
+import org.jspecify.annotations.Nullable;
+
+/** The constructors of ARRAY, MAP and ROW, access to their components, and the MAP functions. */
+final class NestedFunctions {
+  private NestedFunctions() {}
+
+  static @Nullable Kernel bindFunction(CallSignature call) {
+    return switch (call.functionName()) {
+      case "array", "row" ->
+          RowKernels.writeBytesWithNulls(
+              NestedKernels.toRowWriter(NestedFunctions::writeArguments));
+      case "map" ->
+          RowKernels.writeBytesWithNulls(NestedKernels.toRowWriter(NestedFunctions::writeMap));
+      case "field" ->
+          NestedKernels.readNested(
+              call,
+              "Ri",
+              (nested, arguments, row, output) ->
+                  output.appendRow(
+                      nested.getField((int) RowKernels.getLong(arguments[1], row)),
+                      nested.getStart(row)));
+      case "item", "element_at" ->
+          call.getKind(0) == TypeKind.MAP
+              ? NestedKernels.readNested(call, "Ma", NestedFunctions::writeMapValue)
+              : NestedKernels.readNested(call, "Ai", NestedFunctions::writeElement);
+      case "cardinality", "array_length", "size" ->
+          NestedKernels.readNested(
+              call,
+              call.getKind(0) == TypeKind.MAP ? "M" : "A",
+              (nested, _, row, output) ->
+                  ((LongColumnBuilder) output).appendLong(nested.getLength(row)));
+      case "map_contains_key" ->
+          NestedKernels.readNested(
+              call,
+              "Ma",
+              (nested, arguments, row, output) ->
+                  ((LongColumnBuilder) output)
+                      .appendLong(findEntry(nested, arguments[1], row) >= 0 ? 1 : 0));
+      case "map_keys" -> bindMapField(call, 0);
+      case "map_values" -> bindMapField(call, 1);
+      case "map_entries" -> bindMapEntries(call);
+      case "map_from_arrays" -> bindMapFromArrays(call);
+      default -> null;
+    };
+  }
+
+  /** Returns the first entry of {@code row} whose first field equals {@code values}, or -1. */
+  static int findEntry(NestedColumn nested, Column values, int row) {
+    Column keys = nested.getField(0);
+    for (int entry = nested.getStart(row); entry < nested.getEnd(row); entry++) {
+      if (!keys.isNull(entry) && ValueOrder.compareValues(keys, entry, values, row, 0) == 0) {
+        return entry;
+      }
+    }
+    return -1;
+  }
+
+  private static void writeArguments(Column[] arguments, int row, ByteWriter output) {
+    for (Column argument : arguments) {
+      NestedValues.writeComponent(argument, row, output);
+    }
+  }
+
+  private static void writeMap(Column[] arguments, int row, ByteWriter output) {
+    MapEntries entries = new MapEntries();
+    for (int index = 0; index < arguments.length; index += 2) {
+      entries.addEntry(arguments[index], row, arguments[index + 1], row);
+    }
+    entries.writeMap(output);
+  }
+
+  /** Indexes start at 1, and a negative one counts from the end. */
+  private static void writeElement(
+      NestedColumn nested, Column[] arguments, int row, ColumnBuilder output) {
+    long index = RowKernels.getLong(arguments[1], row);
+    long position = index < 0 ? nested.getLength(row) + index : index - 1;
+    if (position < 0 || position >= nested.getLength(row)) {
+      output.appendNull();
+    } else {
+      output.appendRow(nested.getField(0), nested.getStart(row) + (int) position);
+    }
+  }
+
+  private static void writeMapValue(
+      NestedColumn nested, Column[] arguments, int row, ColumnBuilder output) {
+    int entry = findEntry(nested, arguments[1], row);
+    if (entry < 0) {
+      output.appendNull();
+    } else {
+      output.appendRow(nested.getField(1), entry);
+    }
+  }
+
+  private static Kernel bindMapField(CallSignature call, int fieldIndex) {
+    call.checkArguments("M");
+    return (arguments, _) -> {
+      NestedColumn map = NestedColumn.decodeColumn(call.getType(0), arguments[0]);
+      return NestedKernels.encodeColumn(
+          call.resultType(), map.withFields(map.getField(fieldIndex)), arguments);
+    };
+  }
+
+  private static Kernel bindMapEntries(CallSignature call) {
+    ByteWriter entryBytes = new ByteWriter(64);
+    return NestedKernels.transformNested(
+        call,
+        "M",
+        (nested, _, row, output) -> {
+          for (int entry = nested.getStart(row); entry < nested.getEnd(row); entry++) {
+            nested.writeEntry(entry, entryBytes);
+            NestedKernels.writeNestedComponent(entryBytes, output);
+          }
+        });
+  }
+
+  private static Kernel bindMapFromArrays(CallSignature call) {
+    call.checkArguments("AA");
+    return (arguments, rowCount) -> {
+      NestedColumn keys = NestedColumn.decodeColumn(call.getType(0), arguments[0]);
+      NestedColumn values = NestedColumn.decodeColumn(call.getType(1), arguments[1]);
+      return RowKernels.writeBytes(
+              NestedKernels.toRowWriter((_, row, output) -> writePairs(keys, values, row, output)))
+          .computeColumn(arguments, rowCount);
+    };
+  }
+
+  private static void writePairs(
+      NestedColumn keys, NestedColumn values, int row, ByteWriter output) {
+    if (keys.getLength(row) != values.getLength(row)) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_ARGUMENT,
+          "map_from_arrays has %d keys and %d values"
+              .formatted(keys.getLength(row), values.getLength(row)));
+    }
+    MapEntries entries = new MapEntries();
+    for (int index = 0; index < keys.getLength(row); index++) {
+      entries.addEntry(
+          keys.getField(0),
+          keys.getStart(row) + index,
+          values.getField(0),
+          values.getStart(row) + index);
+    }
+    entries.writeMap(output);
+  }
+}

@@ -1,0 +1,108 @@
+package dev.keelson.execution.expression.function;
+
+import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.BytesColumnBuilder;
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnBuilder;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.NestedValues;
+import dev.keelson.columnar.TypeKind;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Builds kernels whose first argument or whose result is an ARRAY, a MAP or a ROW. */
+final class NestedKernels {
+  private NestedKernels() {}
+
+  /** Appends the result of one row, given the decoded first argument. */
+  @FunctionalInterface
+  interface ValueWriter {
+    void writeValue(NestedColumn nested, Column[] arguments, int row, ColumnBuilder output);
+  }
+
+  /** Writes the components of one row's nested result, given the decoded first argument. */
+  @FunctionalInterface
+  interface NestedWriter {
+    void writeComponents(NestedColumn nested, Column[] arguments, int row, ByteWriter output);
+  }
+
+  /** Writes the components of one row's nested result. */
+  @FunctionalInterface
+  interface ComponentWriter {
+    void writeComponents(Column[] arguments, int row, ByteWriter output);
+  }
+
+  /** The result is NULL if any argument is. */
+  static Kernel readNested(CallSignature call, String pattern, ValueWriter writer) {
+    call.checkArguments(pattern);
+    return (arguments, rowCount) -> {
+      NestedColumn nested = NestedColumn.decodeColumn(call.getType(0), arguments[0]);
+      return RowKernels.writeRows(
+              call.resultType(),
+              (_, row, output) -> writer.writeValue(nested, arguments, row, output))
+          .computeColumn(arguments, rowCount);
+    };
+  }
+
+  /** The result is NULL if any argument is. */
+  static Kernel transformNested(CallSignature call, String pattern, NestedWriter writer) {
+    call.checkArguments(pattern);
+    return (arguments, rowCount) -> {
+      NestedColumn nested = NestedColumn.decodeColumn(call.getType(0), arguments[0]);
+      return RowKernels.writeBytes(
+              toRowWriter(
+                  (_, row, output) -> writer.writeComponents(nested, arguments, row, output)))
+          .computeColumn(arguments, rowCount);
+    };
+  }
+
+  static RowKernels.RowWriter<BytesColumnBuilder> toRowWriter(ComponentWriter writer) {
+    ByteWriter buffer = new ByteWriter(64);
+    return (arguments, row, output) -> {
+      buffer.setSize(0);
+      writer.writeComponents(arguments, row, buffer);
+      Slice.checkResultLength(buffer.getSize());
+      Slice.flushBuffer(buffer, output);
+    };
+  }
+
+  /** Casts each field. The types have the same kind and the same number of fields. */
+  static Kernel bindCast(DataType source, DataType target) {
+    List<Kernel> casts = new ArrayList<>();
+    for (int index = 0; index < source.fields().size(); index++) {
+      casts.add(
+          CastFunctions.bindCast(
+              source.fields().get(index).type(), target.fields().get(index).type()));
+    }
+    if (Collections.frequency(casts, Kernel.IDENTITY) == casts.size()) {
+      return Kernel.IDENTITY;
+    }
+    return (arguments, rowCount) -> {
+      NestedColumn nested = NestedColumn.decodeColumn(source, arguments[0]);
+      Column[] fields = new Column[casts.size()];
+      for (int index = 0; index < fields.length; index++) {
+        Column field = nested.getField(index);
+        fields[index] = casts.get(index).computeColumn(new Column[] {field}, field.getRowCount());
+      }
+      return encodeColumn(target, nested.withFields(fields), arguments);
+    };
+  }
+
+  /** Encodes {@code nested}, with NULL in the rows in which one of {@code arguments} is NULL. */
+  static Column encodeColumn(DataType type, NestedColumn nested, Column... arguments) {
+    ComponentWriter writer =
+        type.kind() == TypeKind.MAP
+            ? (_, row, output) -> nested.writeMap(row, output)
+            : (_, row, output) ->
+                nested.writeEntries(nested.getStart(row), nested.getEnd(row), output);
+    return RowKernels.writeBytes(toRowWriter(writer))
+        .computeColumn(arguments, arguments[0].getRowCount());
+  }
+
+  /** Writes {@code components} as one component that is not NULL, and makes it empty. */
+  static void writeNestedComponent(ByteWriter components, ByteWriter output) {
+    NestedValues.writeBytesComponent(components.getArray(), 0, components.getSize(), output);
+    components.setSize(0);
+  }
+}

@@ -1,0 +1,10 @@
+SELECT id, ARRAY[id, quantity, NULL][2], ARRAY[status, 'x'][id % 4], ARRAY_LENGTH(ARRAY[price, 1]), ARRAY_CONTAINS(ARRAY[1, 2, 3], quantity) FROM orders;
+SELECT id, ARRAY_TO_STRING(ARRAY_SORT(ARRAY[id % 7, 3, quantity, -1]), '|'), ARRAY_TO_STRING(ARRAY_REVERSE(ARRAY_CONCAT(ARRAY[status], ARRAY['a', 'b'])), '') FROM orders;
+SELECT id, ARRAY_TO_STRING(ARRAY_SLICE(ARRAY_APPEND(ARRAY_PREPEND(0, ARRAY[1, 2]), id), 2, id % 6), '+'), ARRAY_POSITION(ARRAY['open', 'paid'], status) FROM orders WHERE id % 6 > 1;
+SELECT id, part FROM orders, UNNEST(SPLIT(status, 'a')) t(part);
+SELECT id, part FROM orders LEFT JOIN UNNEST(SPLIT(status, 'a')) t(part) ON TRUE WHERE id < 50;
+SELECT id, x, n FROM orders CROSS JOIN UNNEST(ARRAY[quantity, id * 2]) WITH ORDINALITY t(x, n) WHERE x > 0 AND status = 'paid';
+SELECT x, COUNT(*) FROM (SELECT ARRAY_AGG(quantity) AS quantities FROM orders GROUP BY status), UNNEST(quantities) t(x) GROUP BY x;
+SELECT * FROM UNNEST(ARRAY[3, NULL, 1]) t(x);
+SELECT id, (SELECT SUM(x) FROM UNNEST(ARRAY[id, quantity]) t(x) WHERE x > 1) FROM orders;
+SELECT COUNT(*) FROM orders GROUP BY ARRAY[quantity, customer_id % 2];
