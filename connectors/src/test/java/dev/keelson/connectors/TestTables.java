@@ -105,6 +105,7 @@ public final class TestTables {
     int[] indexes = IntStream.range(0, columns.size()).toArray();
     List<List<Object>> rows = new ArrayList<>();
     for (Split split : planningSource.listSplits(indexes, List.of(conditions))) {
+      workerSource.prefetchSplit(split.descriptor(), indexes);
       workerSource.readSplit(
           split.descriptor(),
           indexes,

@@ -36,6 +36,9 @@ final class S3Clients {
   private S3Clients() {}
 
   static S3Client createClient(Map<String, String> environment) {
+    // The JDK keeps only 5 idle connections per server, so parallel requests would keep
+    // reconnecting.
+    System.getProperties().putIfAbsent("http.maxConnections", "64");
     String region =
         findVariable(environment, "AWS_REGION", "AWS_DEFAULT_REGION").orElse("us-east-1");
     S3ClientBuilder builder =

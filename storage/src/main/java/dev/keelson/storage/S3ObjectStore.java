@@ -6,8 +6,6 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
-import java.nio.channels.ReadableByteChannel;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -204,11 +202,14 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   private static ByteBuffer readBody(InputStream body, ByteBuffer destination) {
     try {
-      ReadableByteChannel channel = Channels.newChannel(body);
-      while (destination.hasRemaining()) {
-        if (channel.read(destination) < 0) {
-          throw new EOFException("the response lacks " + destination.remaining() + " bytes");
-        }
+      int length = destination.remaining();
+      byte[] bytes = destination.hasArray() ? destination.array() : new byte[length];
+      int offset = destination.hasArray() ? destination.arrayOffset() + destination.position() : 0;
+      if (body.readNBytes(bytes, offset, length) < length) {
+        throw new EOFException("the response has fewer than " + length + " bytes");
+      }
+      if (!destination.hasArray()) {
+        destination.put(bytes);
       }
       return destination;
     } catch (IOException e) {

@@ -32,6 +32,9 @@ public sealed interface TableSource {
       return OptionalLong.empty();
     }
 
+    /** Announces the split that is read after the next one, so that its I/O can start early. */
+    default void prefetchSplit(ByteString split, int[] columns) {}
+
     /** Reads one split on a worker. The split determines the rows, or the read fails. */
     void readSplit(ByteString split, int[] columns, BatchConsumer output);
   }

@@ -6,17 +6,12 @@ import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.Column;
-import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
-import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.RowKeys;
-import dev.keelson.connectors.file.DataFile;
 import dev.keelson.connectors.file.PartitionPaths;
 import dev.keelson.connectors.proto.PartitionValue;
 import dev.keelson.connectors.proto.StagedFile;
-import dev.keelson.storage.ObjectMetadata;
-import dev.keelson.storage.ObjectStore;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -84,20 +79,5 @@ record AddedFile(String uri, JsonNode action) {
             .put("deletionTimestamp", System.currentTimeMillis())
             .put("dataChange", isDataChange);
     return DeltaJson.createEntry("remove", removal);
-  }
-
-  /** Pins the file for reading. */
-  DataFile resolveFile(ObjectStore store) {
-    ObjectMetadata object =
-        store
-            .getMetadata(uri)
-            .filter(found -> found.length() == getSize())
-            .orElseThrow(
-                () ->
-                    new KeelsonException(
-                        ErrorCode.PATH_NOT_FOUND,
-                        "Delta data file %s of %d bytes is missing or has another length"
-                            .formatted(uri, getSize())));
-    return new DataFile(object, getPartitionValues());
   }
 }

@@ -1,15 +1,20 @@
 package dev.keelson.connectors.delta;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.file.DataFile;
 import dev.keelson.connectors.file.FileListing;
-import dev.keelson.connectors.io.ParallelRequests;
+import dev.keelson.connectors.io.ObjectLookup;
 import dev.keelson.connectors.proto.PartitionValue;
+import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Some files of one version of a Delta table. */
 record DeltaListing(ObjectStore store, List<Field> columns, List<AddedFile> files)
@@ -46,14 +51,25 @@ record DeltaListing(ObjectStore store, List<Field> columns, List<AddedFile> file
 
   @Override
   public List<DataFile> listFiles(Predicate<List<PartitionValue>> partitionFilter) {
-    List<AddedFile> matches =
-        files.stream().filter(file -> partitionFilter.test(file.getPartitionValues())).toList();
-    return ParallelRequests.mapInParallel(matches, file -> file.resolveFile(store));
+    return resolveFiles(
+        files.stream().filter(file -> partitionFilter.test(file.getPartitionValues())).toList());
   }
 
   @Override
-  public List<DataFile> sampleFiles() {
-    return ParallelRequests.mapInParallel(
-        FileListing.selectSample(files), file -> file.resolveFile(store));
+  public List<DataFile> sampleFiles(int count) {
+    return resolveFiles(FileListing.selectSample(files, count));
+  }
+
+  private List<DataFile> resolveFiles(List<AddedFile> selected) {
+    Map<String, ObjectMetadata> objects =
+        ObjectLookup.getObjects(
+            store,
+            selected.stream().collect(Collectors.toMap(AddedFile::uri, AddedFile::getSize)),
+            "Delta data file");
+    return selected.stream()
+        .map(
+            file ->
+                new DataFile(requireNonNull(objects.get(file.uri())), file.getPartitionValues()))
+        .toList();
   }
 }

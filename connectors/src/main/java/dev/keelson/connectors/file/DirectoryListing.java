@@ -87,8 +87,8 @@ final class DirectoryListing implements FileListing {
   }
 
   @Override
-  public List<DataFile> sampleFiles() {
-    return FileListing.selectSample(files);
+  public List<DataFile> sampleFiles(int count) {
+    return FileListing.selectSample(files, count);
   }
 
   private static List<DataFile> listSingleFile(ObjectStore store, String uri) {

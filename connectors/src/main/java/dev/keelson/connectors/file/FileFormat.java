@@ -23,6 +23,17 @@ public interface FileFormat {
     return List.of(ValueRange.UNKNOWN);
   }
 
+  /**
+   * Returns whether {@link #listRanges} reads the file, and any byte ranges that cover it are
+   * valid.
+   */
+  default boolean needsMetadataToSplit() {
+    return false;
+  }
+
+  /** Announces a later {@link #readRange} with the same arguments. */
+  default void prefetchRange(ObjectMetadata file, long start, long end, List<Field> columns) {}
+
   /** Emits {@code columns} of the rows of a {@link FileRange}. */
   void readRange(
       ObjectMetadata file, long start, long end, List<Field> columns, BatchConsumer output);

@@ -4,18 +4,22 @@ import dev.keelson.columnar.Field;
 import dev.keelson.connectors.proto.PartitionValue;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /** One version of a table that consists of files. */
 public interface FileListing {
   List<Field> inferColumns();
 
-  /** Returns the first, the middle and the last file, which span the values of a sorted table. */
-  List<DataFile> sampleFiles();
+  /** Returns {@link #selectSample} of the table's files. */
+  List<DataFile> sampleFiles(int count);
 
-  static <T> List<T> selectSample(List<T> files) {
-    return files.size() <= 3
+  /** Returns {@code count} evenly spaced files, including the first and the last. */
+  static <T> List<T> selectSample(List<T> files, int count) {
+    return files.size() <= count
         ? files
-        : List.of(files.getFirst(), files.get(files.size() / 2), files.getLast());
+        : LongStream.range(0, count)
+            .mapToObj(index -> files.get((int) (index * (files.size() - 1) / (count - 1))))
+            .toList();
   }
 
   /** Returns the files whose partition values satisfy {@code partitionFilter}. */

@@ -1,4 +1,7 @@
 package dev.keelson.connectors.file;
 
-/** A part of a file. The format defines the unit of the bounds. The counts are estimates. */
+/**
+ * The rows that a format assigns to the bytes {@code [start, end)} of a file. The counts are
+ * estimates.
+ */
 public record FileRange(long start, long end, long rowCount, long byteCount) {}

@@ -13,7 +13,6 @@ import dev.keelson.columnar.RowBatches;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.connectors.IntegerTypes;
 import dev.keelson.connectors.Messages;
-import dev.keelson.connectors.io.ParallelRequests;
 import dev.keelson.connectors.proto.FileSplit;
 import dev.keelson.connectors.proto.PartitionValue;
 import dev.keelson.protocol.plan.Expression;
@@ -41,7 +40,7 @@ public final class FileTableSource implements TableSource.Bounded {
     this.declaredColumns = declaredColumns;
     this.format = format;
     this.listing = Suppliers.memoize(listing::get);
-    this.sampledFiles = Suppliers.memoize(() -> this.listing.get().sampleFiles());
+    this.sampledFiles = Suppliers.memoize(() -> this.listing.get().sampleFiles(3));
     this.inferredColumns = Suppliers.memoize(() -> this.listing.get().inferColumns());
   }
 
@@ -63,10 +62,25 @@ public final class FileTableSource implements TableSource.Bounded {
                             PartitionPaths.findConstant(values, column)
                                 .map(ValueRange::ofConstant)
                                 .orElse(ValueRange.UNKNOWN)));
-    return ParallelRequests.mapInParallel(files, file -> listFileSplits(file, columns, filter))
-        .stream()
-        .flatMap(List::stream)
-        .toList();
+    List<List<FileRange>> ranges =
+        SplitPlanner.listRanges(
+            format, files, filter, (file, fileFilter) -> listRanges(file, columns, fileFilter));
+    List<Split> splits = new ArrayList<>();
+    for (int index = 0; index < files.size(); index++) {
+      DataFile file = files.get(index);
+      ranges.get(index).forEach(range -> splits.add(createSplit(file, range)));
+    }
+    return splits;
+  }
+
+  @Override
+  public void prefetchSplit(ByteString descriptor, int[] columns) {
+    FileSplit split = Messages.parseMessage(FileSplit.parser(), descriptor);
+    format.prefetchRange(
+        getObject(split),
+        split.getStart(),
+        split.getEnd(),
+        selectStoredColumns(columns, split.getPartitionValuesList()));
   }
 
   @Override
@@ -80,7 +94,7 @@ public final class FileTableSource implements TableSource.Bounded {
                 index -> PartitionPaths.findConstant(partitionValues, getColumns().get(index)))
             .toList();
     format.readRange(
-        new ObjectMetadata(split.getUri(), split.getLength(), split.getVersion()),
+        getObject(split),
         split.getStart(),
         split.getEnd(),
         storedColumns,
@@ -111,13 +125,24 @@ public final class FileTableSource implements TableSource.Bounded {
     return values.getCount() > 0 && width > 0 ? OptionalLong.of(width) : OptionalLong.empty();
   }
 
-  private List<Split> listFileSplits(DataFile file, int[] columns, RangeFilter filter) {
-    FileSplit.Builder split =
+  private static ObjectMetadata getObject(FileSplit split) {
+    return new ObjectMetadata(split.getUri(), split.getLength(), split.getVersion());
+  }
+
+  private static Split createSplit(DataFile file, FileRange range) {
+    FileSplit split =
         FileSplit.newBuilder()
             .setUri(file.object().uri())
             .setLength(file.object().length())
             .setVersion(file.object().version())
-            .addAllPartitionValues(file.partitionValues());
+            .addAllPartitionValues(file.partitionValues())
+            .setStart(range.start())
+            .setEnd(range.end())
+            .build();
+    return new Split(split.toByteString(), range.rowCount(), range.byteCount(), split.getUri());
+  }
+
+  private List<FileRange> listRanges(DataFile file, int[] columns, RangeFilter filter) {
     // A partition value overrides a stored column of the same name, and so its statistics.
     RangeFilter fileFilter =
         ranges ->
@@ -126,15 +151,8 @@ public final class FileTableSource implements TableSource.Bounded {
                     PartitionPaths.findConstant(file.partitionValues(), column)
                         .map(ValueRange::ofConstant)
                         .orElseGet(() -> ranges.apply(column)));
-    List<Split> splits = new ArrayList<>();
-    for (FileRange range :
-        format.listRanges(
-            file.object(), selectStoredColumns(columns, file.partitionValues()), fileFilter)) {
-      ByteString descriptor =
-          split.setStart(range.start()).setEnd(range.end()).build().toByteString();
-      splits.add(new Split(descriptor, range.rowCount(), range.byteCount(), file.object().uri()));
-    }
-    return splits;
+    return format.listRanges(
+        file.object(), selectStoredColumns(columns, file.partitionValues()), fileFilter);
   }
 
   private List<Field> selectStoredColumns(int[] columns, List<PartitionValue> partitionValues) {

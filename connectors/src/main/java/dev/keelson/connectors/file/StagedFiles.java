@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.Messages;
-import dev.keelson.connectors.io.ParallelRequests;
+import dev.keelson.connectors.io.ObjectLookup;
 import dev.keelson.connectors.proto.StagedFile;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUris;
@@ -15,6 +15,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /** Checks and deletes staged files, for every sink that writes files. */
 public final class StagedFiles {
@@ -26,19 +27,10 @@ public final class StagedFiles {
 
   /** Throws unless each of {@code files} exists with its recorded length. */
   public static void verifyFiles(ObjectStore store, List<StagedFile> files) {
-    ParallelRequests.runInParallel(
-        files,
-        file -> {
-          if (store
-              .getMetadata(file.getUri())
-              .filter(object -> object.length() == file.getLength())
-              .isEmpty()) {
-            throw new KeelsonException(
-                ErrorCode.PATH_NOT_FOUND,
-                "Staged file %s of %d bytes is missing or has another length"
-                    .formatted(file.getUri(), file.getLength()));
-          }
-        });
+    ObjectLookup.getObjects(
+        store,
+        files.stream().collect(Collectors.toMap(StagedFile::getUri, StagedFile::getLength)),
+        "Staged file");
   }
 
   /** Throws unless this node may create files below {@code directoryUri}. Leaves nothing behind. */

@@ -46,7 +46,8 @@ public final class ParallelRequests {
         });
   }
 
-  private static <R> R getResult(Future<R> future) {
+  /** Waits for {@code future} and rethrows its failure. */
+  public static <R> R getResult(Future<R> future) {
     try {
       return future.get();
     } catch (InterruptedException e) {

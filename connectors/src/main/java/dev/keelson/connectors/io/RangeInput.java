@@ -15,6 +15,7 @@ public final class RangeInput extends InputStream {
   private final long endPosition;
   private long fetchPosition;
   private byte[] buffer = BufferPool.EMPTY_BUFFER;
+  private boolean ownsBuffer = true;
   private int offset;
   private int limit;
 
@@ -26,6 +27,16 @@ public final class RangeInput extends InputStream {
     this.readAheadBytes = readAheadBytes;
     this.fetchPosition = start;
     this.endPosition = end;
+  }
+
+  /** Reads bytes of {@code object} that were already fetched to a buffer, which the caller owns. */
+  public RangeInput(
+      ObjectStore store, ObjectMetadata object, byte[] buffer, int offset, int length) {
+    this(store, object, 0, 0, 0);
+    this.buffer = buffer;
+    this.offset = offset;
+    this.limit = offset + length;
+    ownsBuffer = false;
   }
 
   public long getRemainingBytes() {
@@ -92,7 +103,9 @@ public final class RangeInput extends InputStream {
 
   @Override
   public void close() {
-    BufferPool.releaseBuffer(buffer);
+    if (ownsBuffer) {
+      BufferPool.releaseBuffer(buffer);
+    }
     buffer = BufferPool.EMPTY_BUFFER;
     fetchPosition = endPosition;
     offset = 0;

@@ -12,8 +12,6 @@ import dev.keelson.connectors.parquet.encoding.DictionaryDecoder;
 import dev.keelson.connectors.parquet.encoding.HybridDecoder;
 import dev.keelson.connectors.parquet.encoding.PageInput;
 import dev.keelson.connectors.parquet.encoding.ValueDecoder;
-import dev.keelson.storage.ObjectMetadata;
-import dev.keelson.storage.ObjectStore;
 import java.io.IOException;
 import java.util.function.UnaryOperator;
 import java.util.zip.CRC32;
@@ -51,30 +49,13 @@ final class ChunkReader implements AutoCloseable {
       Encoding encoding,
       PageInput values) {}
 
-  ChunkReader(
-      ObjectStore store,
-      ObjectMetadata file,
-      ColumnMetaData chunk,
-      SchemaNode leaf,
-      DataType type,
-      int readAheadBytes) {
+  /** Takes ownership of {@code input}, which has the bytes of {@code chunk}. */
+  ChunkReader(RangeInput input, ColumnMetaData chunk, SchemaNode leaf, DataType type) {
     this.leaf = leaf;
     this.codec = requireNonNull(chunk.getCodec());
     this.converter = LeafType.resolveType(leaf.element(), type).converter();
     this.unopenedEntryCount = chunk.getNum_values();
-    long start = chunk.getData_page_offset();
-    if (chunk.getDictionary_page_offset() > 0
-        && (start == 0 || chunk.getDictionary_page_offset() < start)) {
-      start = chunk.getDictionary_page_offset();
-    }
-    if (start < 0
-        || chunk.getTotal_compressed_size() < 0
-        || chunk.getTotal_compressed_size() > file.length() - start) {
-      throw PageInput.createFormatError("the column chunk is outside the file");
-    }
-    this.input =
-        new RangeInput(
-            store, file, start, start + chunk.getTotal_compressed_size(), readAheadBytes);
+    this.input = input;
   }
 
   SchemaNode getLeaf() {

@@ -13,8 +13,10 @@ import dev.keelson.storage.ObjectStore;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
@@ -23,10 +25,14 @@ import org.apache.parquet.format.Util;
 
 /** A file's metadata. Callers do not modify {@code rowGroups}, because instances are shared. */
 record ParquetFooter(
-    ObjectMetadata file, List<RowGroup> rowGroups, SchemaNode root, int byteCount) {
+    ObjectMetadata file,
+    List<RowGroup> rowGroups,
+    List<Long> midpoints,
+    SchemaNode root,
+    int byteCount) {
   static final int MAGIC = 0x31524150; // "PAR1"
   private static final int TRAILER_BYTES = 8;
-  private static final int FIRST_READ_BYTES = 32 * 1024;
+  private static final int FIRST_READ_BYTES = 16 * 1024;
   private static final int MAX_FOOTER_BYTES = 256 << 20;
 
   /**
@@ -65,13 +71,42 @@ record ParquetFooter(
             .getMeta_data());
   }
 
-  /** Returns the size of the pages of {@code columns} after decompression. */
-  long getUncompressedBytes(int rowGroupIndex, List<Field> columns) {
+  List<ColumnMetaData> getChunks(int rowGroupIndex, List<Field> columns) {
     return columns.stream()
         .flatMap(column -> root.findChild(column.name()).stream())
         .flatMap(node -> node.getLeaves().stream())
-        .mapToLong(leaf -> getChunk(rowGroupIndex, leaf).getTotal_uncompressed_size())
+        .map(leaf -> getChunk(rowGroupIndex, leaf))
+        .toList();
+  }
+
+  /** Returns the size of the pages of {@code columns} after decompression. */
+  long getUncompressedBytes(int rowGroupIndex, List<Field> columns) {
+    return getChunks(rowGroupIndex, columns).stream()
+        .mapToLong(ColumnMetaData::getTotal_uncompressed_size)
         .sum();
+  }
+
+  /** Returns the position that assigns a row group to a range of the file. */
+  long getMidpoint(int rowGroupIndex) {
+    return midpoints.get(rowGroupIndex);
+  }
+
+  /** Returns the indexes of the row groups whose midpoints are in {@code [start, end)}. */
+  List<Integer> findRowGroups(long start, long end) {
+    return IntStream.range(0, rowGroups.size())
+        .filter(index -> getMidpoint(index) >= start && getMidpoint(index) < end)
+        .boxed()
+        .toList();
+  }
+
+  static ByteRange getRange(ColumnMetaData chunk) {
+    long start = chunk.getData_page_offset();
+    long dictionaryStart = chunk.getDictionary_page_offset();
+    // Some writers store 0 for an absent page.
+    if (dictionaryStart > 0 && (start == 0 || dictionaryStart < start)) {
+      start = dictionaryStart;
+    }
+    return new ByteRange(start, start + chunk.getTotal_compressed_size());
   }
 
   private static byte[] readFooterBytes(ObjectStore store, ObjectMetadata file) {
@@ -103,24 +138,49 @@ record ParquetFooter(
       FileMetaData metadata = Util.readFileMetaData(new ByteArrayInputStream(bytes), bytes.length);
       SchemaNode root = SchemaNode.parseSchema(requireNonNull(metadata.getSchema()));
       List<SchemaNode> leaves = root.getLeaves();
-      List<RowGroup> rowGroups = requireNonNull(metadata.getRow_groups());
-      rowGroups.forEach(rowGroup -> validateRowGroup(rowGroup, leaves));
-      return new ParquetFooter(file, rowGroups, root, bytes.length);
+      List<RowGroup> rowGroups =
+          requireNonNull(metadata.getRow_groups()).stream()
+              .filter(rowGroup -> rowGroup.getNum_rows() != 0)
+              .toList();
+      List<Long> midpoints = new ArrayList<>();
+      long previousEnd = 0;
+      for (RowGroup rowGroup : rowGroups) {
+        // Summed sizes keep the midpoints distinct and inside the file, wherever the chunks are.
+        long length = Math.max(1, measureRowGroup(file, rowGroup, leaves));
+        midpoints.add(previousEnd + length / 2);
+        previousEnd += length;
+      }
+      if (previousEnd > file.length()) {
+        throw PageInput.createFormatError("the row groups are larger than the file");
+      }
+      return new ParquetFooter(file, rowGroups, midpoints, root, bytes.length);
     } catch (IOException | RuntimeException e) {
       throw createFooterError(file, String.valueOf(e.getMessage()));
     }
   }
 
-  private static void validateRowGroup(RowGroup rowGroup, List<SchemaNode> leaves) {
+  /** Validates {@code rowGroup} and returns its compressed size. */
+  private static long measureRowGroup(
+      ObjectMetadata file, RowGroup rowGroup, List<SchemaNode> leaves) {
     if (rowGroup.getNum_rows() < 0 || rowGroup.getColumnsSize() != leaves.size()) {
       throw PageInput.createFormatError("a row group does not match the schema");
     }
+    long length = 0;
     for (SchemaNode leaf : leaves) {
       ColumnChunk chunk = requireNonNull(rowGroup.getColumns()).get(leaf.leafIndex());
       if (!chunk.isSetMeta_data() || chunk.isSetCrypto_metadata()) {
         throw PageInput.createFormatError("column %s is encrypted".formatted(leaf.path()));
       }
+      ByteRange range = getRange(requireNonNull(chunk.getMeta_data()));
+      if (range.start() < 0
+          || range.end() < range.start()
+          || range.end() > file.length()
+          || range.getLength() < 0) {
+        throw PageInput.createFormatError("column %s is outside the file".formatted(leaf.path()));
+      }
+      length += range.getLength();
     }
+    return length;
   }
 
   private static KeelsonException createFooterError(ObjectMetadata file, String reason) {

@@ -20,14 +20,16 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.CompressionCodec;
 
-/** Parquet files. A split is a range of row groups. */
+/** Parquet files. A byte range has the row groups whose midpoints are in it. */
 public final class ParquetFormat implements FileFormat {
   private final ObjectStore store;
+  private final RowGroupPrefetcher prefetcher;
   private final CompressionCodec codec;
   private final boolean allowsMissingColumns;
 
   private ParquetFormat(ObjectStore store, CompressionCodec codec, boolean allowsMissingColumns) {
     this.store = store;
+    this.prefetcher = new RowGroupPrefetcher(store);
     this.codec = codec;
     this.allowsMissingColumns = allowsMissingColumns;
   }
@@ -70,16 +72,16 @@ public final class ParquetFormat implements FileFormat {
     for (int index = 0; index < footer.rowGroups().size(); index++) {
       int rowGroupIndex = index;
       long rowCount = footer.rowGroups().get(index).getNum_rows();
-      if (rowCount > 0
-          && filter.canMatch(
-              column -> RowGroupStatistics.getRange(footer, rowGroupIndex, column))) {
+      if (filter.canMatch(column -> RowGroupStatistics.getRange(footer, rowGroupIndex, column))) {
         // Encodings shrink pages even before compression, but a value in memory has at least 4
         // bytes.
         long byteCount =
             Math.max(
                 footer.getUncompressedBytes(index, columns),
                 rowCount * columns.size() * Integer.BYTES);
-        ranges.add(new FileRange(index, index + 1, rowCount, byteCount));
+        ranges.add(
+            new FileRange(
+                footer.getMidpoint(index), footer.getMidpoint(index) + 1, rowCount, byteCount));
       }
     }
     return ranges;
@@ -90,11 +92,27 @@ public final class ParquetFormat implements FileFormat {
       ObjectMetadata file, long start, long end, List<Field> columns, BatchConsumer output) {
     ParquetFooter footer = ParquetFooter.readFooter(store, file);
     columns.forEach(column -> validateColumn(footer, column));
-    for (long index = start; index < Math.min(end, footer.rowGroups().size()); index++) {
-      try (RowGroupReader reader = new RowGroupReader(store, footer, (int) index)) {
+    long position = start;
+    for (int index : footer.findRowGroups(start, end)) {
+      RowGroupBytes bytes = prefetcher.takeBytes(file, position, end, columns);
+      position = footer.getMidpoint(index) + 1;
+      if (!footer.findRowGroups(position, end).isEmpty()) {
+        prefetcher.startFetch(file, position, end, columns);
+      }
+      try (RowGroupReader reader = new RowGroupReader(store, footer, index, bytes)) {
         reader.readColumns(columns, output);
       }
     }
+  }
+
+  @Override
+  public void prefetchRange(ObjectMetadata file, long start, long end, List<Field> columns) {
+    prefetcher.startFetch(file, start, end, columns);
+  }
+
+  @Override
+  public boolean needsMetadataToSplit() {
+    return true;
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.connectors.io.ParallelRequests;
+import dev.keelson.connectors.io.RangeInput;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUris;
 import java.util.ArrayList;
@@ -25,9 +26,12 @@ final class RowGroupReader implements AutoCloseable {
   private final ObjectStore store;
   private final ParquetFooter footer;
   private final int rowGroupIndex;
+  private final RowGroupBytes bytes;
   private final List<ChunkReader> chunks = new ArrayList<>();
 
-  RowGroupReader(ObjectStore store, ParquetFooter footer, int rowGroupIndex) {
+  /** Takes ownership of {@code bytes}. */
+  RowGroupReader(ObjectStore store, ParquetFooter footer, int rowGroupIndex, RowGroupBytes bytes) {
+    this.bytes = bytes;
     this.store = store;
     this.footer = footer;
     this.rowGroupIndex = rowGroupIndex;
@@ -36,16 +40,14 @@ final class RowGroupReader implements AutoCloseable {
   /** Emits {@code columns}; those that the file lacks are NULL. */
   void readColumns(List<Field> columns, BatchConsumer output) {
     long rowCount = footer.rowGroups().get(rowGroupIndex).getNum_rows();
-    if (rowCount == 0) {
-      return;
-    }
+
     long byteCount = Math.max(1, footer.getUncompressedBytes(rowGroupIndex, columns));
     boolean isRemote = !ObjectUris.isFileUri(footer.file().uri());
     List<ColumnReader> readers = new ArrayList<>();
     for (Field column : columns) {
       readers.add(runForColumn(column, 0, () -> createReader(column, isRemote, byteCount)));
     }
-    if (isRemote) {
+    if (isRemote && bytes.isEmpty()) {
       ParallelRequests.runInParallel(chunks, ChunkReader::prefetchBytes);
     }
     int batchRowCount =
@@ -65,6 +67,7 @@ final class RowGroupReader implements AutoCloseable {
   @Override
   public void close() {
     chunks.forEach(ChunkReader::close);
+    bytes.close();
   }
 
   private ColumnReader createReader(Field column, boolean isRemote, long totalBytes) {
@@ -84,8 +87,9 @@ final class RowGroupReader implements AutoCloseable {
     double share = Math.min(1, (double) metadata.getTotal_uncompressed_size() / totalBytes);
     int readAheadBytes =
         Math.max(LOCAL_READ_AHEAD_BYTES, isRemote ? (int) (share * REMOTE_READ_AHEAD_BYTES) : 0);
-    ChunkReader chunk =
-        new ChunkReader(store, footer.file(), metadata, leaf.node(), leaf.type(), readAheadBytes);
+    RangeInput input =
+        bytes.openChunk(store, footer.file(), ParquetFooter.getRange(metadata), readAheadBytes);
+    ChunkReader chunk = new ChunkReader(input, metadata, leaf.node(), leaf.type());
     chunks.add(chunk);
     return chunk;
   }

@@ -1,15 +1,26 @@
 package dev.keelson.connectors.delta;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import dev.keelson.api.connector.SinkCommit;
+import dev.keelson.api.connector.SinkCommitter;
 import dev.keelson.connectors.SinkContract;
 import dev.keelson.connectors.TestTables;
+import dev.keelson.connectors.io.ParallelRequests;
+import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.testservices.MinioServer;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 
 class DeltaS3SinkTest extends SinkContract {
   private static MinioServer server;
@@ -46,5 +57,26 @@ class DeltaS3SinkTest extends SinkContract {
   @Override
   protected void resetTable() {
     store.deleteDirectory(table.getOptionsOrThrow("path"), Set.of());
+  }
+
+  @Test
+  void readsManyFilesFromSampledRanges() {
+    List<List<Object>> rows =
+        LongStream.range(0, 600_000).mapToObj(id -> TestTables.createRow(id, "name")).toList();
+    // The last file has two row groups.
+    List<List<List<Object>>> tasks = new ArrayList<>(Lists.partition(rows.subList(0, 1400), 10));
+    tasks.add(rows.subList(1400, rows.size()));
+    List<ByteString> writes =
+        ParallelRequests.mapInParallel(
+            tasks,
+            task -> tables.stageRows(table, SinkDefinition.Mode.APPEND, "job", task).getFirst());
+    SinkCommitter committer = createCommitter(SinkDefinition.Mode.APPEND, TestTables.TOKEN);
+    SinkCommit commit = new SinkCommit("job", 1, false, writes);
+    committer.verifyCommit(commit);
+    committer.publishCommit(commit);
+
+    assertThat(tables.readRows(table).equals(rows)).isTrue();
+    assertThat(tables.readRows(table, TestTables.compareColumn(0, "less", 20)))
+        .isEqualTo(rows.subList(0, 20));
   }
 }

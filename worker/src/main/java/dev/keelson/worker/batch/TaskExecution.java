@@ -23,6 +23,7 @@ import dev.keelson.worker.shuffle.MapOutput;
 import dev.keelson.worker.shuffle.OutputFileWriter;
 import dev.keelson.worker.shuffle.OutputStore;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -191,9 +192,14 @@ final class TaskExecution implements AttemptBody {
     int[] columns = scan.getColumnsList().stream().mapToInt(Integer::intValue).toArray();
     TableSource.Bounded source =
         (TableSource.Bounded) services.connectors().createSource(scan.getTable());
-    for (ScanSplit split : assignment.getTask().getSplitsList()) {
-      if (split.getNodeIndex() != nodeIndex) {
-        continue;
+    List<ScanSplit> splits =
+        assignment.getTask().getSplitsList().stream()
+            .filter(split -> split.getNodeIndex() == nodeIndex)
+            .toList();
+    for (int index = 0; index < splits.size(); index++) {
+      ScanSplit split = splits.get(index);
+      if (index + 1 < splits.size()) {
+        source.prefetchSplit(splits.get(index + 1).getSplit(), columns);
       }
       String description =
           split.getDescription().isEmpty()
