@@ -13,8 +13,9 @@ import java.util.zip.CRC32C;
  * strings = lengths bytes
  * </pre>
  *
- * Integers, words, lengths and indexes use {@link BitPacking}. Blocks can be concatenated. The
- * container of the blocks carries the format version.
+ * Integers, words, lengths and indexes use {@link IntegerCodec}. A NULL row has only its bit, and
+ * in a dictionary column an index. Blocks can be concatenated. The container of the blocks carries
+ * the format version.
  */
 public final class BatchCodec {
   /** The size of a block's length and checksum. */

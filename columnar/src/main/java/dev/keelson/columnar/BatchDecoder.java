@@ -3,6 +3,7 @@ package dev.keelson.columnar;
 import static dev.keelson.columnar.ByteReader.createCorruptionError;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,10 +14,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BatchDecoder {
   private final int expectedRowCount;
+  private final IntegerCodec integerCodec = new IntegerCodec();
+  private final NullBitmap nulls = new NullBitmap();
   private @Nullable RowBatchBuilder builder;
   private long[] integers = {};
   private int[] offsets = {0};
-  private int[] entryIndexes = {};
+  private final long[] range = new long[2];
+
+  /** The rows for which the pending batch is allocated. */
+  private int capacityRowCount;
 
   /** Creates a decoder whose batches are allocated for {@code expectedRowCount} rows. */
   public BatchDecoder(int expectedRowCount) {
@@ -38,8 +44,8 @@ public final class BatchDecoder {
 
   /**
    * Reads all blocks of {@code input}. Passes the pending rows to {@code consumer} whenever the
-   * next block would exceed the target row count, and keeps the rest for the next call or {@link
-   * #flush}.
+   * next block would exceed about the target row count, and keeps the rest for the next call or
+   * {@link #flush}.
    */
   public void readBlocks(ByteReader input, BatchConsumer consumer) {
     while (input.hasRemaining()) {
@@ -51,7 +57,7 @@ public final class BatchDecoder {
   public int readBlock(ByteReader input, BatchConsumer consumer) {
     ByteReader payload = readPayload(input);
     int rowCount = payload.readCount(BatchCodec.MAX_BLOCK_ROW_COUNT);
-    if (getRowCount() + rowCount > RowBatch.TARGET_ROW_COUNT) {
+    if (getRowCount() + rowCount > capacityRowCount) {
       flush(consumer);
     }
     readColumns(payload, rowCount);
@@ -94,17 +100,28 @@ public final class BatchDecoder {
       for (int index = 0; index < columnCount; index++) {
         layouts.add(getLayout(bytes[headersStart + index] & 0xFF));
       }
-      builder = new RowBatchBuilder(layouts, expectedRowCount);
+      builder = new RowBatchBuilder(layouts, 0);
     }
     if (columnCount != builder.getColumnCount()) {
       throw createCorruptionError(
           "a block has %d columns; expected %d".formatted(columnCount, builder.getColumnCount()));
     }
+    capacityRowCount =
+        builder.isEmpty()
+            ? computeCapacity(rowCount)
+            : Math.max(capacityRowCount, builder.getRowCount() + rowCount);
     for (int index = 0; index < columnCount; index++) {
       readColumn(
           input, bytes[headersStart + index] & 0xFF, rowCount, builder.getColumnBuilder(index));
     }
     builder.finishRows(rowCount);
+  }
+
+  /** Returns room for a whole number of blocks like the first, since allocation is a large cost. */
+  private int computeCapacity(int blockRowCount) {
+    int blockCount =
+        Math.min(expectedRowCount, RowBatch.TARGET_ROW_COUNT) / Math.max(1, blockRowCount);
+    return blockCount <= 1 ? blockRowCount : blockCount * blockRowCount * 17 / 16;
   }
 
   private static ColumnLayout getLayout(int header) {
@@ -121,74 +138,77 @@ public final class BatchDecoder {
       throw createCorruptionError(
           "a column is %s; expected %s".formatted(getLayout(header), target.getLayout()));
     }
-    target.reserveRows(count);
+    target.reserveCapacity(capacityRowCount);
     int offset = target.rowCount;
-    boolean[] nulls = null;
-    if ((header & BatchCodec.HAS_NULLS) != 0) {
-      nulls = target.getWritableNulls();
-      BitPacking.readFlags(input, nulls, offset, count);
+    boolean hasNulls = (header & BatchCodec.HAS_NULLS) != 0;
+    if (hasNulls) {
+      nulls.readBits(input, count);
+      nulls.storeFlags(target.getWritableNulls(), offset);
     }
     if (target instanceof LongColumnBuilder longs) {
-      readWords(input, longs.values, nulls, offset, count);
+      readWords(input, hasNulls, longs.values, offset, count);
       target.rowCount += count;
     } else if (target instanceof Int128ColumnBuilder decimals) {
-      readWords(input, decimals.highWords, nulls, offset, count);
-      readWords(input, decimals.lowWords, nulls, offset, count);
+      readWords(input, hasNulls, decimals.highWords, offset, count);
+      readWords(input, hasNulls, decimals.lowWords, offset, count);
       target.rowCount += count;
     } else if ((header & ~BatchCodec.HAS_NULLS) == BatchCodec.DICTIONARY_ENCODING) {
       readDictionaryColumn(input, count, (BytesColumnBuilder) target);
     } else {
-      readOffsets(input, count);
+      readOffsets(input, hasNulls, count);
       ((BytesColumnBuilder) target).appendConsecutiveEntries(input.getArray(), offsets, 0, count);
     }
   }
 
-  private static void readWords(
-      ByteReader input, long[] words, boolean @Nullable [] nulls, int offset, int count) {
-    BitPacking.readLongs(input, words, offset, count);
-    if (nulls != null) {
-      for (int index = offset; index < offset + count; index++) {
-        words[index] &= (nulls[index] ? 1L : 0L) - 1;
-      }
+  /** Reads into {@code words}, which must be zero in the NULL rows. */
+  private void readWords(ByteReader input, boolean hasNulls, long[] words, int offset, int count) {
+    if (hasNulls) {
+      integerCodec.readNullable(input, nulls, words, offset);
+    } else {
+      IntegerCodec.readLongs(input, words, offset, count);
     }
   }
 
   private void readDictionaryColumn(ByteReader input, int count, BytesColumnBuilder target) {
     int entryCount = input.readCount(count);
-    readOffsets(input, entryCount);
-    readIntegers(input, count);
-    if (entryIndexes.length < count) {
-      entryIndexes = new int[count];
+    readOffsets(input, false, entryCount);
+    readIntegers(input, false, count);
+    BitPacking.findRange(integers, 0, count, range);
+    if (range[0] < 0 || range[1] >= entryCount) {
+      throw createCorruptionError(
+          "dictionary indexes are %d to %d; expected less than %d"
+              .formatted(range[0], range[1], entryCount));
     }
-    for (int index = 0; index < count; index++) {
-      if (Long.compareUnsigned(integers[index], entryCount) >= 0) {
-        throw createCorruptionError(
-            "a dictionary index is %d; expected less than %d"
-                .formatted(integers[index], entryCount));
-      }
-      entryIndexes[index] = (int) integers[index];
-    }
-    target.discardEntryMapping();
-    BytesColumn entries = new BytesColumn(entryCount, input.getArray(), offsets, null);
-    target.appendEntries(entries, entryIndexes, 0, count);
+    target.appendDecodedEntries(input.getArray(), offsets, entryCount, integers, count);
   }
 
   /** Skips {@code count} strings and stores their positions in the input in {@code offsets}. */
-  private void readOffsets(ByteReader input, int count) {
-    readIntegers(input, count);
+  private void readOffsets(ByteReader input, boolean hasNulls, int count) {
+    readIntegers(input, hasNulls, count);
     if (offsets.length <= count) {
-      offsets = new int[count + 1];
+      offsets = new int[integers.length + 1];
     }
+    int start = input.getPosition();
+    long byteCount = 0;
+    long lengthBits = 0;
     for (int index = 0; index < count; index++) {
-      offsets[index] = input.skipBytes(integers[index]);
+      offsets[index] = start + (int) byteCount;
+      byteCount += integers[index];
+      lengthBits |= integers[index];
     }
+    if (lengthBits < 0 || lengthBits > Integer.MAX_VALUE) {
+      throw createCorruptionError("a string length is out of range");
+    }
+    input.skipBytes(byteCount);
     offsets[count] = input.getPosition();
   }
 
-  private void readIntegers(ByteReader input, int count) {
+  private void readIntegers(ByteReader input, boolean hasNulls, int count) {
     if (integers.length < count) {
-      integers = new long[count];
+      integers = new long[count + count / 4];
+    } else if (hasNulls) {
+      Arrays.fill(integers, 0, count, 0);
     }
-    BitPacking.readLongs(input, integers, 0, count);
+    readWords(input, hasNulls, integers, 0, count);
   }
 }

@@ -1,7 +1,5 @@
 package dev.keelson.columnar;
 
-import java.util.Arrays;
-
 /** Writes blocks in the format of {@link BatchCodec}. Not thread-safe. */
 public final class BatchEncoder {
   /** A dictionary is used only if its entries are repeated this often on average. */
@@ -10,6 +8,17 @@ public final class BatchEncoder {
   /** The distinct count above which a column without a small dictionary is written plain. */
   private static final int MAX_DISCOVERED_ENTRY_COUNT = 64;
 
+  /** A dictionary this small is used even without repetitions, so that the reader keeps it. */
+  private static final int MAX_TINY_ENTRY_COUNT = 8;
+
+  /** With this many rows per entry, writing unused entries costs less than finding them. */
+  private static final int MIN_UNFILTERED_RATIO = 32;
+
+  /** With this many rows per value that is not NULL, a column is written plain. */
+  private static final int MIN_SPARSE_RATIO = 16;
+
+  private final IntegerCodec integerCodec = new IntegerCodec();
+  private final NullBitmap nulls = new NullBitmap();
   private final BytesDictionary discoveredEntries = new BytesDictionary();
   private long[] integers = {};
   private long[] lengths = {};
@@ -46,51 +55,82 @@ public final class BatchEncoder {
 
   /** Writes the body of a column and returns its header. */
   private int writeColumn(Column column, int offset, int count, ByteWriter output) {
-    boolean[] nulls = column.getNulls();
-    if (nulls != null && containsTrue(nulls, offset, count)) {
-      BitPacking.writeFlags(nulls, offset, count, output);
-    } else {
-      nulls = null;
+    boolean[] flags = column.getNulls();
+    if (flags != null) {
+      nulls.loadFlags(flags, offset, count);
     }
-    int nullFlag = nulls == null ? 0 : BatchCodec.HAS_NULLS;
+    int valueCount = flags == null ? count : nulls.getValueCount();
+    int nullFlag = 0;
+    if (valueCount < count) {
+      nullFlag = BatchCodec.HAS_NULLS;
+      nulls.writeBits(output);
+    }
     if (column instanceof LongColumn longs) {
-      BitPacking.writeLongs(longs.getValues(), nulls, offset, count, output);
+      writeWords(longs.getValues(), offset, count, valueCount, output);
       return BatchCodec.LONG_ENCODING | nullFlag;
     }
     if (column instanceof Int128Column decimals) {
-      BitPacking.writeLongs(decimals.getHighWords(), nulls, offset, count, output);
-      BitPacking.writeLongs(decimals.getLowWords(), nulls, offset, count, output);
+      writeWords(decimals.getHighWords(), offset, count, valueCount, output);
+      writeWords(decimals.getLowWords(), offset, count, valueCount, output);
       return BatchCodec.INT128_ENCODING | nullFlag;
     }
-    return writeBytesColumn((BytesColumn) column, offset, count, output) | nullFlag;
+    return writeBytesColumn((BytesColumn) column, offset, count, valueCount, output) | nullFlag;
   }
 
-  private int writeBytesColumn(BytesColumn column, int offset, int count, ByteWriter output) {
+  private void writeWords(long[] words, int offset, int count, int valueCount, ByteWriter output) {
+    if (valueCount < count) {
+      integerCodec.writeNullable(words, offset, nulls, output);
+    } else {
+      integerCodec.writeLongs(words, offset, count, output);
+    }
+  }
+
+  private int writeBytesColumn(
+      BytesColumn column, int offset, int count, int valueCount, ByteWriter output) {
     if (integers.length < count) {
-      integers = new long[count];
-      lengths = new long[count];
-      usedEntries = new int[count];
+      integers = new long[count + count / 4];
+      lengths = new long[integers.length];
+      usedEntries = new int[integers.length];
     }
-    int[] entryIndexes = column.getEntryIndexes();
-    boolean hasSmallDictionary = column.getEntryCount() <= BytesDictionary.MAX_ENTRY_COUNT;
-    int entryCount =
-        entryIndexes != null && hasSmallDictionary
-            ? collectUsedEntries(column, entryIndexes, offset, count)
-            : discoverEntries(column, offset, count);
-    if (entryCount == 0 || (entryCount > count / MIN_REPETITION_COUNT && entryCount > 8)) {
-      for (int index = 0; index < count; index++) {
-        usedEntries[index] = column.getEntryIndex(offset + index);
-      }
-      writeUsedEntries(column, count, output);
-      return BatchCodec.PLAIN_BYTES_ENCODING;
+    boolean isSparse = valueCount <= count / MIN_SPARSE_RATIO;
+    int entryCount = isSparse ? 0 : buildDictionary(column, offset, count);
+    if (entryCount > 0
+        && entryCount <= Math.max(MAX_TINY_ENTRY_COUNT, count / MIN_REPETITION_COUNT)) {
+      output.writeVarint(entryCount);
+      writeUsedEntries(column, entryCount, output);
+      IntegerCodec.writeBounded(integers, 0, count, entryCount - 1, output);
+      return BatchCodec.DICTIONARY_ENCODING;
     }
-    output.writeVarint(entryCount);
-    writeUsedEntries(column, entryCount, output);
-    BitPacking.writeLongs(integers, 0, count, 0, entryCount - 1, output);
-    return BatchCodec.DICTIONARY_ENCODING;
+    if (valueCount < count) {
+      nulls.listValueRows(offset, usedEntries);
+    }
+    for (int index = 0; index < valueCount; index++) {
+      usedEntries[index] =
+          column.getEntryIndex(valueCount < count ? usedEntries[index] : offset + index);
+    }
+    writeUsedEntries(column, valueCount, output);
+    return BatchCodec.PLAIN_BYTES_ENCODING;
   }
 
-  /** Fills {@code usedEntries} and the rows' indexes in it, and returns its length. */
+  /** Fills {@code usedEntries} and the rows' indexes in it, and returns its length, or 0. */
+  private int buildDictionary(BytesColumn column, int offset, int count) {
+    int[] entryIndexes = column.getEntryIndexes();
+    int entryCount = column.getEntryCount();
+    if (entryIndexes == null || entryCount > BytesDictionary.MAX_ENTRY_COUNT) {
+      return discoverEntries(column, offset, count);
+    }
+    if (entryCount > count / MIN_UNFILTERED_RATIO) {
+      return collectUsedEntries(column, entryIndexes, offset, count);
+    }
+    for (int entry = 0; entry < entryCount; entry++) {
+      usedEntries[entry] = entry;
+    }
+    for (int index = 0; index < count; index++) {
+      integers[index] = entryIndexes[offset + index];
+    }
+    return entryCount;
+  }
+
   private int collectUsedEntries(BytesColumn column, int[] entryIndexes, int offset, int count) {
     if (entryMapping.length < column.getEntryCount()) {
       entryMapping = new int[column.getEntryCount()];
@@ -110,7 +150,7 @@ public final class BatchEncoder {
     return entryCount;
   }
 
-  /** Like {@link #collectUsedEntries}, but compares bytes. Returns 0 if too many are distinct. */
+  /** Finds equal values by their bytes. Returns 0 if too many are distinct. */
   private int discoverEntries(BytesColumn column, int offset, int count) {
     int maxEntryCount = Math.min(MAX_DISCOVERED_ENTRY_COUNT, count / MIN_REPETITION_COUNT + 1);
     discoveredEntries.clear();
@@ -132,16 +172,9 @@ public final class BatchEncoder {
     for (int index = 0; index < entryCount; index++) {
       lengths[index] = (long) offsets[usedEntries[index] + 1] - offsets[usedEntries[index]];
     }
-    BitPacking.writeLongs(lengths, null, 0, entryCount, output);
+    integerCodec.writeLongs(lengths, 0, entryCount, output);
     for (int index = 0; index < entryCount; index++) {
       output.writeBytes(column.getData(), offsets[usedEntries[index]], (int) lengths[index]);
     }
-  }
-
-  private static boolean containsTrue(boolean[] flags, int offset, int count) {
-    return count > 0
-        && (flags[offset]
-            || !Arrays.equals(
-                flags, offset, offset + count - 1, flags, offset + 1, offset + count));
   }
 }

@@ -1,121 +1,128 @@
 package dev.keelson.columnar;
 
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Frame-of-reference encoding of 64-bit integers: a bit width, the minimum as a zigzag varint, and
- * each value's difference from the minimum in that many bits.
+ * Stores the differences between 64-bit integers and a base in {@code width} bits each, from the
+ * least significant bit of the first byte on. The width is 0 to 56, or 64.
  */
 final class BitPacking {
   /** The widest value that one unaligned 8-byte load can read at any bit offset. */
-  private static final int MAX_PACKED_WIDTH = 56;
+  static final int MAX_PACKED_WIDTH = 56;
+
+  /** The bytes after the packed values that {@link #packLongs} may overwrite. */
+  static final int PADDING_BYTES = 64;
+
+  /** Small jobs stay below this count, so they never wait for the Vector API to be compiled. */
+  private static final int MIN_VECTOR_COUNT = 64;
+
+  // Without the optimizing compiler the Vector API is far slower than scalar code.
+  private static final boolean HAS_VECTORS =
+      ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent()
+          && !System.getProperty("java.vm.info", "").matches(".*(emulated-client|interpreted).*")
+          && VectorBitPacking.isSupported();
 
   private BitPacking() {}
 
-  /** Writes {@code values[offset..offset + count)}. A NULL row gets an unspecified value. */
-  static void writeLongs(
-      long[] values, boolean @Nullable [] nulls, int offset, int count, ByteWriter output) {
-    long min = Long.MAX_VALUE;
-    long max = Long.MIN_VALUE;
-    if (nulls == null) {
-      for (int index = offset; index < offset + count; index++) {
-        min = Math.min(min, values[index]);
-        max = Math.max(max, values[index]);
-      }
-    } else {
-      for (int index = offset; index < offset + count; index++) {
-        min = Math.min(min, nulls[index] ? Long.MAX_VALUE : values[index]);
-        max = Math.max(max, nulls[index] ? Long.MIN_VALUE : values[index]);
-      }
-    }
-    if (min > max) {
-      min = 0;
-      max = 0;
-    }
-    writeLongs(values, offset, count, min, max, output);
-  }
-
-  /** Writes {@code values[offset..offset + count)}, which are in {@code [min, max]}. */
-  static void writeLongs(
-      long[] values, int offset, int count, long min, long max, ByteWriter output) {
-    int width = Long.SIZE - Long.numberOfLeadingZeros(max - min);
-    width = width > MAX_PACKED_WIDTH ? Long.SIZE : width;
-    output.writeByte(width);
-    output.writeVarint((min << 1) ^ (min >> 63));
-    if (width == 0) {
-      return;
-    }
-    long byteCount = getPackedBytes(count, width);
-    byte[] bytes = output.reserve(byteCount + Long.BYTES);
-    int position = output.getSize();
-    if (width == Long.SIZE) {
-      for (int index = 0; index < count; index++) {
-        LittleEndian.setLong(bytes, position + index * Long.BYTES, values[offset + index] - min);
-      }
-    } else {
-      packLongs(values, offset, count, min, width, bytes, position);
-    }
-    output.setSize(position + (int) byteCount);
-  }
-
-  /** Reads {@code count} values into {@code values}, starting at {@code offset}. */
-  static void readLongs(ByteReader input, long[] values, int offset, int count) {
-    int width = input.readUnsignedByte();
-    long zigzag = input.readVarint();
-    long min = (zigzag >>> 1) ^ -(zigzag & 1);
-    int start = input.skipBytes(getPackedBytes(count, width));
-    byte[] bytes = input.getArray();
-    if (width == 0) {
-      Arrays.fill(values, offset, offset + count, min);
-    } else if (width == Long.SIZE) {
-      for (int index = 0; index < count; index++) {
-        values[offset + index] = min + LittleEndian.getLong(bytes, start + index * Long.BYTES);
-      }
-    } else if (width <= MAX_PACKED_WIDTH) {
-      int end = input.getPosition();
-      if (end > bytes.length - Long.BYTES) {
-        // The last loads would pass the end of the array.
-        bytes = Arrays.copyOfRange(bytes, start, end + Long.BYTES);
-        start = 0;
-      }
-      unpackLongs(bytes, start, min, width, values, offset, count);
-    } else {
-      throw ByteReader.createCorruptionError("the bit width is " + width);
-    }
-  }
-
-  /** Writes {@code flags[offset..offset + count)} as one bit each. */
-  static void writeFlags(boolean[] flags, int offset, int count, ByteWriter output) {
-    for (int start = offset; start < offset + count; start += Byte.SIZE) {
-      int bits = 0;
-      for (int bit = Math.min(Byte.SIZE, offset + count - start) - 1; bit >= 0; bit--) {
-        bits = bits << 1 | (flags[start + bit] ? 1 : 0);
-      }
-      output.writeByte(bits);
-    }
-  }
-
-  static void readFlags(ByteReader input, boolean[] flags, int offset, int count) {
-    int start = input.skipBytes(getPackedBytes(count, 1));
-    byte[] bytes = input.getArray();
-    for (int index = 0; index < count; index++) {
-      flags[offset + index] = (bytes[start + (index >>> 3)] >>> (index & 7) & 1) != 0;
-    }
-  }
-
-  private static long getPackedBytes(int count, int width) {
+  static long getPackedBytes(int count, int width) {
     return ((long) count * width + Byte.SIZE - 1) / Byte.SIZE;
   }
 
-  private static void packLongs(
-      long[] values, int offset, int count, long min, int width, byte[] bytes, int start) {
-    long mask = (1L << width) - 1;
+  /** Stores the minimum and maximum of {@code values[offset..offset + count)} in {@code range}. */
+  static void findRange(long[] values, int offset, int count, long[] range) {
+    range[0] = Long.MAX_VALUE;
+    range[1] = Long.MIN_VALUE;
+    int doneCount =
+        usesVectors(count) ? VectorBitPacking.findRange(values, offset, count, range) : 0;
+    long min = range[0];
+    long max = range[1];
+    for (int index = offset + doneCount; index < offset + count; index++) {
+      min = Math.min(min, values[index]);
+      max = Math.max(max, values[index]);
+    }
+    range[0] = min;
+    range[1] = max;
+  }
+
+  /** Packs {@code values[offset..offset + count)} into {@code bytes} from {@code start}. */
+  static void packLongs(
+      long[] values, int offset, int count, long base, int width, byte[] bytes, int start) {
+    if (width == Long.SIZE) {
+      for (int index = 0; index < count; index++) {
+        LittleEndian.setLong(bytes, start + index * Long.BYTES, values[offset + index] - base);
+      }
+    } else if (width > 0) {
+      int doneCount =
+          usesVectors(count)
+              ? VectorBitPacking.packLongs(values, offset, count, base, width, bytes, start)
+              : 0;
+      int position = start + doneCount / Byte.SIZE * width;
+      packScalars(values, offset + doneCount, count - doneCount, base, width, bytes, position);
+    }
+  }
+
+  /** Unpacks {@code count} values from {@code bytes} at {@code start} into {@code values}. */
+  static void unpackLongs(
+      byte[] bytes, int start, long base, int width, long[] values, int offset, int count) {
+    if (width == 0) {
+      Arrays.fill(values, offset, offset + count, base);
+    } else if (width == Long.SIZE) {
+      for (int index = 0; index < count; index++) {
+        values[offset + index] = base + LittleEndian.getLong(bytes, start + index * Long.BYTES);
+      }
+    } else {
+      int doneCount =
+          usesVectors(count)
+              ? VectorBitPacking.unpackLongs(bytes, start, base, width, values, offset, count)
+              : 0;
+      int position = start + doneCount / Byte.SIZE * width;
+      int paddedBytes = (int) getPackedBytes(count - doneCount, width) + Long.BYTES;
+      // The last load may pass the end of the packed values, but not that of the array.
+      boolean isPadded = paddedBytes <= bytes.length - position;
+      unpackScalars(
+          isPadded ? bytes : Arrays.copyOfRange(bytes, position, position + paddedBytes),
+          isPadded ? position : 0,
+          base,
+          width,
+          values,
+          offset + doneCount,
+          count - doneCount);
+    }
+  }
+
+  /** Returns {@code flags[offset..offset + count)}, at most 64, as the low bits of a word. */
+  static long packFlags(boolean[] flags, int offset, int count) {
+    if (count == Long.SIZE && HAS_VECTORS) {
+      return VectorBitPacking.packFlags(flags, offset);
+    }
+    long word = 0;
+    for (int index = offset + count - 1; index >= offset; index--) {
+      word = word << 1 | (flags[index] ? 1 : 0);
+    }
+    return word;
+  }
+
+  static void unpackFlags(long word, boolean[] flags, int offset, int count) {
+    if (count == Long.SIZE && HAS_VECTORS) {
+      VectorBitPacking.unpackFlags(word, flags, offset);
+      return;
+    }
+    for (int index = 0; index < count; index++) {
+      flags[offset + index] = (word >>> index & 1) != 0;
+    }
+  }
+
+  private static boolean usesVectors(int count) {
+    return count >= MIN_VECTOR_COUNT && HAS_VECTORS;
+  }
+
+  private static void packScalars(
+      long[] values, int offset, int count, long base, int width, byte[] bytes, int start) {
     long pendingBits = 0;
     int pendingBitCount = 0;
     int position = start;
     for (int index = offset; index < offset + count; index++) {
-      pendingBits |= ((values[index] - min) & mask) << pendingBitCount;
+      pendingBits |= (values[index] - base) << pendingBitCount;
       LittleEndian.setLong(bytes, position, pendingBits);
       pendingBitCount += width;
       position += pendingBitCount >>> 3;
@@ -124,13 +131,13 @@ final class BitPacking {
     }
   }
 
-  private static void unpackLongs(
-      byte[] bytes, int start, long min, int width, long[] values, int offset, int count) {
+  private static void unpackScalars(
+      byte[] bytes, int start, long base, int width, long[] values, int offset, int count) {
     long mask = (1L << width) - 1;
     long bitPosition = (long) start * Byte.SIZE;
     for (int index = offset; index < offset + count; index++) {
       long word = LittleEndian.getLong(bytes, (int) (bitPosition >>> 3));
-      values[index] = min + ((word >>> (bitPosition & 7)) & mask);
+      values[index] = base + ((word >>> (bitPosition & 7)) & mask);
       bitPosition += width;
     }
   }

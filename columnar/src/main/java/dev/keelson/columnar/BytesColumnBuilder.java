@@ -25,7 +25,7 @@ public final class BytesColumnBuilder extends ColumnBuilder {
 
   // Maps an entry of the column that has mappedOffsets to its index in dictionary, plus 1.
   private int @Nullable [] mappedOffsets;
-  private int[] entryMapping = NO_INDEXES;
+  private int[] entryMapping = {};
 
   public BytesColumnBuilder(int expectedRowCount) {
     super(expectedRowCount);
@@ -143,13 +143,31 @@ public final class BytesColumnBuilder extends ColumnBuilder {
     rowCount += count;
   }
 
-  /** Makes the next append treat its source as new, for sources whose arrays are reused. */
-  void discardEntryMapping() {
+  /** Appends {@code entries[0..count)} of a block's dictionary. The rows are already reserved. */
+  void appendDecodedEntries(
+      byte[] source, int[] offsets, int entryCount, long[] entries, int count) {
     mappedOffsets = null;
+    if (entryMapping.length < entryCount) {
+      entryMapping = new int[entryCount];
+    }
+    int[] mapping = entryMapping;
+    for (int entry = 0; entry < entryCount; entry++) {
+      mapping[entry] = internEntry(source, offsets[entry], offsets[entry + 1]);
+      if (mapping[entry] == BytesDictionary.FULL) {
+        int[] narrowEntries = new int[count];
+        Arrays.setAll(narrowEntries, index -> (int) entries[index]);
+        copyEntries(source, offsets, narrowEntries, 0, count);
+        return;
+      }
+    }
+    for (int index = 0; index < count; index++) {
+      indexes[rowCount + index] = mapping[(int) entries[index]];
+    }
+    rowCount += count;
   }
 
   /** Appends the entries {@code entries[offset..offset + count)}. The rows are already reserved. */
-  void appendEntries(BytesColumn source, int[] entries, int offset, int count) {
+  private void appendEntries(BytesColumn source, int[] entries, int offset, int count) {
     byte[] sourceData = source.getData();
     int[] offsets = source.getOffsets();
     int index = 0;

@@ -56,7 +56,14 @@ public abstract sealed class ColumnBuilder
   final void reserveRows(int count) {
     if (count > capacity - rowCount) {
       int preferredCapacity = Math.max(MIN_CAPACITY, Math.max(initialCapacity, 2 * capacity));
-      capacity = Math.max(Math.addExact(rowCount, count), preferredCapacity);
+      reserveCapacity(Math.max(Math.addExact(rowCount, count), preferredCapacity));
+    }
+  }
+
+  /** Makes room for {@code totalRowCount} rows and no more. The new rows are zero. */
+  final void reserveCapacity(int totalRowCount) {
+    if (totalRowCount > capacity) {
+      capacity = totalRowCount;
       resizeArrays(capacity);
       if (nulls != null) {
         nulls = Arrays.copyOf(nulls, capacity);

@@ -30,6 +30,7 @@ import java.util.Deque;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -177,7 +178,10 @@ public final class WorkerNode implements AutoCloseable {
         new JobClassLoaders(objectStores));
   }
 
-  private WorkerDescriptor createDescriptor(WorkerConfiguration configuration, int dataPort) {
+  private WorkerDescriptor createDescriptor(WorkerConfiguration configuration, int dataPort)
+      throws IOException {
+    Path hostMarker =
+        Files.createFile(services.temporaryDirectory().resolve("host-" + UUID.randomUUID()));
     NodeAddress dataAddress =
         configuration
             .advertisedAddress()
@@ -185,6 +189,7 @@ public final class WorkerNode implements AutoCloseable {
     return WorkerDescriptor.newBuilder()
         .setWorkerId(configuration.nodeId())
         .setIncarnation(services.incarnation())
+        .setHostMarkerPath(hostMarker.toAbsolutePath().toString())
         .setRack(configuration.rack())
         .setDataAddress(dataAddress.toString())
         .setSlotCount(configuration.slotCount())

@@ -70,6 +70,27 @@ class ShuffleTest {
   }
 
   @Test
+  void readsFilesOfWorkerOnSameHost() throws Exception {
+    TestStages job = new TestStages(3, 100_000, 4, false);
+    try (TestWorkers workers = new TestWorkers(directory, 3, true)) {
+      workers.runMap(0, job, 0);
+      workers.runMap(0, job, 1);
+      workers.runMap(1, job, 1);
+      AttemptId damagedMap = workers.runMap(1, job, 2);
+      workers.sendSources(2, 0, 1);
+
+      assertHasAllRows(workers, List.of(workers.assignReducer(2, job)), job);
+      assertThat(workers.getMetric(0, "keelson_shuffle_served_bytes_total")).isZero();
+
+      Damage.DELETION.applyDamage(workers.listFiles("worker-1/shuffle").getLast());
+      AttemptId reducer = workers.assignReducer(2, job);
+      workers.leader.waitUntilLost(damagedMap);
+      workers.runMap(1, job, 2);
+      assertHasAllRows(workers, List.of(reducer), job);
+    }
+  }
+
+  @Test
   void takesEachMapFromOneAttempt() throws Exception {
     TestStages job = new TestStages(3, 1000, 4, false);
     try (TestWorkers workers = new TestWorkers(directory, 3)) {

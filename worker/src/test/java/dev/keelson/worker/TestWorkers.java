@@ -37,10 +37,17 @@ final class TestWorkers implements AutoCloseable {
   final FakeLeader leader = new FakeLeader(1);
   final FakeLeader follower = new FakeLeader(0);
   private final Path directory;
+  private final boolean sharesHost;
   private final Map<Integer, WorkerNode> workers = new TreeMap<>();
   private long sequenceNumber;
 
+  /** Starts workers that behave as if each had its own host. */
   TestWorkers(Path directory, int workerCount) throws IOException {
+    this(directory, workerCount, false);
+  }
+
+  TestWorkers(Path directory, int workerCount, boolean sharesHost) throws IOException {
+    this.sharesHost = sharesHost;
     this.directory = directory;
     for (int index = 0; index < workerCount; index++) {
       startWorker(index);
@@ -66,6 +73,9 @@ final class TestWorkers implements AutoCloseable {
                 HEAP_BYTES,
                 ObjectUris.toUri(directory.resolve("storage")),
                 Map.of())));
+    if (!sharesHost) {
+      Files.delete(Path.of(workers.get(index).getDescriptor().getHostMarkerPath()));
+    }
   }
 
   void stopWorker(int index) {

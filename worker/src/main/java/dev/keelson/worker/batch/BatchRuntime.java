@@ -134,6 +134,9 @@ public final class BatchRuntime implements AutoCloseable {
     for (StageDefinition definition : command.getStagesList()) {
       stages.computeIfAbsent(
           definition.getStage(), _ -> new StageRuntime(definition, services.memoryManager()));
+      if (definition.getTaskCount() >= services.workers().getWorkerCount()) {
+        fetcher.connectToAll();
+      }
     }
     for (OutputSources sources : command.getSourcesList()) {
       fetcher.setSources(

@@ -128,8 +128,12 @@ final class InputPrefetcher {
 
   private void openOwnedInput(Attempt attempt, int nodeIndex, SliceRead read) {
     List<String> hintedSources = attempt.hintedSources.getOrDefault(nodeIndex, List.of());
-    attempt.ownedInputs.put(
-        nodeIndex, fetcher.openInput(requestVerification(attempt, read), hintedSources));
+    // A rerun asks for the bytes, so that it does not depend on a file that may vanish again.
+    SliceRead ownedRead =
+        requestVerification(attempt, read).toBuilder()
+            .setAcceptsFileRanges(attempt.runCount == 0)
+            .build();
+    attempt.ownedInputs.put(nodeIndex, fetcher.openInput(ownedRead, hintedSources));
   }
 
   /** Gets the attempt's broadcasts from the cache, again if the cache has dropped one. */

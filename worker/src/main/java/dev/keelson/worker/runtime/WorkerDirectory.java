@@ -34,6 +34,10 @@ public final class WorkerDirectory {
     return entriesById.get(workerId);
   }
 
+  public int getWorkerCount() {
+    return idsByIndex.size();
+  }
+
   public boolean isAlive(String workerId) {
     DirectoryUpdate.Entry entry = entriesById.get(workerId);
     return entry != null && entry.getState() == WorkerState.ALIVE;

@@ -13,7 +13,7 @@ import java.io.IOException;
 
 /** Finds the blocks in a sequence of chunks. It copies only a block that spans two pieces. */
 final class BlockReader implements Chunk.PieceConsumer {
-  private static final int FILE_BUFFER_BYTES = 512 << 10;
+  private static final int FILE_BUFFER_BYTES = 256 << 10;
 
   /** Consumes one block and returns its row count. */
   private interface BlockConsumer {
@@ -50,7 +50,7 @@ final class BlockReader implements Chunk.PieceConsumer {
     remainingBytes = data.getByteCount();
     long maxFileChunkBytes = 0;
     for (Chunk chunk : data.getChunks()) {
-      if (chunk instanceof Chunk.InFile) {
+      if (!(chunk instanceof Chunk.InMemory)) {
         maxFileChunkBytes = Math.max(maxFileChunkBytes, chunk.length());
       }
     }

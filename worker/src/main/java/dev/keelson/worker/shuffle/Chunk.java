@@ -2,6 +2,7 @@ package dev.keelson.worker.shuffle;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 
 /** Consecutive bytes of shuffle data. A chunk may start or end inside a block. */
 sealed interface Chunk {
@@ -48,6 +49,24 @@ sealed interface Chunk {
         int count = (int) Math.min(buffer.length, length - offset);
         file.readFully(position + offset, ByteBuffer.wrap(buffer, 0, count));
         consumer.addPiece(buffer, 0, count);
+      }
+    }
+  }
+
+  /** A range of a file of another worker on this host, which is open only while it is read. */
+  record InPeerFile(String path, long position, long length) implements Chunk {
+    @Override
+    public Chunk slice(long offset, long sliceLength) {
+      return new InPeerFile(path, position + offset, sliceLength);
+    }
+
+    @Override
+    public void readBytes(byte[] buffer, PieceConsumer consumer) throws IOException {
+      SharedFile file = new SharedFile(Path.of(path));
+      try {
+        new InFile(file, position, length).readBytes(buffer, consumer);
+      } finally {
+        file.closeFile();
       }
     }
   }

@@ -50,12 +50,12 @@ public final class OutputStore implements AutoCloseable {
   public OutputStore(
       Path directory, long incarnation, Executor deletionExecutor, Consumer<AttemptId> lossListener)
       throws IOException {
-    this.directory = Files.createDirectories(directory);
+    this.directory = Files.createDirectories(directory).toAbsolutePath();
     this.incarnation = incarnation;
     this.deletionExecutor = deletionExecutor;
     this.lossListener = lossListener;
     long deadlineNanos = System.nanoTime() + MAX_STARTUP_VERIFICATION_TIME.toNanos();
-    try (Stream<Path> paths = Files.list(directory)) {
+    try (Stream<Path> paths = Files.list(this.directory)) {
       for (Path path : paths.toList()) {
         recoverOutput(path, System.nanoTime() - deadlineNanos < 0);
       }

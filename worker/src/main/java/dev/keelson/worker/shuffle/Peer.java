@@ -12,6 +12,8 @@ import dev.keelson.protocol.transport.FrameHandler;
 import dev.keelson.protocol.transport.NodeAddress;
 import dev.keelson.protocol.transport.Transport;
 import io.netty.buffer.ByteBuf;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +41,7 @@ final class Peer implements FrameHandler<FetchResponse> {
   }
 
   private final WorkerDescriptor worker;
+  private final boolean isOnSameHost;
   private final Executor eventLoop;
   private final Listener listener;
   private final Map<Long, PendingRead> pendingReads = new ConcurrentHashMap<>();
@@ -52,6 +55,7 @@ final class Peer implements FrameHandler<FetchResponse> {
 
   Peer(WorkerDescriptor worker, Executor eventLoop, Listener listener) {
     this.worker = worker;
+    this.isOnSameHost = Files.isRegularFile(Path.of(worker.getHostMarkerPath()));
     this.eventLoop = eventLoop;
     this.listener = listener;
   }
@@ -94,7 +98,10 @@ final class Peer implements FrameHandler<FetchResponse> {
   long addRead(ExchangeInput input, SliceRead read) {
     long readId = ++readCount;
     pendingReads.put(readId, new PendingRead(readId, input));
-    unsentRequest.addReads(read.toBuilder().setReadId(readId));
+    unsentRequest.addReads(
+        read.toBuilder()
+            .setReadId(readId)
+            .setAcceptsFileRanges(isOnSameHost && read.getAcceptsFileRanges()));
     return readId;
   }
 
@@ -186,6 +193,11 @@ final class Peer implements FrameHandler<FetchResponse> {
       answer.readMaps(part);
       answer.addChunk(input.chunkStore.storeBytes(content, part.getPayloadBytes()));
       receivedBytes += part.getPayloadBytes();
+      for (FetchResponse.FileRange range : part.getFileRangesList()) {
+        answer.addChunk(
+            new Chunk.InPeerFile(range.getPath(), range.getPosition(), range.getLength()));
+        receivedBytes += range.getLength();
+      }
       return receivedBytes == answer.getByteCount();
     }
   }

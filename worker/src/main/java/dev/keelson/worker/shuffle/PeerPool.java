@@ -4,6 +4,10 @@ import dev.keelson.protocol.control.DirectoryUpdate;
 import dev.keelson.protocol.control.WorkerState;
 import dev.keelson.worker.runtime.WorkerServices;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,18 +23,22 @@ final class PeerPool {
   private static final int UNRESPONSIVE_TICKS = 50;
   private static final int RECONNECT_TICKS = 150;
 
-  /** The bound on the partial frames of all peers together, while the frame size allows it. */
-  private static final int TOTAL_PAYLOAD_BYTES = 8 << 20;
+  /** A handshake costs about a millisecond on each side. */
+  private static final int CONNECTIONS_PER_TICK = 16;
 
   private static final int MIN_PAYLOAD_BYTES = 16 << 10;
   private static final int MAX_PAYLOAD_BYTES = 1 << 20;
 
   private final WorkerServices services;
+  private final long totalPayloadBytes;
   private final Peer.Listener listener;
   private final Map<String, Peer> peers = new HashMap<>();
   private final Set<Peer> peersWithRequests = new LinkedHashSet<>();
+  private final Deque<String> workersToConnect = new ArrayDeque<>();
 
-  PeerPool(WorkerServices services, Peer.Listener listener) {
+  /** Creates a pool whose peers together hold about {@code totalPayloadBytes} of partial frames. */
+  PeerPool(WorkerServices services, long totalPayloadBytes, Peer.Listener listener) {
+    this.totalPayloadBytes = totalPayloadBytes;
     this.services = services;
     this.listener = listener;
   }
@@ -50,6 +58,15 @@ final class PeerPool {
       peer.connect(services.dataTransport());
     }
     return peer;
+  }
+
+  /** Connects to all ALIVE workers over the next ticks, in an order that spreads the load. */
+  void connectToAll() {
+    List<String> workerIds = new ArrayList<>(services.workers().listAliveWorkers());
+    workerIds.removeIf(peers::containsKey);
+    Collections.shuffle(workerIds);
+    workersToConnect.clear();
+    workersToConnect.addAll(workerIds);
   }
 
   /** Returns whether an answer from {@code peer} is still worth waiting for. */
@@ -74,7 +91,7 @@ final class PeerPool {
 
   private void sendRequests() {
     int maxPayloadBytes =
-        Math.clamp(TOTAL_PAYLOAD_BYTES / peers.size(), MIN_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES);
+        Math.clamp(totalPayloadBytes / peers.size(), MIN_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES);
     peersWithRequests.forEach(peer -> peer.sendRequest(maxPayloadBytes));
     peersWithRequests.clear();
   }
@@ -83,6 +100,9 @@ final class PeerPool {
    * Replaces connections to restarted or lost workers, and those that a broken path has stalled.
    */
   void handleTick() {
+    for (int count = 0; count < CONNECTIONS_PER_TICK && !workersToConnect.isEmpty(); count++) {
+      getPeer(workersToConnect.removeFirst());
+    }
     for (Peer peer : List.copyOf(peers.values())) {
       DirectoryUpdate.Entry entry = services.workers().findEntry(peer.getWorker().getWorkerId());
       if (peer.hasFailed() || entry == null) {

@@ -11,8 +11,8 @@ import java.util.List;
 
 /** Turns chunks into the parts of a frame. Large file ranges are sent without a copy. */
 final class ResponsePayload {
-  /** Below this size, one copy into a shared buffer costs less than a separate sendfile call. */
-  private static final int MIN_ZERO_COPY_BYTES = 32 << 10;
+  /** Below this size, one copy into a shared buffer costs less than a separate call and packet. */
+  private static final int MIN_ZERO_COPY_BYTES = 256 << 10;
 
   private ResponsePayload() {}
 
@@ -52,6 +52,7 @@ final class ResponsePayload {
       target.limit(target.position() + (int) chunk.length());
       switch (chunk) {
         case Chunk.InMemory(ByteBuffer bytes) -> target.put(bytes.duplicate());
+        case Chunk.InPeerFile _ -> throw new IllegalArgumentException("Cannot relay " + chunk);
         case Chunk.InFile(SharedFile file, long position, long _) ->
             file.readFully(position, target);
       }

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * unreachable; it becomes BLOCKED, and the leader decides. Belongs to the event loop.
  */
 public final class ShuffleFetcher {
+  private static final long MIN_FRAME_BUDGET_BYTES = 8 << 20;
+  private static final long MAX_FRAME_BUDGET_BYTES = 64 << 20;
+
   private final WorkerServices services;
   private final OutputStore outputs;
   private final Runnable stateListener;
@@ -40,7 +43,11 @@ public final class ShuffleFetcher {
     this.services = services;
     this.outputs = outputs;
     this.stateListener = stateListener;
-    this.peers = new PeerPool(services, new AnswerListener());
+    this.peers =
+        new PeerPool(
+            services,
+            Math.clamp(memoryBudgetBytes / 8, MIN_FRAME_BUDGET_BYTES, MAX_FRAME_BUDGET_BYTES),
+            new AnswerListener());
     this.memoryBudgetBytes = memoryBudgetBytes;
     this.availableMemoryBytes = new AtomicLong(memoryBudgetBytes);
     services.eventLoop().scheduleRepeatedly(PeerPool.TICK_INTERVAL, this::handleTick);
@@ -81,9 +88,9 @@ public final class ShuffleFetcher {
     sourcesByStage.keySet().removeIf(condition);
   }
 
-  /** Opens the connections that later reads will need. */
-  public void connectToWorkers(List<String> workerIds) {
-    workerIds.forEach(peers::getPeer);
+  /** Opens the connections of an all-to-all shuffle while its maps are still running. */
+  public void connectToAll() {
+    peers.connectToAll();
   }
 
   /**

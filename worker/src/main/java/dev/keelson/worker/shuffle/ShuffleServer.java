@@ -32,6 +32,9 @@ public final class ShuffleServer implements ConnectionAcceptor {
   private static final long BACKGROUND_BUDGET_BYTES = 4 << 20;
   private static final long BACKGROUND_RETRY_MILLIS = 2;
 
+  /** For smaller ranges, opening the file costs the reader more than receiving the bytes. */
+  private static final long MIN_MEAN_FILE_RANGE_BYTES = 8 << 10;
+
   private final OutputStore outputs;
   private final BroadcastCache broadcasts;
   private final BackgroundBudget backgroundBudget = new BackgroundBudget(BACKGROUND_BUDGET_BYTES);
@@ -163,7 +166,13 @@ public final class ShuffleServer implements ConnectionAcceptor {
               answer.relayedData != null ? answer.relayedData : outputs.selectData(answer.read);
           data.writeMaps(part);
           listedMapCount += data.getMapCount();
-          answer.cursor = new ChunkCursor(data.getChunks());
+          boolean sendsRanges =
+              answer.read.getAcceptsFileRanges()
+                  && data.getByteCount() >= MIN_MEAN_FILE_RANGE_BYTES * data.getChunks().size();
+          if (sendsRanges) {
+            data.writeFileRanges(part);
+          }
+          answer.cursor = new ChunkCursor(sendsRanges ? List.of() : data.getChunks());
         }
         int partBytes = (int) answer.cursor.takeBytes(remainingBytes, chunks::add);
         response.addParts(part.setReadId(answer.read.getReadId()).setPayloadBytes(partBytes));

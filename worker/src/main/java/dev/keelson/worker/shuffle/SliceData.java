@@ -67,6 +67,17 @@ final class SliceData {
     }
   }
 
+  /** Describes the chunks, which must all be in files. */
+  void writeFileRanges(FetchResponse.Part.Builder part) {
+    for (Chunk chunk : chunks) {
+      Chunk.InFile range = (Chunk.InFile) chunk;
+      part.addFileRangesBuilder()
+          .setPath(range.file().getPath().toString())
+          .setPosition(range.position())
+          .setLength(range.length());
+    }
+  }
+
   /** Appends the maps of {@code source} that are in {@code missingMaps}, and clears their bits. */
   void takeMissingMaps(SliceData source, BitSet missingMaps) {
     ChunkCursor cursor = new ChunkCursor(source.chunks);
