@@ -73,9 +73,10 @@ public final class ValueText {
         case VARBINARY -> HexFormat.of().parseHex(stripped);
         case BOOLEAN -> parseBoolean(stripped);
         case TINYINT, SMALLINT, INTEGER, BIGINT -> Long.parseLong(stripped);
-        case REAL, DOUBLE -> Double.parseDouble(stripped);
+        case REAL, DOUBLE -> parseDouble(stripped, type);
         case DECIMAL -> new BigDecimal(stripped);
-        case DATE -> LocalDate.parse(stripped);
+        case DATE ->
+            LocalDate.parse(stripped.indexOf(':') < 0 ? stripped : removeTimeOfDay(stripped));
         case TIME -> LocalTime.parse(stripped);
         case TIMESTAMP -> LocalDateTime.ofInstant(parseInstant(stripped), ZoneOffset.UTC);
         case TIMESTAMP_TZ -> parseInstant(stripped);
@@ -90,10 +91,32 @@ public final class ValueText {
     }
   }
 
+  private static double parseDouble(String text, DataType type) {
+    if (text.isEmpty() || text.charAt(text.length() - 1) > '9') {
+      // Java would also accept a type suffix, as in 1d.
+      return switch (text.toLowerCase(Locale.ROOT)) {
+        case "nan" -> Double.NaN;
+        case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
+        case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
+        default -> throw new IllegalArgumentException("Expected a number");
+      };
+    }
+    double value = type.kind() == TypeKind.REAL ? Float.parseFloat(text) : Double.parseDouble(text);
+    if (Double.isInfinite(value)) {
+      throw new IllegalArgumentException("The number is out of range");
+    }
+    return value;
+  }
+
+  private static String removeTimeOfDay(String timestamp) {
+    var _ = parseInstant(timestamp);
+    return timestamp.split("[ T]", 2)[0];
+  }
+
   private static boolean parseBoolean(String text) {
     return switch (text.toLowerCase(Locale.ROOT)) {
-      case "true", "t", "1" -> true;
-      case "false", "f", "0" -> false;
+      case "true", "t", "yes", "y", "on", "1" -> true;
+      case "false", "f", "no", "n", "off", "0" -> false;
       default -> throw new IllegalArgumentException("Expected true or false");
     };
   }

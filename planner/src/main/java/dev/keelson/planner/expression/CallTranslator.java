@@ -67,6 +67,9 @@ public final class CallTranslator {
     if (call.getOperator() instanceof UserOperators.Scalar userFunction) {
       return userFunction.createCall(arguments);
     }
+    if (call.getKind() == SqlKind.JSON_TYPE) {
+      return arguments.getFirst();
+    }
     TypeDescriptor type = TypeMapping.toDescriptor(call.getType());
     SqlKind kind = call.getKind();
     if (COMPARISON_NAMES.containsKey(kind)) {
@@ -139,6 +142,17 @@ public final class CallTranslator {
           Expressions.createLiteral(Math.floorDiv(submissionTimeMicros, MICROS_PER_DAY), type);
       case "current_time", "localtime" ->
           Expressions.createLiteral(Math.floorMod(submissionTimeMicros, MICROS_PER_DAY), type);
+      case "posix regex case sensitive" -> createCall("regexp_like", type, arguments);
+      case "posix regex case insensitive" ->
+          createCall(
+              "regexp_like",
+              type,
+              arguments.get(0),
+              arguments.get(1),
+              Expressions.createString("i"));
+      case "negated posix regex case sensitive", "negated posix regex case insensitive" ->
+          createCall(
+              "not", type, translateFunction(name.substring("negated ".length()), type, arguments));
       case "abs" -> createCall(name, type, Coercions.castAll(arguments, type));
       case "is not json value", "is not json object", "is not json array", "is not json scalar" ->
           createCall("not", type, createCall(name.replace("not ", ""), type, arguments));
@@ -157,7 +171,10 @@ public final class CallTranslator {
       return createCall(
           name,
           type,
-          Coercions.isNumeric(resultType) ? Coercions.castAll(arguments, type) : arguments);
+          Coercions.isNumeric(resultType)
+                  && Coercions.getType(arguments.getFirst()).kind() != TypeKind.DATE
+              ? Coercions.castAll(arguments, type)
+              : arguments);
     }
     List<Expression> operands =
         arguments.stream()

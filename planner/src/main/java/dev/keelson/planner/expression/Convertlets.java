@@ -35,6 +35,9 @@ public final class Convertlets implements SqlRexConvertletTable {
     if (call.getKind() == SqlKind.SUM) {
       return (context, sum) -> convertCall(context, sum, WINDOW_SUM);
     }
+    if (operator instanceof AdditiveOperator additive) {
+      return (context, sum) -> convertCall(context, sum, additive.getStandardOperator());
+    }
     boolean isKept =
         switch (call.getKind()) {
           case COALESCE, NULLIF, NVL, LEAST, LEAST_PG, GREATEST, GREATEST_PG -> true;

@@ -28,7 +28,8 @@ final class LibraryFunction extends SqlFunction {
         binding -> makeNullable(requireNonNull(returnType.inferReturnType(binding))),
         null,
         OperandTypes.variadic(SqlOperandCountRanges.from(minArgumentCount)),
-        SqlFunctionCategory.SYSTEM);
+        // The parser gives a call of DATE_TRUNC this category, and resolution requires a match.
+        name.equals("date_trunc") ? SqlFunctionCategory.TIMEDATE : SqlFunctionCategory.SYSTEM);
     this.isDeterministic =
         FunctionLibrary.isDeterministic(Call.newBuilder().setFunctionName(name).build());
   }

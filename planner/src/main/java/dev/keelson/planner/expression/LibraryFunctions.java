@@ -41,8 +41,7 @@ final class LibraryFunctions {
     library.addFunctions(2, deriveType(LibraryFunctions::deriveTimeZoneType), "timezone");
     library.addFunctions(2, ReturnTypes.ARG1, "date_trunc");
     library.addFunctions(
-        DataType.BIGINT,
-        "date_part day datediff unix_timestamp unix_seconds unix_millis unix_micros");
+        DataType.BIGINT, "date_part day unix_timestamp unix_seconds unix_millis unix_micros");
     library.addFunctions(DataType.VARCHAR, "date_format to_char dayname monthname");
     library.addFunctions(
         DataType.VARCHAR, "get_json_object json_extract_string to_json array_join array_to_string");

@@ -30,11 +30,15 @@ public final class OperatorTable {
           SqlLibraryOperators.TRANSLATE3,
           SqlLibraryOperators.TRY_CAST);
 
-  public static final SqlOperatorTable BUILT_IN_OPERATORS =
-      SqlOperatorTables.chain(
-          SqlStdOperatorTable.instance(),
-          SqlOperatorTables.of(LIBRARY_OPERATORS),
-          SqlOperatorTables.of(LibraryFunctions.createFunctions()));
+  private static final SqlOperatorTable BUILT_IN_OPERATORS =
+      new OverridingOperatorTable(
+          SqlOperatorTables.of(
+              new AdditiveOperator(SqlStdOperatorTable.PLUS),
+              new AdditiveOperator(SqlStdOperatorTable.MINUS)),
+          SqlOperatorTables.chain(
+              SqlStdOperatorTable.instance(),
+              SqlOperatorTables.of(LIBRARY_OPERATORS),
+              SqlOperatorTables.of(LibraryFunctions.createFunctions())));
 
   private OperatorTable() {}
 

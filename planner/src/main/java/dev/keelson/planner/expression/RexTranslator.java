@@ -21,8 +21,8 @@ import org.apache.calcite.rex.RexOver;
 import org.apache.calcite.rex.RexSubQuery;
 import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlTableFunction;
 import org.apache.calcite.sql.parser.SqlParserPos;
-import org.apache.calcite.sql.type.SqlTypeName;
 
 /** Translates the expressions of one query, and refuses those that no kernel implements. */
 public final class RexTranslator {
@@ -48,8 +48,9 @@ public final class RexTranslator {
   public Expression translateExpression(RexNode node, Scope scope) {
     List<TranslatedCall> calls = new ArrayList<>();
     Expression translated = translateNode(node, scope, calls);
-    // A table function, whose type is CURSOR, becomes a call that returns an ARRAY.
-    boolean isTableFunction = node.getType().getSqlTypeName() == SqlTypeName.CURSOR;
+    // A table function becomes a call that returns its rows as an ARRAY.
+    boolean isTableFunction =
+        node instanceof RexCall call && call.getOperator() instanceof SqlTableFunction;
     Expression expression =
         Simplifier.simplifyExpression(
             isTableFunction

@@ -58,7 +58,7 @@ public final class TypeMapping {
       case FLOAT -> DataType.DOUBLE;
       case DECIMAL ->
           DataType.ofDecimal(Math.max(type.getPrecision(), type.getScale()), type.getScale());
-      case CHAR, VARCHAR, NULL, SYMBOL, UNKNOWN -> DataType.VARCHAR;
+      case CHAR, VARCHAR, NULL, SYMBOL, UNKNOWN, ANY -> DataType.VARCHAR;
       case BINARY, VARBINARY -> DataType.VARBINARY;
       case TIMESTAMP_TZ, TIMESTAMP_WITH_LOCAL_TIME_ZONE -> DataType.TIMESTAMP_TZ;
       case ARRAY ->

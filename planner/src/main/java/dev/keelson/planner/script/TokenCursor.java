@@ -111,7 +111,10 @@ final class TokenCursor {
     Token start = peekToken();
     StringBuilder text = new StringBuilder();
     for (; !isAtStatementEnd(); index++) {
-      text.append(peekToken().sqlText());
+      Token token = peekToken();
+      // Calcite reserves UUID as a type name, and accepts it as a function name only in quotes.
+      boolean isUuidCall = token.matches("UUID") && tokens.get(index + 1).matches("(");
+      text.append(isUuidCall ? "\"uuid\"" : token.sqlText());
     }
     return new QueryText(text.toString().stripTrailing(), start.line(), start.column());
   }

@@ -34,8 +34,10 @@ final class DateTimeFunctions {
       case "date_add" -> bindDateShift(call, TimeUnit.DAY, 1);
       case "date_sub" -> bindDateShift(call, TimeUnit.DAY, -1);
       case "add_months" -> bindDateShift(call, TimeUnit.MONTH, 1);
-      case "last_day" -> bindDates(call, "t", RowKernels.mapLongs(DateTimeFunctions::findLastDay));
-      case "datediff" -> bindDates(call, "tt", RowKernels.mapLongPairs(Math::subtractExact));
+      case "last_day" ->
+          CastFunctions.castArguments(
+              call, DataType.DATE, RowKernels.mapLongs(DateTimeFunctions::findLastDay));
+
       case "date_trunc" -> bindRounding(call, false);
       default -> null;
     };
@@ -82,11 +84,6 @@ final class DateTimeFunctions {
           return micros
               - Math.floorMod(micros - RowKernels.getLong(arguments[2], rowIndex), strideMicros);
         });
-  }
-
-  private static Kernel bindDates(CallSignature call, String pattern, Kernel kernel) {
-    call.checkArguments(pattern);
-    return CastFunctions.castArguments(call, DataType.DATE, kernel);
   }
 
   private static long findLastDay(long days) {

@@ -1,0 +1,174 @@
+package dev.keelson.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.api.function.AggregateFunction;
+import dev.keelson.api.function.Decimal;
+import dev.keelson.api.function.ScalarFunction;
+import dev.keelson.api.function.TableFunction;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.ValueText;
+import dev.keelson.protocol.plan.JobPlan;
+import dev.keelson.protocol.plan.Stage;
+import dev.keelson.storage.ObjectUris;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Java functions, which these scripts load from the test class path. */
+public class UserFunctionTest {
+  @TempDir Path directory;
+
+  public static final class Describe implements ScalarFunction {
+    public String evaluate(long count, String label) {
+      if (count < 0) {
+        throw new IllegalStateException("negative count");
+      }
+      return count + ":" + label;
+    }
+  }
+
+  public static final class Halve implements ScalarFunction {
+    public @Decimal(precision = 10, scale = 1) BigDecimal evaluate(List<Integer> values) {
+      return BigDecimal.valueOf(values.getLast() / 2.0);
+    }
+  }
+
+  public record Word(String text, int size) {}
+
+  public static final class SplitWords implements TableFunction {
+    public List<Word> evaluate(String text) {
+      return Stream.of(text.split(" "))
+          .filter(word -> !word.isEmpty())
+          .map(word -> new Word(word, word.length()))
+          .toList();
+    }
+  }
+
+  public static final class Product implements AggregateFunction {
+    private long product = 1;
+
+    @Override
+    public void addRow(List<Object> arguments) {
+      product *= (Integer) arguments.getFirst();
+    }
+
+    @Override
+    public Long getResult() {
+      return product;
+    }
+  }
+
+  public static final class FailsWhenInitialized implements ScalarFunction {
+    private static final int VALUE = Integer.parseInt("not a number");
+
+    public int evaluate() {
+      return VALUE;
+    }
+  }
+
+  private LocalJobRunner.JobResult runScript(Class<?> functionClass, String query) {
+    return LocalJobRunner.runScript(
+        "CREATE FUNCTION f AS '%s';%n%s".formatted(functionClass.getName(), query), directory);
+  }
+
+  private List<String> queryText(Class<?> functionClass, String query) {
+    return runScript(functionClass, query).getRows().stream().map(ValueText::formatValue).toList();
+  }
+
+  @Test
+  void passesNullOnlyToReferenceParameters() {
+    assertThat(
+            queryText(
+                Describe.class,
+                "SELECT F(a, b) FROM (VALUES (1, 'x'), (2, NULL), (NULL, 'y')) t(a, b)"))
+        .containsExactlyInAnyOrder("[1:x]", "[2:null]", "[NULL]");
+  }
+
+  @Test
+  void marksTheStageAsNondeterministic() {
+    assertThat(runScript(Describe.class, "SELECT f(1, 'x')").stages())
+        .anyMatch(Stage::getIsNondeterministic);
+  }
+
+  @Test
+  void convertsArraysAndDecimals() {
+    assertThat(queryText(Halve.class, "SELECT f(ARRAY[1, 5])")).containsExactly("[2.5]");
+  }
+
+  @Test
+  void reportsTheArgumentsOfAFailedCall() {
+    assertThatThrownBy(() -> runScript(Describe.class, "SELECT f(-1, 'x')"))
+        .hasMessageContaining("f(-1, x) threw java.lang.IllegalStateException: negative count")
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.FUNCTION_FAILED);
+  }
+
+  @Test
+  void joinsTheRowsOfATableFunction() {
+    assertThat(
+            queryText(
+                SplitWords.class,
+                "SELECT id, w.text, w.size FROM (VALUES (1, 'a bc'), (2, '')) t(id, line) LEFT JOIN LATERAL TABLE(f(line)) w ON TRUE"))
+        .containsExactlyInAnyOrder("[1, a, 1]", "[1, bc, 2]", "[2, NULL, NULL]");
+    assertThat(queryText(SplitWords.class, "SELECT * FROM TABLE(f('xyz'))"))
+        .containsExactly("[xyz, 3]");
+  }
+
+  @Test
+  void aggregatesGroupsAndFrames() {
+    String rows = " FROM (VALUES (2), (3), (4)) t(x)";
+    assertThat(queryText(Product.class, "SELECT f(x)" + rows)).containsExactly("[24]");
+    assertThat(queryText(Product.class, "SELECT f(x) OVER (ORDER BY x)" + rows))
+        .containsExactlyInAnyOrder("[2]", "[6]", "[24]");
+  }
+
+  @Test
+  void runsNoUserCodeWhilePlanning() {
+    assertThat(queryText(FailsWhenInitialized.class, "EXPLAIN SELECT f()")).isNotEmpty();
+    assertThatThrownBy(() -> runScript(FailsWhenInitialized.class, "SELECT f()"))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.FUNCTION_FAILED);
+  }
+
+  @Test
+  void refusesInvalidDeclarationsAndCalls() {
+    assertThatThrownBy(() -> runScript(String.class, "SELECT 1"))
+        .hasMessageContaining("line 1")
+        .hasMessageContaining("implements none");
+    assertThatThrownBy(() -> runScript(Describe.class, "SELECT f(1)"))
+        .hasMessageContaining("line 2");
+    assertThatThrownBy(
+            () -> runScript(Describe.class, "CREATE FUNCTION g AS 'com.example.Missing'"))
+        .hasMessageContaining("com.example.Missing cannot be loaded");
+    assertThatThrownBy(() -> runScript(Describe.class, "CREATE FUNCTION lpad AS 'x'"))
+        .hasMessageContaining("built-in function");
+  }
+
+  @Test
+  void copiesEachJarToStorage() throws IOException {
+    Path jar = directory.resolve("functions.jar");
+    assertThatThrownBy(() -> runScript(Describe.class, "ADD JAR 'functions.jar'"))
+        .hasMessageContaining("does not exist");
+    Files.writeString(jar, "text");
+    assertThatThrownBy(() -> runScript(Describe.class, "ADD JAR 'functions.jar'"))
+        .hasMessageContaining("not a valid archive");
+    try (OutputStream file = Files.newOutputStream(jar);
+        JarOutputStream output = new JarOutputStream(file)) {
+      output.putNextEntry(new JarEntry("resource.txt"));
+    }
+
+    JobPlan plan = runScript(Describe.class, "ADD JAR 'functions.jar'; SELECT 1").plan();
+
+    assertThat(ObjectUris.toPath(plan.getSettings().getJarUris(0)))
+        .isNotEqualTo(jar)
+        .hasSameBinaryContentAs(jar);
+  }
+}
