@@ -7,6 +7,8 @@ import java.util.List;
  *
  * @param taskCount 0 until the task count is chosen
  * @param maxTaskSeconds the run time of the slowest task, which shows skew
+ * @param startSeconds from the job's start under the current leader to the stage's first assignment
+ * @param endSeconds from the same moment to the stage's latest result that is not a recomputation
  * @param checkpointed whether a lineage checkpoint holds the output of the stage
  */
 public record StageStatus(
@@ -21,4 +23,6 @@ public record StageStatus(
     long spilledBytes,
     double taskSeconds,
     double maxTaskSeconds,
+    double startSeconds,
+    double endSeconds,
     boolean checkpointed) {}

@@ -55,6 +55,8 @@ record JobSummary(
         stage.spilledBytes(),
         stage.taskSeconds(),
         stage.maxTaskSeconds(),
+        stage.startSeconds(),
+        stage.endSeconds(),
         stage.isCheckpointed());
   }
 

@@ -78,7 +78,7 @@ public final class BatchScheduler {
    */
   public void startJob(
       String jobId, JobSettings settings, List<PlanStep> steps, List<SchedulerDecision> decisions) {
-    ScheduledJob job = new ScheduledJob(jobId, settings);
+    ScheduledJob job = new ScheduledJob(jobId, settings, nowMillis);
     job.isRecovered = !steps.isEmpty();
     steps.forEach(job::addPlanStep);
     decisions.forEach(decision -> results.applyDecision(job, decision, nowMillis));

@@ -23,6 +23,8 @@ public record JobProgress(
    * The status of one stage.
    *
    * @param maxTaskSeconds the longest run time of a task, which shows skew
+   * @param startSeconds from the job's start under this leader to the first assignment, or 0
+   * @param endSeconds from the same moment to the latest first result of a task, or 0
    */
   public record StageProgress(
       int stageId,
@@ -38,6 +40,6 @@ public record JobProgress(
       long outputBytes,
       long spilledBytes,
       boolean isCheckpointed,
-      long startTimeMillis,
-      long endTimeMillis) {}
+      double startSeconds,
+      double endSeconds) {}
 }

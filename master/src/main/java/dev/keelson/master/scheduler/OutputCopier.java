@@ -11,8 +11,8 @@ import java.util.function.Predicate;
 final class OutputCopier {
   // A checkpoint must cost at most this share of the recomputation that it can save.
   private static final double MAX_COST_SHARE = 0.1;
-  // The assumed cost of a copy, in task time.
-  private static final double COPY_BYTES_PER_SECOND = 100e6;
+  // The assumed cost of a copy, in task time. See journal/lineage-checkpoints.md.
+  private static final double COPY_BYTES_PER_SECOND = 30e6;
   private static final double COPY_SECONDS_PER_TASK = 0.005;
   // Recomputation is serial across stages, so each stage costs at least this much wall time.
   private static final double STAGE_LATENCY_SECONDS = 0.1;

@@ -18,6 +18,7 @@ final class ScheduledJob {
   final String id;
   final JobSettings settings;
   final SchedulingOptions options;
+  final long startMillis;
   // Indexed by stage id, which is a topological order.
   final List<ScheduledStage> stages = new ArrayList<>();
   final ReadyTasks readyTasks = new ReadyTasks();
@@ -45,7 +46,8 @@ final class ScheduledJob {
   double reportedFraction;
   @Nullable Failure failure;
 
-  ScheduledJob(String id, JobSettings settings) {
+  ScheduledJob(String id, JobSettings settings, long startMillis) {
+    this.startMillis = startMillis;
     this.id = id;
     this.settings = settings;
     this.options = SchedulingOptions.parseOptions(settings.getOptionsMap());

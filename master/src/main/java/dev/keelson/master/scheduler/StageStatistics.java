@@ -48,7 +48,7 @@ final class StageStatistics {
   private long recomputationMicros;
   private long maxRunMicros;
   private long spilledBytes;
-  private long startMillis;
+  private long startMillis = Attempt.NEVER;
   private long endMillis;
 
   StageStatistics(Stage stage) {
@@ -63,7 +63,7 @@ final class StageStatistics {
   }
 
   void recordAssignment(long nowMillis) {
-    if (startMillis == 0) {
+    if (startMillis == Attempt.NEVER) {
       startMillis = nowMillis;
     }
   }
@@ -181,8 +181,8 @@ final class StageStatistics {
         spilledBytes,
         stage.checkpointState == ScheduledStage.CheckpointState.LOGGED
             || stage.checkpointState == ScheduledStage.CheckpointState.REPLICATED,
-        startMillis,
-        stage.isFinished() ? endMillis : 0);
+        Math.max(0, startMillis - stage.job.startMillis) / 1e3,
+        Math.max(0, endMillis - stage.job.startMillis) / 1e3);
   }
 
   private static long getRowCount(ScheduledTask task, Exchange exchange) {

@@ -221,6 +221,8 @@ components:
         spilledBytes: { type: integer }
         taskSeconds: { type: number }
         maxTaskSeconds: { type: number }
+        startSeconds: { type: number }
+        endSeconds: { type: number }
         checkpointed: { type: boolean }
     StreamStatus:
       properties:
