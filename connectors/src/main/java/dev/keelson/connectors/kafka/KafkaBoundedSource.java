@@ -63,16 +63,17 @@ final class KafkaBoundedSource implements TableSource.Bounded {
   public void readSplit(ByteString split, int[] columnIndexes, BatchConsumer output) {
     KafkaRange range = Messages.parseMessage(KafkaRange.parser(), split);
     TopicPartition partition = new TopicPartition(table.getTopic(), range.getPartition());
-    try (RecordFetcher fetcher =
-        new RecordFetcher(
+    try (TopicReader reader =
+        new TopicReader(
             table,
             Arrays.stream(columnIndexes).mapToObj(columns::get).toList(),
-            this::rejectRecord)) {
-      fetcher.addPartition(partition, range.getStartOffset());
+            this::rejectRecord,
+            PROGRESS_TIMEOUT)) {
+      reader.addPartition(partition, range.getStartOffset());
       long progressNanos = System.nanoTime();
       for (long offset = range.getStartOffset(); offset < range.getEndOffset(); ) {
-        fetcher.pollRecords(POLL_TIMEOUT, range.getEndOffset(), output);
-        long nextOffset = requireNonNull(fetcher.getNextOffsets().get(partition));
+        reader.pollRecords(POLL_TIMEOUT, range.getEndOffset(), output);
+        long nextOffset = requireNonNull(reader.getNextOffsets().get(partition));
         if (nextOffset > offset) {
           progressNanos = System.nanoTime();
         } else if (System.nanoTime() - progressNanos > PROGRESS_TIMEOUT.toNanos()) {

@@ -9,39 +9,27 @@ import dev.keelson.connectors.Messages;
 import dev.keelson.connectors.proto.KafkaRange;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.concurrent.Future;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.TopicPartition;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Reads its share of a topic's partitions, and looks for new ones without blocking. */
+/** Reads its share of a topic's partitions, including those that are added later. */
 final class KafkaStreamReader implements StreamReader {
-  private static final Logger LOGGER = LoggerFactory.getLogger(KafkaStreamReader.class);
-
-  private final KafkaStreamSource source;
-  private final RecordFetcher fetcher;
+  private final KafkaTable table;
+  private final TopicReader reader;
   private final IntPredicate isAssigned;
-  private final Admin admin;
-  private @Nullable Future<List<TopicPartition>> discovery;
-  private long nextDiscoveryNanos = System.nanoTime();
+  private int knownPartitionCount;
 
   KafkaStreamReader(
-      KafkaStreamSource source,
-      RecordFetcher fetcher,
+      KafkaTable table,
+      TopicReader reader,
       IntPredicate isAssigned,
       Map<String, ByteString> positions) {
-    this.source = source;
-    this.fetcher = fetcher;
+    this.table = table;
+    this.reader = reader;
     this.isAssigned = isAssigned;
     positions.forEach(this::restorePosition);
-    admin = source.table().createAdmin();
   }
 
   static Map<String, ByteString> encodePositions(Map<TopicPartition, Long> offsets) {
@@ -60,66 +48,45 @@ final class KafkaStreamReader implements StreamReader {
 
   @Override
   public int pollRecords(Duration timeout, BatchConsumer output) {
-    discoverPartitions();
-    if (fetcher.getNextOffsets().isEmpty()) {
-      LockSupport.parkNanos(timeout.toNanos());
-      return 0;
+    for (int count = reader.getTopicPartitionCount();
+        knownPartitionCount < count;
+        knownPartitionCount++) {
+      TopicPartition partition = new TopicPartition(table.getTopic(), knownPartitionCount);
+      if (isAssigned.test(partition.partition())
+          && !reader.getNextOffsets().containsKey(partition)) {
+        // Offset 0, not the earliest one: records that retention has deleted must be an error.
+        reader.addPartition(partition, 0);
+      }
     }
-    return fetcher.pollRecords(timeout, Long.MAX_VALUE, output);
+    return reader.pollRecords(timeout, Long.MAX_VALUE, output);
   }
 
   @Override
   public Map<String, ByteString> getPositions() {
-    return encodePositions(fetcher.getNextOffsets());
+    return encodePositions(reader.getNextOffsets());
   }
 
   @Override
   public OptionalLong getBacklog() {
-    return fetcher.getBacklog();
+    return reader.getBacklog();
   }
 
   @Override
   public void close() {
-    try (fetcher) {
-      admin.close(Duration.ZERO);
-    }
+    reader.close();
   }
 
   private void restorePosition(String name, ByteString bytes) {
     KafkaRange position = Messages.parseMessage(KafkaRange.parser(), bytes);
-    TopicPartition partition =
-        new TopicPartition(source.table().getTopic(), position.getPartition());
+    TopicPartition partition = new TopicPartition(table.getTopic(), position.getPartition());
     if (!name.equals(partition.toString())) {
       throw new KeelsonException(
           ErrorCode.INVALID_OPTION,
           "The checkpoint has a position in %s, which is not a partition of %s"
-              .formatted(name, source.table()));
+              .formatted(name, table));
     }
     if (isAssigned.test(partition.partition())) {
-      fetcher.addPartition(partition, position.getStartOffset());
+      reader.addPartition(partition, position.getStartOffset());
     }
-  }
-
-  private void discoverPartitions() {
-    if (discovery == null && System.nanoTime() - nextDiscoveryNanos >= 0) {
-      discovery = source.table().requestPartitions(admin);
-    }
-    if (discovery == null || !discovery.isDone()) {
-      return;
-    }
-    try {
-      for (TopicPartition partition : source.table().runRequest(discovery::get)) {
-        if (isAssigned.test(partition.partition())
-            && !fetcher.getNextOffsets().containsKey(partition)) {
-          // Offset 0, not the earliest one: records that retention has deleted must be an error.
-          fetcher.addPartition(partition, 0);
-        }
-      }
-    } catch (KeelsonException e) {
-      // A restarting broker can report a topic as unknown, so no failure here ends the job.
-      LOGGER.warn("Cannot discover partitions: {}", e.getMessage());
-    }
-    discovery = null;
-    nextDiscoveryNanos = System.nanoTime() + source.discoveryInterval().toNanos();
   }
 }

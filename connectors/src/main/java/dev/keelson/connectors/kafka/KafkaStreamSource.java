@@ -36,14 +36,17 @@ record KafkaStreamSource(
       int readerCount,
       Map<String, ByteString> positions,
       MalformedRecordHandler handler) {
-    RecordFetcher fetcher =
-        new RecordFetcher(
-            table, Arrays.stream(columnIndexes).mapToObj(columns::get).toList(), handler);
+    TopicReader reader =
+        new TopicReader(
+            table,
+            Arrays.stream(columnIndexes).mapToObj(columns::get).toList(),
+            handler,
+            discoveryInterval);
     try {
       return new KafkaStreamReader(
-          this, fetcher, index -> index % readerCount == readerIndex, positions);
+          table, reader, index -> index % readerCount == readerIndex, positions);
     } catch (RuntimeException e) {
-      fetcher.close();
+      reader.close();
       throw e;
     }
   }

@@ -6,9 +6,7 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.TableOptions;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -22,7 +20,6 @@ import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.TopicPartition;
@@ -90,21 +87,18 @@ final class KafkaTable {
         () -> Admin.create(addProperties(configuration, AdminClientConfig.configNames())));
   }
 
-  /** The records' values are slices of the fetch buffer, not copies. */
-  KafkaConsumer<ByteBuffer, ByteBuffer> createConsumer() {
+  ConsumerConfig createFetchConfiguration(Duration metadataMaxAge) {
     Map<String, Object> configuration = new HashMap<>();
-    configuration.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, RowBatch.TARGET_ROW_COUNT);
-    configuration.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, 4 << 20);
+    configuration.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, 2 << 20);
+    configuration.put(ConsumerConfig.FETCH_MIN_BYTES_CONFIG, 256 * 1024);
+    configuration.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 10);
     configuration.put(ConsumerConfig.RECEIVE_BUFFER_CONFIG, -1);
-    configuration.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
-    addProperties(configuration, ConsumerConfig.configNames());
-    configuration.remove(ConsumerConfig.GROUP_ID_CONFIG);
-    configuration.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
-    configuration.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+    configuration.put(ConsumerConfig.METADATA_MAX_AGE_CONFIG, metadataMaxAge.toMillis());
+    // ConsumerConfig requires deserializers, although nothing uses them.
+    configuration.put(ConsumerConfig.KEY_DESERIALIZER_CLASS_CONFIG, ByteBufferDeserializer.class);
+    configuration.put(ConsumerConfig.VALUE_DESERIALIZER_CLASS_CONFIG, ByteBufferDeserializer.class);
     return runRequest(
-        () ->
-            new KafkaConsumer<>(
-                configuration, new ByteBufferDeserializer(), new ByteBufferDeserializer()));
+        () -> new ConsumerConfig(addProperties(configuration, ConsumerConfig.configNames())));
   }
 
   KafkaProducer<byte[], byte[]> createProducer(String transactionalId) {

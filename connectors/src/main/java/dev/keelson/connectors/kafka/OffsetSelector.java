@@ -33,12 +33,19 @@ interface OffsetSelector {
   /** Parses the options that {@code mode} needs, whose keys start with {@code prefix}. */
   static OffsetSelector createSelector(String mode, String prefix, TableOptions options) {
     return switch (mode) {
-      case "earliest-offset" ->
-          (admin, partitions) -> listOffsets(admin, partitions, OffsetSpec.earliest());
+      case "earliest-offset" -> selectEarliest();
       case "timestamp" -> createTimestampSelector(options.getLong(prefix + "timestamp-millis"));
       case "specific-offsets" -> createFixedSelector(prefix + "specific-offsets", options);
-      default -> (admin, partitions) -> listOffsets(admin, partitions, OffsetSpec.latest());
+      default -> selectLatest();
     };
+  }
+
+  static OffsetSelector selectEarliest() {
+    return (admin, partitions) -> listOffsets(admin, partitions, OffsetSpec.earliest());
+  }
+
+  static OffsetSelector selectLatest() {
+    return (admin, partitions) -> listOffsets(admin, partitions, OffsetSpec.latest());
   }
 
   /** Returns the offsets of a topic in the order of their partitions. */

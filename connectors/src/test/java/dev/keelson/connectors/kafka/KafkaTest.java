@@ -28,7 +28,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -42,6 +44,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class KafkaTest extends SinkContract {
@@ -214,7 +218,81 @@ class KafkaTest extends SinkContract {
     bounded
         .putOptions("scan.bounded.mode", "specific-offsets")
         .putOptions("scan.bounded.specific-offsets", "partition:0,offset:2;partition:1,offset:0");
-    assertThat(tables.readRows(bounded.build())).extracting(List::getFirst).containsExactly(1L, 2L);
+    bounded
+        .putOptions("scan.startup.mode", "specific-offsets")
+        .putOptions("scan.startup.specific-offsets", "partition:0,offset:1;partition:1,offset:0");
+    assertThat(tables.readRows(bounded.build())).extracting(List::getFirst).containsExactly(2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "gzip", "snappy", "lz4", "zstd"})
+  @SuppressWarnings("FutureReturnValueIgnored")
+  void agreesWithKafkaConsumerOnInterleavedTransactions(String compression) throws IOException {
+    List<KafkaProducer<String, String>> producers =
+        Stream.generate(() -> beginTransaction(compression)).limit(3).toList();
+    Random random = new Random(compression.hashCode());
+    for (int id = 0; id < 2000; id++) {
+      KafkaProducer<String, String> producer = producers.get(random.nextInt(producers.size()));
+      ProducerRecord<String, String> record =
+          new ProducerRecord<>(
+              topic,
+              random.nextInt(2),
+              "key" + id,
+              "{\"id\":%d,\"name\":\"%s\"}".formatted(id, "x".repeat(random.nextInt(300))));
+      record.headers().add("header", new byte[random.nextInt(3)]);
+      producer.send(record);
+      if (random.nextInt(30) == 0) {
+        producer.flush();
+      }
+      if (random.nextInt(150) == 0) {
+        endTransaction(producer, random.nextBoolean());
+        producer.beginTransaction();
+      }
+    }
+    producers.forEach(producer -> endTransaction(producer, true));
+    producers.forEach(KafkaProducer::close);
+    List<List<Object>> expectedRows = readCommittedRows();
+
+    // Small responses cut batches off and start inside transactions.
+    List<List<Object>> actualRows =
+        tables.readRows(
+            table.toBuilder()
+                .putOptions("scan.bounded.mode", "latest-offset")
+                .putOptions("properties.max.partition.fetch.bytes", "3000")
+                .build());
+
+    assertThat(actualRows)
+        .hasSizeBetween(100, 1999)
+        .containsExactlyInAnyOrderElementsOf(expectedRows);
+  }
+
+  @Test
+  void continuesThroughBrokerRestart() throws IOException {
+    sendTransaction(true, 0, "{\"id\":1}");
+    try (StreamReader reader = openReader(0, 1, Map.of())) {
+      pollUntil(reader, 1);
+
+      server.kill();
+      assertThat(reader.pollRecords(Duration.ofMillis(200), _ -> {})).isZero();
+      server.restart();
+      sendTransaction(true, 0, "{\"id\":2}");
+
+      pollUntil(reader, 2);
+    }
+    assertThat(rows).extracting(List::getFirst).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void failsWhenTopicIsRecreated() throws Exception {
+    sendTransaction(true, 0, "{\"id\":1}");
+    try (StreamReader reader = openReader(0, 1, Map.of())) {
+      pollUntil(reader, 1);
+
+      admin.deleteTopics(List.of(topic)).all().get();
+      server.createTopic(topic, 2);
+
+      assertFailure(ErrorCode.INPUT_CHANGED, () -> pollUntil(reader, 2), "created again");
+    }
   }
 
   @Test
@@ -271,24 +349,35 @@ class KafkaTest extends SinkContract {
 
   @SuppressWarnings("FutureReturnValueIgnored")
   private void sendTransaction(boolean commits, int partition, String... values) {
+    try (KafkaProducer<String, String> producer = beginTransaction("none")) {
+      Arrays.stream(values)
+          .forEach(value -> producer.send(new ProducerRecord<>(topic, partition, null, value)));
+      endTransaction(producer, commits);
+    }
+  }
+
+  private static KafkaProducer<String, String> beginTransaction(String compression) {
     Map<String, Object> configuration =
         Map.of(
             "bootstrap.servers",
             server.getBootstrapServers(),
             "transactional.id",
-            UUID.randomUUID().toString());
-    try (KafkaProducer<String, String> producer =
-        new KafkaProducer<>(configuration, new StringSerializer(), new StringSerializer())) {
-      producer.initTransactions();
-      producer.beginTransaction();
-      Arrays.stream(values)
-          .forEach(value -> producer.send(new ProducerRecord<>(topic, partition, null, value)));
-      producer.flush();
-      if (commits) {
-        producer.commitTransaction();
-      } else {
-        producer.abortTransaction();
-      }
+            UUID.randomUUID().toString(),
+            "compression.type",
+            compression);
+    KafkaProducer<String, String> producer =
+        new KafkaProducer<>(configuration, new StringSerializer(), new StringSerializer());
+    producer.initTransactions();
+    producer.beginTransaction();
+    return producer;
+  }
+
+  private static void endTransaction(KafkaProducer<String, String> producer, boolean commits) {
+    producer.flush();
+    if (commits) {
+      producer.commitTransaction();
+    } else {
+      producer.abortTransaction();
     }
   }
 }

@@ -1,0 +1,98 @@
+package dev.keelson.connectors.kafka;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.Metadata;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.clients.NetworkClientUtils;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.internals.ClusterResourceListeners;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+
+/**
+ * Nonblocking connections to the brokers of one topic. Kafka's own network layer provides TLS,
+ * SASL, version negotiation, reconnection and metadata. Throws {@link KafkaException}. Not
+ * thread-safe.
+ */
+final class BrokerClient implements AutoCloseable {
+  private static final int MAX_IN_FLIGHT_REQUEST_COUNT = 2;
+
+  private final Metrics metrics = new Metrics();
+  private final Metadata metadata;
+  private final NetworkClient client;
+
+  BrokerClient(String topic, ConsumerConfig configuration) {
+    LogContext logContext = new LogContext("[Topic " + topic + "] ");
+    metadata =
+        new Metadata(
+            configuration.getLong(ConsumerConfig.RETRY_BACKOFF_MS_CONFIG),
+            configuration.getLong(ConsumerConfig.RETRY_BACKOFF_MAX_MS_CONFIG),
+            configuration.getLong(ConsumerConfig.METADATA_MAX_AGE_CONFIG),
+            logContext,
+            new ClusterResourceListeners()) {
+          @Override
+          protected MetadataRequest.Builder newMetadataRequestBuilder() {
+            return MetadataRequest.Builder.forTopicNames(List.of(topic), false);
+          }
+        };
+    List<String> servers = configuration.getList(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG);
+    ClientUtils.maybeBootstrapMetadataSynchronously(configuration, servers, metadata);
+    client =
+        ClientUtils.createNetworkClient(
+            configuration,
+            servers,
+            metrics,
+            "keelson",
+            logContext,
+            new ApiVersions(),
+            Time.SYSTEM,
+            MAX_IN_FLIGHT_REQUEST_COUNT,
+            metadata,
+            null,
+            null);
+  }
+
+  Metadata getMetadata() {
+    return metadata;
+  }
+
+  /** Returns whether a request can be sent now, and otherwise starts to connect. */
+  boolean prepareConnection(Node broker) {
+    NetworkClientUtils.maybeThrowAuthFailure(client, broker);
+    return client.ready(broker, Time.SYSTEM.milliseconds());
+  }
+
+  /** Calls {@code callback} exactly once, in {@link #pollNetwork}, also after a timeout. */
+  void sendFetch(
+      Node broker,
+      FetchRequest.Builder request,
+      Consumer<ClientResponse> callback,
+      int timeoutMillis) {
+    long nowMillis = Time.SYSTEM.milliseconds();
+    client.send(
+        client.newClientRequest(
+            broker.idString(), request, nowMillis, true, timeoutMillis, callback::accept),
+        nowMillis);
+  }
+
+  void pollNetwork(long timeoutMillis) {
+    client.poll(timeoutMillis, Time.SYSTEM.milliseconds());
+    metadata.maybeThrowAnyException();
+  }
+
+  @Override
+  public void close() {
+    try (metrics;
+        metadata) {
+      client.close();
+    }
+  }
+}

@@ -1,0 +1,174 @@
+package dev.keelson.connectors.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keelson.columnar.ByteReader;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.MutableRecordBatch;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition's share of a fetch response. It yields the committed values without copying them.
+ */
+final class FetchedBatches {
+
+  private static final int RECORDS_OFFSET = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+
+  private final TopicPartition partition;
+  private final ByteBuffer buffer;
+  private final Deque<MutableRecordBatch> batches = new ArrayDeque<>();
+  private final Queue<AbortedTransaction> abortedTransactions =
+      new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));
+  private final Set<Long> abortedProducerIds = new HashSet<>();
+  private long nextOffset;
+
+  /**
+   * Receives a record's value, {@code bytes[start..start + length)}; {@code length} is -1 for none.
+   */
+  @FunctionalInterface
+  interface ValueConsumer {
+    void acceptValue(long offset, byte[] bytes, int start, int length);
+  }
+
+  FetchedBatches(TopicPartition partition, long fetchOffset, FetchResponseData.PartitionData data) {
+    this.partition = partition;
+    this.nextOffset = fetchOffset;
+    MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(data);
+    buffer = records.buffer();
+    // The iterator omits a last batch that the size limit has cut off.
+    records.batches().forEach(batches::add);
+    if (data.abortedTransactions() != null) {
+      abortedTransactions.addAll(data.abortedTransactions());
+    }
+  }
+
+  TopicPartition getPartition() {
+    return partition;
+  }
+
+  /** Returns the offset after the batches that have been read, including skipped ones. */
+  long getNextOffset() {
+    return nextOffset;
+  }
+
+  int getByteCount() {
+    return buffer.remaining();
+  }
+
+  /** Returns null if no batch remains. */
+  @Nullable RecordBatch getLastBatch() {
+    return batches.peekLast();
+  }
+
+  /** Verifies the next batch and yields its values, unless it is a marker or was aborted. */
+  void readBatch(ValueConsumer output) {
+    MutableRecordBatch batch = batches.remove();
+    batch.ensureValid();
+    if (isCommittedData(batch)) {
+      if (!(batch instanceof DefaultRecordBatch current)) {
+        readLegacyRecords(batch, output);
+      } else if (batch.isCompressed()) {
+        byte[] records = decompressRecords(current);
+        readRecords(current, new ByteReader(records), output);
+      } else {
+        int start = buffer.arrayOffset() + buffer.position();
+        readRecords(
+            current,
+            new ByteReader(buffer.array(), start + RECORDS_OFFSET, start + batch.sizeInBytes()),
+            output);
+      }
+    }
+    buffer.position(buffer.position() + batch.sizeInBytes());
+    nextOffset = Math.max(nextOffset, batch.nextOffset());
+  }
+
+  /**
+   * An aborted transaction has its producer's batches from its first offset to its abort marker.
+   */
+  private boolean isCommittedData(RecordBatch batch) {
+    while (!abortedTransactions.isEmpty()
+        && abortedTransactions.element().firstOffset() <= batch.lastOffset()) {
+      abortedProducerIds.add(abortedTransactions.remove().producerId());
+    }
+    if (!batch.isControlBatch()) {
+      return !batch.isTransactional() || !abortedProducerIds.contains(batch.producerId());
+    }
+    for (Record marker : batch) {
+      if (ControlRecordType.parse(marker.key()) == ControlRecordType.ABORT) {
+        abortedProducerIds.remove(batch.producerId());
+      }
+    }
+    return false;
+  }
+
+  /** A record is its length, attributes, timestamp delta, offset delta, key, value and headers. */
+  private void readRecords(DefaultRecordBatch batch, ByteReader input, ValueConsumer output) {
+    long baseOffset = batch.baseOffset();
+    for (int count = requireNonNull(batch.countOrNull()); count > 0; count--) {
+      long length = readSignedVarint(input);
+      long end = input.getPosition() + length;
+      input.skipBytes(1);
+      readSignedVarint(input);
+      long offset = baseOffset + readSignedVarint(input);
+      input.skipBytes(Math.max(0, readSignedVarint(input)));
+      long valueLength = Math.max(-1, readSignedVarint(input));
+      int valueStart = input.skipBytes(Math.max(0, valueLength));
+      input.skipBytes(end - input.getPosition());
+      // The first batch of a response may start before the requested offset.
+      if (offset >= nextOffset) {
+        output.acceptValue(offset, input.getArray(), valueStart, (int) valueLength);
+      }
+    }
+  }
+
+  private void readLegacyRecords(RecordBatch batch, ValueConsumer output) {
+    for (Record record : batch) {
+      ByteBuffer value = record.hasValue() ? record.value() : ByteBuffer.allocate(0);
+      if (record.offset() >= nextOffset) {
+        output.acceptValue(
+            record.offset(),
+            value.array(),
+            value.arrayOffset() + value.position(),
+            record.valueSize());
+      }
+    }
+  }
+
+  private byte[] decompressRecords(DefaultRecordBatch batch) {
+    try (InputStream input = batch.recordInputStream(BufferSupplier.NO_CACHING)) {
+      return input.readAllBytes();
+    } catch (IOException e) {
+      throw new KeelsonException(
+          ErrorCode.MALFORMED_INPUT,
+          "Cannot decompress the batch at offset %d of %s: %s"
+              .formatted(batch.baseOffset(), partition, e),
+          e);
+    }
+  }
+
+  private static long readSignedVarint(ByteReader input) {
+    long value = input.readVarint();
+    return (value >>> 1) ^ -(value & 1);
+  }
+}

@@ -1,0 +1,282 @@
+package dev.keelson.connectors.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.clients.Metadata;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches the committed record batches of some partitions, with one request in flight per broker.
+ * It replaces {@code KafkaConsumer}, whose objects per record cost more than decoding the record;
+ * see journal/kafka-source.md. Not thread-safe.
+ */
+final class PartitionFetcher implements AutoCloseable {
+  private static final int IDLE_WAIT_MILLIS = 500;
+  private static final long RETRY_BACKOFF_NANOS = Duration.ofMillis(100).toNanos();
+  private static final short LAST_VERSION_WITH_TOPIC_NAMES = 12;
+
+  private final KafkaTable table;
+  private final ConsumerConfig configuration;
+  private final BrokerClient client;
+  private final Map<Integer, PartitionState> partitions = new LinkedHashMap<>();
+  private final Map<Node, BrokerState> brokers = new HashMap<>();
+
+  private final Deque<FetchedBatches> fetched = new ArrayDeque<>();
+  private Uuid topicId = Uuid.ZERO_UUID;
+
+  private static final class PartitionState {
+    final TopicPartition partition;
+    long fetchOffset;
+    long stableOffset = -1;
+    Optional<Integer> lastFetchedEpoch = Optional.empty();
+    boolean isInFlight;
+
+    PartitionState(TopicPartition partition, long fetchOffset) {
+      this.partition = partition;
+      this.fetchOffset = fetchOffset;
+    }
+  }
+
+  private static final class BrokerState {
+    List<PartitionState> requestedPartitions = List.of();
+    @Nullable ClientResponse response;
+    long retryNanos = System.nanoTime();
+    int requestCount;
+    boolean isIdle;
+  }
+
+  PartitionFetcher(KafkaTable table, Duration metadataMaxAge) {
+    this.table = table;
+    configuration = table.createFetchConfiguration(metadataMaxAge);
+    client = table.runRequest(() -> new BrokerClient(table.getTopic(), configuration));
+  }
+
+  void addPartition(TopicPartition partition, long offset) {
+    partitions.put(partition.partition(), new PartitionState(partition, offset));
+  }
+
+  /** Returns the partition count in the latest metadata, or 0 before there is any. */
+  int getTopicPartitionCount() {
+    return client.getMetadata().fetch().partitionsForTopic(table.getTopic()).size();
+  }
+
+  /**
+   * Returns the offset before which all transactions have ended, or -1 before the first response.
+   */
+  long getStableOffset(TopicPartition partition) {
+    return requireNonNull(partitions.get(partition.partition())).stableOffset;
+  }
+
+  /** Returns the queue of fetched batches, from which the caller removes what it has read. */
+  Deque<FetchedBatches> pollBatches(Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    try {
+      do {
+        if (Thread.currentThread().isInterrupted()) {
+          throw new KeelsonException(ErrorCode.CANCELLED, "Interrupted while reading " + table);
+        }
+        sendRequests();
+        long waitNanos =
+            fetched.isEmpty()
+                ? Math.clamp(deadlineNanos - System.nanoTime(), 0, RETRY_BACKOFF_NANOS)
+                : 0;
+        client.pollNetwork(Math.ceilDiv(waitNanos, TimeUnit.MILLISECONDS.toNanos(1)));
+        brokers.values().forEach(this::handleResponse);
+      } while (fetched.isEmpty() && deadlineNanos - System.nanoTime() > 0);
+      // The brokers prepare the next responses while the caller decodes these.
+      if (sendRequests()) {
+        client.pollNetwork(0);
+        brokers.values().forEach(this::handleResponse);
+      }
+    } catch (KafkaException e) {
+      throw table.translateFailure(e);
+    }
+    return fetched;
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  /**
+   * Returns whether it sent a request. Fetched bytes beyond one response's worth pause requests.
+   */
+  private boolean sendRequests() {
+    if (fetched.stream().mapToLong(FetchedBatches::getByteCount).sum()
+        >= configuration.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG)) {
+      return false;
+    }
+    Map<Node, List<PartitionState>> partitionsByLeader = new HashMap<>();
+    for (PartitionState state : partitions.values()) {
+      if (!state.isInFlight) {
+        client
+            .getMetadata()
+            .currentLeader(state.partition)
+            .leader
+            .ifPresentOrElse(
+                leader ->
+                    partitionsByLeader.computeIfAbsent(leader, _ -> new ArrayList<>()).add(state),
+                () -> client.getMetadata().requestUpdate(false));
+      }
+    }
+    boolean hasSent = false;
+    for (Map.Entry<Node, List<PartitionState>> entry : partitionsByLeader.entrySet()) {
+      BrokerState broker = brokers.computeIfAbsent(entry.getKey(), _ -> new BrokerState());
+      if (broker.requestedPartitions.isEmpty()
+          && System.nanoTime() - broker.retryNanos >= 0
+          && client.prepareConnection(entry.getKey())) {
+        sendRequest(entry.getKey(), broker, entry.getValue());
+        hasSent = true;
+      }
+    }
+    return hasSent;
+  }
+
+  private void sendRequest(Node leader, BrokerState broker, List<PartitionState> states) {
+    checkTopicId();
+    // A broker fills the response in request order, so a fixed order could starve a partition.
+    Collections.rotate(states, broker.requestCount++);
+    Map<TopicPartition, FetchRequest.PartitionData> offsets = new LinkedHashMap<>();
+    int maxPartitionBytes = configuration.getInt(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG);
+    for (PartitionState state : states) {
+      Metadata.LeaderAndEpoch current = client.getMetadata().currentLeader(state.partition);
+      offsets.put(
+          state.partition,
+          new FetchRequest.PartitionData(
+              topicId,
+              state.fetchOffset,
+              FetchRequest.INVALID_LOG_START_OFFSET,
+              maxPartitionBytes,
+              current.epoch,
+              state.lastFetchedEpoch));
+      state.isInFlight = true;
+    }
+    // A busy partition is fetched in larger pieces; an idle one as soon as it has a record.
+    int waitMillis =
+        broker.isIdle
+            ? IDLE_WAIT_MILLIS
+            : configuration.getInt(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG);
+    int minBytes = broker.isIdle ? 1 : configuration.getInt(ConsumerConfig.FETCH_MIN_BYTES_CONFIG);
+    short maxVersion =
+        topicId.equals(Uuid.ZERO_UUID)
+            ? LAST_VERSION_WITH_TOPIC_NAMES
+            : ApiKeys.FETCH.latestVersion();
+    FetchRequest.Builder request =
+        FetchRequest.Builder.forConsumer(maxVersion, waitMillis, minBytes, offsets)
+            .isolationLevel(IsolationLevel.READ_COMMITTED)
+            .setMaxBytes(configuration.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG));
+    broker.requestedPartitions = states;
+    client.sendFetch(
+        leader,
+        request,
+        response -> broker.response = response,
+        configuration.getInt(ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG));
+  }
+
+  private void checkTopicId() {
+    Uuid currentId = client.getMetadata().topicIds().getOrDefault(table.getTopic(), topicId);
+    if (!topicId.equals(Uuid.ZERO_UUID) && !topicId.equals(currentId)) {
+      throw new KeelsonException(
+          ErrorCode.INPUT_CHANGED,
+          table + " was deleted and created again while it was being read");
+    }
+    topicId = currentId;
+  }
+
+  private void handleResponse(BrokerState broker) {
+    ClientResponse response = broker.response;
+    if (response == null) {
+      return;
+    }
+    broker.response = null;
+    broker.requestedPartitions.forEach(state -> state.isInFlight = false);
+    broker.requestedPartitions = List.of();
+    if (response.versionMismatch() != null) {
+      throw response.versionMismatch();
+    }
+    int previousCount = fetched.size();
+    boolean needsRetry = true;
+    if (response.responseBody() instanceof FetchResponse body && isSuccess(body.error())) {
+      needsRetry = false;
+      for (FetchResponseData.FetchableTopicResponse topic : body.data().responses()) {
+        for (FetchResponseData.PartitionData data : topic.partitions()) {
+          needsRetry |=
+              !handlePartition(requireNonNull(partitions.get(data.partitionIndex())), data);
+        }
+      }
+    }
+    broker.isIdle = fetched.size() == previousCount;
+    if (needsRetry) {
+      client.getMetadata().requestUpdate(false);
+      broker.retryNanos = System.nanoTime() + (broker.isIdle ? RETRY_BACKOFF_NANOS : 0);
+    }
+  }
+
+  /** Returns false after an error that a retry with newer metadata can resolve. */
+  private boolean handlePartition(PartitionState state, FetchResponseData.PartitionData data) {
+    Errors error = Errors.forCode(data.errorCode());
+    if (error == Errors.OFFSET_OUT_OF_RANGE || FetchResponse.isDivergingEpoch(data)) {
+      throw createRangeError(state);
+    }
+    if (!isSuccess(error)) {
+      return false;
+    }
+    state.stableOffset = data.lastStableOffset();
+    FetchedBatches batches = new FetchedBatches(state.partition, state.fetchOffset, data);
+    RecordBatch last = batches.getLastBatch();
+    if (last != null) {
+      state.fetchOffset = last.nextOffset();
+      state.lastFetchedEpoch = Optional.of(last.partitionLeaderEpoch()).filter(epoch -> epoch >= 0);
+      fetched.add(batches);
+    }
+    return true;
+  }
+
+  /** Throws an error that is not retriable. */
+  private static boolean isSuccess(Errors error) {
+    if (error != Errors.NONE && !(error.exception() instanceof RetriableException)) {
+      throw error.exception();
+    }
+    return error == Errors.NONE;
+  }
+
+  private KeelsonException createRangeError(PartitionState state) {
+    return new KeelsonException(
+        ErrorCode.OFFSET_OUT_OF_RANGE,
+        "%s: partition %d cannot continue at offset %d; it has offsets %d to %d. Retention deleted unread records, or the log was truncated or recreated"
+            .formatted(
+                table,
+                state.partition.partition(),
+                state.fetchOffset,
+                OffsetSelector.selectEarliest().resolveOffsets(table).get(state.partition),
+                OffsetSelector.selectLatest().resolveOffsets(table).get(state.partition)));
+  }
+}
