@@ -1,5 +1,6 @@
 # shellcheck shell=bash
 # Sourced by the launchers in this checkout, which set $root to its directory.
+: "${root:?}"
 
 run_maven() {
   (cd "$root" && ./mvnw --batch-mode --no-transfer-progress "$@")

@@ -11,8 +11,10 @@ import dev.keelson.cli.client.ConnectionOptions;
 import dev.keelson.cli.cluster.ClusterSettings;
 import dev.keelson.cli.node.JvmOptions;
 import dev.keelson.cli.node.MemorySize;
+import dev.keelson.cli.output.JobReport;
 import dev.keelson.examples.JobRunner;
 import dev.keelson.examples.galvor.GalvorJobs;
+import dev.keelson.examples.galvor.NightlyChecks;
 import dev.keelson.examples.nightrun.BillingEndpoints;
 import dev.keelson.examples.nightrun.Fault;
 import dev.keelson.examples.nightrun.NightRun;
@@ -24,6 +26,7 @@ import dev.keelson.systemtests.harness.FaultSchedule;
 import dev.keelson.systemtests.harness.KafkaBillingEndpoints;
 import dev.keelson.systemtests.harness.ProcessCluster;
 import dev.keelson.systemtests.harness.ProxyNetwork;
+import dev.keelson.systemtests.harness.SampleOracle;
 import dev.keelson.testservices.KafkaServer;
 import dev.keelson.testservices.PostgresServer;
 import java.io.IOException;
@@ -41,6 +44,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -61,6 +65,8 @@ import picocli.CommandLine.Spec;
       "Starts a local cluster, Kafka and PostgreSQL, except those that options name."
     })
 public final class NightRunBenchmark implements Callable<Integer> {
+  private static final long SAMPLE_SHIPMENT_COUNT = 100_000;
+
   @Spec
   @SuppressWarnings("NullAway.Init")
   private CommandSpec spec;
@@ -87,8 +93,11 @@ public final class NightRunBenchmark implements Callable<Integer> {
       description = "Chooses the data, the events, and the faults' times and victims.")
   private long seed = 1;
 
-  @Option(names = "--warmup-runs", paramLabel = "N", description = "Unmeasured runs of the batch.")
-  private int warmupRunCount;
+  @Option(
+      names = "--warmup-runs",
+      paramLabel = "N",
+      description = "Unmeasured runs of the batch. With 0, only the run with faults has warm JVMs.")
+  private int warmupRunCount = 1;
 
   @Option(
       names = "-D",
@@ -118,6 +127,12 @@ public final class NightRunBenchmark implements Callable<Integer> {
       description =
           "Also compare the output with DuckDB's. Needs local files, and about 400 bytes of memory per scan.")
   private boolean useOracle;
+
+  @Option(
+      names = "--sample-oracle",
+      description =
+          "Also recompute the invoices of a sample of customers with DuckDB. Works at any size; costs one more job.")
+  private boolean useSampleOracle;
 
   @Option(
       names = "--events-per-second",
@@ -267,13 +282,13 @@ public final class NightRunBenchmark implements Callable<Integer> {
                 Duration.ofSeconds(5),
                 faults,
                 seed)
-            .execute(client, output::println);
-    if (useOracle) {
-      compareWithOracle(
-          inputUri, report.measurements().getLast().batch().outputUri(), temporaryDirectory);
-      output.println("Verified: the four tables are identical to DuckDB's.");
-    }
+            .execute(client, output::println, job -> JobReport.printDetails(job, output));
     report.print(output);
+    verifyBatch(
+        new JobRunner(client),
+        inputUri,
+        report.measurements().getLast().batch().outputUri(),
+        temporaryDirectory);
     if (!report.getMissedFaults().isEmpty()) {
       throw CommandException.createFailure(
           "The run does not count, because a fault missed the job; use more --scans");
@@ -292,6 +307,42 @@ public final class NightRunBenchmark implements Callable<Integer> {
             jdbcUrl == null ? register(PostgresServer.start()).getJdbcUrl() : jdbcUrl,
             databaseUser,
             password));
+  }
+
+  private void verifyBatch(
+      JobRunner runner, String inputUri, String outputUri, Path temporaryDirectory)
+      throws IOException, SQLException {
+    PrintWriter output = spec.commandLine().getOut();
+    if (input == null) {
+      long lineCount = new NightlyChecks(runner).countInvoiceLines(outputUri);
+      long shipmentCount = scanCount / GalvorJobs.SCANS_PER_SHIPMENT;
+      if (lineCount != shipmentCount) {
+        throw CommandException.createFailure(
+            "There are %d invoice lines; expected one for each of the %d generated shipments"
+                .formatted(lineCount, shipmentCount));
+      }
+      output.printf(
+          Locale.ROOT,
+          "Verified: one invoice line for each of the %,d generated shipments.%n",
+          shipmentCount);
+    }
+    if (useSampleOracle) {
+      long lineCount =
+          new SampleOracle(runner, SAMPLE_SHIPMENT_COUNT, seed)
+              .verifySample(
+                  inputUri,
+                  outputUri,
+                  outputUri + "-sample-" + UUID.randomUUID(),
+                  temporaryDirectory.resolve("sample"));
+      output.printf(
+          Locale.ROOT,
+          "Verified: a sample of %,d invoice lines, and their invoices, are identical to DuckDB's.%n",
+          lineCount);
+    }
+    if (useOracle) {
+      compareWithOracle(inputUri, outputUri, temporaryDirectory);
+      output.println("Verified: the four tables are identical to DuckDB's.");
+    }
   }
 
   private static void compareWithOracle(String inputUri, String outputUri, Path temporaryDirectory)

@@ -1,7 +1,9 @@
 package dev.keelson.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.cluster.ClusterSettings;
 import dev.keelson.cli.node.MemorySize;
 import dev.keelson.examples.galvor.GalvorJobs;
@@ -13,6 +15,7 @@ import dev.keelson.systemtests.harness.DuckDbOracle;
 import dev.keelson.systemtests.harness.KafkaBillingEndpoints;
 import dev.keelson.systemtests.harness.ProcessCluster;
 import dev.keelson.systemtests.harness.ProxyNetwork;
+import dev.keelson.systemtests.harness.SampleOracle;
 import dev.keelson.testservices.KafkaServer;
 import dev.keelson.testservices.MinioServer;
 import dev.keelson.testservices.PostgresServer;
@@ -92,6 +95,45 @@ class NightRunTest {
   @Test
   void adaptiveBatchMatchesOracle() throws Exception {
     assertBatchMatchesOracle(inputUri, "adaptive", Map.of());
+  }
+
+  @Test
+  void checksAcceptCorrectOutputAndDetectOneWrongAmount() throws Exception {
+    String correctUri = directory.resolve("correct").toString();
+    String wrongUri = directory.resolve("wrong").toString();
+    SubmitJobRequest request = GalvorJobs.createNightlyRequest(inputUri, wrongUri, Map.of());
+    cluster.getRunner().runJob(GalvorJobs.createNightlyRequest(inputUri, correctUri, Map.of()));
+    cluster
+        .getRunner()
+        .runJob(
+            SubmitJobRequest.forScript(
+                    request
+                        .script()
+                        .replace(
+                            "p.is_late, p.gross_cents,",
+                            "p.is_late, p.gross_cents + CASE p.shipment_id WHEN 7 THEN 1 ELSE 0 END AS gross_cents,"))
+                .withOptions(request.options()));
+    SampleOracle allCustomers = new SampleOracle(cluster.getRunner(), SCAN_COUNT, SEED);
+
+    assertThat(
+            new SampleOracle(cluster.getRunner(), 10_000, SEED)
+                .verifySample(
+                    inputUri,
+                    correctUri,
+                    "file://" + correctUri + "-sample",
+                    directory.resolve("download-1")))
+        .isBetween(2_000L, 40_000L);
+    assertThatThrownBy(
+            () ->
+                allCustomers.verifySample(
+                    inputUri,
+                    wrongUri,
+                    "file://" + wrongUri + "-sample",
+                    directory.resolve("download-2")))
+        .hasMessageContaining("2 lines and 0 invoices");
+    assertThatThrownBy(
+            () -> new NightlyChecks(cluster.getRunner()).checkIdentical(correctUri, wrongUri))
+        .hasMessageContaining("out_invoice_lines");
   }
 
   @Test

@@ -78,7 +78,7 @@ public final class DemoCommand implements KeelsonCommand.Extension {
                   inputUri,
                   directory.resolve("output").toString(),
                   Map.of(),
-                  0,
+                  1,
                   new FileBillingEndpoints(runner, directory),
                   EVENTS_PER_SECOND,
                   Duration.ofSeconds(1),

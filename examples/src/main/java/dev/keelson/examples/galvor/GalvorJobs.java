@@ -21,7 +21,7 @@ public final class GalvorJobs {
           "out_depot_statements",
           "out_scan_exceptions");
 
-  private static final int SCANS_PER_SHIPMENT = 8;
+  public static final int SCANS_PER_SHIPMENT = 8;
   private static final int SHIPMENTS_PER_CUSTOMER = 50;
   private static final double GOLDEN_RATIO_CONJUGATE = 0.6180339887;
 

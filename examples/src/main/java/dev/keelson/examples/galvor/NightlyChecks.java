@@ -5,18 +5,15 @@ import dev.keelson.cli.CommandException;
 import dev.keelson.examples.JobRunner;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 
-/** Verifies outputs of the nightly job with queries on the cluster, so it works at any size. */
+/**
+ * Verifies outputs of the nightly job with queries on the cluster that shuffle almost nothing, so
+ * it works at any size.
+ */
 public record NightlyChecks(JobRunner runner) {
-  private static final String DIFFERENCE_SCRIPT =
-      """
-      CREATE TABLE expected WITH ('connector' = 'delta', 'path' = '${expected}');
-      CREATE TABLE actual WITH ('connector' = 'delta', 'path' = '${actual}');
-      SELECT COUNT(*) FROM (
-        (SELECT * FROM expected EXCEPT ALL SELECT * FROM actual)
-        UNION ALL
-        (SELECT * FROM actual EXCEPT ALL SELECT * FROM expected)) t
-      """;
+  private static final String TABLE_DEFINITION =
+      "CREATE TABLE checked WITH ('connector' = 'delta', 'path' = '${path}');";
 
   /** Throws unless the totals of the outputs agree with the input and with each other. */
   public void checkTotals(String inputUri, String outputUri) {
@@ -33,26 +30,48 @@ public record NightlyChecks(JobRunner runner) {
     }
   }
 
-  /** Throws unless each output has the same multiset of rows in both directories. */
+  public long countInvoiceLines(String outputUri) {
+    return Long.parseLong(
+        runner
+            .runQuery(createQuery(outputUri + "/out_invoice_lines", "SELECT COUNT(*) FROM checked"))
+            .getFirst()
+            .getFirst());
+  }
+
+  /**
+   * Throws unless each output has the same row count and sum of 64-bit row hashes in both
+   * directories.
+   */
   public void checkIdentical(String expectedUri, String actualUri) {
     for (String table : GalvorJobs.NIGHTLY_OUTPUTS) {
-      String rowCount =
-          runner
-              .runQuery(
-                  SubmitJobRequest.forScript(DIFFERENCE_SCRIPT)
-                      .withOptions(
-                          Map.of(
-                              "expected",
-                              expectedUri + "/" + table,
-                              "actual",
-                              actualUri + "/" + table)))
-              .getFirst()
-              .getFirst();
-      if (!rowCount.equals("0")) {
+      List<String> expectedDigest = computeDigest(expectedUri + "/" + table);
+      List<String> actualDigest = computeDigest(actualUri + "/" + table);
+      if (!actualDigest.equals(expectedDigest)) {
         throw CommandException.createFailure(
-            "%s differs in %s rows between %s and %s"
-                .formatted(table, rowCount, expectedUri, actualUri));
+            "The digest of %s is %s in %s; expected %s as in %s"
+                .formatted(table, actualDigest, actualUri, expectedDigest, expectedUri));
       }
     }
+  }
+
+  private List<String> computeDigest(String tableUri) {
+    StringJoiner columns = new StringJoiner(", ");
+    runner
+        .client()
+        .readResult(
+            runner.runJob(createQuery(tableUri, "SELECT * FROM checked LIMIT 0")).id(),
+            page -> page.columns().forEach(column -> columns.add(column.name())));
+    return runner
+        .runQuery(
+            createQuery(
+                tableUri,
+                "SELECT COUNT(*), SUM(CAST(HASH64(%s) AS DECIMAL(38, 0))) FROM checked"
+                    .formatted(columns)))
+        .getFirst();
+  }
+
+  private static SubmitJobRequest createQuery(String tableUri, String query) {
+    return SubmitJobRequest.forScript(TABLE_DEFINITION + query)
+        .withOptions(Map.of("path", tableUri));
   }
 }

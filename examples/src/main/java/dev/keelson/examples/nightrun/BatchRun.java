@@ -31,6 +31,7 @@ public record BatchRun(
     long startTimeNanos,
     long endTimeNanos,
     JobStatus job,
+    double leaderCpuSeconds,
     List<Fault> missedFaults) {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
@@ -45,7 +46,8 @@ public record BatchRun(
     List<Future<?>> startedFaults = new ArrayList<>();
     long startTimeNanos = System.nanoTime();
     String jobId = client.submitJob(request);
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+    try (LeaderCpuMeter cpuMeter = new LeaderCpuMeter(client);
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       while (!pendingFaults.isEmpty()) {
         JobStatus job = client.pollJob(jobId, POLL_INTERVAL);
         if (job.state().isTerminal()) {
@@ -71,6 +73,7 @@ public record BatchRun(
       }
       JobStatus job = client.waitForJob(jobId, _ -> {});
       long endTimeNanos = System.nanoTime();
+      double leaderCpuSeconds = cpuMeter.sampleCpuSeconds();
       for (Future<?> fault : startedFaults) {
         fault.get();
       }
@@ -80,6 +83,7 @@ public record BatchRun(
           startTimeNanos,
           endTimeNanos,
           job,
+          leaderCpuSeconds,
           List.copyOf(pendingFaults));
     }
   }

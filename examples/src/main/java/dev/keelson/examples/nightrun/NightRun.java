@@ -1,5 +1,6 @@
 package dev.keelson.examples.nightrun;
 
+import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.examples.JobRunner;
 import dev.keelson.examples.galvor.GalvorJobs;
@@ -37,6 +38,13 @@ public record NightRun(
 
   /** Runs all jobs and reports each step to {@code log}. Throws if a result is wrong. */
   public NightRunReport execute(KeelsonClient client, Consumer<String> log) throws Exception {
+    return execute(client, log, _ -> {});
+  }
+
+  /** Also passes the final status of each measured run of the batch to {@code jobListener}. */
+  public NightRunReport execute(
+      KeelsonClient client, Consumer<String> log, Consumer<JobStatus> jobListener)
+      throws Exception {
     JobRunner runner = new JobRunner(client);
     for (int runIndex = 0; runIndex < warmupRunCount; runIndex++) {
       runBatch(client, "warm-up", List.of(), log);
@@ -46,8 +54,10 @@ public record NightRun(
     try (BillingStream stream = startStream(client, log);
         SmallJobs smallJobs = new SmallJobs(runner, smallJobInterval)) {
       runs.add(runBatch(client, "failure-free", List.of(), log));
+      jobListener.accept(runs.getLast().job());
       if (!faults.isEmpty()) {
         runs.add(runBatch(client, "faults", faults, log));
+        jobListener.accept(runs.getLast().job());
       }
       smallJobs.close();
       smallJobs.verifyResults();
@@ -107,7 +117,7 @@ public record NightRun(
     log.accept("Verified: the invoice totals agree with the scans.");
     if (runs.size() > 1) {
       checks.checkIdentical(runs.getFirst().outputUri(), runs.getLast().outputUri());
-      log.accept("Verified: the four tables are identical with and without faults.");
+      log.accept("Verified: the four tables have the same digests with and without faults.");
     }
   }
 }

@@ -39,6 +39,7 @@ public record NightRunReport(List<Measurement> measurements) {
         "recomputed task-seconds",
         "%.1f",
         run -> run.batch().job().tasks().recomputedTaskSeconds());
+    addRow(table, "leader CPU-seconds", "%.1f", run -> run.batch().leaderCpuSeconds());
     if (measurements.getFirst().streamLag().sampleCount() > 0) {
       addRow(table, "stream events/s", "%,.0f", Measurement::eventsPerSecond);
       addRow(table, "stream lag p50, s", "%.2f", run -> run.streamLag().p50());

@@ -10,6 +10,7 @@ import dev.keelson.master.leader.RequestRefusedException.Reason;
 import dev.keelson.master.raft.RaftMember;
 import dev.keelson.master.raft.ReplicatedLog;
 import dev.keelson.master.state.ReplicatedState;
+import dev.keelson.protocol.http.MetricsPage;
 import dev.keelson.protocol.log.LeaderDescriptor;
 import dev.keelson.protocol.transport.NodeAddress;
 import java.io.IOException;
@@ -72,7 +73,8 @@ record MasterGroup(
               0));
     }
     nodes.addAll(leader.getStatusReporter().listWorkers());
-    return new ClusterStatus(clusterId, leader.getEpoch(), nodes);
+    return new ClusterStatus(
+        clusterId, leader.getEpoch(), MetricsPage.measureProcessCpuSeconds(), nodes);
   }
 
   /**

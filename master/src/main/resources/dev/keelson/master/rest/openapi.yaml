@@ -270,6 +270,7 @@ components:
       properties:
         clusterId: { type: string }
         epoch: { type: integer }
+        leaderCpuSeconds: { type: number }
         nodes: { type: array, items: { $ref: "#/components/schemas/NodeStatus" } }
     NodeStatus:
       properties:

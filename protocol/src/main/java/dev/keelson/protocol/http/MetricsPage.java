@@ -28,10 +28,15 @@ public final class MetricsPage {
     addSample(name, "counter", help, labels, value);
   }
 
+  public static double measureProcessCpuSeconds() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis()
+        / MILLIS_PER_SECOND;
+  }
+
   /** Adds the CPU time, heap and garbage collection time of this process. */
   public MetricsPage addProcessMetrics() {
     Runtime runtime = Runtime.getRuntime();
-    Duration cpuTime = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+
     long collectionMillis =
         ManagementFactory.getGarbageCollectorMXBeans().stream()
             .mapToLong(GarbageCollectorMXBean::getCollectionTime)
@@ -40,7 +45,7 @@ public final class MetricsPage {
         "process_cpu_seconds_total",
         "User and system CPU time",
         Map.of(),
-        cpuTime.toMillis() / MILLIS_PER_SECOND);
+        measureProcessCpuSeconds());
     addCounter(
         "jvm_gc_seconds_total",
         "Time in garbage collections",

@@ -23,6 +23,7 @@ import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Computes the outputs of the nightly job with DuckDB, and compares local Delta tables with them.
@@ -48,9 +49,20 @@ public final class DuckDbOracle implements AutoCloseable {
     connection = DriverManager.getConnection("jdbc:duckdb:", properties);
   }
 
-  /** Computes the four outputs from the Parquet tables in {@code inputDirectory}. */
-  public void runNightlyJob(Path inputDirectory) throws SQLException {
-    for (String table : List.of("scans", "shipments", "customers", "depots", "tariffs")) {
+  /**
+   * Computes the four outputs from the Parquet tables in {@code inputDirectory}. A table with the
+   * name of a view replaces it.
+   */
+  public void runNightlyJob(Path inputDirectory) throws IOException, SQLException {
+    List<String> tables;
+    try (Stream<Path> directories = Files.list(inputDirectory)) {
+      tables =
+          directories
+              .map(directory -> directory.getFileName().toString())
+              .filter(name -> name.matches("[a-z_]+"))
+              .toList();
+    }
+    for (String table : tables) {
       execute(
           "CREATE VIEW %s AS FROM read_parquet(%s)"
               .formatted(table, quotePath(inputDirectory.resolve(table).resolve("*.parquet"))));
@@ -61,6 +73,9 @@ public final class DuckDbOracle implements AutoCloseable {
             .replace("TIMESTAMPDIFF(SECOND,", "date_sub('second',");
     Matcher view = VIEW.matcher(script);
     while (view.find()) {
+      if (tables.contains(view.group(1))) {
+        continue;
+      }
       // DuckDB would recompute a view for each of its consumers.
       boolean isShared =
           view.group(1).startsWith("out_")
@@ -88,16 +103,20 @@ public final class DuckDbOracle implements AutoCloseable {
               : files.stream()
                   .map(DuckDbOracle::quotePath)
                   .collect(Collectors.joining(", ", "FROM read_parquet([", "])"));
-      long rowCount =
-          (long)
-              queryNumber(
-                  "SELECT count(*) FROM (((FROM %1$s) EXCEPT ALL (%2$s)) UNION ALL ((%2$s) EXCEPT ALL (FROM %1$s)))"
-                      .formatted(table, actual));
+      long rowCount = countDifferentRows("FROM " + table, actual);
       if (rowCount > 0) {
         differences.put(table, rowCount);
       }
     }
     return differences;
+  }
+
+  /** Returns the size of the symmetric difference of two queries' multisets of rows. */
+  public long countDifferentRows(String leftQuery, String rightQuery) throws SQLException {
+    return (long)
+        queryNumber(
+            "SELECT count(*) FROM (((%1$s) EXCEPT ALL (%2$s)) UNION ALL ((%2$s) EXCEPT ALL (%1$s)))"
+                .formatted(leftQuery, rightQuery));
   }
 
   /** Returns the only value of {@code query}. */
