@@ -101,12 +101,6 @@ final class DuckDbOracle implements AutoCloseable {
     }
   }
 
-  static void assertSameMultiset(List<List<Object>> actualRows, List<List<Object>> expectedRows) {
-    assertThat(normalizeRows(actualRows, false))
-        .usingElementComparator(DuckDbOracle::compareRows)
-        .isEqualTo(normalizeRows(expectedRows, false));
-  }
-
   private static List<List<Object>> normalizeRows(List<List<Object>> rows, boolean isOrdered) {
     var normalized = rows.stream().map(row -> row.stream().map(DuckDbOracle::normalize).toList());
     return (isOrdered ? normalized : normalized.sorted(DuckDbOracle::compareRows)).toList();

@@ -52,7 +52,8 @@ final class LocalJobRunner {
       Map<Integer, List<List<Object>>> results,
       Map<Integer, List<List<Object>>> sinks,
       List<Stage> stages,
-      List<ExchangeStatistics> statistics) {
+      List<ExchangeStatistics> statistics,
+ int stepCount) {
     List<List<Object>> getRows() {
       return results.getOrDefault(0, List.of());
     }
@@ -129,6 +130,7 @@ final class LocalJobRunner {
     ByteString state = plan.getBatchPlannerState();
     Set<Integer> retainedStageIds = Set.of();
     boolean isPlanned = false;
+    int stepCount = 0;
     while (true) {
       PlanStep step =
           isPlanned ? null : StagePlanner.planNextStep(state, statistics, cluster).orElse(null);
@@ -136,22 +138,32 @@ final class LocalJobRunner {
         requireRetainedInputs(step, retainedStageIds);
         retainedStageIds = Set.copyOf(step.getRetainedStageIdsList());
         state = step.getPlannerState();
+ stepCount++;
         isPlanned = step.getIsLast();
         stages.addAll(step.getStagesList());
         pendingStages.addAll(step.getStagesList());
       }
       if (isPlanned && pendingStages.isEmpty()) {
-        return new JobResult(plan, results, sinks, stages, statistics);
+        return new JobResult(plan, results, sinks, stages, statistics, stepCount);
       }
-      statistics.addAll(runStage(pendingStages.remove(random.nextInt(pendingStages.size()))));
+      List<Stage> readyStages = pendingStages.stream().filter(this::hasInputs).toList();
+      Stage stage = readyStages.get(random.nextInt(readyStages.size()));
+      pendingStages.remove(stage);
+      statistics.addAll(runStage(stage));
     }
+  }
+
+  private boolean hasInputs(Stage stage) {
+    return stage.getFragment().getNodesList().stream()
+        .filter(PlanNode::hasExchangeRead)
+        .allMatch(node -> exchanges.containsKey(node.getExchangeRead().getExchange()));
   }
 
   private static void requireRetainedInputs(PlanStep step, Set<Integer> retainedStageIds) {
     for (Stage stage : step.getStagesList()) {
       for (PlanNode node : stage.getFragment().getNodesList()) {
         int inputStageId = node.getExchangeRead().getExchange().getStageId();
-        if (node.hasExchangeRead() && !retainedStageIds.contains(inputStageId)) {
+        if (node.hasExchangeRead() && inputStageId < step.getStages(0).getStageId() && !retainedStageIds.contains(inputStageId)) {
           throw new AssertionError(
               "Stage %d reads the released stage %d".formatted(stage.getStageId(), inputStageId));
         }

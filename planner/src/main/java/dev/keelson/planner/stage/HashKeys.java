@@ -26,15 +26,19 @@ record HashKeys(List<Set<Integer>> keys) {
     return new HashKeys(columns.stream().map(Set::of).toList());
   }
 
-  static HashKeys decodeKeys(ExchangeLayout layout) {
-    return new HashKeys(
-        layout.getKeysList().stream().map(key -> Set.copyOf(key.getColumnsList())).toList());
+  static HashKeys decodeKeys(List<ExchangeLayout.Key> keys) {
+    return new HashKeys(keys.stream().map(key -> Set.copyOf(key.getColumnsList())).toList());
   }
 
   List<ExchangeLayout.Key> encodeKeys() {
     return keys.stream()
         .map(key -> ExchangeLayout.Key.newBuilder().addAllColumns(new TreeSet<>(key)).build())
         .toList();
+  }
+
+  /** Returns one column per key. The keys must be known. */
+  List<Integer> listColumns() {
+    return keys.stream().map(Collections::min).toList();
   }
 
   /** Returns whether the row's columns determine its partition. */

@@ -19,8 +19,8 @@ import java.util.function.IntUnaryOperator;
  * small enough is stored first, and the choice is made in a later step.
  */
 final class JoinPlacer {
-  /** The cost of shuffling a row, relative to inserting one into a hash table. */
-  private static final double SHUFFLE_COST = 2;
+  /** The peak memory of a hash table per encoded byte of long strings. */
+  private static final double VALUE_BYTES_FACTOR = 3;
 
   /** The factor by which the estimate of a filtered or aggregated input may be too high. */
   private static final double ESTIMATE_ERROR = 16;
@@ -46,9 +46,7 @@ final class JoinPlacer {
       return Optional.empty();
     }
     if (isColocated()) {
-      getPlacement(0).getGroup().mergeGroup(getPlacement(1).getGroup());
-      Placement placement = placeLocalJoin();
-      return Optional.of(splitHotPartitions() ? placement.withKeys(HashKeys.NONE) : placement);
+      return placeColocatedJoin();
     }
     OptionalInt candidate = findBroadcastCandidate();
     if (candidate.isPresent() && isMeasured(candidate.getAsInt())) {
@@ -105,10 +103,9 @@ final class JoinPlacer {
           && canBroadcast(inputIndex)
           && !isMeasured(inputIndex)
           && sizing.isSmallStage(placement.get().getGroup().getRowCount())
-          && sizing.isBroadcastFaster(
-              estimateRows(inputIndex), estimateRows(1 - inputIndex) * SHUFFLE_COST)
+          && sizing.isLikelyBroadcast(estimateRows(inputIndex), node.getInput(inputIndex), estimateRows(1 - inputIndex))
           && !node.getInput(1 - inputIndex).getOperator().hasExchangeWrite()
-          && !node.getInput(1 - inputIndex).getOperator().hasExchangeRead()) {
+          && !skipColumnSelection(node.getInput(1 - inputIndex)).getOperator().hasExchangeRead()) {
         placer.requestStorage(node.getInput(inputIndex));
       }
     }
@@ -129,31 +126,47 @@ final class JoinPlacer {
     return placeWithInput(getJoin().getType() == JoinNode.Type.RIGHT ? 1 : 0);
   }
 
-  /**
-   * Lets several tasks share a hot partition of one input; each reads the whole partition of the
-   * other. Only this join may read the group's leaves, because it alone tolerates the duplicates.
-   */
-  private boolean splitHotPartitions() {
-    TaskGroup group = getPlacement(0).getGroup();
-    if (!group.isPartitioned()
-        || !node.getInputs().stream()
-            .allMatch(input -> plan.hasLayout(input, ExchangeLayout.Kind.HASH))) {
-      return false;
-    }
+  private Optional<Placement> placeColocatedJoin() {
     for (int inputIndex = 0; inputIndex < 2; inputIndex++) {
       LogicalNode input = node.getInput(inputIndex);
-      List<Integer> hotPartitions = sizing.findHotPartitions(plan.getPartitionRows(input), 1);
-      if (canBroadcast(1 - inputIndex) && !hotPartitions.isEmpty()) {
-        group.splitPartitions(input, hotPartitions);
-        return true;
+      if (getPlacement(inputIndex).getGroup().isPartitioned()
+          && plan.hasLayout(input, ExchangeLayout.Kind.HASH)
+          && canBroadcast(1 - inputIndex)) {
+        List<Integer> hotPartitions = sizing.findHotJoinPartitions(plan.getPartitionRows(input));
+        if (!hotPartitions.isEmpty()) {
+          return splitHotPartitions(inputIndex, hotPartitions);
+        }
       }
     }
-    return false;
+    getPlacement(0).getGroup().mergeGroup(getPlacement(1).getGroup());
+    return Optional.of(placeLocalJoin());
+  }
+
+  /** Lets several tasks share a hot partition of one input; each reads all of the other's part. */
+  private Optional<Placement> splitHotPartitions(int inputIndex, List<Integer> hotPartitions) {
+    LogicalNode other = node.getInput(1 - inputIndex);
+    if (!isMeasured(1 - inputIndex)) {
+      placer.requestStorage(other);
+      return Optional.empty();
+    }
+    // Only this join tolerates the repeated rows, so it gets leaves of its own.
+    for (int index = 0; index < 2; index++) {
+      LogicalNode read = skipColumnSelection(node.getInput(index));
+      LogicalNode copy = plan.copyRead(read, plan.getLayout(read));
+      node.setInput(
+          index,
+          read.equals(node.getInput(index))
+              ? copy
+              : copy.addProject(other.getOperator().getProject().getProjectionsList()));
+    }
+    TaskGroup group = getPlacement(0).getGroup();
+    group.mergeGroup(getPlacement(1).getGroup());
+    group.splitPartitions(node.getInput(inputIndex), hotPartitions);
+    return Optional.of(new Placement(group, HashKeys.NONE, placeLocalJoin().formerKeys()));
   }
 
   private Placement placeWithInput(int inputIndex) {
-    Placement input = getPlacement(inputIndex);
-    return input.withKeys(input.keys().mapThrough(node, inputIndex));
+    return getPlacement(inputIndex).mapThrough(node, inputIndex);
   }
 
   /** Returns an input that is worth a broadcast, or that may turn out to be once it is measured. */
@@ -177,9 +190,10 @@ final class JoinPlacer {
       // Storing this input keeps its partitioning, so a wrong guess costs no shuffle.
       rowCount /= ESTIMATE_ERROR;
     }
-    double byteCount = rowCount * RowEstimator.estimateRowBytes(input);
+    double rowBytes = RowEstimator.estimateRowBytes(input);
     if (isMeasured(inputIndex)) {
-      byteCount = Math.max(byteCount, plan.getLeafByteCount(skipColumnSelection(input)));
+      double byteCount = plan.getLeafByteCount(skipColumnSelection(input));
+      rowBytes = Math.max(rowBytes, VALUE_BYTES_FACTOR * byteCount / Math.max(1, rowCount));
     }
     int otherIndex = 1 - inputIndex;
     double shuffledRowCount = isPartitionedOnKeys(inputIndex) ? 0 : rowCount;
@@ -188,9 +202,8 @@ final class JoinPlacer {
       shuffledRowCount +=
           estimateRows(otherIndex) * (getPlacement(otherIndex).keys().isKnown() ? 2 : 1);
     }
-    return sizing.fitsBroadcast(rowCount, byteCount)
-        && rowCount <= Math.max(1, estimateRows(otherIndex)) * ESTIMATE_ERROR
-        && sizing.isBroadcastFaster(rowCount, shuffledRowCount * SHUFFLE_COST);
+    return rowCount <= Math.max(1, estimateRows(otherIndex)) * ESTIMATE_ERROR
+        && sizing.isBroadcastBetter(rowCount, rowBytes, shuffledRowCount);
   }
 
   private static boolean hasKnownSize(LogicalNode input) {

@@ -1,4 +1,5 @@
 package dev.keelson.planner.stage;
+import dev.keelson.planner.logical.LogicalPlan;
 
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
@@ -20,18 +21,20 @@ import java.util.Set;
  * above it are blocked until a later step.
  */
 final class NodePlacer {
-  /** Splitting a window takes four more stages, so it needs far more rows than splitting a join. */
-  private static final int MIN_WINDOW_ROWS_FACTOR = 16;
+  
 
   private final RemainingPlan plan;
   private final Sizing sizing;
   private final RowEstimator estimator;
+  private final LogicalPlan.Consumers consumers;
   private final Map<LogicalNode, Optional<Placement>> placements = new HashMap<>();
+  private final Set<LogicalNode> exchangesWithAssumedSize = new HashSet<>();
   private final Set<LogicalNode> nodesToStore = new HashSet<>();
 
   NodePlacer(RemainingPlan plan, Sizing sizing) {
     this.plan = plan;
     this.sizing = sizing;
+    this.consumers = plan.getPlan().findConsumers();
     this.estimator = new RowEstimator(plan::getLeafRowCount);
   }
 
@@ -44,6 +47,15 @@ final class NodePlacer {
     nodesToStore.add(node);
   }
 
+  /** Records that the stages which read {@code exchange} can be planned before it is measured. */
+  void assumeSize(LogicalNode exchange) {
+    exchangesWithAssumedSize.add(exchange);
+  }
+
+  boolean isSizeAssumed(LogicalNode exchange) {
+    return exchangesWithAssumedSize.contains(exchange);
+  }
+
   boolean isStorageRequested(LogicalNode node) {
     return nodesToStore.contains(node);
   }
@@ -51,7 +63,7 @@ final class NodePlacer {
   /** Returns where {@code node} can run, or nothing if it is blocked. May rewrite the node. */
   Optional<Placement> placeNode(LogicalNode node) {
     if (!placements.containsKey(node)) {
-      placements.put(node, computePlacement(node));
+      placements.put(node, computePlacement(node).filter(found -> !restorePartitioning(node, found)));
     }
     return placements.getOrDefault(node, Optional.empty());
   }
@@ -60,31 +72,61 @@ final class NodePlacer {
     node.getInputs().forEach(this::placeNode);
     PlanNode operator = node.getOperator();
     return switch (node.getKind()) {
-      case SCAN, VALUES -> Optional.of(new Placement(new TaskGroup(node, plan), HashKeys.NONE));
+      case SCAN, VALUES -> Optional.of(Placement.createUnpartitioned(new TaskGroup(node, plan)));
       case EXCHANGE_READ ->
           plan.isMeasured(node)
               ? Optional.of(
                   new Placement(
-                      new TaskGroup(node, plan), HashKeys.decodeKeys(plan.getLayout(node))))
+                      new TaskGroup(node, plan), HashKeys.decodeKeys(plan.getLayout(node).getKeysList()), HashKeys.decodeKeys(plan.getLayout(node).getFormerKeysList())))
               : Optional.empty();
       case EXCHANGE_WRITE -> Optional.empty();
       case JOIN -> new JoinPlacer(this, plan, sizing, node).placeJoin();
       case UNION -> placeUnion(node);
       case RANGE_INDEX -> placeRangeIndex(node);
-      case AGGREGATE ->
+      case AGGREGATE, WINDOW, TOP_RANK, SORT ->
           operator.getAggregate().getStep() == AggregateNode.Step.PARTIAL
               ? placeWithInput(node)
-              : placeGrouped(node, operator.getAggregate().getKeyColumnsList());
-      case WINDOW -> placeGrouped(node, operator.getWindow().getPartitionColumnsList());
-      case TOP_RANK -> placeGrouped(node, operator.getTopRank().getPartitionColumnsList());
-      case SORT -> placeGrouped(node, List.of());
+              : placeGrouped(node, getGroupingColumns(operator));
       default -> placeWithInput(node);
     };
   }
 
+  /** Returns the columns whose equal values {@code operator} needs in one task. */
+  static List<Integer> getGroupingColumns(PlanNode operator) {
+    return switch (operator.getKindCase()) {
+      case AGGREGATE -> operator.getAggregate().getKeyColumnsList();
+      case WINDOW -> operator.getWindow().getPartitionColumnsList();
+      case TOP_RANK -> operator.getTopRank().getPartitionColumnsList();
+      default -> List.of();
+    };
+  }
+
+  /**
+   * Shuffles a view back to its former keys once, if several of its consumers would each do that.
+   * Returns whether it inserted the exchange.
+   */
+  private boolean restorePartitioning(LogicalNode node, Placement placement) {
+    HashKeys keys = placement.formerKeys();
+    double rowCount = estimateRows(node);
+    if (!keys.isKnown()
+        || node.getInputs().isEmpty()
+        || placement.getGroup().isSingle()
+        || placement.keys().isCoveredBy(keys.listColumns())
+        || sizing.fitsSingleTask(rowCount, 0)
+        || new PartitioningDemand(consumers, input -> !sizing.isLikelyBroadcast(estimateRows(input), input, rowCount))
+                .countConsumers(node, keys)
+            < 2) {
+      return false;
+    }
+    LogicalNode input = node.copyNode();
+    placements.put(input, Optional.of(placement));
+    node.replaceWith(Exchanges.addExchange(input, keys.listColumns(), 0));
+    return true;
+  }
+
   private Optional<Placement> placeWithInput(LogicalNode node) {
     return placeNode(node.getInput(0))
-        .map(input -> input.withKeys(input.keys().mapThrough(node, 0)));
+        .map(input -> input.mapThrough(node, 0));
   }
 
   /** Places an operator that needs all rows with equal {@code keyColumns} in one task. */
@@ -100,7 +142,8 @@ final class NodePlacer {
         || mergeIntoSingleTask(node.getInputs())) {
       return placeWithInput(node);
     }
-    if (node.getOperator().hasAggregate() && Exchanges.splitDistinctAggregate(node)) {
+    HashKeys formerKeys = input.get().formerKeys();
+    if (!formerKeys.isCoveredBy(keyColumns) && node.getOperator().hasAggregate() && Exchanges.splitDistinctAggregate(node)) {
       return computePlacement(node);
     }
     LogicalNode originalInput = node.getInput(0);
@@ -116,7 +159,7 @@ final class NodePlacer {
     if (keyColumns.isEmpty()
         && RankSplitting.canSplit(node)
         && node.getOperator().getWindow().getOrderCount() > 0
-        && sizing.isWorthSplitting(rowCount, MIN_WINDOW_ROWS_FACTOR)) {
+        && rowCount > sizing.getMinHotWindowRows()) {
       node.replaceWith(splitRanks(node, originalInput));
       return computePlacement(node);
     }
@@ -163,10 +206,10 @@ final class NodePlacer {
     }
     List<TaskGroup> groups = listGroups(node.getInputs());
     if (groups.size() == 1 || mergeIntoSingleTask(node.getInputs())) {
-      return Optional.of(new Placement(groups.getFirst(), HashKeys.NONE));
+      return Optional.of(Placement.createUnpartitioned(groups.getFirst()));
     }
     if (groups.stream().noneMatch(TaskGroup::isSingle)) {
-      return Optional.of(new Placement(TaskGroup.concatenateGroups(groups), HashKeys.NONE));
+      return Optional.of(Placement.createUnpartitioned(TaskGroup.concatenateGroups(groups)));
     }
     for (int inputIndex = 0; inputIndex < node.getInputs().size(); inputIndex++) {
       LogicalNode input = node.getInput(inputIndex);
@@ -196,7 +239,7 @@ final class NodePlacer {
       return false;
     }
     List<Integer> hotPartitions =
-        sizing.findHotPartitions(plan.getPartitionRows(input), MIN_WINDOW_ROWS_FACTOR);
+        sizing.findHotWindowPartitions(plan.getPartitionRows(input));
     if (hotPartitions.isEmpty()) {
       return false;
     }

@@ -21,8 +21,8 @@ import java.util.Set;
 final class PartitioningChooser {
   private static final int MAX_SEARCH_DEPTH = 4;
 
-  /** Positions in the exchange's keys, and a partition count or 0. */
-  private record Preference(List<Integer> keyIndexes, int partitionCount) {}
+  /** Positions in the exchange's keys; for a join also its other input's partitions and rows. */
+  private record Preference(List<Integer> keyIndexes, int partitionCount, double otherRowCount) {}
 
   private final NodePlacer placer;
   private final Sizing sizing;
@@ -41,7 +41,9 @@ final class PartitioningChooser {
             placer.estimateRows(exchange), RowEstimator.estimateRowBytes(exchange));
     LogicalNode consumer = consumers.getEdges(exchange).getFirst().consumer();
     Optional<Preference> preference =
-        findPreference(consumer, HashKeys.ofColumns(keyColumns).mapThrough(consumer, 0), 0);
+        consumers.isShared(exchange)
+            ? Optional.empty()
+            : findPreference(consumer, HashKeys.ofColumns(keyColumns).mapThrough(consumer, 0), 0);
     ExchangeWriteNode.Builder write =
         ExchangeWriteNode.newBuilder()
             .addAllHashColumns(
@@ -53,6 +55,13 @@ final class PartitioningChooser {
                     .map(Preference::partitionCount)
                     .filter(count -> 4 * count >= partitionCount)
                     .orElse(partitionCount));
+    // An aggregate that meets a larger input in that input's tasks leaves nothing to choose.
+    if (consumer.getOperator().hasAggregate()
+        && preference.isPresent()
+        && preference.get().partitionCount() == write.getPartitionCount()
+        && preference.get().otherRowCount() >= placer.estimateRows(exchange)) {
+      placer.assumeSize(exchange);
+    }
     exchange.setOperator(exchange.getOperator().toBuilder().setExchangeWrite(write));
   }
 
@@ -83,7 +92,7 @@ final class PartitioningChooser {
     return columns.size() < 2
         ? Optional.empty()
         : findKeyIndexes(columns.stream().map(Set::of).toList(), keys)
-            .map(keyIndexes -> new Preference(keyIndexes, 0));
+            .map(keyIndexes -> new Preference(keyIndexes, 0, 0));
   }
 
   private Optional<Preference> matchOtherInput(Edge edge, HashKeys keys) {
@@ -102,7 +111,7 @@ final class PartitioningChooser {
             .toList();
     int partitionCount = other.get().getGroup().getPartitionCount();
     return findKeyIndexes(requiredKeys, keys)
-        .map(indexes -> new Preference(indexes, partitionCount));
+        .map(indexes -> new Preference(indexes, partitionCount, other.get().getGroup().getRowCount()));
   }
 
   private static Optional<List<Integer>> findKeyIndexes(

@@ -34,6 +34,7 @@ public final class RemainingPlan {
   private final Map<ExchangeId, ExchangeStatistics> statistics = new HashMap<>();
   private final StageOptions options;
   private int nextStageId;
+  private int assumedSizeCount;
 
   /** Creates the plan of a job that has no stage yet. */
   public RemainingPlan(
@@ -160,16 +161,27 @@ public final class RemainingPlan {
             PlanNode.newBuilder().setExchangeRead(ExchangeReadNode.newBuilder().setExchange(id)),
             types);
     layouts.put(read, layout);
+    assumedSizeCount += layout.getIsSizeAssumed() ? 1 : 0;
     return read;
   }
 
-  /** Returns whether {@code node} reads an exchange whose stage has finished. */
+  /** Returns how many exchanges with an assumed size have been added. */
+  int getAssumedSizeCount() {
+    return assumedSizeCount;
+  }
+
+  /** Returns whether {@code node} reads an exchange whose size is measured, or is assumed. */
   boolean isMeasured(LogicalNode node) {
-    return node.getOperator().hasExchangeRead() && statistics.containsKey(getExchangeId(node));
+    return node.getOperator().hasExchangeRead()
+        && (statistics.containsKey(getExchangeId(node)) || getLayout(node).getIsSizeAssumed());
   }
 
   private ExchangeStatistics getStatistics(LogicalNode read) {
-    return Objects.requireNonNull(statistics.get(getExchangeId(read)));
+    return statistics.getOrDefault(
+        getExchangeId(read),
+        ExchangeStatistics.newBuilder()
+            .setRowCount((long) getLayout(read).getEstimatedRowCount())
+            .build());
   }
 
   /** Returns the rows that the measured leaf {@code read} takes from each partition. */

@@ -1,4 +1,6 @@
 package dev.keelson.planner.stage;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.RowEstimator;
 
 import dev.keelson.planner.ClusterShape;
 import dev.keelson.protocol.planner.StageOptions;
@@ -20,7 +22,7 @@ final class Sizing {
   private static final double CACHED_TASK_ROWS = 400_000;
 
   /** Bounds the work that a lost scan task repeats. */
-  private static final double MAX_SCAN_TASK_ROWS = 2_000_000;
+  private static final double MAX_SCAN_TASK_ROWS = 4_000_000;
 
   /** Stored outputs are merged only if they are tiny, because a merged read is not local. */
   private static final double MIN_LOCAL_TASK_ROWS = 4096;
@@ -35,15 +37,18 @@ final class Sizing {
   /** An operator's memory per byte of its input. */
   private static final double WORKING_SET_FACTOR = 3;
 
-  private static final double HOT_PARTITION_FACTOR = 1.5;
 
   /** The share of a worker's memory that its memory manager grants to shared hash tables. */
   private static final double BROADCAST_MEMORY_FRACTION = 0.5;
 
-  /** A hash table's memory per byte of its input. */
-  private static final double HASH_TABLE_FACTOR = 2;
+  /** A join table's peak memory per row, besides its bit-packed values. */
+  private static final double HASH_ENTRY_BYTES = 40;
 
-  private static final double ALWAYS_BROADCAST_ROWS = 65_536;
+  /** The cost of shuffling a row, relative to inserting one into a hash table. */
+  private static final double SHUFFLE_COST = 2;
+
+  /** A table of this size is built in less time than another stage takes. */
+  private static final double ALWAYS_BROADCAST_BYTES = 24 << 20;
 
   private final ClusterShape cluster;
   private final StageOptions options;
@@ -105,38 +110,46 @@ final class Sizing {
     return Math.max(1, cluster.taskMemoryBytesPerSlot() / WORKING_SET_FACTOR / rowBytes);
   }
 
-  /** Returns whether every worker can hold a hash table of this input. */
-  boolean fitsBroadcast(double rowCount, double byteCount) {
-    return rowCount <= options.getMaxBroadcastRowCount()
-        && byteCount * HASH_TABLE_FACTOR
-            <= cluster.getTaskMemoryBytesPerWorker() * BROADCAST_MEMORY_FRACTION;
+  /**
+   * Returns whether every worker can hold a hash table of the build input, and building it is
+   * faster than shuffling {@code shuffledRowCount} rows. All slots of a worker wait for its table,
+   * whereas they share a shuffle.
+   */
+  boolean isBroadcastBetter(double buildRowCount, double rowBytes, double shuffledRowCount) {
+    double tableBytes = buildRowCount * (HASH_ENTRY_BYTES + 0.75 * rowBytes);
+    return buildRowCount <= options.getMaxBroadcastRowCount()
+        && tableBytes <= cluster.getTaskMemoryBytesPerWorker() * BROADCAST_MEMORY_FRACTION
+        && (tableBytes <= ALWAYS_BROADCAST_BYTES
+            || buildRowCount * cluster.slotCount() <= shuffledRowCount * SHUFFLE_COST);
   }
 
-  /**
-   * Returns whether a broadcast is faster than shuffling {@code shuffledRowCount} rows. All slots
-   * of a worker wait while it builds its hash table, and share a shuffle.
-   */
-  boolean isBroadcastFaster(double buildRowCount, double shuffledRowCount) {
-    return buildRowCount <= ALWAYS_BROADCAST_ROWS
-        || buildRowCount * cluster.slotCount() <= shuffledRowCount;
+  boolean isLikelyBroadcast(double buildRowCount, LogicalNode build, double probeRowCount) {
+    return isBroadcastBetter(buildRowCount, RowEstimator.estimateRowBytes(build), probeRowCount);
   }
 
-  /**
-   * Returns the partitions that would keep one slot busy for longer than an even share of the whole
-   * stage, and that have at least {@code minRowsFactor} times batch.skew.min-rows rows.
-   */
-  List<Integer> findHotPartitions(double[] partitionRows, int minRowsFactor) {
-    double evenShare =
-        Arrays.stream(partitionRows).sum() / Math.min(cluster.slotCount(), partitionRows.length);
+  /** Splitting a join's partition only repeats its build rows, so a mild skew justifies it. */
+  List<Integer> findHotJoinPartitions(double[] partitionRows) {
+    return findHotPartitions(partitionRows, 0.5, options.getMinHotRowCount());
+  }
+
+  List<Integer> findHotWindowPartitions(double[] partitionRows) {
+    return findHotPartitions(partitionRows, 1.5, getMinHotWindowRows());
+  }
+
+  /** Splitting a window takes four more stages, so it needs far more rows than splitting a join. */
+  double getMinHotWindowRows() {
+    return 16.0 * options.getMinHotRowCount();
+  }
+
+  /** Returns the partitions with over {@code slotShares} times a slot's share of all rows. */
+  private List<Integer> findHotPartitions(double[] partitionRows, double slotShares, double minRows) {
+    double rowCount = Arrays.stream(partitionRows).sum();
+    double maxRows =
+        Math.max(slotShares * rowCount / cluster.slotCount(), 2 * rowCount / partitionRows.length);
     return IntStream.range(0, partitionRows.length)
-        .filter(partition -> partitionRows[partition] > HOT_PARTITION_FACTOR * evenShare)
-        .filter(partition -> isWorthSplitting(partitionRows[partition], minRowsFactor))
+        .filter(partition -> partitionRows[partition] > Math.max(maxRows, minRows))
         .boxed()
         .toList();
-  }
-
-  boolean isWorthSplitting(double rowCount, int minRowsFactor) {
-    return rowCount >= (double) minRowsFactor * options.getMinHotRowCount();
   }
 
   /** Returns whether a stage of this size leaves slots idle, so that it should start early. */

@@ -18,7 +18,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -34,9 +33,9 @@ final class StageBuilder {
    * An exchange that the stage writes.
    *
    * @param readers the edges of the remaining plan that will read it
-   * @param storedKeys the partitioning of the rows, if the exchange stores them as they are
+   * @param placement that of the written rows
    */
-  private record Output(LogicalNode write, List<Edge> readers, Optional<HashKeys> storedKeys) {}
+  private record Output(LogicalNode write, List<Edge> readers, Placement placement) {}
 
   private final RemainingPlan plan;
   private final Sizing sizing;
@@ -80,7 +79,8 @@ final class StageBuilder {
         roots.add(node);
         plan.removeRoot(node);
       } else if (node.getOperator().hasExchangeWrite()) {
-        outputs.add(new Output(node, consumers.getEdges(node), Optional.empty()));
+        Placement placement = placer.placeNode(node.getInput(0)).orElseThrow();
+        outputs.add(new Output(node, consumers.getEdges(node), placement));
       } else if (needsStorage(node, requestedNodes)) {
         storeNode(node);
       }
@@ -107,10 +107,11 @@ final class StageBuilder {
         && (requestedNodes.contains(node) || !isCheapToRepeat(node));
   }
 
-  /** Reading an exchange again is cheaper than storing a projection of it. */
-  private static boolean isCheapToRepeat(LogicalNode node) {
+  /** Stored rows are local, so reading them again is cheaper than storing a projection of them. */
+  private boolean isCheapToRepeat(LogicalNode node) {
     PlanNode operator = node.getOperator();
-    return operator.hasExchangeRead()
+    return plan.hasLayout(node, ExchangeLayout.Kind.STORED)
+        || operator.getExchangeRead().getIsBroadcast()
         || (operator.hasProject()
             && Nodes.isDeterministic(operator)
             && isCheapToRepeat(node.getInput(0)));
@@ -148,9 +149,10 @@ final class StageBuilder {
         Nodes.redirectProject(edge.consumer(), node, columns::indexOf);
       }
     }
-    HashKeys keys = placer.placeNode(node).orElseThrow().keys().mapToOutput(columns);
+    Placement placement = placer.placeNode(node).orElseThrow();
+    Placement stored = selection.equals(node) ? placement : placement.mapThrough(selection, 0);
     outputs.add(
-        new Output(Exchanges.addUnpartitionedExchange(selection), readers, Optional.of(keys)));
+        new Output(Exchanges.addUnpartitionedExchange(selection), readers, stored));
   }
 
   private Stage createStage(LogicalPlan fragmentPlan) {
@@ -188,8 +190,12 @@ final class StageBuilder {
     ExchangeWriteNode write = output.write().getOperator().getExchangeWrite();
     ExchangeLayout.Builder layout =
         ExchangeLayout.newBuilder().setMapCount(tasks.getTasks().size());
+    HashKeys keys = output.placement().keys();
+    boolean keepsKeys = keys.isKnown() && group.isPartitioned() && group.getSplitPartitions().isEmpty();
     if (write.getHashColumnsCount() > 0) {
-      return layout
+            return layout
+          .addAllFormerKeys((keepsKeys ? keys : output.placement().formerKeys()).encodeKeys())
+          .setIsSizeAssumed(placer.isSizeAssumed(output.write()))
           .setKind(ExchangeLayout.Kind.HASH)
           .setPartitionCount(write.getPartitionCount())
           .addAllKeys(HashKeys.ofColumns(write.getHashColumnsList()).encodeKeys());
@@ -200,14 +206,13 @@ final class StageBuilder {
     if (!Exchanges.isUnpartitioned(write)) {
       return layout.setKind(ExchangeLayout.Kind.GATHERED);
     }
-    HashKeys keys = output.storedKeys().orElse(HashKeys.NONE);
-    if (keys.isKnown() && group.isPartitioned() && group.getSplitPartitions().isEmpty()) {
+    if (keepsKeys) {
       layout
           .setPartitionCount(group.getPartitionCount())
           .addAllKeys(keys.encodeKeys())
           .addAllMapBoundaries(tasks.getBoundaries());
     }
-    return layout.setKind(ExchangeLayout.Kind.STORED);
+    return layout.setKind(ExchangeLayout.Kind.STORED).addAllFormerKeys(output.placement().formerKeys().encodeKeys());
   }
 
   private static String createName(List<LogicalNode> nodes) {

@@ -4,27 +4,60 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.ClusterShape;
 import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.RowEstimator;
 import dev.keelson.protocol.plan.ExchangeWriteNode;
 import dev.keelson.protocol.plan.PlanStep;
+import dev.keelson.protocol.plan.Stage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Plans every stage whose inputs have finished. */
+/** Plans every stage whose inputs have finished, or have a size that no choice depends on. */
 public final class StepPlanner {
   private StepPlanner() {}
 
-  /** Removes the planned nodes from {@code plan}. Returns nothing if no stage can start. */
+  /** Removes the planned nodes from {@code plan}. Returns nothing if no stage can be planned. */
   public static Optional<PlanStep> planStep(RemainingPlan plan, ClusterShape cluster) {
     Sizing sizing = new Sizing(cluster, plan.getOptions());
+    PlanStep.Builder step = PlanStep.newBuilder();
+    int assumedCount;
+    do {
+      assumedCount = plan.getAssumedSizeCount();
+      step.addAllStages(planStages(plan, sizing));
+    } while (plan.getAssumedSizeCount() > assumedCount);
+
+    List<LogicalNode> remainingNodes = plan.getPlan().listNodes();
+    List<LogicalNode> reads =
+        remainingNodes.stream().filter(node -> node.getOperator().hasExchangeRead()).toList();
+    if (step.getStagesCount() == 0 && !remainingNodes.isEmpty()) {
+      if (reads.stream().allMatch(plan::isMeasured)) {
+        throw new KeelsonException(
+            ErrorCode.INTERNAL_ERROR, "No stage can start, and no stage is running");
+      }
+      return Optional.empty();
+    }
+    reads.stream()
+        .map(read -> RemainingPlan.getExchangeId(read).getStageId())
+        .distinct()
+        .sorted()
+        .forEach(step::addRetainedStageIds);
+    RowEstimator estimator = new RowEstimator(plan::getLeafRowCount);
+    return Optional.of(
+        step.setPlannerState(plan.encodeState())
+            .setIsLast(remainingNodes.isEmpty())
+            .setRemainingCost(CostModel.estimateSeconds(remainingNodes, 0, estimator))
+            .build());
+  }
+
+  private static List<Stage> planStages(RemainingPlan plan, Sizing sizing) {
     NodePlacer placer = new NodePlacer(plan, sizing);
     plan.getPlan().listNodes().forEach(placer::placeNode);
 
-    PartitioningChooser chooser =
-        new PartitioningChooser(placer, sizing, plan.getPlan().findConsumers());
+    LogicalPlan.Consumers consumers = plan.getPlan().findConsumers();
+    PartitioningChooser chooser = new PartitioningChooser(placer, sizing, consumers);
     Map<TaskGroup, List<LogicalNode>> targets = new LinkedHashMap<>();
     for (LogicalNode node : plan.getPlan().listNodes()) {
       ExchangeWriteNode write = node.getOperator().getExchangeWrite();
@@ -39,32 +72,9 @@ public final class StepPlanner {
             .ifPresent(groupTargets -> groupTargets.add(node));
       }
     }
-    PlanStep.Builder step = PlanStep.newBuilder();
+    List<Stage> stages = new ArrayList<>();
     targets.forEach(
-        (group, nodes) ->
-            step.addStages(new StageBuilder(plan, sizing, placer, group).buildStage(nodes)));
-
-    List<LogicalNode> remainingNodes = plan.getPlan().listNodes();
-    List<LogicalNode> reads =
-        remainingNodes.stream().filter(node -> node.getOperator().hasExchangeRead()).toList();
-    if (targets.isEmpty() && !remainingNodes.isEmpty()) {
-      if (reads.stream().allMatch(plan::isMeasured)) {
-        throw new KeelsonException(
-            ErrorCode.INTERNAL_ERROR, "No stage can start, and no stage is running");
-      }
-      return Optional.empty();
-    }
-    reads.stream()
-        .map(read -> RemainingPlan.getExchangeId(read).getStageId())
-        .distinct()
-        .sorted()
-        .forEach(step::addRetainedStageIds);
-    return Optional.of(
-        step.setPlannerState(plan.encodeState())
-            .setIsLast(remainingNodes.isEmpty())
-            .setRemainingCost(
-                CostModel.estimateSeconds(
-                    remainingNodes, 0, new RowEstimator(plan::getLeafRowCount)))
-            .build());
+        (group, nodes) -> stages.add(new StageBuilder(plan, sizing, placer, group).buildStage(nodes)));
+    return stages;
   }
 }

@@ -1,4 +1,5 @@
 package dev.keelson.planner.stage;
+import java.util.HashMap;
 
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.RowEstimator;
@@ -69,7 +70,7 @@ final class TaskLayout {
       double taskRows = sizing.getScanTaskRows(group.getRowCount(), 0);
       for (int partition : plan.getLayout(leaf).getHotPartitionsList()) {
         addSplitTasks(
-            Task.getDefaultInstance(), leaf, partition, partitionRows[partition] / taskRows);
+            Task.getDefaultInstance(), leaf, partition, partition + 1, partitionRows[partition] / taskRows);
       }
       return;
     }
@@ -115,8 +116,7 @@ final class TaskLayout {
       double[] unitRows = isShuffle(leaf) ? plan.getPartitionRows(leaf) : plan.getMapRows(leaf);
       for (int unit = 0; unit < unitRows.length; unit++) {
         int partition = isShuffle(leaf) ? unit : layout.getMapBoundaries(unit);
-        int position = Arrays.binarySearch(allowedBoundaries, partition);
-        rangeRows[position >= 0 ? position : -position - 2] += unitRows[unit];
+        rangeRows[findRange(allowedBoundaries, partition)] += unitRows[unit];
       }
       storedRows += isShuffle(leaf) ? 0 : plan.getLeafRowCount(leaf);
       rowBytes = Math.max(rowBytes, RowEstimator.estimateRowBytes(leaf));
@@ -127,32 +127,41 @@ final class TaskLayout {
     boolean keepsTasks = sizing.hasFixedPartitionCount() || 4 * storedRows > rowCount;
     findCuts(rangeRows, keepsTasks ? sizing.getLocalTaskRows() : taskRows)
         .forEach(cut -> starts.add(allowedBoundaries[cut]));
-    group.getSplitPartitions().forEach(hot -> starts.addAll(List.of(hot, hot + 1)));
+    Map<Integer, Double> splitRangeRows = new HashMap<>();
+    for (int partition : group.getSplitPartitions()) {
+      int range = findRange(allowedBoundaries, partition);
+      starts.addAll(List.of(allowedBoundaries[range], allowedBoundaries[range + 1]));
+      splitRangeRows.put(allowedBoundaries[range], rangeRows[range]);
+    }
     boundaries.addAll(starts);
     List<Integer> taskStarts = List.copyOf(starts);
     for (int index = 0; index + 1 < taskStarts.size(); index++) {
       int start = taskStarts.get(index);
-      if (group.getSplitPartitions().contains(start)) {
+      int end = taskStarts.get(index + 1);
+      Double splitRows = splitRangeRows.get(start);
+      if (splitRows == null) {
+        double rows = Arrays.stream(rangeRows, findRange(allowedBoundaries, start), findRange(allowedBoundaries, end)).sum();
+        tasks.add(createRangeTask(leaves, start, end).toBuilder().setEstimatedRowCount((long) rows).build());
+      } else {
         LogicalNode splitLeaf = group.getSplitLeaf();
         List<LogicalNode> others = leaves.stream().filter(leaf -> !leaf.equals(splitLeaf)).toList();
-        addSplitTasks(
-            createRangeTask(others, start, start + 1),
-            splitLeaf,
-            start,
-            rangeRows[start] / taskRows);
-      } else {
-        tasks.add(createRangeTask(leaves, start, taskStarts.get(index + 1)));
+        addSplitTasks(createRangeTask(others, start, end), splitLeaf, start, end, splitRows / Math.max(taskRows, rowCount / rangeRows.length));
       }
     }
   }
 
-  /** Adds copies of {@code template} that divide the maps of one partition of {@code leaf}. */
-  private void addSplitTasks(Task template, LogicalNode leaf, int partition, double taskCount) {
+  private static int findRange(int[] boundaries, int partition) {
+    int position = Arrays.binarySearch(boundaries, partition);
+    return position >= 0 ? position : -position - 2;
+  }
+
+  /** Adds copies of {@code template} that divide the maps of some partitions of {@code leaf}. */
+  private void addSplitTasks(Task template, LogicalNode leaf, int start, int end, double taskCount) {
     long mapCount = plan.getLayout(leaf).getMapCount();
     long splitCount = Math.clamp((long) Math.ceil(taskCount), Math.min(2, mapCount), mapCount);
     for (int index = 0; index < splitCount; index++) {
       ExchangeSlice.Builder slice =
-          createSlice(leaf, partition, partition + 1)
+          createSlice(leaf, start, end)
               .setMapStart((int) (mapCount * index / splitCount))
               .setMapEnd((int) (mapCount * (index + 1) / splitCount));
       tasks.add(template.toBuilder().addSlices(slice).build());

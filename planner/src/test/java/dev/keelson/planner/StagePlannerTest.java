@@ -1,0 +1,254 @@
+package dev.keelson.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.keelson.planner.LocalJobRunner.JobResult;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.PlanNode.KindCase;
+import dev.keelson.protocol.plan.PlanStep;
+import dev.keelson.protocol.plan.Stage;
+import dev.keelson.protocol.planner.PlannerState;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Checks the shape of plans. SqlLogicTest and RandomQueryTest check their rows. */
+class StagePlannerTest {
+  private static final ClusterShape CLUSTER = new ClusterShape(4, 8, 256 << 20);
+  private static final String TABLES =
+      """
+      CREATE TABLE numbers (id BIGINT) WITH ('connector' = 'range', 'start' = '0', 'end' = '600000');
+      CREATE TABLE digits (id BIGINT) WITH ('connector' = 'range', 'start' = '0', 'end' = '10');
+      CREATE VIEW events AS SELECT id, id % 300000 AS account, id % 10 AS digit FROM numbers;
+      """;
+  private static final String NO_BROADCAST = "SET 'batch.join.broadcast.max-rows' = '0';";
+
+  @TempDir Path directory;
+
+  private JobResult runScript(String script) {
+    return LocalJobRunner.runScript(TABLES + script, Map.of(), directory, CLUSTER, 0);
+  }
+
+  private static long countShuffles(JobResult job) {
+    return job.listNodes(KindCase.EXCHANGE_WRITE).stream()
+        .filter(node -> node.getExchangeWrite().getPartitionCount() > 1)
+        .count();
+  }
+
+  private static Stage findStage(JobResult job, KindCase kind) {
+    return job.stages().stream()
+        .filter(stage -> stage.getFragment().getNodesList().stream().anyMatch(node -> node.getKindCase() == kind))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @Test
+  void runsSmallQueryAsOneTask() {
+    JobResult job =
+        runScript("SELECT a.id % 2, COUNT(*) FROM digits a JOIN digits b ON a.id = b.id GROUP BY 1 ORDER BY 1");
+
+    assertThat(job.stages()).extracting(Stage::getTasksCount).containsExactly(1);
+  }
+
+  @Test
+  void givesEveryShuffleExactlyTheConfiguredTaskCount() {
+    JobResult job =
+        runScript(
+            "SET 'batch.shuffle.partitions' = '50';"
+                + "SELECT n, COUNT(*) FROM (SELECT id % 3, COUNT(*) AS n FROM digits GROUP BY 1) GROUP BY n");
+
+    assertThat(job.stages()).extracting(Stage::getTasksCount).containsExactly(1, 50, 50);
+  }
+
+  @Test
+  void broadcastsSmallInputWhicheverSideItIsOn() {
+    JobResult job = runScript("SELECT SUM(d.id) FROM digits d JOIN events e ON d.id = e.digit");
+
+    assertThat(countShuffles(job)).isZero();
+    assertThat(job.listNodes(KindCase.JOIN)).allMatch(node -> node.getJoin().getIsBuildShared());
+    assertThat(job.getRows()).containsExactly(List.of(2_700_000L));
+  }
+
+  @Test
+  void broadcastsInputThatTurnsOutToBeSmall() {
+    JobResult job =
+        runScript("SELECT COUNT(*) FROM events e JOIN numbers n ON e.account = n.id WHERE n.id * n.id < 100");
+
+    assertThat(job.listNodes(KindCase.JOIN)).allMatch(node -> node.getJoin().getIsBuildShared());
+    assertThat(job.getRows()).containsExactly(List.of(20L));
+  }
+
+  @Test
+  void shufflesOnceForWindowAggregateAndJoinOnOneKey() {
+    JobResult job =
+        runScript(
+            """
+            CREATE VIEW ordered AS
+            SELECT account, digit, id - LAG(id) OVER (PARTITION BY account ORDER BY id) AS gap FROM events;
+            SELECT MAX(o.gap + t.n) FROM ordered o
+            JOIN (SELECT account, digit, COUNT(DISTINCT gap) AS n FROM ordered GROUP BY 1, 2) t ON o.account = t.account
+            """);
+
+    assertThat(countShuffles(job)).isEqualTo(1);
+    assertThat(job.listNodes(KindCase.WINDOW)).hasSize(1);
+    assertThat(job.getRows()).containsExactly(List.of(300_001L));
+  }
+
+  @Test
+  void computesNondeterministicViewOnceForConsumersInDifferentStages() {
+    JobResult job =
+        runScript(
+            """
+            CREATE VIEW sampled AS SELECT id, digit FROM events WHERE RAND() < 0.5;
+            SELECT COUNT(*) = MAX(total) FROM sampled, (SELECT COUNT(*) AS total FROM sampled)
+            """);
+
+    assertThat(job.stages()).filteredOn(Stage::getIsNondeterministic).hasSize(1);
+    assertThat(job.getRows()).containsExactly(List.of(true));
+  }
+
+  @Test
+  void shufflesViewBackOnceForAllConsumersThatNeedItsFormerKeys() {
+    JobResult job =
+        runScript(
+            NO_BROADCAST
+                + """
+                CREATE VIEW joined AS SELECT e.account, e.previous, n.id
+                FROM (SELECT id, account, LAG(id) OVER (PARTITION BY account ORDER BY id) AS previous FROM events) e
+                JOIN numbers n ON e.id = n.id;
+                SELECT MAX(n) FROM (SELECT COUNT(DISTINCT previous) AS n FROM joined GROUP BY account);
+                SELECT MAX(n) FROM (SELECT SUM(id) OVER (PARTITION BY account) AS n FROM joined)
+                """);
+
+    // By account, both inputs by id, and by account again.
+    assertThat(countShuffles(job)).isEqualTo(4);
+  }
+
+  @Test
+  void plansChainOfColocatedJoinsInOneStep() {
+    StringBuilder script =
+        new StringBuilder(
+            """
+            CREATE VIEW edges AS SELECT account AS source, MAX(id) * 7 % 300000 AS target FROM events GROUP BY account;
+            CREATE VIEW rank0 AS SELECT target AS node, COUNT(*) AS weight FROM edges GROUP BY target;
+            """);
+    for (int round = 1; round <= 4; round++) {
+      script.append(
+          "CREATE VIEW rank%d AS SELECT target AS node, SUM(weight) AS weight FROM rank%d JOIN edges ON node = source GROUP BY target;"
+              .formatted(round, round - 1));
+    }
+
+    JobResult job = runScript("SET 'batch.shuffle.partitions' = '8';" + script + "SELECT SUM(weight) FROM rank4");
+
+    assertThat(job.stages()).hasSize(8);
+    assertThat(job.stepCount()).isEqualTo(5);
+    assertThat(job.getRows()).containsExactly(List.of(300_000L));
+  }
+
+  @Test
+  void dividesHotJoinPartitionAmongTasks() {
+    JobResult job =
+        runScript(
+            NO_BROADCAST
+                + "SET 'batch.shuffle.partitions' = '8';"
+                + "SELECT COUNT(*) FROM events e JOIN numbers n ON CASE WHEN digit > 0 THEN 0 ELSE e.id END = n.id");
+
+    assertThat(findStage(job, KindCase.JOIN).getTasksCount()).isGreaterThan(8);
+    assertThat(job.getRows()).containsExactly(List.of(600_000L));
+  }
+
+  @Test
+  void dividesHotWindowPartitionByRange() {
+    JobResult job =
+        runScript(
+            """
+            SET 'batch.skew.min-rows' = '10000';
+            SELECT COUNT(*) FROM (
+              SELECT id, ROW_NUMBER() OVER (PARTITION BY GREATEST(id, 499999) ORDER BY id) AS n FROM events)
+            WHERE n = CASE WHEN id < 500000 THEN id + 1 ELSE 1 END
+            """);
+
+    assertThat(job.listNodes(KindCase.RANGE_INDEX)).hasSize(1);
+    assertThat(job.getRows()).containsExactly(List.of(600_000L));
+  }
+
+  @Test
+  void sortsLargeResultInSeveralTasks() {
+    JobResult job = runScript("SELECT id FROM events ORDER BY digit DESC, id");
+
+    assertThat(findStage(job, KindCase.SORT).getTasksCount()).isGreaterThan(4);
+    assertThat(job.getRows())
+        .hasSize(600_000)
+        .extracting(row -> (9 - (long) row.getFirst() % 10) * 1_000_000 + (long) row.getFirst())
+        .isSorted();
+  }
+
+  @Test
+  void breaksTiesIdenticallyInEveryPlan() {
+    String query =
+        """
+        SELECT id, LAG(id) OVER (PARTITION BY digit) FROM (SELECT * FROM events WHERE id < 900 ORDER BY digit LIMIT 200)
+        """;
+    List<List<Object>> expectedRows = runScript(query).getRows();
+
+    for (PlanConfiguration configuration : PlanConfiguration.ALL) {
+      JobResult job =
+          LocalJobRunner.runScript(
+              TABLES + query, configuration.getOptions(), directory, configuration.getCluster(), 7);
+
+      assertThat(job.getRows()).containsExactlyInAnyOrderElementsOf(expectedRows);
+    }
+  }
+
+  @Test
+  void masksColumnsThatOnlyFilteredConsumerReads() {
+    JobResult job =
+        runScript(
+            """
+            CREATE VIEW latest AS SELECT * FROM (SELECT *, id * 3 AS payload FROM events)
+            QUALIFY ROW_NUMBER() OVER (PARTITION BY account ORDER BY id DESC) = 1;
+            SELECT COUNT(*) FROM latest;
+            SELECT MIN(payload) FROM latest WHERE digit = 1
+            """);
+
+    assertThat(job.stages().getFirst().getFragment().toString()).contains("\"case\"");
+    assertThat(job.results().get(1)).containsExactly(List.of(900_003L));
+  }
+
+  @Test
+  void removesLeftJoinThatCannotChangeRows() {
+    JobResult job =
+        runScript("SELECT COUNT(*) FROM events LEFT JOIN (SELECT DISTINCT id FROM digits) d ON digit = d.id");
+
+    assertThat(job.listNodes(KindCase.JOIN)).isEmpty();
+    assertThat(job.listNodes(KindCase.SCAN)).extracting(PlanNode::getOutputTypesCount).containsExactly(0);
+  }
+
+  @Test
+  void waitsForRunningStageAndRepeatsItsChoiceFromSameState() {
+    ByteString state =
+        LocalJobRunner.planScript(
+                TABLES + "SELECT digit, COUNT(*) FROM events GROUP BY digit", Map.of(), directory, CLUSTER)
+            .getBatchPlannerState();
+
+    PlanStep step = StagePlanner.planNextStep(state, List.of(), CLUSTER).orElseThrow();
+
+    assertThat(step.getIsLast()).isFalse();
+    assertThat(step.getRetainedStageIdsList()).containsExactly(0);
+    assertThat(step.getRemainingCost()).isPositive();
+    assertThat(StagePlanner.planNextStep(state, List.of(), CLUSTER)).contains(step);
+    assertThat(StagePlanner.planNextStep(step.getPlannerState(), List.of(), CLUSTER)).isEmpty();
+  }
+
+  @Test
+  void refusesStateOfAnotherVersion() {
+    ByteString state = PlannerState.newBuilder().setVersion(99).build().toByteString();
+
+    assertThatThrownBy(() -> StagePlanner.planNextStep(state, List.of(), CLUSTER))
+        .hasMessage("The planner state has version 99; expected 1");
+  }
+}
