@@ -53,7 +53,7 @@ final class LocalJobRunner {
       Map<Integer, List<List<Object>>> sinks,
       List<Stage> stages,
       List<ExchangeStatistics> statistics,
- int stepCount) {
+      int stepCount) {
     List<List<Object>> getRows() {
       return results.getOrDefault(0, List.of());
     }
@@ -138,7 +138,7 @@ final class LocalJobRunner {
         requireRetainedInputs(step, retainedStageIds);
         retainedStageIds = Set.copyOf(step.getRetainedStageIdsList());
         state = step.getPlannerState();
- stepCount++;
+        stepCount++;
         isPlanned = step.getIsLast();
         stages.addAll(step.getStagesList());
         pendingStages.addAll(step.getStagesList());
@@ -163,7 +163,9 @@ final class LocalJobRunner {
     for (Stage stage : step.getStagesList()) {
       for (PlanNode node : stage.getFragment().getNodesList()) {
         int inputStageId = node.getExchangeRead().getExchange().getStageId();
-        if (node.hasExchangeRead() && inputStageId < step.getStages(0).getStageId() && !retainedStageIds.contains(inputStageId)) {
+        if (node.hasExchangeRead()
+            && inputStageId < step.getStages(0).getStageId()
+            && !retainedStageIds.contains(inputStageId)) {
           throw new AssertionError(
               "Stage %d reads the released stage %d".formatted(stage.getStageId(), inputStageId));
         }

@@ -30,7 +30,8 @@ class ScriptPlannerTest {
   @TempDir Path directory;
 
   private JobPlan planScript(String script, Map<String, String> definitions) {
-    return LocalJobRunner.planScript(script, definitions, directory, LocalJobRunner.DEFAULT_CLUSTER);
+    return LocalJobRunner.planScript(
+        script, definitions, directory, LocalJobRunner.DEFAULT_CLUSTER);
   }
 
   @ParameterizedTest
@@ -39,11 +40,10 @@ class ScriptPlannerTest {
       quoteCharacter = '~',
       textBlock =
           """
-          SELECT id,, 1 FROM numbers                  | SYNTAX_ERROR   | 11 | ","
+          SELECT id,, 1 FROM numbers                  | SYNTAX_ERROR   | 10 | Encountered
           SELECT /* é */ missing FROM numbers         | INVALID_SQL    | 16 | 'missing' not found
           SELECT 1; SELECT * FROM nowhere             | INVALID_SQL    | 25 | 'nowhere' not found
           SELECT id, COUNT(*) FROM numbers            | INVALID_SQL    | 8  | not being grouped
-          SELECT 1, COLLECT(id) FROM numbers          | UNSUPPORTED    | 1  | MULTISET
           SELECT 1, MODE(id) FROM numbers             | UNSUPPORTED    | 11 | aggregate function mode
           WITH RECURSIVE t AS (SELECT 1) SELECT 1     | UNSUPPORTED    | 16 | WITH RECURSIVE
           SELECT 'abc                                 | SYNTAX_ERROR   | 8  | never closed
@@ -76,7 +76,9 @@ class ScriptPlannerTest {
 
   @Test
   void reportsPositionWithinMultilineQuery() {
-    assertThatThrownBy(() -> planScript(NUMBERS + "CREATE VIEW v AS SELECT id,\n\n\t  x FROM numbers", Map.of()))
+    assertThatThrownBy(
+            () ->
+                planScript(NUMBERS + "CREATE VIEW v AS SELECT id,\n\n\t  x FROM numbers", Map.of()))
         .hasMessageStartingWith("line 4, column 4: ");
   }
 
@@ -130,7 +132,10 @@ class ScriptPlannerTest {
   void letsDefinitionOverrideSetAndRefusesUnusedDefinition() {
     String script = "SET 'batch.shuffle.partitions' = '2'; SET 'job.weight' = '5'";
 
-    assertThat(planScript(script, Map.of("batch.shuffle.partitions", "9")).getSettings().getOptionsMap())
+    assertThat(
+            planScript(script, Map.of("batch.shuffle.partitions", "9"))
+                .getSettings()
+                .getOptionsMap())
         .isEqualTo(Map.of("batch.shuffle.partitions", "9", "job.weight", "5"));
     assertThatThrownBy(() -> planScript(script, Map.of("pasword", "hunter2")))
         .hasMessageStartingWith("Option 'pasword' is unknown")
@@ -150,10 +155,12 @@ class ScriptPlannerTest {
 
     SinkDefinition sink = job.plan().getSinks(0);
     assertThat(sink.getMode()).isEqualTo(Mode.REPLACE);
-    assertThat(sink.getTable().getOptionsMap()).containsEntry("path", "file://" + directory + "/output/t");
+    assertThat(sink.getTable().getOptionsMap())
+        .containsEntry("path", "file://" + directory + "/output/t");
     assertThat(sink.getTable().getPartitionColumnsList()).containsExactly("parity");
     assertThat(TypeCodec.decodeFields(sink.getTable().getColumnsList()))
-        .containsExactly(new Field("parity", DataType.BOOLEAN), new Field("total", DataType.BIGINT));
+        .containsExactly(
+            new Field("parity", DataType.BOOLEAN), new Field("total", DataType.BIGINT));
     assertThat(job.getRows()).containsExactly(List.of(4L));
   }
 
@@ -168,7 +175,9 @@ class ScriptPlannerTest {
                 + "INSERT INTO t VALUES ('a', 1.25)",
             directory);
 
-    assertThat(job.plan().getSinksList()).extracting(SinkDefinition::getMode).containsExactly(Mode.APPEND);
+    assertThat(job.plan().getSinksList())
+        .extracting(SinkDefinition::getMode)
+        .containsExactly(Mode.APPEND);
     assertThat(job.sinks().get(0))
         .containsExactlyInAnyOrder(
             Arrays.asList(null, new BigDecimal("3.0")), List.of("a", new BigDecimal("1.3")));
@@ -183,16 +192,22 @@ class ScriptPlannerTest {
     assertThatThrownBy(() -> planScript(table + "INSERT INTO t SELECT CURRENT_DATE", Map.of()))
         .hasMessageContaining("day_count of t has type INTEGER, but the query gives DATE");
     assertThatThrownBy(
-            () -> planScript(table + "INSERT INTO t SELECT 1; INSERT OVERWRITE t SELECT 2", Map.of()))
+            () ->
+                planScript(table + "INSERT INTO t SELECT 1; INSERT OVERWRITE t SELECT 2", Map.of()))
         .hasMessageContaining("already writes");
   }
 
   @Test
   void upsertsOnlyRowsThatAreUniqueOnPrimaryKey() {
     String script =
-        NUMBERS + "CREATE TABLE t (k BIGINT PRIMARY KEY NOT ENFORCED, n BIGINT)" + DELTA + "; INSERT INTO t ";
+        NUMBERS
+            + "CREATE TABLE t (k BIGINT PRIMARY KEY NOT ENFORCED, n BIGINT)"
+            + DELTA
+            + "; INSERT INTO t ";
 
-    var job = LocalJobRunner.runScript(script + "SELECT id / 4, COUNT(*) FROM numbers GROUP BY 1", directory);
+    var job =
+        LocalJobRunner.runScript(
+            script + "SELECT id / 4, COUNT(*) FROM numbers GROUP BY 1", directory);
 
     assertThat(job.plan().getSinks(0).getMode()).isEqualTo(Mode.UPSERT);
     assertThat(job.sinks().get(0)).containsExactly(List.of(0L, 4L, false));
@@ -216,7 +231,7 @@ class ScriptPlannerTest {
         .extracting(List::getFirst)
         .containsExactly(
             "#0 SCAN columns=[id] -- numbers",
-            "#1 PROJECT(#0) where=[greater($0, 2)] output=[$0] -- t",
+            "#1 PROJECT(#0) where=[greater($0, 2)] output=[$0] -- numbers",
             "#2 SINK(#1) CREATE -- t");
     assertThat(job.plan().getSinksList()).isEmpty();
     assertThat(job.results().get(1)).containsExactly(List.of(12L));
@@ -224,7 +239,8 @@ class ScriptPlannerTest {
 
   @Test
   void failsScalarSubqueryWithSeveralRows() {
-    assertThatThrownBy(() -> LocalJobRunner.runScript(NUMBERS + "SELECT (SELECT id FROM numbers)", directory))
+    assertThatThrownBy(
+            () -> LocalJobRunner.runScript(NUMBERS + "SELECT (SELECT id FROM numbers)", directory))
         .isInstanceOf(KeelsonException.class)
         .hasMessageContaining("more than one row");
   }

@@ -41,7 +41,10 @@ class StagePlannerTest {
 
   private static Stage findStage(JobResult job, KindCase kind) {
     return job.stages().stream()
-        .filter(stage -> stage.getFragment().getNodesList().stream().anyMatch(node -> node.getKindCase() == kind))
+        .filter(
+            stage ->
+                stage.getFragment().getNodesList().stream()
+                    .anyMatch(node -> node.getKindCase() == kind))
         .findFirst()
         .orElseThrow();
   }
@@ -49,7 +52,8 @@ class StagePlannerTest {
   @Test
   void runsSmallQueryAsOneTask() {
     JobResult job =
-        runScript("SELECT a.id % 2, COUNT(*) FROM digits a JOIN digits b ON a.id = b.id GROUP BY 1 ORDER BY 1");
+        runScript(
+            "SELECT a.id % 2, COUNT(*) FROM digits a JOIN digits b ON a.id = b.id GROUP BY 1 ORDER BY 1");
 
     assertThat(job.stages()).extracting(Stage::getTasksCount).containsExactly(1);
   }
@@ -76,7 +80,8 @@ class StagePlannerTest {
   @Test
   void broadcastsInputThatTurnsOutToBeSmall() {
     JobResult job =
-        runScript("SELECT COUNT(*) FROM events e JOIN numbers n ON e.account = n.id WHERE n.id * n.id < 100");
+        runScript(
+            "SELECT COUNT(*) FROM events e JOIN numbers n ON e.account = n.id WHERE n.id * n.id < 100");
 
     assertThat(job.listNodes(KindCase.JOIN)).allMatch(node -> node.getJoin().getIsBuildShared());
     assertThat(job.getRows()).containsExactly(List.of(20L));
@@ -142,7 +147,9 @@ class StagePlannerTest {
               .formatted(round, round - 1));
     }
 
-    JobResult job = runScript("SET 'batch.shuffle.partitions' = '8';" + script + "SELECT SUM(weight) FROM rank4");
+    JobResult job =
+        runScript(
+            "SET 'batch.shuffle.partitions' = '8';" + script + "SELECT SUM(weight) FROM rank4");
 
     assertThat(job.stages()).hasSize(8);
     assertThat(job.stepCount()).isEqualTo(5);
@@ -222,17 +229,23 @@ class StagePlannerTest {
   @Test
   void removesLeftJoinThatCannotChangeRows() {
     JobResult job =
-        runScript("SELECT COUNT(*) FROM events LEFT JOIN (SELECT DISTINCT id FROM digits) d ON digit = d.id");
+        runScript(
+            "SELECT COUNT(*) FROM events LEFT JOIN (SELECT DISTINCT id FROM digits) d ON digit = d.id");
 
     assertThat(job.listNodes(KindCase.JOIN)).isEmpty();
-    assertThat(job.listNodes(KindCase.SCAN)).extracting(PlanNode::getOutputTypesCount).containsExactly(0);
+    assertThat(job.listNodes(KindCase.SCAN))
+        .extracting(PlanNode::getOutputTypesCount)
+        .containsExactly(0);
   }
 
   @Test
   void waitsForRunningStageAndRepeatsItsChoiceFromSameState() {
     ByteString state =
         LocalJobRunner.planScript(
-                TABLES + "SELECT digit, COUNT(*) FROM events GROUP BY digit", Map.of(), directory, CLUSTER)
+                TABLES + "SELECT digit, COUNT(*) FROM events GROUP BY digit",
+                Map.of(),
+                directory,
+                CLUSTER)
             .getBatchPlannerState();
 
     PlanStep step = StagePlanner.planNextStep(state, List.of(), CLUSTER).orElseThrow();

@@ -110,7 +110,11 @@ final class FilterPushdown {
     List<Expression> remaining = new ArrayList<>();
     for (Expression conjunct : conjuncts) {
       Expression substituted = Expressions.substituteColumns(conjunct, project::getProjections);
+      int maxDepth =
+          Math.max(
+              NestingLimits.TARGET_EXPRESSION_DEPTH, NestingLimits.getMaxDepth(List.of(conjunct)));
       if (Expressions.isDeterministic(substituted)
+          && NestingLimits.getMaxDepth(List.of(substituted)) <= maxDepth
           && substituted.getSerializedSize() <= MAX_CONJUNCT_BYTES + conjunct.getSerializedSize()) {
         pushed.addAll(Expressions.splitConjuncts(substituted));
       } else {

@@ -20,6 +20,7 @@ public final class Optimizer {
     removeUnobservableSorts(plan);
     FilterPushdown.pushFilters(plan);
     narrowPlan(plan);
+    NestingLimits.checkPlanDepth(plan);
   }
 
   /**
@@ -42,6 +43,7 @@ public final class Optimizer {
       ColumnMasking.maskColumns(plan);
       ProjectMerging.mergeProjects(plan);
     }
+    plan.listNodes().forEach(NestingLimits::flattenExpressions);
     plan.listNodes().forEach(Optimizer::addTieBreakers);
   }
 

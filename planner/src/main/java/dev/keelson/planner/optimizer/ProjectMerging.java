@@ -10,8 +10,6 @@ import java.util.List;
 
 /** Merges adjacent projections where that evaluates nothing twice, and drops identities. */
 final class ProjectMerging {
-  /** Keeps expressions within the nesting limit of the protobuf parser. */
-  private static final int MAX_MERGED_DEPTH = 24;
 
   private ProjectMerging() {}
 
@@ -59,15 +57,8 @@ final class ProjectMerging {
         return false;
       }
     }
-    return getMaxDepth(outerExpressions) + getMaxDepth(inner) <= MAX_MERGED_DEPTH;
-  }
-
-  private static int getMaxDepth(List<Expression> expressions) {
-    int depth = 0;
-    for (Expression expression : expressions) {
-      depth = Math.max(depth, 1 + getMaxDepth(Expressions.getArguments(expression)));
-    }
-    return depth;
+    return NestingLimits.getMaxDepth(outerExpressions) + NestingLimits.getMaxDepth(inner)
+        <= NestingLimits.TARGET_EXPRESSION_DEPTH;
   }
 
   private static void countUses(Expression expression, int[] useCounts) {

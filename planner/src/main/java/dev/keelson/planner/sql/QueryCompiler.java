@@ -108,9 +108,7 @@ public final class QueryCompiler {
     try {
       SqlNode parsedQuery = SqlParser.create(query.sql(), PARSER_CONFIG).parseQuery();
       return compiler.compileWithViews(parsedQuery, name, catalog);
-    } catch (StackOverflowError e) {
-      throw query.createError(ErrorCode.LIMIT_EXCEEDED, 0, 0, "The query is nested too deeply", e);
-    } catch (SqlParseException | RuntimeException | AssertionError e) {
+    } catch (SqlParseException | RuntimeException | AssertionError | StackOverflowError e) {
       throw compiler.translateError(e);
     }
   }
@@ -182,6 +180,10 @@ public final class QueryCompiler {
 
   private KeelsonException translateError(Throwable error) {
     for (Throwable cause : Throwables.getCausalChain(error)) {
+      if (cause instanceof StackOverflowError) {
+        return query.createError(
+            ErrorCode.LIMIT_EXCEEDED, 0, 0, "The query is nested too deeply", null);
+      }
       if (cause instanceof KeelsonException e) {
         return e instanceof SqlException
                 || e.getErrorCode().getCategory() != ErrorCode.Category.REQUEST

@@ -103,7 +103,8 @@ final class JoinPlacer {
           && canBroadcast(inputIndex)
           && !isMeasured(inputIndex)
           && sizing.isSmallStage(placement.get().getGroup().getRowCount())
-          && sizing.isLikelyBroadcast(estimateRows(inputIndex), node.getInput(inputIndex), estimateRows(1 - inputIndex))
+          && sizing.isLikelyBroadcast(
+              estimateRows(inputIndex), node.getInput(inputIndex), estimateRows(1 - inputIndex))
           && !node.getInput(1 - inputIndex).getOperator().hasExchangeWrite()
           && !skipColumnSelection(node.getInput(1 - inputIndex)).getOperator().hasExchangeRead()) {
         placer.requestStorage(node.getInput(inputIndex));

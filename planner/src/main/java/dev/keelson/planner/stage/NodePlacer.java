@@ -1,7 +1,7 @@
 package dev.keelson.planner.stage;
-import dev.keelson.planner.logical.LogicalPlan;
 
 import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.logical.RowEstimator;
 import dev.keelson.protocol.plan.AggregateNode;
@@ -21,7 +21,6 @@ import java.util.Set;
  * above it are blocked until a later step.
  */
 final class NodePlacer {
-  
 
   private final RemainingPlan plan;
   private final Sizing sizing;
@@ -63,7 +62,8 @@ final class NodePlacer {
   /** Returns where {@code node} can run, or nothing if it is blocked. May rewrite the node. */
   Optional<Placement> placeNode(LogicalNode node) {
     if (!placements.containsKey(node)) {
-      placements.put(node, computePlacement(node).filter(found -> !restorePartitioning(node, found)));
+      placements.put(
+          node, computePlacement(node).filter(found -> !restorePartitioning(node, found)));
     }
     return placements.getOrDefault(node, Optional.empty());
   }
@@ -77,7 +77,9 @@ final class NodePlacer {
           plan.isMeasured(node)
               ? Optional.of(
                   new Placement(
-                      new TaskGroup(node, plan), HashKeys.decodeKeys(plan.getLayout(node).getKeysList()), HashKeys.decodeKeys(plan.getLayout(node).getFormerKeysList())))
+                      new TaskGroup(node, plan),
+                      HashKeys.decodeKeys(plan.getLayout(node).getKeysList()),
+                      HashKeys.decodeKeys(plan.getLayout(node).getFormerKeysList())))
               : Optional.empty();
       case EXCHANGE_WRITE -> Optional.empty();
       case JOIN -> new JoinPlacer(this, plan, sizing, node).placeJoin();
@@ -113,7 +115,9 @@ final class NodePlacer {
         || placement.getGroup().isSingle()
         || placement.keys().isCoveredBy(keys.listColumns())
         || sizing.fitsSingleTask(rowCount, 0)
-        || new PartitioningDemand(consumers, input -> !sizing.isLikelyBroadcast(estimateRows(input), input, rowCount))
+        || new PartitioningDemand(
+                    consumers,
+                    input -> !sizing.isLikelyBroadcast(estimateRows(input), input, rowCount))
                 .countConsumers(node, keys)
             < 2) {
       return false;
@@ -125,8 +129,7 @@ final class NodePlacer {
   }
 
   private Optional<Placement> placeWithInput(LogicalNode node) {
-    return placeNode(node.getInput(0))
-        .map(input -> input.mapThrough(node, 0));
+    return placeNode(node.getInput(0)).map(input -> input.mapThrough(node, 0));
   }
 
   /** Places an operator that needs all rows with equal {@code keyColumns} in one task. */
@@ -143,7 +146,9 @@ final class NodePlacer {
       return placeWithInput(node);
     }
     HashKeys formerKeys = input.get().formerKeys();
-    if (!formerKeys.isCoveredBy(keyColumns) && node.getOperator().hasAggregate() && Exchanges.splitDistinctAggregate(node)) {
+    if (!formerKeys.isCoveredBy(keyColumns)
+        && node.getOperator().hasAggregate()
+        && Exchanges.splitDistinctAggregate(node)) {
       return computePlacement(node);
     }
     LogicalNode originalInput = node.getInput(0);
@@ -238,8 +243,7 @@ final class NodePlacer {
         || plan.isPartialRead(input)) {
       return false;
     }
-    List<Integer> hotPartitions =
-        sizing.findHotWindowPartitions(plan.getPartitionRows(input));
+    List<Integer> hotPartitions = sizing.findHotWindowPartitions(plan.getPartitionRows(input));
     if (hotPartitions.isEmpty()) {
       return false;
     }

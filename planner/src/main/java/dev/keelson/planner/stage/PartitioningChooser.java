@@ -111,7 +111,9 @@ final class PartitioningChooser {
             .toList();
     int partitionCount = other.get().getGroup().getPartitionCount();
     return findKeyIndexes(requiredKeys, keys)
-        .map(indexes -> new Preference(indexes, partitionCount, other.get().getGroup().getRowCount()));
+        .map(
+            indexes ->
+                new Preference(indexes, partitionCount, other.get().getGroup().getRowCount()));
   }
 
   private static Optional<List<Integer>> findKeyIndexes(

@@ -1,8 +1,8 @@
 package dev.keelson.planner.stage;
-import dev.keelson.planner.logical.LogicalNode;
-import dev.keelson.planner.logical.RowEstimator;
 
 import dev.keelson.planner.ClusterShape;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.RowEstimator;
 import dev.keelson.protocol.planner.StageOptions;
 import java.util.Arrays;
 import java.util.List;
@@ -36,7 +36,6 @@ final class Sizing {
 
   /** An operator's memory per byte of its input. */
   private static final double WORKING_SET_FACTOR = 3;
-
 
   /** The share of a worker's memory that its memory manager grants to shared hash tables. */
   private static final double BROADCAST_MEMORY_FRACTION = 0.5;
@@ -142,7 +141,8 @@ final class Sizing {
   }
 
   /** Returns the partitions with over {@code slotShares} times a slot's share of all rows. */
-  private List<Integer> findHotPartitions(double[] partitionRows, double slotShares, double minRows) {
+  private List<Integer> findHotPartitions(
+      double[] partitionRows, double slotShares, double minRows) {
     double rowCount = Arrays.stream(partitionRows).sum();
     double maxRows =
         Math.max(slotShares * rowCount / cluster.slotCount(), 2 * rowCount / partitionRows.length);

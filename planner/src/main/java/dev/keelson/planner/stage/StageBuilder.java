@@ -151,8 +151,7 @@ final class StageBuilder {
     }
     Placement placement = placer.placeNode(node).orElseThrow();
     Placement stored = selection.equals(node) ? placement : placement.mapThrough(selection, 0);
-    outputs.add(
-        new Output(Exchanges.addUnpartitionedExchange(selection), readers, stored));
+    outputs.add(new Output(Exchanges.addUnpartitionedExchange(selection), readers, stored));
   }
 
   private Stage createStage(LogicalPlan fragmentPlan) {
@@ -191,9 +190,10 @@ final class StageBuilder {
     ExchangeLayout.Builder layout =
         ExchangeLayout.newBuilder().setMapCount(tasks.getTasks().size());
     HashKeys keys = output.placement().keys();
-    boolean keepsKeys = keys.isKnown() && group.isPartitioned() && group.getSplitPartitions().isEmpty();
+    boolean keepsKeys =
+        keys.isKnown() && group.isPartitioned() && group.getSplitPartitions().isEmpty();
     if (write.getHashColumnsCount() > 0) {
-            return layout
+      return layout
           .addAllFormerKeys((keepsKeys ? keys : output.placement().formerKeys()).encodeKeys())
           .setIsSizeAssumed(placer.isSizeAssumed(output.write()))
           .setKind(ExchangeLayout.Kind.HASH)
@@ -212,7 +212,9 @@ final class StageBuilder {
           .addAllKeys(keys.encodeKeys())
           .addAllMapBoundaries(tasks.getBoundaries());
     }
-    return layout.setKind(ExchangeLayout.Kind.STORED).addAllFormerKeys(output.placement().formerKeys().encodeKeys());
+    return layout
+        .setKind(ExchangeLayout.Kind.STORED)
+        .addAllFormerKeys(output.placement().formerKeys().encodeKeys());
   }
 
   private static String createName(List<LogicalNode> nodes) {

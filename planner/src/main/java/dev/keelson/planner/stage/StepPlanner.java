@@ -74,7 +74,8 @@ public final class StepPlanner {
     }
     List<Stage> stages = new ArrayList<>();
     targets.forEach(
-        (group, nodes) -> stages.add(new StageBuilder(plan, sizing, placer, group).buildStage(nodes)));
+        (group, nodes) ->
+            stages.add(new StageBuilder(plan, sizing, placer, group).buildStage(nodes)));
     return stages;
   }
 }

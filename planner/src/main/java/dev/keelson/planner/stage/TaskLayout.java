@@ -1,5 +1,4 @@
 package dev.keelson.planner.stage;
-import java.util.HashMap;
 
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.RowEstimator;
@@ -10,6 +9,7 @@ import dev.keelson.protocol.planner.PinnedSplit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -70,7 +70,11 @@ final class TaskLayout {
       double taskRows = sizing.getScanTaskRows(group.getRowCount(), 0);
       for (int partition : plan.getLayout(leaf).getHotPartitionsList()) {
         addSplitTasks(
-            Task.getDefaultInstance(), leaf, partition, partition + 1, partitionRows[partition] / taskRows);
+            Task.getDefaultInstance(),
+            leaf,
+            partition,
+            partition + 1,
+            partitionRows[partition] / taskRows);
       }
       return;
     }
@@ -140,12 +144,25 @@ final class TaskLayout {
       int end = taskStarts.get(index + 1);
       Double splitRows = splitRangeRows.get(start);
       if (splitRows == null) {
-        double rows = Arrays.stream(rangeRows, findRange(allowedBoundaries, start), findRange(allowedBoundaries, end)).sum();
-        tasks.add(createRangeTask(leaves, start, end).toBuilder().setEstimatedRowCount((long) rows).build());
+        double rows =
+            Arrays.stream(
+                    rangeRows,
+                    findRange(allowedBoundaries, start),
+                    findRange(allowedBoundaries, end))
+                .sum();
+        tasks.add(
+            createRangeTask(leaves, start, end).toBuilder()
+                .setEstimatedRowCount((long) rows)
+                .build());
       } else {
         LogicalNode splitLeaf = group.getSplitLeaf();
         List<LogicalNode> others = leaves.stream().filter(leaf -> !leaf.equals(splitLeaf)).toList();
-        addSplitTasks(createRangeTask(others, start, end), splitLeaf, start, end, splitRows / Math.max(taskRows, rowCount / rangeRows.length));
+        addSplitTasks(
+            createRangeTask(others, start, end),
+            splitLeaf,
+            start,
+            end,
+            splitRows / Math.max(taskRows, rowCount / rangeRows.length));
       }
     }
   }
@@ -156,7 +173,8 @@ final class TaskLayout {
   }
 
   /** Adds copies of {@code template} that divide the maps of some partitions of {@code leaf}. */
-  private void addSplitTasks(Task template, LogicalNode leaf, int start, int end, double taskCount) {
+  private void addSplitTasks(
+      Task template, LogicalNode leaf, int start, int end, double taskCount) {
     long mapCount = plan.getLayout(leaf).getMapCount();
     long splitCount = Math.clamp((long) Math.ceil(taskCount), Math.min(2, mapCount), mapCount);
     for (int index = 0; index < splitCount; index++) {
