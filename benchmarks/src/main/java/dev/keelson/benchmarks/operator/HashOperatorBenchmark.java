@@ -10,6 +10,7 @@ import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.TypeDescriptor;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Arrays;
@@ -52,6 +53,7 @@ public final class HashOperatorBenchmark {
           () -> sumByKeys(generateStrings(TASK_ROW_COUNT, _ -> random.nextInt(groupCount))));
     }
     cases.put("group-clustered-distinct", this::countDistinctByClusteredKey);
+    cases.put("group-string-distinct-max", this::aggregateStringsByString);
     cases.put("join-dense", () -> joinByKey(row -> row, 1));
     cases.put("join-sparse", () -> joinByKey(RowHasher::hashLong, 1));
     cases.put("join-sparse-half", () -> joinByKey(RowHasher::hashLong, 2));
@@ -161,6 +163,20 @@ public final class HashOperatorBenchmark {
         .addInput(
             generateLongs(TASK_ROW_COUNT, row -> RowHasher.hashLong(row / 8) >>> 36),
             generateLongs(TASK_ROW_COUNT, row -> RowHasher.hashLong(row / 2) >>> 53))
+        .setOperator(PlanNode.newBuilder().setAggregate(node));
+  }
+
+  private OperatorWorkload aggregateStringsByString() {
+    TypeDescriptor varchar = TypeCodec.encodeType(DataType.VARCHAR);
+    AggregateNode.Builder node =
+        AggregateNode.newBuilder()
+            .addKeyColumns(0)
+            .addCalls(createCall("count", 1).setArgumentTypes(0, varchar).setIsDistinct(true))
+            .addCalls(createCall("max", 1).setArgumentTypes(0, varchar).setResultType(varchar));
+    return new OperatorWorkload()
+        .addInput(
+            generateStrings(TASK_ROW_COUNT, _ -> random.nextInt(250_000)),
+            generateStrings(TASK_ROW_COUNT, _ -> random.nextInt(20_000)))
         .setOperator(PlanNode.newBuilder().setAggregate(node));
   }
 

@@ -2,119 +2,100 @@ package dev.keelson.execution.aggregation;
 
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Column;
-import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
-import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.ColumnIndexes;
 import dev.keelson.execution.OperatorContext;
-import dev.keelson.execution.hash.ArrayGrowth;
+import dev.keelson.execution.hash.GroupTable;
 import dev.keelson.protocol.plan.AggregateCall;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Removes the repeated arguments of each group. It spills by the hash of the keys and the
- * arguments, so the distinct values of one group may exceed memory.
+ * Removes the repeated arguments of each group. While everything fits in memory, it identifies a
+ * group by its index. After that it spills by the hash of the keys and the arguments, so the
+ * distinct values of one group may exceed memory.
  */
 final class DistinctStage implements CallStage {
-  private static final int CLUSTERING_SAMPLE_ROW_COUNT = 1 << 14;
-
   private final int[] keyColumns;
   private final CallArguments arguments;
-  private final SpillingAggregation distinctRows;
   private final MemoryReservation reservation;
+  private final SpillingAggregation spillableRows;
 
-  /** Takes the place of {@link #distinctRows} for the groups that it can. */
-  private @Nullable FirstRunValues firstRuns;
-
-  private int[] rejectedRows = new int[0];
-  private long inputRowCount;
-  private long rejectedRowCount;
+  /** Null once the rows have moved to {@link #spillableRows}. */
+  private @Nullable DistinctValues valuesByGroup;
 
   DistinctStage(
       int[] keyColumns, AggregateCall call, List<DataType> inputTypes, OperatorContext context) {
     this.keyColumns = keyColumns;
     this.arguments = new CallArguments(call);
+    List<DataType> argumentTypes =
+        ColumnIndexes.selectTypes(inputTypes, ColumnIndexes.toArray(call.getArgumentColumnsList()));
     List<DataType> types = new ArrayList<>(ColumnIndexes.selectTypes(inputTypes, keyColumns));
-    call.getArgumentColumnsList().forEach(column -> types.add(inputTypes.get(column)));
-    this.distinctRows = new SpillingAggregation(types, List.of(), context, _ -> {});
+    types.addAll(argumentTypes);
     this.reservation = context.createReservation("Distinct aggregation");
-    if (call.getArgumentColumnsCount() == 1 && types.getLast().getLayout() == ColumnLayout.LONG) {
-      firstRuns = new FirstRunValues();
-    }
+    this.spillableRows = new SpillingAggregation(types, List.of(), context, _ -> {});
+    this.valuesByGroup = new DistinctValues(argumentTypes);
   }
 
   @Override
   public void addBatch(RowBatch input, AggregationTable table) {
-    RowBatch keys = input.selectColumns(keyColumns);
-    RowBatch values = arguments.selectArguments(input);
-    if (firstRuns == null) {
-      addRows(keys, values);
+    if (valuesByGroup == null) {
+      addSpillableRows(input.selectColumns(keyColumns), arguments.selectArguments(input));
       return;
     }
-    rejectedRows = ArrayGrowth.ensureLength(rejectedRows, input.getRowCount());
-    int count = firstRuns.addRows(table.getSelectedGroups(), values.getLongColumn(0), rejectedRows);
-    addRows(keys.gather(rejectedRows, 0, count), values.gather(rejectedRows, 0, count));
-    rejectedRowCount += count;
-    inputRowCount += input.getRowCount();
-    boolean isClustered = rejectedRowCount <= inputRowCount / 2 + CLUSTERING_SAMPLE_ROW_COUNT;
-    if (!isClustered || !reservation.tryResize(2 * firstRuns.getRetainedBytes())) {
+    valuesByGroup.addRows(table.getSelectedGroups(), arguments.selectArguments(input));
+    long byteCount = valuesByGroup.getRetainedBytes();
+    if (byteCount > GroupTable.MAX_RETAINED_BYTES || !reservation.tryResize(2 * byteCount)) {
       detachTable(table);
     }
   }
 
-  private void addRows(RowBatch keys, RowBatch values) {
-    if (keys.getRowCount() > 0) {
-      List<Column> columns = new ArrayList<>(keys.getColumns());
-      columns.addAll(values.getColumns());
-      distinctRows
-          .prepareTable()
-          .selectGroups(StateColumns.createBatch(keys.getRowCount(), columns));
-    }
+  private void addSpillableRows(RowBatch keys, RowBatch values) {
+    List<Column> columns = new ArrayList<>(keys.getColumns());
+    columns.addAll(values.getColumns());
+    spillableRows
+        .prepareTable()
+        .selectGroups(StateColumns.createBatch(keys.getRowCount(), columns));
   }
 
   @Override
   public void detachTable(AggregationTable table) {
-    releaseFirstRuns(table, (groupIndexes, values) -> hashValues(table, groupIndexes, values));
+    if (valuesByGroup != null) {
+      reservation.resize(reservation.getReservedBytes() / 2);
+      valuesByGroup.emitValues(
+          (groupIndexes, values) ->
+              addSpillableRows(table.gatherKeys(groupIndexes, values.getRowCount()), values));
+      releaseValues();
+    }
   }
 
   @Override
   public void finishTable(AggregationTable table, List<Integer> callIndexes) {
-    releaseFirstRuns(
-        table,
-        (groupIndexes, values) -> {
-          for (int callIndex : callIndexes) {
-            table.addArguments(callIndex, groupIndexes, new RowBatch(values.getRowCount(), values));
-          }
-        });
-  }
-
-  private void releaseFirstRuns(
-      AggregationTable table, FirstRunValues.ValueConsumer completeOutput) {
-    if (firstRuns != null) {
-      firstRuns.emitValues(
-          completeOutput, (groupIndexes, values) -> hashValues(table, groupIndexes, values));
-      firstRuns = null;
-      reservation.resize(0);
+    if (valuesByGroup != null) {
+      valuesByGroup.emitValues(
+          (groupIndexes, values) ->
+              callIndexes.forEach(
+                  callIndex -> table.addArguments(callIndex, groupIndexes, values)));
+      releaseValues();
     }
   }
 
-  private void hashValues(AggregationTable table, int[] groupIndexes, LongColumn values) {
-    int rowCount = values.getRowCount();
-    addRows(table.gatherKeys(groupIndexes, rowCount), new RowBatch(rowCount, values));
+  private void releaseValues() {
+    valuesByGroup = null;
+    reservation.resize(0);
   }
 
   @Override
   public void emitArguments(BatchConsumer output) {
-    distinctRows.emitGroups(true, output);
+    spillableRows.emitGroups(true, output);
   }
 
   @Override
   public void close() {
     reservation.close();
-    distinctRows.close();
+    spillableRows.close();
   }
 }

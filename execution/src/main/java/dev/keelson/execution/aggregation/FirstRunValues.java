@@ -5,6 +5,7 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.hash.ArrayGrowth;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.BiConsumer;
 
 /**
  * The distinct 64-bit values in the first run of adjacent rows of each group, found by a linear
@@ -13,12 +14,6 @@ import java.util.BitSet;
  */
 final class FirstRunValues {
   private static final int MAX_RUN_VALUE_COUNT = 16;
-
-  /** Receives values with their groups. */
-  @FunctionalInterface
-  interface ValueConsumer {
-    void addValues(int[] groupIndexes, LongColumn values);
-  }
 
   private final BitSet incompleteGroups = new BitSet();
   private int[] groups = new int[0];
@@ -65,14 +60,15 @@ final class FirstRunValues {
   }
 
   /** Emits the values of the complete groups and those of the incomplete groups. */
-  void emitValues(ValueConsumer completeOutput, ValueConsumer incompleteOutput) {
+  void emitValues(
+      BiConsumer<int[], RowBatch> completeOutput, BiConsumer<int[], RowBatch> incompleteOutput) {
     for (int start = 0; start < valueCount; start += RowBatch.TARGET_ROW_COUNT) {
       int end = Math.min(valueCount, start + RowBatch.TARGET_ROW_COUNT);
       int firstIncomplete = incompleteGroups.nextSetBit(groups[start]);
       if (firstIncomplete < 0 || firstIncomplete > groups[end - 1]) {
-        completeOutput.addValues(
+        completeOutput.accept(
             Arrays.copyOfRange(groups, start, end),
-            new LongColumn(end - start, Arrays.copyOfRange(values, start, end), null));
+            createBatch(Arrays.copyOfRange(values, start, end), end - start));
       } else {
         emitSelectedValues(start, end, false, completeOutput);
         emitSelectedValues(start, end, true, incompleteOutput);
@@ -80,7 +76,8 @@ final class FirstRunValues {
     }
   }
 
-  private void emitSelectedValues(int start, int end, boolean isIncomplete, ValueConsumer output) {
+  private void emitSelectedValues(
+      int start, int end, boolean isIncomplete, BiConsumer<int[], RowBatch> output) {
     int[] selectedGroups = new int[end - start];
     long[] selectedValues = new long[end - start];
     int count = 0;
@@ -90,7 +87,13 @@ final class FirstRunValues {
         selectedValues[count++] = values[position];
       }
     }
-    output.addValues(selectedGroups, new LongColumn(count, selectedValues, null));
+    if (count > 0) {
+      output.accept(selectedGroups, createBatch(selectedValues, count));
+    }
+  }
+
+  private static RowBatch createBatch(long[] batchValues, int rowCount) {
+    return new RowBatch(rowCount, new LongColumn(rowCount, batchValues, null));
   }
 
   long getRetainedBytes() {

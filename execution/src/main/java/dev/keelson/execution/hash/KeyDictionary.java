@@ -1,12 +1,14 @@
 package dev.keelson.execution.hash;
 
 import dev.keelson.columnar.BytesColumn;
-import dev.keelson.columnar.RowHasher;
+import dev.keelson.columnar.LittleEndian;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Assigns consecutive indexes to distinct byte strings. Index 0 is the empty string. */
 final class KeyDictionary {
+  private static final long FIRST_SEED = 0xd6e8feb86659fd93L;
+  private static final long SECOND_SEED = 0xe7037ed1a0b428dbL;
   private static final int CACHED_DATA_BYTES = 1 << 19;
 
   private byte[] data = new byte[0];
@@ -67,10 +69,28 @@ final class KeyDictionary {
     }
   }
 
+  /**
+   * Mixes 16 bytes per multiplication. It is unrelated to the hash that partitions exchanges, in
+   * some bits of which the rows of one task agree.
+   */
   private static long hashValue(byte[] source, int start, int end) {
-    // Remixed, because the rows of one exchange partition agree in some bits of this hash.
-    long hash = RowHasher.hashBytes(source, start, end);
-    return (hash ^ (hash >>> 29)) * 0xd6e8feb86659fd93L;
+    long hash = FIRST_SEED * (end - start + 1);
+    if (end - start < Long.BYTES) {
+      return mixWords(LittleEndian.getPaddedLong(source, start, end), 0, hash) * FIRST_SEED;
+    }
+    int position = start;
+    for (; end - position > 2 * Long.BYTES; position += 2 * Long.BYTES) {
+      long first = LittleEndian.getLong(source, position);
+      hash = mixWords(first, LittleEndian.getLong(source, position + Long.BYTES), hash);
+    }
+    long first = LittleEndian.getLong(source, Math.min(position, end - Long.BYTES));
+    return mixWords(first, LittleEndian.getLong(source, end - Long.BYTES), hash) * FIRST_SEED;
+  }
+
+  private static long mixWords(long first, long second, long hash) {
+    long left = first ^ SECOND_SEED;
+    long right = second ^ hash;
+    return (left * right) ^ Math.multiplyHigh(left, right) ^ right;
   }
 
   private int probeValue(long hash, byte[] source, int start, int end, boolean addsValue) {
@@ -122,11 +142,21 @@ final class KeyDictionary {
     }
     byte[] resultData = new byte[(int) byteCount];
     int[] resultOffsets = new int[rowCount + 1];
+    int runStartRow = 0;
     for (int row = 0; row < rowCount; row++) {
-      int start = offsets[entryIndexes[row]];
-      int length = offsets[entryIndexes[row] + 1] - start;
-      System.arraycopy(data, start, resultData, resultOffsets[row], length);
-      resultOffsets[row + 1] = resultOffsets[row] + length;
+      int entry = entryIndexes[row];
+      resultOffsets[row + 1] = resultOffsets[row] + offsets[entry + 1] - offsets[entry];
+      // Consecutive values, as the groups of one string key have, take one copy.
+      if (row + 1 == rowCount || entryIndexes[row + 1] != entry + 1) {
+        int start = resultOffsets[runStartRow];
+        System.arraycopy(
+            data,
+            offsets[entryIndexes[runStartRow]],
+            resultData,
+            start,
+            resultOffsets[row + 1] - start);
+        runStartRow = row + 1;
+      }
     }
     return new BytesColumn(rowCount, resultData, resultOffsets, nulls);
   }

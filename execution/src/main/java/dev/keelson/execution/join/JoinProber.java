@@ -27,6 +27,8 @@ final class JoinProber {
 
   private int[] groupIndexes = new int[0];
   private boolean[] isProbeRowMatched = new boolean[0];
+  private int[] buildStarts = new int[0];
+  private int[] buildEnds = new int[0];
   private int[] probeRows = new int[0];
   private int[] buildRows = new int[0];
   private int[] selectedPairs = new int[0];
@@ -140,19 +142,15 @@ final class JoinProber {
    */
   void emitMatches(RowBatch probe, boolean[] isMatched) {
     findGroups(probe);
-    int[] groupStarts = table.getGroupStarts();
+    findBuildRanges(probe.getRowCount());
     long pairBytes = table.getPayload().getMaxRowBytes() + BatchSizes.computeMaxRowBytes(probe);
     int maxPairCount = BatchSizes.limitRowCount(RowBatch.TARGET_ROW_COUNT, pairBytes);
     ensurePairCapacity(maxPairCount);
     boolean needsOneMatch = schema.isFilter();
     int pairCount = 0;
     for (int row = 0; row < probe.getRowCount(); row++) {
-      int groupIndex = groupIndexes[row];
-      if (groupIndex < 0) {
-        continue;
-      }
-      int buildRow = groupStarts == null ? groupIndex : groupStarts[groupIndex];
-      int end = groupStarts == null ? groupIndex + 1 : groupStarts[groupIndex + 1];
+      int buildRow = buildStarts[row];
+      int end = buildEnds[row];
       while (buildRow < end && !(needsOneMatch && isMatched[row])) {
         probeRows[pairCount] = row;
         buildRows[pairCount++] = buildRow++;
@@ -163,6 +161,27 @@ final class JoinProber {
       }
     }
     processPairs(probe, pairCount, isMatched);
+  }
+
+  /** Converts each row's group to a range of build rows, which is empty for no group. */
+  private void findBuildRanges(int rowCount) {
+    buildStarts = ArrayGrowth.ensureLength(buildStarts, rowCount);
+    buildEnds = ArrayGrowth.ensureLength(buildEnds, rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      buildStarts[row] = Math.max(0, groupIndexes[row]);
+      buildEnds[row] = groupIndexes[row] + 1;
+    }
+    int[] groupStarts = table.getGroupStarts();
+    if (groupStarts != null) {
+      replaceByElements(buildStarts, rowCount, groupStarts);
+      replaceByElements(buildEnds, rowCount, groupStarts);
+    }
+  }
+
+  private static void replaceByElements(int[] indexes, int count, int[] elements) {
+    for (int position = 0; position < count; position++) {
+      indexes[position] = elements[indexes[position]];
+    }
   }
 
   private void processPairs(RowBatch probe, int candidateCount, boolean[] isMatched) {
