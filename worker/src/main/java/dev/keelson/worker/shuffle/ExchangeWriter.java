@@ -17,8 +17,11 @@ import java.util.stream.IntStream;
  * each run, and writes the runs as a segment once its partitions are large or memory is refused.
  */
 public final class ExchangeWriter implements Operator {
-  private static final int TARGET_BLOCK_ROW_COUNT = 2048;
-  private static final int MAX_RUN_ROW_COUNT = 256 << 10;
+  // Smaller runs stay in the cache, but each block has a fixed cost; see journal/shuffle-speed.md.
+  private static final int TARGET_BLOCK_ROW_COUNT = 512;
+  private static final int MIN_RUN_ROW_COUNT = 32 << 10;
+  private static final int MAX_RUN_ROW_COUNT = 512 << 10;
+  private static final int MIN_UNMERGED_ROW_COUNT = 1024;
   private static final int MAX_RUN_BYTES = 64 << 20;
   private static final int TARGET_PARTITION_BYTES = 64 << 10;
   private static final int MIN_SEGMENT_BYTES = 1 << 20;
@@ -29,6 +32,7 @@ public final class ExchangeWriter implements Operator {
 
   private final int nodeIndex;
   private final int partitionCount;
+  private final int runRowCount;
   private final int[] hashColumns;
   private final boolean hasPartitionColumn;
   private final int[] storedColumns;
@@ -51,6 +55,9 @@ public final class ExchangeWriter implements Operator {
       MemoryReservation reservation) {
     this.nodeIndex = nodeIndex;
     this.partitionCount = node.getPartitionCount();
+    this.runRowCount =
+        Math.clamp(
+            (long) partitionCount * TARGET_BLOCK_ROW_COUNT, MIN_RUN_ROW_COUNT, MAX_RUN_ROW_COUNT);
     this.hashColumns = node.getHashColumnsList().stream().mapToInt(Integer::intValue).toArray();
     this.hasPartitionColumn = node.getHasPartitionColumn();
     this.storedColumns =
@@ -70,7 +77,7 @@ public final class ExchangeWriter implements Operator {
     rowCount += batch.getRowCount();
     if (partitionCount > 1) {
       scatterer.addRows(batch, computePartitions(batch));
-    } else if (batch.getRowCount() < TARGET_BLOCK_ROW_COUNT / 2) {
+    } else if (batch.getRowCount() < MIN_UNMERGED_ROW_COUNT) {
       smallBatches.appendBatch(batch);
     } else {
       partitionEnds[0] = batch.getRowCount();
@@ -85,8 +92,8 @@ public final class ExchangeWriter implements Operator {
       segment.releaseBuffer();
       reservation.resize(0);
     } else if (runBytes >= MAX_RUN_BYTES
-        || scatterer.getRowCount() + smallBatches.getRowCount()
-            >= Math.min((long) partitionCount * TARGET_BLOCK_ROW_COUNT, MAX_RUN_ROW_COUNT)) {
+        || smallBatches.isFull()
+        || scatterer.getRowCount() >= runRowCount) {
       flushRun();
     }
   }

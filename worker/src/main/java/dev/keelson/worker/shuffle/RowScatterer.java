@@ -135,6 +135,9 @@ final class RowScatterer {
       if (lowWords.length < rowCount) {
         lowWords = new long[rowCount + rowCount / 16];
         highWords = new long[isWide ? lowWords.length : 0];
+      } else {
+        // Sequential stores load the array into the cache faster than the scattered ones would.
+        Arrays.fill(lowWords, 0, rowCount, 0);
       }
       int offset = 0;
       for (Column source : sources) {
