@@ -26,14 +26,17 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the night run at a small size on real processes, and compares its output with DuckDB's. */
+@Timeout(value = 10, unit = TimeUnit.MINUTES)
 class NightRunTest {
   private static final long SCAN_COUNT = 1_000_000;
   private static final long SEED = 11;

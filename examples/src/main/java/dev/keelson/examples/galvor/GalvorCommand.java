@@ -29,7 +29,8 @@ public final class GalvorCommand implements KeelsonCommand.Extension {
 
   @Command(
       name = "generate",
-      description = "Writes the input tables of nightly.sql as Parquet, in a distributed job.")
+      description =
+          "Writes the input tables of nightly.sql as Parquet, or as Delta tables on S3, in a distributed job.")
   void generateInput(
       @Option(
               names = "--scans",

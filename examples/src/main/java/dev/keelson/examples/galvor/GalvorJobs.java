@@ -36,8 +36,9 @@ public final class GalvorJobs {
     }
     long shipmentCount = scanCount / SCANS_PER_SHIPMENT;
     long roundedScanCount = shipmentCount * SCANS_PER_SHIPMENT;
-    return createRequest(
-        "generate.sql",
+    return createInputRequest(
+        readScript("generate.sql"),
+        outputUri,
         Map.of(
             "output",
             outputUri,
@@ -58,7 +59,22 @@ public final class GalvorJobs {
     Map<String, String> options = new HashMap<>(jobOptions);
     options.put("input", inputUri);
     options.put("output", outputUri);
-    return createRequest("nightly.sql", options);
+    return createInputRequest(readScript("nightly.sql"), inputUri, options);
+  }
+
+  /**
+   * Returns a request for {@code script}, whose Galvor input tables are in {@code inputUri}. On S3
+   * they are Delta tables instead of Parquet directories, because an object store cannot publish a
+   * directory atomically.
+   */
+  public static SubmitJobRequest createInputRequest(
+      String script, String inputUri, Map<String, String> options) {
+    String adaptedScript =
+        inputUri.startsWith("s3://")
+            ? script.replaceAll(
+                "'filesystem'(, 'path' = '[^']*'), 'format' = 'parquet'", "'delta'$1")
+            : script;
+    return SubmitJobRequest.forScript(adaptedScript).withOptions(options);
   }
 
   public static SubmitJobRequest createRequest(String scriptName, Map<String, String> options) {

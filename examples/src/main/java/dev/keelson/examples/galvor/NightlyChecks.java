@@ -20,8 +20,10 @@ public record NightlyChecks(JobRunner runner) {
     List<String> differences =
         runner
             .runQuery(
-                GalvorJobs.createRequest(
-                    "check-nightly.sql", Map.of("input", inputUri, "output", outputUri)))
+                GalvorJobs.createInputRequest(
+                    GalvorJobs.readScript("check-nightly.sql"),
+                    inputUri,
+                    Map.of("input", inputUri, "output", outputUri)))
             .getFirst();
     if (!differences.stream().allMatch("0"::equals)) {
       throw CommandException.createFailure(

@@ -63,9 +63,7 @@ public final class DuckDbOracle implements AutoCloseable {
               .toList();
     }
     for (String table : tables) {
-      execute(
-          "CREATE VIEW %s AS FROM read_parquet(%s)"
-              .formatted(table, quotePath(inputDirectory.resolve(table).resolve("*.parquet"))));
+      execute("CREATE VIEW %s AS %s".formatted(table, createScan(inputDirectory.resolve(table))));
     }
     String script =
         GalvorJobs.readScript("nightly.sql")
@@ -96,14 +94,8 @@ public final class DuckDbOracle implements AutoCloseable {
   public Map<String, Long> findDifferences(Path outputDirectory) throws IOException, SQLException {
     Map<String, Long> differences = new TreeMap<>();
     for (String table : GalvorJobs.NIGHTLY_OUTPUTS) {
-      Set<Path> files = listDeltaFiles(outputDirectory.resolve(table));
-      String actual =
-          files.isEmpty()
-              ? "FROM " + table + " LIMIT 0"
-              : files.stream()
-                  .map(DuckDbOracle::quotePath)
-                  .collect(Collectors.joining(", ", "FROM read_parquet([", "])"));
-      long rowCount = countDifferentRows("FROM " + table, actual);
+      long rowCount =
+          countDifferentRows("FROM " + table, createScan(outputDirectory.resolve(table)));
       if (rowCount > 0) {
         differences.put(table, rowCount);
       }
@@ -126,6 +118,17 @@ public final class DuckDbOracle implements AutoCloseable {
       rows.next();
       return rows.getDouble(1);
     }
+  }
+
+  /** Returns a query for all rows of a Delta table or a Parquet directory that is not empty. */
+  private static String createScan(Path tableDirectory) throws IOException {
+    Set<Path> files =
+        Files.exists(tableDirectory.resolve("_delta_log"))
+            ? listDeltaFiles(tableDirectory)
+            : Set.of(tableDirectory.resolve("*.parquet"));
+    return files.stream()
+        .map(DuckDbOracle::quotePath)
+        .collect(Collectors.joining(", ", "FROM read_parquet([", "])"));
   }
 
   /** Replays the table's log independently of Keelson's Delta reader. */

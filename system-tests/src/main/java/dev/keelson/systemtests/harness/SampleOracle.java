@@ -2,7 +2,6 @@ package dev.keelson.systemtests.harness;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.CommandException;
 import dev.keelson.examples.JobRunner;
 import dev.keelson.examples.galvor.GalvorJobs;
@@ -70,21 +69,22 @@ public record SampleOracle(JobRunner runner, long targetShipmentCount, long seed
         nightly.substring(0, nightly.indexOf("CREATE VIEW out_"))
             + GalvorJobs.readScript("export-sample.sql");
     runner.runJob(
-        SubmitJobRequest.forScript(script)
-            .withOptions(
-                Map.of(
-                    "input",
-                    inputUri,
-                    "output",
-                    outputUri,
-                    "sample",
-                    sampleUri,
-                    "seed",
-                    Long.toString(seed),
-                    "modulus",
-                    Long.toString(Math.max(1, shipmentCount / targetShipmentCount)),
-                    "excluded_customer_count",
-                    Long.toString(shipmentCount / (EXCLUSION_FACTOR * targetShipmentCount)))));
+        GalvorJobs.createInputRequest(
+            script,
+            inputUri,
+            Map.of(
+                "input",
+                inputUri,
+                "output",
+                outputUri,
+                "sample",
+                sampleUri,
+                "seed",
+                Long.toString(seed),
+                "modulus",
+                Long.toString(Math.max(1, shipmentCount / targetShipmentCount)),
+                "excluded_customer_count",
+                Long.toString(shipmentCount / (EXCLUSION_FACTOR * targetShipmentCount)))));
   }
 
   private static void downloadDirectory(String directoryUri, Path localDirectory)
