@@ -8,7 +8,6 @@ import io.airlift.compress.v3.Compressor;
 import io.airlift.compress.v3.MalformedInputException;
 import io.airlift.compress.v3.lz4.Lz4Decompressor;
 import io.airlift.compress.v3.snappy.SnappyCompressor;
-import io.airlift.compress.v3.snappy.SnappyDecompressor;
 import io.airlift.compress.v3.zstd.ZstdCompressor;
 import io.airlift.compress.v3.zstd.ZstdDecompressor;
 import io.airlift.compress.v3.zstd.ZstdNativeCompressor;
@@ -34,8 +33,7 @@ final class PageCodecs {
     try {
       actualLength =
           switch (codec) {
-            case SNAPPY ->
-                SnappyDecompressor.create().decompress(bytes, start, size, output, 0, length);
+            case SNAPPY -> SnappyDecoder.decompressBlock(bytes, start, size, output, length);
             case ZSTD ->
                 ZstdDecompressor.create().decompress(bytes, start, size, output, 0, length);
             case LZ4_RAW ->
