@@ -6,6 +6,7 @@ import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.protocol.control.StateFile;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -61,24 +62,26 @@ public final class KeyedStateStore implements AutoCloseable {
   }
 
   /**
-   * Adds the keys that are absent, with empty values.
+   * Adds the keys that are absent, with empty values, to a store that is only used as a growing
+   * set.
    *
    * @param addedKeyIndexes receives the indexes of the added keys, in ascending order
    * @return the count of added keys
    */
   public int addAbsentKeys(StateKeys keys, int[] addedKeyIndexes) {
     prepareAccess(keys);
-    cacheEntries(keys);
+    memTable.addDirtyRanges(keys);
     int addedCount = 0;
     for (int keyIndex = 0; keyIndex < keys.getKeyCount(); keyIndex++) {
       int slotIndex = memTable.findSlot(keys, keyIndex);
-      int address = memTable.getAddress(slotIndex);
-      if (address == MemTable.ABSENT || memTable.getEntry(address).isTombstone) {
+      if (memTable.getAddress(slotIndex) == MemTable.ABSENT) {
+        // If a run has the key too, it is written again, which is harmless and saves a second
+        // probe.
         memTable.putEntry(slotIndex, keys, keyIndex, EMPTY_VALUE, 0, 0, true);
         addedKeyIndexes[addedCount++] = keyIndex;
       }
     }
-    return addedCount;
+    return findInRuns(keys, addedKeyIndexes, addedCount, (_, _) -> {});
   }
 
   /** Returns the value of each key, or NULL if it is absent. */
@@ -105,6 +108,7 @@ public final class KeyedStateStore implements AutoCloseable {
   /** Sets the value of each key. NULL removes the key. */
   public void writeValues(StateKeys keys, BytesColumn values) {
     prepareAccess(keys);
+    memTable.addDirtyRanges(keys);
     for (int keyIndex = 0; keyIndex < keys.getKeyCount(); keyIndex++) {
       int length = values.isNull(keyIndex) ? Entry.TOMBSTONE : values.getLength(keyIndex);
       int slotIndex = memTable.findSlot(keys, keyIndex);
@@ -142,8 +146,7 @@ public final class KeyedStateStore implements AutoCloseable {
 
   /** Copies the entries of {@code keys} that only the runs have into the memory table. */
   private void cacheEntries(StateKeys keys) {
-    List<SortedRun> evictedRuns = runs.listEvictedRuns();
-    if (evictedRuns.isEmpty()) {
+    if (runs.listEvictedRuns().isEmpty()) {
       return;
     }
     int[] missingIndexes = new int[keys.getKeyCount()];
@@ -162,11 +165,45 @@ public final class KeyedStateStore implements AutoCloseable {
                 slotIndex, keys, keyIndex, entry.data, entry.valueStart, length, false);
           }
         };
+    findInRuns(keys, missingIndexes, missingCount, cache);
+  }
+
+  /**
+   * Passes the newest entry of each of the keys {@code keyIndexes[0..keyCount)} to {@code matches},
+   * and moves the indexes of the keys that no run has to the front, in order.
+   *
+   * @return the count of those keys
+   */
+  private int findInRuns(
+      StateKeys keys, int[] keyIndexes, int keyCount, ObjIntConsumer<Entry> matches) {
+    List<SortedRun> evictedRuns = runs.listEvictedRuns();
+    if (evictedRuns.isEmpty() || keyCount == 0) {
+      return keyCount;
+    }
+    int[] candidateIndexes = new int[keyCount];
+    BitSet foundIndexes = new BitSet();
+    int missingCount = keyCount;
     for (SortedRun run : evictedRuns) {
-      if (missingCount > 0) {
-        missingCount = run.findKeys(keys, missingIndexes, missingCount, cache);
+      System.arraycopy(keyIndexes, 0, candidateIndexes, 0, missingCount);
+      run.findKeys(
+          keys,
+          candidateIndexes,
+          missingCount,
+          (entry, keyIndex) -> {
+            foundIndexes.set(keyIndex);
+            matches.accept(entry, keyIndex);
+          });
+      if (!foundIndexes.isEmpty()) {
+        int candidateCount = missingCount;
+        missingCount = 0;
+        for (int position = 0; position < candidateCount; position++) {
+          keyIndexes[missingCount] = keyIndexes[position];
+          missingCount += foundIndexes.get(keyIndexes[position]) ? 0 : 1;
+        }
+        foundIndexes.clear();
       }
     }
+    return missingCount;
   }
 
   private void prepareAccess(StateKeys keys) {

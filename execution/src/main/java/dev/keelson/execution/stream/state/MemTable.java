@@ -34,6 +34,7 @@ final class MemTable {
 
   private int dirtyCount;
   private long dirtyBytes;
+  private KeyRanges dirtyRanges = new KeyRanges();
 
   @SuppressWarnings("unused") // Keeps the compiler from removing the loads of prepareKeys.
   private long prefetchChecksum;
@@ -54,7 +55,7 @@ final class MemTable {
 
   /** Makes room for {@code keys}, and loads their slots in a loop whose cache misses overlap. */
   void prepareKeys(StateKeys keys) {
-    while (keyCount + keys.getKeyCount() > slots.length / 4 * 3) {
+    while (keyCount + keys.getKeyCount() > slots.length / 8 * 5) {
       growIndex();
     }
     long checksum = 0;
@@ -63,6 +64,11 @@ final class MemTable {
       checksum += slots[(int) keys.getHash(keyIndex) & mask];
     }
     prefetchChecksum = checksum;
+  }
+
+  /** Precedes the dirty entries of any of {@code keys}. */
+  void addDirtyRanges(StateKeys keys) {
+    dirtyRanges.addRanges(keys.getRanges());
   }
 
   /** Returns the slot that holds the key, or else the empty slot where it belongs. */
@@ -163,7 +169,9 @@ final class MemTable {
 
   /** Hands over the dirty entries, which another thread may then read. */
   DirtyEntries takeDirtyEntries() {
-    DirtyEntries result = new DirtyEntries(pages, dirtyEntries, dirtyCount, dirtyBytes);
+    DirtyEntries result =
+        new DirtyEntries(pages, dirtyEntries, dirtyCount, dirtyBytes, dirtyRanges);
+    dirtyRanges = new KeyRanges();
     dirtyEntries = new long[Math.max(INITIAL_SLOT_COUNT, dirtyCount + dirtyCount / 4)];
     dirtyCount = 0;
     dirtyBytes = 0;
@@ -174,10 +182,12 @@ final class MemTable {
   static final class DirtyEntries implements EntryCursor {
     private static final int DIGIT_BITS = 11;
     private static final int PREFETCH_DISTANCE = 64;
+    private static final int PREFETCH_BYTES = 32;
 
     private final byte[][] pages;
     private final int entryCount;
     private final long byteCount;
+    private final KeyRanges keyRanges;
     private final Entry entry = new Entry();
     private long[] references;
     private int nextIndex;
@@ -185,7 +195,9 @@ final class MemTable {
     @SuppressWarnings("unused") // Keeps the compiler from removing the loads of prefetchEntries.
     private int prefetchChecksum;
 
-    private DirtyEntries(byte[][] pages, long[] references, int entryCount, long byteCount) {
+    private DirtyEntries(
+        byte[][] pages, long[] references, int entryCount, long byteCount, KeyRanges keyRanges) {
+      this.keyRanges = keyRanges;
       this.pages = pages;
       this.references = references;
       this.entryCount = entryCount;
@@ -194,6 +206,10 @@ final class MemTable {
 
     int getEntryCount() {
       return entryCount;
+    }
+
+    KeyRanges getKeyRanges() {
+      return keyRanges;
     }
 
     long getByteCount() {
@@ -226,7 +242,9 @@ final class MemTable {
       int endIndex = Math.min(entryCount, nextIndex + PREFETCH_DISTANCE);
       for (int index = nextIndex; index < endIndex; index++) {
         int address = (int) references[index];
-        checksum += pages[address >>> OFFSET_BITS][address & (PAGE_BYTES - 1)];
+        byte[] page = pages[address >>> OFFSET_BITS];
+        int offset = address & (PAGE_BYTES - 1);
+        checksum += page[offset] + page[Math.min(offset + PREFETCH_BYTES, page.length) - 1];
       }
       prefetchChecksum = checksum;
     }

@@ -191,7 +191,7 @@ public final class RowListState {
     }
 
     StateKeys buildKeys() {
-      return new StateKeys(keys.build(), hashes.build().getValues());
+      return new StateKeys(keys.build(), hashes.build().getValues(), List.of());
     }
   }
 }

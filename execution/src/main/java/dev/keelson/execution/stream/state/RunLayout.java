@@ -12,7 +12,7 @@ import java.nio.ByteOrder;
  *
  * <pre>
  * header     magic, version, the fields of this record, CRC32C
- * filter     a Bloom filter of filterBlockCount blocks of two longs
+ * filter     a Bloom filter of filterBlockCount blocks of one cache line
  * directory  bucketCount + 1 longs: the file offset of each bucket
  * buckets    for each bucket that is not empty: length, CRC32C, entries
  * </pre>
@@ -22,27 +22,44 @@ import java.nio.ByteOrder;
  */
 record RunLayout(
     KeyGroupRange keyGroups,
+    KeyRanges keyRanges,
     int filterBlockCount,
     int bucketCount,
     long entryCount,
     int filterChecksum,
     int directoryChecksum) {
-  static final int HEADER_BYTES = 48;
-  static final int FILTER_BLOCK_BYTES = 2 * Long.BYTES;
+  static final int HEADER_BYTES = 64 + KeyRanges.ENCODED_BYTES;
+  static final int FILTER_BLOCK_WORDS = 8;
+  static final int FILTER_BLOCK_BYTES = FILTER_BLOCK_WORDS * Long.BYTES;
   static final int BUCKET_HEADER_BYTES = 2 * Integer.BYTES;
 
   private static final int MAGIC = 0x5453_534B;
-  private static final int VERSION = 1;
-  private static final int FILTER_BITS_PER_KEY = 14;
+  private static final int VERSION = 2;
   private static final int TARGET_BUCKET_BYTES = 2048;
   private static final int PREFIX_BITS_PER_GROUP = Integer.SIZE - KeyGroupRange.KEY_GROUP_BITS;
 
   /** Sizes the sections for at most {@code entryCount} entries of {@code byteCount} bytes. */
-  static RunLayout planLayout(KeyGroupRange keyGroups, long entryCount, long byteCount) {
-    long filterBlockCount = entryCount * FILTER_BITS_PER_KEY / (FILTER_BLOCK_BYTES * Byte.SIZE) + 1;
+  static RunLayout planLayout(
+      KeyGroupRange keyGroups, KeyRanges keyRanges, long entryCount, long byteCount) {
+    long filterBlockCount =
+        entryCount * getFilterBitsPerKey(entryCount) / (FILTER_BLOCK_BYTES * Byte.SIZE) + 1;
     long bucketCount = Math.min(entryCount, byteCount / TARGET_BUCKET_BYTES) + 1;
     return new RunLayout(
-        keyGroups, Math.toIntExact(filterBlockCount), Math.toIntExact(bucketCount), 0, 0, 0);
+        keyGroups,
+        keyRanges,
+        Math.toIntExact(filterBlockCount),
+        Math.toIntExact(bucketCount),
+        0,
+        0,
+        0);
+  }
+
+  /**
+   * A false positive costs a read in a run of any size, while the largest runs take nearly all the
+   * memory. Small runs therefore get much larger filters.
+   */
+  private static int getFilterBitsPerKey(long entryCount) {
+    return entryCount < 1 << 21 ? 28 : entryCount < 1 << 24 ? 20 : 14;
   }
 
   static RunLayout decodeHeader(ByteBuffer header, String fileName) {
@@ -61,6 +78,7 @@ record RunLayout(
     }
     return new RunLayout(
         new KeyGroupRange(header.getInt(), header.getInt()),
+        KeyRanges.decodeRanges(header),
         header.getInt(),
         header.getInt(),
         header.getLong(),
@@ -71,8 +89,9 @@ record RunLayout(
   ByteBuffer encodeHeader() {
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
     header.putInt(MAGIC).putInt(VERSION).putInt(keyGroups.start()).putInt(keyGroups.end());
+    keyRanges.encodeRanges(header);
     header.putInt(filterBlockCount).putInt(bucketCount).putLong(entryCount);
-    header.putInt(filterChecksum).putInt(directoryChecksum).putInt(0);
+    header.putInt(filterChecksum).putInt(directoryChecksum).position(HEADER_BYTES - Integer.BYTES);
     return header.putInt(BatchCodec.computeChecksum(header.array(), 0, header.position())).flip();
   }
 
@@ -103,10 +122,13 @@ record RunLayout(
         Entry.getPrefix(keyGroups.getFirstHash()), (count << Integer.SIZE) / prefixCount);
   }
 
-  /** Returns the four bits that {@code hash} sets in word 0 or 1 of its filter block. */
-  static long getFilterBits(long hash, int wordIndex) {
-    long bits = (hash * 0x9E37_79B9_7F4A_7C15L) >>> (16 + 24 * wordIndex);
-    return 1L << bits | 1L << (bits >>> 6) | 1L << (bits >>> 12) | 1L << (bits >>> 18);
+  /** Returns the six-bit fields that select the bit of {@code hash} in each word of its block. */
+  static long getFilterFields(long hash) {
+    return (hash * 0x9E37_79B9_7F4A_7C15L) >>> 16;
+  }
+
+  static long getFilterBit(long fields, int wordIndex) {
+    return 1L << (fields >>> (6 * wordIndex));
   }
 
   /** A monotonic map from the hashes of the file's key groups to filter blocks or to buckets. */

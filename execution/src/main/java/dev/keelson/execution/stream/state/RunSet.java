@@ -78,7 +78,8 @@ final class RunSet implements AutoCloseable {
 
   void addRun(MemTable.DirtyEntries entries) {
     RunLayout layout =
-        RunLayout.planLayout(keyGroups, entries.getEntryCount(), entries.getByteCount());
+        RunLayout.planLayout(
+            keyGroups, entries.getKeyRanges(), entries.getEntryCount(), entries.getByteCount());
     Member member = startWrite(layout, () -> new MergingCursor(List.of(entries), _ -> false));
     member.isInMemory = true;
     members.add(member);
@@ -160,9 +161,12 @@ final class RunSet implements AutoCloseable {
     List<Member> inputs = List.copyOf(members.subList(startIndex, endIndex));
     inputs.forEach(member -> member.isMerging = true);
     List<SortedRun> runs = inputs.reversed().stream().map(input -> input.written.join()).toList();
+    KeyRanges keyRanges = new KeyRanges();
+    runs.forEach(run -> keyRanges.addRanges(run.getKeyRanges()));
     RunLayout layout =
         RunLayout.planLayout(
             keyGroups,
+            keyRanges,
             runs.stream().mapToLong(SortedRun::getEntryCount).sum(),
             runs.stream().mapToLong(SortedRun::getByteCount).sum());
     // A tombstone is needed for as long as an older run may have its key.

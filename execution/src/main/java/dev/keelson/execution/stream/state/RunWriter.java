@@ -7,6 +7,7 @@ import dev.keelson.execution.stream.state.RunLayout.HashScale;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /** Writes one file in the format of {@link RunLayout}. */
@@ -23,8 +24,7 @@ final class RunWriter {
   private final Section buckets;
 
   private int filterBlockIndex;
-  private long firstFilterWord;
-  private long secondFilterWord;
+  private final long[] filterBlock = new long[RunLayout.FILTER_BLOCK_WORDS];
 
   /** The count of directory entries written. The last of them is the open bucket, if any. */
   private int startedBucketCount;
@@ -54,8 +54,10 @@ final class RunWriter {
                 .formatted(KeyGroupRange.getKeyGroup(entry.hash), layout.keyGroups()));
       }
       finishFilterBlocks(filterScale.getIndex(entry.hash));
-      firstFilterWord |= RunLayout.getFilterBits(entry.hash, 0);
-      secondFilterWord |= RunLayout.getFilterBits(entry.hash, 1);
+      long filterFields = RunLayout.getFilterFields(entry.hash);
+      for (int wordIndex = 0; wordIndex < RunLayout.FILTER_BLOCK_WORDS; wordIndex++) {
+        filterBlock[wordIndex] |= RunLayout.getFilterBit(filterFields, wordIndex);
+      }
       int bucketIndex = bucketScale.getIndex(entry.hash);
       if (bucketIndex >= startedBucketCount) {
         startBucket(bucketIndex);
@@ -73,6 +75,7 @@ final class RunWriter {
     RunLayout finalLayout =
         new RunLayout(
             layout.keyGroups(),
+            layout.keyRanges(),
             layout.filterBlockCount(),
             layout.bucketCount(),
             entryCount,
@@ -83,11 +86,11 @@ final class RunWriter {
 
   private void finishFilterBlocks(int endIndex) throws IOException {
     for (; filterBlockIndex < endIndex; filterBlockIndex++) {
-      filter.buffer.writeLong(firstFilterWord);
-      filter.buffer.writeLong(secondFilterWord);
+      for (long word : filterBlock) {
+        filter.buffer.writeLong(word);
+      }
       filter.flushIfFull();
-      firstFilterWord = 0;
-      secondFilterWord = 0;
+      Arrays.fill(filterBlock, 0);
     }
   }
 

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SortedRun implements AutoCloseable {
   private static final ValueLayout.OfLong LONG =
-      ValueLayout.JAVA_LONG.withOrder(ByteOrder.LITTLE_ENDIAN);
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   private static final int READ_BUFFER_BYTES = 64 << 10;
 
   private final String uri;
@@ -37,6 +37,7 @@ final class SortedRun implements AutoCloseable {
   private final HashScale bucketScale;
   private final Entry entry = new Entry();
   private final ByteWriter bucketBuffer = new ByteWriter(0);
+  private long[] filterWords = new long[0];
 
   // The filter and the directory are mapped at the first lookup. They are page cache, not heap.
   private @Nullable Arena arena;
@@ -75,6 +76,10 @@ final class SortedRun implements AutoCloseable {
     return layout.entryCount();
   }
 
+  KeyRanges getKeyRanges() {
+    return layout.keyRanges();
+  }
+
   StateFile describeFile() {
     return StateFile.newBuilder()
         .setUri(uri)
@@ -85,32 +90,53 @@ final class SortedRun implements AutoCloseable {
   }
 
   /**
-   * Looks up the keys {@code keyIndexes[0..keyCount)}, passes each entry found to {@code matches}
-   * with its key's index, and moves the indexes of the other keys to the front of the array.
-   *
-   * @return the count of keys that the run does not have
+   * Looks up the keys {@code keyIndexes[0..keyCount)}, and passes each entry found to {@code
+   * matches} with its key's index. Overwrites {@code keyIndexes}.
    */
-  int findKeys(StateKeys keys, int[] keyIndexes, int keyCount, ObjIntConsumer<Entry> matches) {
+  void findKeys(StateKeys keys, int[] keyIndexes, int keyCount, ObjIntConsumer<Entry> matches) {
+    int rangeCount = layout.keyRanges().selectKeys(keys, keyIndexes, keyCount);
+    if (rangeCount == 0) {
+      return;
+    }
     MemorySegment segment = mapIndex();
-    int missingCount = 0;
-    for (int position = 0; position < keyCount; position++) {
+    // Each pass is a short loop without unpredictable branches, so that its cache misses overlap.
+    int candidateCount = 0;
+    for (int position = 0; position < rangeCount; position++) {
       int keyIndex = keyIndexes[position];
-      long hash = keys.getHash(keyIndex);
-      if (keyGroups.containsHash(hash) && passesFilter(segment, hash) && findKey(keys, keyIndex)) {
-        matches.accept(entry, keyIndex);
-      } else {
-        keyIndexes[missingCount++] = keyIndex;
+      keyIndexes[candidateCount] = keyIndex;
+      candidateCount += keyGroups.containsHash(keys.getHash(keyIndex)) ? 1 : 0;
+    }
+    for (int wordIndex = 0; wordIndex < RunLayout.FILTER_BLOCK_WORDS; wordIndex++) {
+      candidateCount = applyFilter(segment, wordIndex, keys, keyIndexes, candidateCount);
+    }
+    for (int position = 0; position < candidateCount; position++) {
+      if (findKey(keys, keyIndexes[position])) {
+        matches.accept(entry, keyIndexes[position]);
       }
     }
-    return missingCount;
   }
 
-  private boolean passesFilter(MemorySegment segment, long hash) {
-    long offset =
-        RunLayout.HEADER_BYTES + (long) filterScale.getIndex(hash) * RunLayout.FILTER_BLOCK_BYTES;
-    long firstMissing = RunLayout.getFilterBits(hash, 0) & ~segment.get(LONG, offset);
-    long secondMissing = RunLayout.getFilterBits(hash, 1) & ~segment.get(LONG, offset + Long.BYTES);
-    return (firstMissing | secondMissing) == 0;
+  /** Keeps the keys whose bit is set in one word of their filter block, and returns their count. */
+  private int applyFilter(
+      MemorySegment segment, int wordIndex, StateKeys keys, int[] keyIndexes, int keyCount) {
+    if (filterWords.length < keyCount) {
+      filterWords = new long[keyCount];
+    }
+    long[] words = filterWords;
+    long wordOffset = RunLayout.HEADER_BYTES + (long) wordIndex * Long.BYTES;
+    for (int position = 0; position < keyCount; position++) {
+      long blockIndex = filterScale.getIndex(keys.getHash(keyIndexes[position]));
+      words[position] = segment.get(LONG, wordOffset + blockIndex * RunLayout.FILTER_BLOCK_BYTES);
+    }
+    int passedCount = 0;
+    for (int position = 0; position < keyCount; position++) {
+      int keyIndex = keyIndexes[position];
+      long bit =
+          RunLayout.getFilterBit(RunLayout.getFilterFields(keys.getHash(keyIndex)), wordIndex);
+      keyIndexes[passedCount] = keyIndex;
+      passedCount += Long.bitCount(words[position] & bit);
+    }
+    return passedCount;
   }
 
   private boolean findKey(StateKeys keys, int keyIndex) {

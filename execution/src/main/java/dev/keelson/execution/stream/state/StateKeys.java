@@ -1,18 +1,27 @@
 package dev.keelson.execution.stream.state;
 
 import dev.keelson.columnar.BytesColumn;
+import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowHasher;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** A batch of serialized keys with their hashes. */
 public final class StateKeys {
   private final BytesColumn keys;
   private final long[] hashes;
+  private final List<long[]> rangeColumns;
+  private final KeyRanges ranges = new KeyRanges();
 
-  StateKeys(BytesColumn keys, long[] hashes) {
+  /** Creates keys. One key must come with the same {@code rangeColumns} whenever it is used. */
+  StateKeys(BytesColumn keys, long[] hashes, List<long[]> rangeColumns) {
     this.keys = keys;
     this.hashes = hashes;
+    this.rangeColumns = rangeColumns;
+    for (int column = 0; column < rangeColumns.size(); column++) {
+      ranges.addValues(column, rangeColumns.get(column), keys.getRowCount());
+    }
   }
 
   /** Makes one key of each row, with the hash by which an exchange on its columns routes it. */
@@ -20,11 +29,25 @@ public final class StateKeys {
     long[] hashes = new long[keyColumns.getRowCount()];
     RowHasher.hashRows(
         keyColumns, IntStream.range(0, keyColumns.getColumnCount()).toArray(), hashes);
-    return new StateKeys(RowCodec.encodeRows(keyColumns), hashes);
+    List<long[]> rangeColumns =
+        keyColumns.getColumns().stream()
+            .filter(LongColumn.class::isInstance)
+            .map(column -> ((LongColumn) column).getValues())
+            .limit(KeyRanges.COLUMN_COUNT)
+            .toList();
+    return new StateKeys(RowCodec.encodeRows(keyColumns), hashes, rangeColumns);
   }
 
   public int getKeyCount() {
     return keys.getRowCount();
+  }
+
+  List<long[]> getRangeColumns() {
+    return rangeColumns;
+  }
+
+  KeyRanges getRanges() {
+    return ranges;
   }
 
   long getHash(int keyIndex) {

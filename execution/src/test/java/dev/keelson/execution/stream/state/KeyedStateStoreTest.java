@@ -127,7 +127,8 @@ final class KeyedStateStoreTest {
       runSteps(backgroundSteps);
 
       assertThat(second.join()).hasSize(2).startsWith(first.join().getFirst());
-      assertThat(second.join().getLast().getByteCount()).isLessThan(300);
+      assertThat(second.join().getLast().getByteCount())
+          .isLessThan(first.join().getFirst().getByteCount() / 100);
       try (KeyedStateStore restored =
           openStore("other", ALL_KEY_GROUPS, first.join(), Runnable::run)) {
         assertThat(scanKeys(restored)).hasSize(10_000);
@@ -159,7 +160,7 @@ final class KeyedStateStoreTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {9, 60, 1000, 5000})
+  @ValueSource(ints = {9, 200, 1950, 5000})
   void detectsCorruptLocalCopyAndDownloadsItAgain(int offset) throws IOException {
     List<StateFile> files;
     try (KeyedStateStore store = openStore("local", ALL_KEY_GROUPS, List.of(), Runnable::run)) {
@@ -198,15 +199,18 @@ final class KeyedStateStoreTest {
    * Checkpoints of earlier builds stay readable only while the hash and the format are unchanged.
    */
   @Test
-  void readsFileOfFormatVersion1() {
+  void readsFileOfFormatVersion2() {
     byte[] content =
         HexFormat.of()
             .parseHex(
-                "4b53535401000000000000000004000001000000010000000300000000000000092302e10534c706"
-                    + "00000000154639e30b0000200083009c08002060e000022350000000000000007b00000000000000"
-                    + "230000008801b466c15c0289ec2d0a9102010102ce56971cde35589702010104afcd1d7b39a820e2"
-                    + "010100");
-    String uri = ObjectUris.toUri(directory.resolve("version-1.state"));
+                "4b53535402000000000000000004000000000000000000000200000000000000ffffffff"
+                    + "ffffff7f0000000000000080ffffffffffffff7f0000000000000080ffffffffffffff7f"
+                    + "000000000000008001000000010000000300000000000000ef4eae6999e7f78300000000"
+                    + "00000000000000000000000000000000de1a041802000000000300000900000000000004"
+                    + "000000000080009000000020008000080000006000000200000020000000002208000000"
+                    + "600000000000000080000201d000000000000000fb00000000000000230000008801b466"
+                    + "c15c0289ec2d0a9102010102ce56971cde35589702010104afcd1d7b39a820e2010100");
+    String uri = ObjectUris.toUri(directory.resolve("version-2.state"));
     objectStore.writeObject(uri, content);
     StateFile file =
         StateFile.newBuilder()
