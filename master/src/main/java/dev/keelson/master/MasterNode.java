@@ -1,6 +1,10 @@
 package dev.keelson.master;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.keelson.api.connector.ConnectorContext;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.master.leader.LeaderHost;
 import dev.keelson.master.leader.PlannerWarmup;
 import dev.keelson.master.raft.RaftConfiguration;
@@ -24,6 +28,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class MasterNode implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(MasterNode.class);
+  private static final String STORAGE_FORMAT_VERSION = "1";
   private static final int IO_THREAD_COUNT = 2;
 
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
@@ -53,6 +58,7 @@ public final class MasterNode implements AutoCloseable {
             addResource(new ObjectStores()),
             configuration.storageUri(),
             configuration.environment());
+    Thread.ofPlatform().name("storage-check").daemon().start(() -> checkStorage(connectorContext));
     Thread.ofPlatform()
         .name("planner-warmup")
         .daemon()
@@ -96,6 +102,27 @@ public final class MasterNode implements AutoCloseable {
         restServer.getAdvertisedUrl());
   }
 
+  /**
+   * Stops the master if its storage is unusable, for example because it ignores put-if-absent. An
+   * outage does not stop it. The check also initializes the storage client ahead of a failover.
+   */
+  private void checkStorage(ConnectorContext context) {
+    String uri = context.storageUri() + "/format-version";
+    try {
+      if (!context.objectStore().putIfAbsent(uri, STORAGE_FORMAT_VERSION.getBytes(UTF_8))) {
+        throw new KeelsonException(
+            ErrorCode.UNSUPPORTED,
+            "%s does not contain %s, the version that this build reads"
+                .formatted(uri, STORAGE_FORMAT_VERSION));
+      }
+    } catch (KeelsonException e) {
+      logger.error("Cannot use the cluster's storage: {}", e.getMessage());
+      if (e.getErrorCode().getCategory() != ErrorCode.Category.EXTERNAL) {
+        termination.completeExceptionally(e);
+      }
+    }
+  }
+
   private synchronized <R extends AutoCloseable> R addResource(R resource) {
     resources.push(resource);
     return resource;
@@ -105,7 +132,10 @@ public final class MasterNode implements AutoCloseable {
     return restPort;
   }
 
-  /** Completes when the node is closed, or fails when its log does. The process must then exit. */
+  /**
+   * Completes when the node is closed, or fails when its log or storage is unusable. The process
+   * must then exit.
+   */
   public CompletableFuture<Void> getTermination() {
     return termination;
   }

@@ -180,6 +180,18 @@ class MasterNodeTest {
   }
 
   @Test
+  void stopsOnStorageOfAnotherVersion(@TempDir Path otherDirectory) throws IOException {
+    stopMaster();
+    Files.writeString(
+        Files.createDirectory(otherDirectory.resolve("storage")).resolve("format-version"), "2");
+
+    node = MasterNode.start(createConfiguration(otherDirectory, List.of(member), OPTIONS));
+
+    assertThatThrownBy(() -> node.getTermination().get())
+        .hasMessageContaining("format-version does not contain 1");
+  }
+
+  @Test
   void refusesInvalidOptionsAndDocumentsAllValidOnes() throws IOException {
     assertThatThrownBy(() -> new MasterOptions(Map.of("jobs.max", "1")))
         .hasMessageContaining("'jobs.max' is unknown");

@@ -272,7 +272,9 @@ class CommitFaultTest {
     minio.kill();
     try {
       killLeaderAt(breakpoint);
-      waitUntil("the job states a cause", () -> !client.getJob(jobId).waitCauses().isEmpty());
+      waitUntil(
+          "the job states an error",
+          () -> client.getJob(jobId).waitCauses().toString().contains("failed"));
       assertThat(client.getJob(jobId).state()).isEqualTo(JobState.COMMITTING);
       assertThat(client.getJob(jobId).waitCauses().getFirst())
           .contains("Publishing to table a", tablesUri);
@@ -303,7 +305,9 @@ class CommitFaultTest {
     }
     breakpoint.forwardRequest();
 
-    waitUntil("the job states a cause", () -> !client.getJob(jobId).waitCauses().isEmpty());
+    waitUntil(
+        "the job states an error",
+        () -> client.getJob(jobId).waitCauses().toString().contains("failed"));
     JobStatus resolved = client.resolveJob(jobId);
 
     assertThat(resolved.state()).isEqualTo(JobState.FAILED);

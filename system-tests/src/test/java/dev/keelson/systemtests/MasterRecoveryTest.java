@@ -128,7 +128,7 @@ class MasterRecoveryTest {
   /** It runs last, because it changes the group. */
   @Test
   @Order(Integer.MAX_VALUE)
-  void replacementMasterCatchesUpAndFormsAQuorum() throws Exception {
+  void replacementMasterCatchesUpAndLeadsTheWorkers() throws Exception {
     submitJob();
     String removedId = listFollowerIds().getFirst();
     cluster.destroyNodes(List.of(removedId));
@@ -150,14 +150,21 @@ class MasterRecoveryTest {
           .map(NodeStatus::id)
           .containsExactlyInAnyOrderElementsOf(members.stream().map(RaftMember::nodeId).toList());
 
+      // Only the new master gets the next job, so only it can win the following election.
       String leaderId = cluster.getLeaderId();
-      cluster.killNodes(
+      List<String> laggingIds =
           members.stream()
               .skip(1)
               .map(RaftMember::nodeId)
               .filter(id -> !id.equals(leaderId))
-              .toList());
+              .toList();
+      cluster.pauseNodes(laggingIds);
+      cluster.getRunner().runQuery("SELECT 1");
       submitJob();
+      cluster.killNodes(List.of(leaderId));
+      cluster.resumeNodes(laggingIds);
+
+      assertThat(cluster.getLeaderId()).isEqualTo(replacement.nodeId());
       assertAcknowledgedJobsSucceed();
     }
   }

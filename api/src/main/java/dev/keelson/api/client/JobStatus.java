@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The response to {@code GET /api/v1/jobs/{id}}. Times are milliseconds since the Unix epoch.
  *
+ * @param name the tables that the job writes, or {@code query}
  * @param progress the estimated completed fraction of a batch job, from 0 to 1; null for a stream
  *     job
  * @param endTimeMillis null until {@code state} is terminal
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record JobStatus(
     String id,
+    String name,
     JobState state,
     @Nullable Double progress,
     long submitTimeMillis,

@@ -8,7 +8,7 @@ import java.util.List;
  * @param checkpointId the last checkpoint published to the sinks; 0 before the first
  * @param checkpointTimeMillis when that checkpoint was published
  * @param checkpointDurationMillis the time from its barrier to its publication
- * @param eventCount the input events that it covers
+ * @param eventCount the input events in the last decided checkpoint, which may not be published yet
  * @param lagMillis the time since its barrier: the age of the committed view
  * @param restartCount how often the tasks were restored from a checkpoint
  * @param workerIds the workers that run the tasks

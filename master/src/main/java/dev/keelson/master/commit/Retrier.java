@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
 public final class Retrier {
   private static final Logger logger = LoggerFactory.getLogger(Retrier.class);
   private static final long INITIAL_DELAY_MILLIS = 20;
+  private static final Duration SLOW_CALL_DURATION = Duration.ofSeconds(3);
   private static final long MAX_DELAY_MILLIS = 1000;
 
   private final LeaderContext context;
@@ -65,6 +66,8 @@ public final class Retrier {
   /** {@code description} starts the wait cause, as in "Publishing to table t". */
   public <T> T call(String description, Supplier<T> action) throws InterruptedException {
     try (WaitCauses.Wait wait = context.waitCauses().startWait(jobId)) {
+      wait.setCause(
+          description + " is slow: storage or the sink has not answered", SLOW_CALL_DURATION);
       for (long delayMillis = INITIAL_DELAY_MILLIS;
           ;
           delayMillis = Math.min(2 * delayMillis, MAX_DELAY_MILLIS)) {

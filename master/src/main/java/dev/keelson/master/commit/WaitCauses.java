@@ -1,5 +1,6 @@
 package dev.keelson.master.commit;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,12 +13,19 @@ public final class WaitCauses {
   final class Wait implements AutoCloseable {
     private final String jobId;
     private volatile String cause = "";
+    private volatile long visibleFromNanos;
 
     private Wait(String jobId) {
       this.jobId = jobId;
     }
 
     void setCause(String newCause) {
+      setCause(newCause, Duration.ZERO);
+    }
+
+    /** Shows {@code newCause} if the wait lasts for another {@code delay}. */
+    void setCause(String newCause, Duration delay) {
+      visibleFromNanos = System.nanoTime() + delay.toNanos();
       cause = newCause;
       waits.add(this);
     }
@@ -34,7 +42,7 @@ public final class WaitCauses {
 
   public List<String> listCauses(String jobId) {
     return waits.stream()
-        .filter(wait -> wait.jobId.equals(jobId))
+        .filter(wait -> wait.jobId.equals(jobId) && System.nanoTime() - wait.visibleFromNanos >= 0)
         .map(wait -> wait.cause)
         .sorted()
         .toList();

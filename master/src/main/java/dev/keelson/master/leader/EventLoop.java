@@ -1,9 +1,11 @@
 package dev.keelson.master.leader;
 
 import dev.keelson.master.raft.LeadershipLostException;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -20,7 +22,7 @@ final class EventLoop implements Executor {
   private final long startMillis = System.currentTimeMillis();
   private final long startNanos = System.nanoTime();
   private final Queue<Runnable> events = new ConcurrentLinkedQueue<>();
-  private final Queue<CompletableFuture<?>> pendingCalls = new ConcurrentLinkedQueue<>();
+  private final Map<Thread, CompletableFuture<?>> pendingCalls = new ConcurrentHashMap<>();
   private final Thread thread;
   private volatile boolean stopped;
 
@@ -47,7 +49,7 @@ final class EventLoop implements Executor {
   /** Blocks another thread until the loop has evaluated {@code query}, which must not throw. */
   <T> T call(Supplier<T> query) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    pendingCalls.add(result);
+    pendingCalls.put(Thread.currentThread(), result);
     try {
       execute(() -> result.complete(query.get()));
       if (stopped) {
@@ -57,7 +59,7 @@ final class EventLoop implements Executor {
     } catch (CancellationException _) {
       throw new LeadershipLostException(epoch);
     } finally {
-      pendingCalls.remove(result);
+      var _ = pendingCalls.remove(Thread.currentThread());
     }
   }
 
@@ -82,7 +84,7 @@ final class EventLoop implements Executor {
 
   void stop() {
     stopped = true;
-    pendingCalls.forEach(call -> call.cancel(false));
+    pendingCalls.values().forEach(call -> call.cancel(false));
     LockSupport.unpark(thread);
   }
 }

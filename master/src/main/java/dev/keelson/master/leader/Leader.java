@@ -52,7 +52,7 @@ public final class Leader {
     timeline.addEntry(loop.getNowMillis(), "INFO", "A leader was elected for epoch " + epoch);
     ReadIsolation readIsolation = new ReadIsolation(ISOLATED_READ_TIMEOUT);
     workers = new WorkerHost(machines, context.state(), timeline, new ExitProbe(transport));
-    connections = new WorkerConnections(epoch, loop, workers);
+    connections = new WorkerConnections(epoch, loop, workers, context.state());
     jobs = new JobHost(context, machines, executor, readIsolation, settings.maxRunningJobCount());
     garbageCollector = new GarbageCollector(context, settings.maxHistoryJobCount());
     submitter =

@@ -62,13 +62,13 @@ public final class LeaderHost implements LeadershipListener {
   public FrameHandler<?> createControlHandler() {
     return findLeader()
         .map(current -> current.getConnections().createControlHandler())
-        .orElse(WorkerConnections.REFUSING_HANDLER);
+        .orElseGet(() -> WorkerConnections.createRefusingHandler(state));
   }
 
   public FrameHandler<?> createHeartbeatHandler() {
     return findLeader()
         .map(current -> current.getConnections().createHeartbeatHandler())
-        .orElse(WorkerConnections.REFUSING_HANDLER);
+        .orElseGet(() -> WorkerConnections.createRefusingHandler(state));
   }
 
   @Override

@@ -6,12 +6,14 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.leader.RequestRefusedException.Reason;
 import dev.keelson.master.membership.Member;
+import dev.keelson.master.raft.RaftMember;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.log.JobEnd;
 import dev.keelson.protocol.log.JobOutcome;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LogRecord;
+import dev.keelson.protocol.log.MasterReplacement;
 import dev.keelson.protocol.log.WorkerDrain;
 import java.time.Duration;
 
@@ -88,6 +90,16 @@ public final class OperatorCommands {
                 .setResolution(
                     FailureCodec.createFailure(ErrorCode.SINK_CONFLICT, message.strip())));
     return statusReporter.awaitJobStatus(jobId, Duration.ZERO);
+  }
+
+  /** Makes the workers look for the leader at the address of {@code newMaster} too. */
+  public void announceReplacement(String oldNodeId, RaftMember newMaster) {
+    MasterReplacement.Builder replacement =
+        MasterReplacement.newBuilder()
+            .setOldNodeId(oldNodeId)
+            .setNewNodeId(newMaster.nodeId())
+            .setNewAddress(newMaster.address().toString());
+    context.log().appendRecord(LogRecord.newBuilder().setMasterReplacement(replacement));
   }
 
   /** Drains the worker's current incarnation; a restart ends the drain. */

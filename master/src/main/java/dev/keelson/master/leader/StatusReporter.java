@@ -125,6 +125,7 @@ public final class StatusReporter {
     boolean isStream = JobRecords.isStream(job);
     return new JobStatus(
         job.getJobId(),
+        JobRecords.getName(job),
         state,
         isStream ? null : Double.valueOf(state == JobState.SUCCEEDED ? 1 : summary.progress()),
         job.getSubmitTimeMillis(),

@@ -27,7 +27,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * Gives stream jobs to the coordinator and performs its actions. Only the event loop calls it; the
@@ -147,7 +146,11 @@ final class StreamJobHost {
             status.deadLetterCount(),
             status.stateBytes());
     return new JobSummary(
-        0, Stream.ofNullable(status.waitCause()).toList(), TaskTotals.EMPTY, List.of(), stream);
+        0,
+        Optional.ofNullable(status.waitCause()).stream().toList(),
+        TaskTotals.EMPTY,
+        List.of(),
+        stream);
   }
 
   void runCoordinator(long nowMillis) {

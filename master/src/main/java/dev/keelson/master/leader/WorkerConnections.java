@@ -1,7 +1,9 @@
 package dev.keelson.master.leader;
 
 import com.google.protobuf.Parser;
+import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.protocol.control.MasterMessage;
+import dev.keelson.protocol.control.Redirect;
 import dev.keelson.protocol.control.WorkerMessage;
 import dev.keelson.protocol.transport.Connection;
 import dev.keelson.protocol.transport.FrameHandler;
@@ -17,33 +19,43 @@ final class WorkerConnections {
   // A worker whose control connection is half-open learns that from its heartbeat connection.
   private static final int MAX_UNREGISTERED_HEARTBEAT_COUNT = 20;
 
-  /** The handler of a master that does not lead. */
-  static final FrameHandler<WorkerMessage> REFUSING_HANDLER =
-      new FrameHandler<>() {
-        @Override
-        public Parser<WorkerMessage> getHeaderParser() {
-          return WorkerMessage.parser();
-        }
+  /** Returns the handler of a master that does not lead. */
+  static FrameHandler<WorkerMessage> createRefusingHandler(ReplicatedState state) {
+    return new FrameHandler<>() {
+      @Override
+      public Parser<WorkerMessage> getHeaderParser() {
+        return WorkerMessage.parser();
+      }
 
-        @Override
-        public void handleOpen(Connection connection) {
-          connection.close();
-        }
+      @Override
+      public void handleOpen(Connection connection) {
+        connection.send(MasterMessage.newBuilder().setRedirect(createRedirect(state)).build());
+        connection.close();
+      }
 
-        @Override
-        public void handleFrame(Connection connection, WorkerMessage message, ByteBuf payload) {}
-      };
+      @Override
+      public void handleFrame(Connection connection, WorkerMessage message, ByteBuf payload) {}
+    };
+  }
 
   private final long epoch;
   private final EventLoop loop;
   private final WorkerHost workers;
+  private final ReplicatedState state;
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
 
-  WorkerConnections(long epoch, EventLoop loop, WorkerHost workers) {
+  WorkerConnections(long epoch, EventLoop loop, WorkerHost workers, ReplicatedState state) {
+    this.state = state;
     this.epoch = epoch;
     this.loop = loop;
     this.workers = workers;
+  }
+
+  private static Redirect createRedirect(ReplicatedState state) {
+    return Redirect.newBuilder()
+        .addAllAddedMasterAddresses(state.listAddedMasterAddresses())
+        .build();
   }
 
   private abstract class TrackedHandler implements FrameHandler<WorkerMessage> {
@@ -87,6 +99,7 @@ final class WorkerConnections {
             MasterMessage.newBuilder()
                 .setEpoch(epoch)
                 .setHeartbeat(message.getHeartbeat())
+                .setRedirect(createRedirect(state))
                 .build());
         loop.execute(
             () -> {

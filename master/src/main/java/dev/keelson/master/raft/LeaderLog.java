@@ -1,6 +1,8 @@
 package dev.keelson.master.raft;
 
 import com.google.protobuf.ByteString;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.raft.RecordBatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -43,8 +45,9 @@ public final class LeaderLog {
    */
   public CompletableFuture<Void> append(ByteString record) {
     if (record.size() > MAX_RECORD_BYTES) {
-      throw new IllegalArgumentException(
-          "record size is %d bytes; expected at most %d"
+      throw new KeelsonException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "A record of the master log has %d bytes; expected at most %d"
               .formatted(record.size(), MAX_RECORD_BYTES));
     }
     PendingRecord pending = new PendingRecord(record, new CompletableFuture<>());

@@ -82,7 +82,7 @@ record MasterGroup(
    * old one. A repeated request completes the missing steps.
    */
   ClusterStatus replaceMaster(String oldNodeId, ReplaceMasterRequest request) {
-    var _ = getLeader();
+    Leader leader = getLeader();
     List<RaftMember> members = log.getMembers();
     Optional<RaftMember> oldMember =
         members.stream().filter(member -> member.nodeId().equals(oldNodeId)).findFirst();
@@ -121,6 +121,7 @@ record MasterGroup(
           "All masters except %s must be running; only %s answer"
               .formatted(oldNodeId, responsiveIds));
     }
+    leader.getCommands().announceReplacement(oldNodeId, newMember);
     try {
       log.setMembers(remainingMembers);
       log.setMembers(Stream.concat(remainingMembers.stream(), Stream.of(newMember)).toList());

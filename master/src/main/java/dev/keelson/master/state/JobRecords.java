@@ -3,6 +3,7 @@ package dev.keelson.master.state;
 import dev.keelson.api.client.JobState;
 import dev.keelson.protocol.log.JobOutcome;
 import dev.keelson.protocol.log.JobRecord;
+import java.util.stream.Collectors;
 
 /** Properties that derive from a {@link JobRecord}. */
 public final class JobRecords {
@@ -16,6 +17,14 @@ public final class JobRecords {
   /** Returns whether the job has an outcome and nothing left to publish. */
   public static boolean isFinished(JobRecord job) {
     return !isLive(job) && job.getPendingCommitsCount() == 0;
+  }
+
+  public static String getName(JobRecord job) {
+    return job.getSubmission().getSinksCount() == 0
+        ? "query"
+        : job.getSubmission().getSinksList().stream()
+            .map(sink -> sink.getTable().getName())
+            .collect(Collectors.joining(", "));
   }
 
   public static boolean isStream(JobRecord job) {

@@ -9,6 +9,7 @@ import dev.keelson.protocol.log.Garbage;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LeaderDescriptor;
 import dev.keelson.protocol.log.LogRecord;
+import dev.keelson.protocol.log.MasterReplacement;
 import dev.keelson.protocol.log.StateSnapshot;
 import dev.keelson.protocol.log.Sweep;
 import dev.keelson.protocol.log.WorkerDrain;
@@ -38,6 +39,9 @@ public final class ReplicatedState implements LogApplication {
   private final Map<String, String> jobIdsByRequestId = new HashMap<>();
   private final Map<Long, Garbage> garbage = new LinkedHashMap<>();
   private final Map<String, WorkerDrain> workerDrains = new LinkedHashMap<>();
+  private final Map<String, String> addedMasterAddresses = new LinkedHashMap<>();
+  // Read for every heartbeat, so it needs no lock.
+  private volatile List<String> addedMasterAddressList = List.of();
   private LeaderDescriptor leader = LeaderDescriptor.getDefaultInstance();
   // Numbers commits and garbage in log order.
   private long lastSequenceNumber;
@@ -77,6 +81,11 @@ public final class ReplicatedState implements LogApplication {
   /** Returns the last leader that has announced itself. */
   public synchronized LeaderDescriptor getLeader() {
     return leader;
+  }
+
+  /** Returns the node addresses of the masters that joined the group by a replacement. */
+  public List<String> listAddedMasterAddresses() {
+    return addedMasterAddressList;
   }
 
   public synchronized boolean isWorkerDraining(String workerId, long incarnation) {
@@ -120,12 +129,19 @@ public final class ReplicatedState implements LogApplication {
     switch (record.getKindCase()) {
       case SUBMISSION -> addJob(record);
       case SWEEP -> applySweep(record.getSweep());
+      case MASTER_REPLACEMENT -> replaceMaster(record.getMasterReplacement());
       case LEADER -> leader = record.getLeader();
       case WORKER_DRAIN ->
           workerDrains.put(record.getWorkerDrain().getWorkerId(), record.getWorkerDrain());
       default -> findJob(record.getJobId()).ifPresent(job -> updateJob(job, record));
     }
     notifyAll();
+  }
+
+  private void replaceMaster(MasterReplacement replacement) {
+    addedMasterAddresses.remove(replacement.getOldNodeId());
+    addedMasterAddresses.put(replacement.getNewNodeId(), replacement.getNewAddress());
+    addedMasterAddressList = List.copyOf(addedMasterAddresses.values());
   }
 
   private void addJob(LogRecord record) {
@@ -218,6 +234,7 @@ public final class ReplicatedState implements LogApplication {
           .addAllGarbage(garbage.values())
           .setLastSequenceNumber(lastSequenceNumber)
           .setLeader(leader)
+          .putAllAddedMasterAddresses(addedMasterAddresses)
           .addAllWorkerDrains(workerDrains.values());
     }
     return snapshot.build().toByteString();
@@ -232,7 +249,10 @@ public final class ReplicatedState implements LogApplication {
       throw new IllegalArgumentException("the log snapshot is malformed", e);
     }
     checkFormatVersion(snapshot.getFormatVersion());
-    Stream.of(jobs, unfinishedJobs, jobIdsByRequestId, garbage, workerDrains).forEach(Map::clear);
+    Stream.of(jobs, unfinishedJobs, jobIdsByRequestId, garbage, workerDrains, addedMasterAddresses)
+        .forEach(Map::clear);
+    addedMasterAddresses.putAll(snapshot.getAddedMasterAddressesMap());
+    addedMasterAddressList = List.copyOf(addedMasterAddresses.values());
     snapshot.getJobsList().forEach(this::putJob);
     snapshot.getGarbageList().forEach(entry -> garbage.put(entry.getGarbageId(), entry));
     snapshot.getWorkerDrainsList().forEach(drain -> workerDrains.put(drain.getWorkerId(), drain));

@@ -190,6 +190,7 @@ components:
     JobStatus:
       properties:
         id: { type: string }
+        name: { type: string, description: The tables that the job writes. }
         state: { enum: [QUEUED, RUNNING, COMMITTING, SUCCEEDED, FAILED, CANCELLED, STOPPED] }
         progress: { type: [number, "null"], description: From 0 to 1; null for a stream job. }
         submitTimeMillis: { type: integer }

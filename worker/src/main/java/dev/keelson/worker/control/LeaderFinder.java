@@ -13,6 +13,7 @@ import dev.keelson.protocol.transport.Transport;
 import dev.keelson.worker.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +54,7 @@ final class LeaderFinder implements AutoCloseable {
     this.transport = transport;
     this.heartbeat = WorkerMessage.newBuilder().setHeartbeat(heartbeat).build();
     this.listener = listener;
-    this.links = masters.stream().map(MasterLink::new).toList();
+    this.links = new ArrayList<>(masters.stream().map(MasterLink::new).toList());
   }
 
   void startHeartbeats(long initialEpoch) {
@@ -76,6 +77,12 @@ final class LeaderFinder implements AutoCloseable {
       } else if (link.connection != null && isHeartbeatDue) {
         link.connection.send(heartbeat);
       }
+    }
+  }
+
+  private void addMaster(NodeAddress address) {
+    if (links.stream().noneMatch(link -> link.address.equals(address))) {
+      links.add(new MasterLink(address));
     }
   }
 
@@ -151,6 +158,10 @@ final class LeaderFinder implements AutoCloseable {
     public void handleFrame(Connection source, MasterMessage message, ByteBuf payload) {
       loop.execute(
           () -> {
+            message
+                .getRedirect()
+                .getAddedMasterAddressesList()
+                .forEach(text -> addMaster(NodeAddress.parse(text)));
             if (source.equals(connection)) {
               handleReply(message);
             }

@@ -61,9 +61,7 @@ async function refreshPage() {
 }
 
 function replaceSections(sections) {
-  const scrollOffsets = [...page.querySelectorAll(".scroll")].map((element) => element.scrollLeft);
   page.replaceChildren(...sections.filter(Boolean));
-  page.querySelectorAll(".scroll").forEach((element, index) => (element.scrollLeft = scrollOffsets[index] ?? 0));
   page.classList.remove("stale");
   notice.hidden = true;
 }

@@ -1,58 +1,31 @@
 // SVG drawings: the stage graph and line charts.
 
-import { createSection, createSvgElement, formatBytes, formatTime } from "./dom.js";
+import { createSection, createSvgElement, formatTime } from "./dom.js";
 
-const STAGE = { width: 150, height: 44, columnGap: 30, rowGap: 10, maxNameLength: 21 };
+// rowHeight equals that of `.stages tr` in style.css.
+const GRAPH = { width: 130, rowHeight: 24 };
 const CHART = { width: 420, height: 130, left: 52, top: 8, bottom: 20 };
 
-/** Puts each stage one column to the right of its last input. Stages read only lower ids. */
-function layOutStages(stages) {
-  const positions = new Map();
-  const rowCounts = [];
-  for (const stage of stages) {
-    const column = Math.max(0, ...stage.inputStageIds.map((id) => (positions.get(id)?.column ?? 0) + 1));
-    const row = rowCounts[column] ?? 0;
-    rowCounts[column] = row + 1;
-    positions.set(stage.id, { column, x: column * (STAGE.width + STAGE.columnGap), y: row * (STAGE.height + STAGE.rowGap) });
-  }
-  return positions;
-}
-
-function createEdge(source, target) {
-  const [startX, startY, endY] = [source.x + STAGE.width, source.y + STAGE.height / 2, target.y + STAGE.height / 2];
-  const middleX = (startX + target.x) / 2;
-  return createSvgElement("path", { class: "edge", d: `M${startX},${startY} C${middleX},${startY} ${middleX},${endY} ${target.x},${endY}` });
-}
-
-function createStageBox(stage, { x, y }) {
-  const fraction = stage.taskCount === 0 ? 0 : stage.finishedTaskCount / stage.taskCount;
-  const label = `${stage.id} ${stage.name}`;
-  const details = [
-    `${stage.finishedTaskCount}/${stage.taskCount}`,
-    stage.checkpointed ? "checkpointed" : stage.spilledBytes > 0 ? "spilled" : formatBytes(stage.outputBytes),
-  ];
-  return createSvgElement(
-    "g",
-    { class: `stage ${stage.runningTaskCount > 0 ? "active" : ""}`, transform: `translate(${x} ${y})` },
-    createSvgElement("title", {}, label),
-    createSvgElement("rect", { class: "box", width: STAGE.width, height: STAGE.height, rx: 5 }),
-    createSvgElement("rect", { class: "bar", x: 6, y: STAGE.height - 7, width: (STAGE.width - 12) * fraction, height: 3 }),
-    createSvgElement("text", { x: 6, y: 16 }, label.length > STAGE.maxNameLength ? `${label.slice(0, STAGE.maxNameLength)}…` : label),
-    createSvgElement("text", { class: "muted", x: 6, y: 31 }, details.join(" · ")),
-  );
-}
-
+/**
+ * Draws the stage graph beside a table with one row per stage: a dot for each stage, and an arc from
+ * each of its inputs. A job is mostly a long chain, which fits no page when drawn from left to right.
+ */
 export function createStageGraph(stages) {
-  const positions = layOutStages(stages);
-  const width = Math.max(...[...positions.values()].map(({ x }) => x)) + STAGE.width + 4;
-  const height = Math.max(...[...positions.values()].map(({ y }) => y)) + STAGE.height + 4;
+  const getY = (index) => (index + 1.5) * GRAPH.rowHeight;
+  const indexes = new Map(stages.map((stage, index) => [stage.id, index]));
+  const x = GRAPH.width - 10;
+  const createArc = (sourceIndex, targetIndex) => {
+    const controlX = x - 1.3 * x * Math.sqrt((targetIndex - sourceIndex - 1) / stages.length);
+    const [startY, endY] = [getY(sourceIndex), getY(targetIndex)];
+    return createSvgElement("path", { class: "edge", d: `M${x},${startY} C${controlX},${startY} ${controlX},${endY} ${x},${endY}` });
+  };
+  const getState = (stage) =>
+    stage.runningTaskCount > 0 ? "RUNNING" : stage.finishedTaskCount === stage.taskCount ? "SUCCEEDED" : "INFO";
   return createSvgElement(
     "svg",
-    { width, height, viewBox: `-2 -2 ${width} ${height}`, role: "img", "aria-label": "Stage graph" },
-    stages.map((stage) =>
-      stage.inputStageIds.filter((id) => positions.has(id)).map((id) => createEdge(positions.get(id), positions.get(stage.id))),
-    ),
-    stages.map((stage) => createStageBox(stage, positions.get(stage.id))),
+    { width: GRAPH.width, height: (stages.length + 1) * GRAPH.rowHeight, role: "img", "aria-label": "Stage graph" },
+    stages.map((stage, index) => stage.inputStageIds.filter((id) => indexes.has(id)).map((id) => createArc(indexes.get(id), index))),
+    stages.map((stage, index) => createSvgElement("circle", { class: `stage ${getState(stage)}`, cx: x, cy: getY(index), r: 5 })),
   );
 }
 

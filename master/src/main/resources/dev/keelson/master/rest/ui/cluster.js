@@ -10,7 +10,7 @@ const MAX_FINISHED_JOB_COUNT = 15;
 const MAX_NAMED_WORKER_COUNT = 60;
 
 function createNodeTile(node, showsName) {
-  const load = node.role === "worker" ? `${node.runningTaskCount} tasks, ${node.slotCount} slots` : node.leader ? "leader" : "follower";
+  const load = node.role === "worker" ? `tasks ${node.runningTaskCount}, slots ${node.slotCount}` : node.leader ? "leader" : "follower";
   const detail = node.state === "ALIVE" ? load : node.state;
   return createElement(
     "span",
@@ -45,7 +45,7 @@ function createJobTable(jobs) {
   return createTable(
     {
       Job: (job) => createElement("a", { href: `#/jobs/${job.id}` }, job.id),
-      Kind: (job) => (job.stream ? "stream" : "batch"),
+      Output: (job) => createElement("span", { class: "name", title: job.name }, job.name),
       State: (job) => createBadge(job.state),
       Progress: createProgress,
       Submitted: (job) => formatTime(job.submitTimeMillis),

@@ -15,8 +15,11 @@ function createStageTable(stages) {
   return createTable(
     {
       Stage: (stage) => stage.id,
-      Name: (stage) => createElement("span", { class: "message" }, stage.name),
-      Tasks: (stage) => `${stage.finishedTaskCount} of ${stage.taskCount}`,
+      Name: (stage) => createElement("span", { class: "name", title: stage.name }, stage.name),
+      Tasks: (stage) => [
+        createElement("progress", { value: stage.finishedTaskCount, max: stage.taskCount }),
+        ` ${stage.finishedTaskCount} of ${stage.taskCount}`,
+      ],
       Rows: (stage) => formatCount(stage.outputRowCount),
       Output: (stage) => formatBytes(stage.outputBytes),
       Spilled: (stage) => (stage.spilledBytes > 0 ? formatBytes(stage.spilledBytes) : ""),
@@ -41,7 +44,6 @@ function createBatchSections(job, samples, faultTimes) {
       "Failed attempts": job.tasks.failedAttemptCount,
       Spilled: formatBytes(job.tasks.spilledBytes),
     }),
-    job.stages.length > 0 && createSection("Stage graph", createElement("div", { class: "scroll" }, createStageGraph(job.stages))),
     samples.length > 1 &&
       createElement(
         "div",
@@ -49,7 +51,7 @@ function createBatchSections(job, samples, faultTimes) {
         createChart("Progress", (sample) => sample.progress, (value) => `${Math.round(100 * value)}%`),
         createChart("Recomputed task time", (sample) => sample.recomputedTaskSeconds, formatSeconds),
       ),
-    createSection("Stages", createStageTable(job.stages)),
+    createSection("Stages", createElement("div", { class: "stages" }, createStageGraph(job.stages), createStageTable(job.stages))),
   ];
 }
 
@@ -85,7 +87,7 @@ export async function renderJobPage(fetchJson, jobId) {
   );
   const faultTimes = entries.filter((entry) => entry.level !== "INFO").map((entry) => entry.timeMillis);
   return [
-    createElement("h1", {}, `Job ${job.id} `, createBadge(job.state)),
+    createElement("h1", {}, `Job ${job.id} `, createBadge(job.state), " ", createElement("small", { class: "muted" }, job.name)),
     job.error && createElement("p", { class: "alert ERROR message" }, `${job.error.code}: ${job.error.message}`),
     ...job.waitCauses.map((cause) => createElement("p", { class: "alert WARN message" }, cause)),
     ...(job.stream ? createStreamSections : createBatchSections)(job, samples, faultTimes),
