@@ -85,8 +85,9 @@ public final class MasterNode implements AutoCloseable {
             configuration.nodeBindAddress(),
             Map.of(
                 ConnectionKind.RAFT, _ -> log.getCallHandler(),
-                ConnectionKind.CONTROL, _ -> leaderHost.createControlHandler(),
-                ConnectionKind.HEARTBEAT, _ -> leaderHost.createHeartbeatHandler())));
+                ConnectionKind.CONTROL, _ -> leaderHost.getWorkerGateway().createControlHandler(),
+                ConnectionKind.HEARTBEAT,
+                    _ -> leaderHost.getWorkerGateway().createHeartbeatHandler())));
     RestServer restServer = addResource(new RestServer(configuration, log, state, leaderHost));
     restPort = restServer.getPort();
     leaderHost.setDescriptor(

@@ -11,7 +11,6 @@ import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.planner.ClusterShape;
 import dev.keelson.planner.StagePlanner;
-import dev.keelson.protocol.control.MasterMessage;
 import dev.keelson.protocol.control.SchedulerDecision;
 import dev.keelson.protocol.log.Blob;
 import dev.keelson.protocol.log.JobEnd;
@@ -24,12 +23,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Admits batch jobs to the scheduler and performs its commands. Only the event loop calls it; the
  * blocking part of a command runs in the {@link JobExecutor}.
  */
 final class BatchJobHost {
+  private static final Logger logger = LoggerFactory.getLogger(BatchJobHost.class);
+
   /** The logged state of a live batch job, with its blobs read. */
   record BatchJob(JobPlan plan, List<PlanStep> steps, List<SchedulerDecision> decisions) {}
 
@@ -112,8 +115,7 @@ final class BatchJobHost {
     for (SchedulerCommand command : scheduler.schedule(nowMillis)) {
       switch (command) {
         case SchedulerCommand.SendCommand send ->
-            sessions.sendMessage(
-                send.workerIndex(), MasterMessage.newBuilder().setBatchCommand(send.command()));
+            sessions.sendBatchCommand(send.workerIndex(), send.command());
         case SchedulerCommand.RequestPlanStep request -> requestPlanStep(request);
         case SchedulerCommand.LogDecision request ->
             executor.executeSequentially(request.jobId(), () -> logDecision(request));
@@ -138,15 +140,23 @@ final class BatchJobHost {
     ClusterShape shape =
         new ClusterShape(
             request.workerCount(), request.slotCount(), request.taskMemoryBytesPerSlot());
+    long startMillis = loop.getNowMillis();
     Optional<PlanStep> step = StagePlanner.planNextStep(plannerState, request.statistics(), shape);
     if (step.isEmpty()) {
       loop.execute(() -> scheduler.skipPlanStep(jobId));
       return;
     }
+    long plannedMillis = loop.getNowMillis();
     context
         .log()
         .appendRecord(
             LogRecord.newBuilder().setJobId(jobId).setPlanStep(writeBlob(jobId, step.get())));
+    logger.debug(
+        "Job {}: a step of {} bytes was planned in {} ms and logged in {} ms",
+        jobId,
+        step.get().getSerializedSize(),
+        plannedMillis - startMillis,
+        loop.getNowMillis() - plannedMillis);
     loop.execute(
         () -> {
           job.plannerState = step.get().getPlannerState();

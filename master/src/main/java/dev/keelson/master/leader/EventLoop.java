@@ -40,9 +40,16 @@ final class EventLoop implements Executor {
   /** Queues {@code event}. It never runs if the loop stops first. */
   @Override
   public void execute(Runnable event) {
+    executeLazily(event);
+    LockSupport.unpark(thread);
+  }
+
+  /**
+   * Queues {@code event} for the next iteration without starting one, which costs a scheduler pass.
+   */
+  void executeLazily(Runnable event) {
     if (!stopped) {
       events.add(event);
-      LockSupport.unpark(thread);
     }
   }
 

@@ -16,13 +16,17 @@ import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanStep;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.stream.Gatherers;
 
 /**
  * Starts logged jobs, new or inherited, in the batch or stream host. Only the event loop calls it.
  */
 final class JobHost {
+  private static final int MAX_CONCURRENT_READ_COUNT = 16;
+
   private final LeaderContext context;
   private final JobExecutor executor;
+  private final WorkerSessions sessions;
   private final ReadIsolation readIsolation;
   private final CommitPublisher publisher;
   private final BatchJobHost batchJobs;
@@ -36,6 +40,7 @@ final class JobHost {
       int maxRunningJobCount) {
     this.context = context;
     this.executor = executor;
+    this.sessions = machines.sessions();
     this.readIsolation = readIsolation;
     publisher = new CommitPublisher(context, readIsolation);
     batchJobs =
@@ -87,7 +92,10 @@ final class JobHost {
           new BatchJobHost.BatchJob(
               plan,
               job.getPlanStepsList().stream()
-                  .map(step -> blobs.readBlob(step, PlanStep.parser()))
+                  .gather(
+                      Gatherers.mapConcurrent(
+                          MAX_CONCURRENT_READ_COUNT,
+                          step -> blobs.readBlob(step, PlanStep.parser())))
                   .toList(),
               job.getSchedulerDecisionsList().stream()
                   .map(decision -> blobs.readBlob(decision, SchedulerDecision.parser()))
@@ -117,6 +125,7 @@ final class JobHost {
               if (plan.hasStream()) {
                 streamJobs.addJob(job, plan, resumedCheckpoint, false);
               } else {
+                sessions.trackBatchJob(jobId);
                 batchJobs.addJob(jobId, new BatchJobHost.BatchJob(plan, steps, List.of()));
               }
             });
@@ -125,6 +134,7 @@ final class JobHost {
   void removeJob(String jobId) {
     batchJobs.removeJob(jobId);
     streamJobs.removeJob(jobId);
+    sessions.releaseJob(jobId);
   }
 
   void requestStop(String jobId) {

@@ -31,7 +31,7 @@ public final class Leader {
   private final EventLoop loop;
   private final JobExecutor executor;
   private final WorkerHost workers;
-  private final WorkerConnections connections;
+
   private final JobHost jobs;
   private final GarbageCollector garbageCollector;
   private final JobSubmitter submitter;
@@ -52,7 +52,7 @@ public final class Leader {
     timeline.addEntry(loop.getNowMillis(), "INFO", "A leader was elected for epoch " + epoch);
     ReadIsolation readIsolation = new ReadIsolation(ISOLATED_READ_TIMEOUT);
     workers = new WorkerHost(machines, context.state(), timeline, new ExitProbe(transport));
-    connections = new WorkerConnections(epoch, loop, workers, context.state());
+
     jobs = new JobHost(context, machines, executor, readIsolation, settings.maxRunningJobCount());
     garbageCollector = new GarbageCollector(context, settings.maxHistoryJobCount());
     submitter =
@@ -71,7 +71,7 @@ public final class Leader {
 
   void stop() {
     loop.stop();
-    connections.close();
+
     executor.stop();
     loopThread.interrupt();
     garbageThread.interrupt();
@@ -80,7 +80,6 @@ public final class Leader {
   private void retireJob(JobRecord job) {
     logger.info("Job {} has ended as {}", job.getJobId(), job.getOutcome());
     jobs.removeJob(job.getJobId());
-    workers.releaseJob(job.getJobId());
   }
 
   private void runLoop() {
@@ -117,8 +116,8 @@ public final class Leader {
     }
   }
 
-  WorkerConnections getConnections() {
-    return connections;
+  WorkerGateway.Receiver getWorkerReceiver() {
+    return new WorkerGateway.Receiver(getEpoch(), loop, workers);
   }
 
   public long getEpoch() {

@@ -12,7 +12,6 @@ import dev.keelson.master.state.DecisionLog;
 import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.protocol.log.LeaderDescriptor;
 import dev.keelson.protocol.log.LogRecord;
-import dev.keelson.protocol.transport.FrameHandler;
 import dev.keelson.protocol.transport.Transport;
 import java.time.InstantSource;
 import java.util.Optional;
@@ -29,6 +28,7 @@ public final class LeaderHost implements LeadershipListener {
   private final LeaderSettings settings;
   private final ReplicatedState state;
   private final Transport transport;
+  private final WorkerGateway gateway;
   private final ConnectorContext connectorContext;
   private final CompletableFuture<Void> termination;
   private volatile LeaderDescriptor descriptor = LeaderDescriptor.getDefaultInstance();
@@ -46,6 +46,7 @@ public final class LeaderHost implements LeadershipListener {
     this.settings = settings;
     this.state = state;
     this.transport = transport;
+    this.gateway = new WorkerGateway(state);
     this.connectorContext = connectorContext;
     this.termination = termination;
   }
@@ -59,16 +60,8 @@ public final class LeaderHost implements LeadershipListener {
     return Optional.ofNullable(leader);
   }
 
-  public FrameHandler<?> createControlHandler() {
-    return findLeader()
-        .map(current -> current.getConnections().createControlHandler())
-        .orElseGet(() -> WorkerConnections.createRefusingHandler(state));
-  }
-
-  public FrameHandler<?> createHeartbeatHandler() {
-    return findLeader()
-        .map(current -> current.getConnections().createHeartbeatHandler())
-        .orElseGet(() -> WorkerConnections.createRefusingHandler(state));
+  public WorkerGateway getWorkerGateway() {
+    return gateway;
   }
 
   @Override
@@ -86,6 +79,7 @@ public final class LeaderHost implements LeadershipListener {
     Leader newLeader = new Leader(context, settings, transport, leaderLog::close);
     newLeader.start();
     leader = newLeader;
+    gateway.beginEpoch(newLeader.getWorkerReceiver());
     log.startAppend(
         LogRecord.newBuilder().setLeader(descriptor.toBuilder().setEpoch(leaderLog.getEpoch())));
   }
@@ -95,6 +89,7 @@ public final class LeaderHost implements LeadershipListener {
     Optional<Leader> previous = findLeader();
     leader = null;
     previous.ifPresent(Leader::stop);
+    gateway.endEpoch();
   }
 
   @Override

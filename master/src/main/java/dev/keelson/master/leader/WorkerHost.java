@@ -9,8 +9,6 @@ import dev.keelson.master.stream.StreamCoordinator;
 import dev.keelson.planner.ClusterShape;
 import dev.keelson.protocol.control.BatchReport;
 import dev.keelson.protocol.control.Heartbeat;
-import dev.keelson.protocol.control.JobRetention;
-import dev.keelson.protocol.control.MasterMessage;
 import dev.keelson.protocol.control.Registration;
 import dev.keelson.protocol.control.WorkerDescriptor;
 import dev.keelson.protocol.control.WorkerMessage;
@@ -88,7 +86,7 @@ final class WorkerHost {
     List<String> endedJobIds =
         listJobIds(registration).distinct().filter(jobId -> !state.isJobLive(jobId)).toList();
     if (!endedJobIds.isEmpty()) {
-      sessions.sendMessage(member.index(), createRetention(endedJobIds));
+      sessions.sendEndedJobs(member.index(), endedJobIds);
     }
     scheduler.registerWorker(member, registration);
     coordinator.handleRegistration(worker, registration.getStreamStateList(), loop.getNowMillis());
@@ -105,16 +103,6 @@ final class WorkerHost {
             registration.getStreamStateList().stream()
                 .map(report -> report.getExecution().getJobId()))
         .flatMap(jobIds -> jobIds);
-  }
-
-  private static MasterMessage.Builder createRetention(List<String> endedJobIds) {
-    return MasterMessage.newBuilder()
-        .setJobRetention(JobRetention.newBuilder().addAllEndedJobIds(endedJobIds));
-  }
-
-  /** Tells all workers to stop the job's tasks and delete its local data. */
-  void releaseJob(String jobId) {
-    sessions.broadcastMessage(createRetention(List.of(jobId)));
   }
 
   /** Returns whether the worker has a session. */

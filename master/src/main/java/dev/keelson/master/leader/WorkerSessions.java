@@ -1,10 +1,14 @@
 package dev.keelson.master.leader;
 
 import dev.keelson.master.membership.Member;
+import dev.keelson.protocol.control.BatchCommand;
 import dev.keelson.protocol.control.DirectoryUpdate;
+import dev.keelson.protocol.control.JobRetention;
 import dev.keelson.protocol.control.MasterMessage;
+import dev.keelson.protocol.control.StageDefinition;
 import dev.keelson.protocol.transport.Connection;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Otherwise changes are batched, so that N registrations do not cost N x N messages.
  */
 final class WorkerSessions {
-  private static final long DIRECTORY_INTERVAL_MILLIS = 50;
+  private static final int MAX_DIRECTORY_MESSAGES_PER_SECOND = 1000;
 
   /** One registration. */
   static final class Session {
@@ -36,6 +40,8 @@ final class WorkerSessions {
   private final Map<String, Session> sessionsByWorkerId = new HashMap<>();
   private final Map<Integer, Session> sessionsByIndex = new HashMap<>();
   private final List<DirectoryUpdate.Entry> directoryChanges = new ArrayList<>();
+  // The workers that got a stage of each batch job that started in this epoch.
+  private final Map<String, BitSet> workerIndexesByJobId = new HashMap<>();
   private long nextBroadcastMillis;
 
   WorkerSessions(long epoch) {
@@ -74,10 +80,6 @@ final class WorkerSessions {
   }
 
   /** Sends {@code message} if the worker has a session. */
-  void sendMessage(int workerIndex, MasterMessage.Builder message) {
-    sendMessage(sessionsByIndex.get(workerIndex), message);
-  }
-
   void sendMessage(String workerId, MasterMessage.Builder message) {
     sendMessage(sessionsByWorkerId.get(workerId), message);
   }
@@ -89,15 +91,45 @@ final class WorkerSessions {
     }
   }
 
-  void broadcastMessage(MasterMessage.Builder message) {
-    sessionsByIndex.values().forEach(session -> sendMessage(session, message));
+  /** Spares the other workers the message at the end of a job, which matters for small jobs. */
+  void trackBatchJob(String jobId) {
+    workerIndexesByJobId.put(jobId, new BitSet());
+  }
+
+  void sendBatchCommand(int workerIndex, BatchCommand command) {
+    for (StageDefinition stage : command.getStagesList()) {
+      BitSet workerIndexes = workerIndexesByJobId.get(stage.getStage().getJobId());
+      if (workerIndexes != null) {
+        workerIndexes.set(workerIndex);
+      }
+    }
+    sendMessage(
+        sessionsByIndex.get(workerIndex), MasterMessage.newBuilder().setBatchCommand(command));
+  }
+
+  /** Tells each worker that may know the job to stop its tasks and delete its local data. */
+  void releaseJob(String jobId) {
+    BitSet workerIndexes = workerIndexesByJobId.remove(jobId);
+    for (Session session : sessionsByIndex.values()) {
+      if (workerIndexes == null || workerIndexes.get(session.workerIndex)) {
+        sendEndedJobs(session.workerIndex, List.of(jobId));
+      }
+    }
+  }
+
+  void sendEndedJobs(int workerIndex, List<String> jobIds) {
+    sendMessage(
+        sessionsByIndex.get(workerIndex),
+        MasterMessage.newBuilder()
+            .setJobRetention(JobRetention.newBuilder().addAllEndedJobIds(jobIds)));
   }
 
   void broadcastDirectoryChanges(long nowMillis) {
     if (directoryChanges.isEmpty() || nowMillis < nextBroadcastMillis) {
       return;
     }
-    nextBroadcastMillis = nowMillis + DIRECTORY_INTERVAL_MILLIS;
+    nextBroadcastMillis =
+        nowMillis + 1000L * sessionsByIndex.size() / MAX_DIRECTORY_MESSAGES_PER_SECOND;
     for (Session session : sessionsByIndex.values()) {
       sendDirectoryChanges(session);
       session.sentChangeCount = 0;

@@ -93,7 +93,11 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted during %s to %s".formatted(method, member));
     } catch (ExecutionException e) {
-      throw new IOException("%s to %s failed".formatted(method, member), e.getCause());
+      // Ratis logs this twice a second for as long as a follower is down, so it has no stack trace.
+      IOException failure =
+          new IOException("%s to %s failed: %s".formatted(method, member, e.getCause()));
+      failure.setStackTrace(new StackTraceElement[0]);
+      throw failure;
     }
   }
 

@@ -235,9 +235,10 @@ class CommitProtocolTest {
   }
 
   private String waitForCause(String jobId) throws InterruptedException {
-    List<String> causes;
-    while ((causes = fixture.context.waitCauses().listCauses(jobId)).isEmpty()) {
+    List<String> causes = List.of();
+    while (causes.isEmpty()) {
       Thread.sleep(2);
+      causes = fixture.context.waitCauses().listCauses(jobId);
     }
     return causes.getFirst();
   }

@@ -169,7 +169,12 @@ final class LeaderFinder implements AutoCloseable {
     }
 
     private void handleReply(MasterMessage message) {
-      if (!message.hasHeartbeat() || message.getEpoch() < highestEpoch) {
+      if (!message.hasHeartbeat()) {
+        // This master does not lead. It sends a heartbeat on this connection if it is elected.
+        lastActivityTick = tickCount;
+        return;
+      }
+      if (message.getEpoch() < highestEpoch) {
         disconnect();
         return;
       }

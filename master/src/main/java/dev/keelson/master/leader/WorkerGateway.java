@@ -1,0 +1,153 @@
+package dev.keelson.master.leader;
+
+import com.google.protobuf.Parser;
+import dev.keelson.master.state.ReplicatedState;
+import dev.keelson.protocol.control.Heartbeat;
+import dev.keelson.protocol.control.MasterMessage;
+import dev.keelson.protocol.control.Redirect;
+import dev.keelson.protocol.control.WorkerMessage;
+import dev.keelson.protocol.transport.Connection;
+import dev.keelson.protocol.transport.FrameHandler;
+import io.netty.buffer.ByteBuf;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Receives the workers' frames on the I/O threads, and passes them to the event loop while this
+ * master leads. Thread-safe.
+ *
+ * <p>A master that does not lead keeps the heartbeat connections of searching workers, and tells
+ * them when it is elected. If they had to reconnect to ask, their handshakes would delay the
+ * election.
+ */
+public final class WorkerGateway {
+  // A worker whose control connection is half-open learns that from its heartbeat connection.
+  private static final int MAX_UNREGISTERED_HEARTBEAT_COUNT = 20;
+
+  /** Where the frames of one epoch go. */
+  record Receiver(long epoch, EventLoop loop, WorkerHost workers) {}
+
+  private final ReplicatedState state;
+  private final Set<Connection> heartbeatConnections = ConcurrentHashMap.newKeySet();
+  private final Set<Connection> controlConnections = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable Receiver receiver;
+
+  public WorkerGateway(ReplicatedState state) {
+    this.state = state;
+  }
+
+  void beginEpoch(Receiver newReceiver) {
+    receiver = newReceiver;
+    heartbeatConnections.forEach(
+        connection -> sendReply(connection, newReceiver, Heartbeat.getDefaultInstance()));
+  }
+
+  /** Closes all connections, so that the workers look for the next leader. */
+  void endEpoch() {
+    receiver = null;
+    controlConnections.forEach(Connection::close);
+    heartbeatConnections.forEach(Connection::close);
+  }
+
+  private void sendReply(Connection connection, @Nullable Receiver current, Heartbeat heartbeat) {
+    MasterMessage.Builder reply =
+        MasterMessage.newBuilder()
+            .setRedirect(
+                Redirect.newBuilder().addAllAddedMasterAddresses(state.listAddedMasterAddresses()));
+    if (current != null) {
+      reply.setEpoch(current.epoch()).setHeartbeat(heartbeat);
+    }
+    connection.send(reply.build());
+  }
+
+  public FrameHandler<WorkerMessage> createControlHandler() {
+    return new ControlHandler();
+  }
+
+  public FrameHandler<WorkerMessage> createHeartbeatHandler() {
+    return new HeartbeatHandler();
+  }
+
+  /** Belongs to the epoch in which its connection opened. */
+  private final class ControlHandler implements FrameHandler<WorkerMessage> {
+    private @Nullable Receiver owner;
+
+    @Override
+    public Parser<WorkerMessage> getHeaderParser() {
+      return WorkerMessage.parser();
+    }
+
+    @Override
+    public void handleOpen(Connection connection) {
+      // In this order, either endEpoch sees the connection or this method sees the end.
+      controlConnections.add(connection);
+      owner = receiver;
+      if (owner == null) {
+        connection.close();
+      }
+    }
+
+    @Override
+    public void handleFrame(Connection connection, WorkerMessage message, ByteBuf payload) {
+      postEvent(workers -> workers.handleControlMessage(connection, message));
+    }
+
+    @Override
+    public void handleClose(Connection connection, @Nullable Throwable cause) {
+      controlConnections.remove(connection);
+      postEvent(workers -> workers.handleDisconnection(connection));
+    }
+
+    private void postEvent(Consumer<WorkerHost> event) {
+      Receiver target = owner;
+      if (target != null) {
+        target.loop().execute(() -> event.accept(target.workers()));
+      }
+    }
+  }
+
+  /**
+   * Replies from the I/O thread, so that a busy event loop does not make workers search for a
+   * leader.
+   */
+  private final class HeartbeatHandler implements FrameHandler<WorkerMessage> {
+    private int unregisteredHeartbeatCount; // Only the event loop accesses it.
+
+    @Override
+    public Parser<WorkerMessage> getHeaderParser() {
+      return WorkerMessage.parser();
+    }
+
+    @Override
+    public void handleOpen(Connection connection) {
+      heartbeatConnections.add(connection);
+    }
+
+    @Override
+    public void handleFrame(Connection connection, WorkerMessage message, ByteBuf payload) {
+      Receiver current = receiver;
+      sendReply(connection, current, message.getHeartbeat());
+      if (current != null) {
+        current
+            .loop()
+            .executeLazily(
+                () -> recordHeartbeat(connection, current.workers(), message.getHeartbeat()));
+      }
+    }
+
+    private void recordHeartbeat(Connection connection, WorkerHost workers, Heartbeat heartbeat) {
+      unregisteredHeartbeatCount =
+          workers.handleHeartbeat(heartbeat) ? 0 : unregisteredHeartbeatCount + 1;
+      if (unregisteredHeartbeatCount > MAX_UNREGISTERED_HEARTBEAT_COUNT) {
+        connection.close();
+      }
+    }
+
+    @Override
+    public void handleClose(Connection connection, @Nullable Throwable cause) {
+      heartbeatConnections.remove(connection);
+    }
+  }
+}
