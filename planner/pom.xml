@@ -39,9 +39,8 @@
       <scope>test</scope>
     </dependency>
     <dependency>
-      <groupId>io.trino.tpch</groupId>
-      <artifactId>tpch</artifactId>
-      <version>1.4</version>
+      <groupId>dev.keelson</groupId>
+      <artifactId>keelson-test-services</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -57,10 +57,15 @@ final class DuckDbOracle implements AutoCloseable {
             "COPY (FROM %s WHERE rowid %% %d = %d) TO '%s/part-%d.parquet'"
                 .formatted(name, FILES_PER_TABLE, part, tableDirectory, part));
       }
-      declarations.append(
-          "CREATE TABLE %s WITH ('connector' = 'filesystem', 'format' = 'parquet', 'path' = '%s');%n"
-              .formatted(name, tableDirectory));
+      declareTable(name.toString());
     }
+  }
+
+  /** Declares the Parquet files in the subdirectory {@code name} for scripts. */
+  void declareTable(String name) {
+    declarations.append(
+        "CREATE TABLE %s WITH ('connector' = 'filesystem', 'format' = 'parquet', 'path' = '%s');%n"
+            .formatted(name, directory.resolve(name)));
   }
 
   String getDeclarations() {

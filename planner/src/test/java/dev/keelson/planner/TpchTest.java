@@ -2,19 +2,12 @@ package dev.keelson.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.io.Resources;
 import dev.keelson.protocol.plan.PlanNode;
-import io.trino.tpch.TpchColumn;
-import io.trino.tpch.TpchEntity;
-import io.trino.tpch.TpchTable;
+import dev.keelson.testservices.TpchData;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -34,30 +27,12 @@ class TpchTest {
   static void createTables(@TempDir Path temporaryDirectory) throws IOException, SQLException {
     directory = temporaryDirectory;
     oracle = new DuckDbOracle(directory);
-    for (TpchTable<?> table : TpchTable.getTables()) {
-      List<String> lines = new ArrayList<>();
-      for (TpchEntity row : table.createGenerator(SCALE_FACTOR, 1, 1)) {
-        lines.add(row.toLine().replaceFirst("\\|$", ""));
-      }
-      Path file = Files.write(directory.resolve(table.getTableName() + ".tbl"), lines);
-      String columns =
-          table.getColumns().stream()
-              .map(TpchTest::declareColumn)
-              .collect(Collectors.joining(", "));
-      oracle.execute("CREATE TABLE %s (%s)".formatted(table.getTableName(), columns));
+    TpchData.writeTables(SCALE_FACTOR, directory);
+    for (String table : TpchData.listTableNames()) {
       oracle.execute(
-          "COPY %s FROM '%s' (DELIMITER '|', HEADER false)".formatted(table.getTableName(), file));
+          "CREATE VIEW %s AS FROM '%s/*.parquet'".formatted(table, directory.resolve(table)));
+      oracle.declareTable(table);
     }
-    oracle.exportTables();
-  }
-
-  private static String declareColumn(TpchColumn<?> column) {
-    return column.getColumnName()
-        + switch (column.getType().getBase()) {
-          case IDENTIFIER -> " BIGINT";
-          case DOUBLE -> " DECIMAL(12, 2)";
-          default -> " " + column.getType().getBase();
-        };
   }
 
   @AfterAll
@@ -66,26 +41,22 @@ class TpchTest {
   }
 
   static IntStream listQueryNumbers() {
-    return IntStream.rangeClosed(1, 22);
-  }
-
-  private static String readQuery(int number) throws IOException {
-    return Resources.toString(
-        Resources.getResource("io/trino/tpch/queries/q%d.sql".formatted(number)),
-        StandardCharsets.UTF_8);
+    return IntStream.rangeClosed(1, TpchData.QUERY_COUNT);
   }
 
   @ParameterizedTest
   @MethodSource("listQueryNumbers")
   void givesSameRowsAsDuckDb(int number) throws IOException, SQLException {
     oracle.assertSameRows(
-        readQuery(number), List.of(PlanConfiguration.ADAPTIVE, PlanConfiguration.SHUFFLE_JOINS));
+        TpchData.readQuery(number),
+        List.of(PlanConfiguration.ADAPTIVE, PlanConfiguration.SHUFFLE_JOINS));
   }
 
   @ParameterizedTest
   @MethodSource("listQueryNumbers")
   void plansNoCrossProductOfTables(int number) throws IOException {
-    var job = LocalJobRunner.runScript(oracle.getDeclarations() + readQuery(number), directory);
+    var job =
+        LocalJobRunner.runScript(oracle.getDeclarations() + TpchData.readQuery(number), directory);
 
     // Query 7 pairs two nations; the others join the one row of an uncorrelated aggregate.
     assertThat(job.listNodes(PlanNode.KindCase.JOIN))
