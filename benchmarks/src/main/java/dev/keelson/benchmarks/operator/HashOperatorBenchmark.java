@@ -55,6 +55,7 @@ public final class HashOperatorBenchmark {
     cases.put("group-clustered-distinct", this::countDistinctByClusteredKey);
     cases.put("group-string-distinct-max", this::aggregateStringsByString);
     cases.put("join-dense", () -> joinByKey(row -> row, 1));
+    cases.put("join-one-in-16", () -> joinByKey(row -> row * 40_503L % (16 * BUILD_ROW_COUNT), 1));
     cases.put("join-sparse", () -> joinByKey(RowHasher::hashLong, 1));
     cases.put("join-sparse-half", () -> joinByKey(RowHasher::hashLong, 2));
     cases.put("join-40-bit", () -> joinByKey(row -> RowHasher.hashLong(row) >>> 20, 1));

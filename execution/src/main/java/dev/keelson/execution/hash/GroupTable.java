@@ -15,7 +15,7 @@ import java.util.List;
  * <p>One thread uses a table. Once nobody adds keys, any number of threads can look them up, each
  * through its own {@link #createFinder finder}.
  */
-public final class GroupTable implements GroupFinder {
+public final class GroupTable implements GroupFinder, KeyLookup {
   /** Owners spill a table before it has this size, which keeps its arrays within Java's limit. */
   public static final long MAX_RETAINED_BYTES = 1L << 30;
 
@@ -65,6 +65,7 @@ public final class GroupTable implements GroupFinder {
         : (long) Long.BYTES * HashSlots.computeSlotCount(keyCount);
   }
 
+  @Override
   public int getGroupCount() {
     return packedKeys.getKeyCount();
   }
@@ -115,7 +116,7 @@ public final class GroupTable implements GroupFinder {
     }
   }
 
-  /** Returns a finder with its own scratch space, valid until the table is cleared. */
+  @Override
   public GroupFinder createFinder() {
     KeySchema.Encoder keyEncoder = schema.createEncoder();
     KeyBatch batch = new KeyBatch();
@@ -152,6 +153,7 @@ public final class GroupTable implements GroupFinder {
     }
   }
 
+  @Override
   public long getRetainedBytes() {
     return schema.getRetainedBytes() + packedKeys.getRetainedBytes() + index.getRetainedBytes();
   }

@@ -93,6 +93,10 @@ public final class RowBounds {
     return computePackedBytes() + GroupTable.computeIndexBytes(createLayout(), rowCount);
   }
 
+  boolean hasByteStrings() {
+    return schema.hasDictionary();
+  }
+
   List<DataType> getTypes() {
     return types;
   }

@@ -6,6 +6,7 @@ import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.ColumnIndexes;
+import dev.keelson.execution.hash.DenseKeySet;
 import dev.keelson.execution.hash.GroupTable;
 import dev.keelson.execution.hash.RowBounds;
 import dev.keelson.execution.memory.BatchSizes;
@@ -80,8 +81,13 @@ final class BuildBuffer {
   }
 
   private long estimateBytes() {
+    // A dense set reorders the payload, which copies it.
+    long keyBytes =
+        DenseKeySet.isSuitable(keyBounds)
+            ? DenseKeySet.computeRetainedBytes(keyBounds) + fixedWidthBounds.computePackedBytes()
+            : keyBounds.computeGroupTableBytes();
     return bufferedBytes
-        + keyBounds.computeGroupTableBytes()
+        + keyBytes
         + fixedWidthBounds.computePackedBytes()
         + (long) ORDER_BYTES_PER_ROW * keyBounds.getRowCount();
   }
@@ -100,7 +106,7 @@ final class BuildBuffer {
 
   /** Empties the buffer into a table. The reservation covers the table until the next batch. */
   JoinTable buildTable() {
-    JoinTable.Builder builder = new JoinTable.Builder(schema, keyBounds, fixedWidthBounds);
+    JoinTableBuilder builder = new JoinTableBuilder(schema, keyBounds, fixedWidthBounds);
     emitBatches(builder::addBatch);
     JoinTable table = builder.buildTable();
     reservation.resize(Math.min(reservation.getReservedBytes(), table.getRetainedBytes()));

@@ -22,14 +22,17 @@ import dev.keelson.protocol.plan.JoinNode.Type;
 import dev.keelson.protocol.plan.PlanNode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -216,6 +219,41 @@ class JoinOperatorTest {
           .isEqualTo(countRows(scenario.runOperator(random, unlimited)));
       assertThat(limited.getSpilledBytes()).isPositive();
     }
+  }
+
+  @Property(tries = 24, seed = "10", shrinking = ShrinkingMode.OFF)
+  void joinOnDenseKeysMatchesJoinOnTheSameKeysSpreadOut(@ForAll long seed) {
+    Random random = new Random(seed);
+    JoinNode.Builder node = createKeyJoin(Type.forNumber(random.nextInt(6))).toBuilder();
+    node.addNullsMatch(random.nextBoolean());
+    if (node.getType() == Type.SEMI || node.getType() == Type.ANTI) {
+      node.setOutputColumns(1, 1);
+    }
+    LongStream buildKeys = random.longs(20_000, -50_000, 100_000);
+    long[][] keys = {
+      random.longs(20_000, -200_000, 200_000).toArray(),
+      (random.nextBoolean() ? buildKeys.distinct() : buildKeys).toArray()
+    };
+    List<Map<List<Object>, Long>> results = new ArrayList<>();
+    for (long factor : List.of(1L, 1L << 40)) {
+      try (TaskContext context = createContext(UNLIMITED_BYTES)) {
+        Scenario scenario =
+            new Scenario(
+                node.build(), createKeyTable(keys[0], factor), createKeyTable(keys[1], factor));
+        results.add(countRows(scenario.runOperator(random, context)));
+      }
+    }
+
+    assertThat(results.getFirst()).isNotEmpty().isEqualTo(results.getLast());
+  }
+
+  /** Returns each key times {@code factor}, or NULL in row 0, with the row's index. */
+  private static RandomTable createKeyTable(long[] keys, long factor) {
+    List<List<Object>> rows = new ArrayList<>();
+    for (int row = 0; row < keys.length; row++) {
+      rows.add(Arrays.asList(row == 0 ? null : keys[row] * factor, (long) row));
+    }
+    return new RandomTable(List.of(DataType.BIGINT, DataType.BIGINT), rows);
   }
 
   @Example

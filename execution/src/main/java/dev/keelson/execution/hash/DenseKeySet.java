@@ -1,0 +1,122 @@
+package dev.keelson.execution.hash;
+
+import dev.keelson.columnar.RowBatch;
+
+/**
+ * A bitmap of packed keys, in which a key's group index is its rank. It takes two bits per possible
+ * key, so it stays in the cache where an array of indexes would not, and close keys get close
+ * indexes. All keys are added before the first lookup.
+ */
+public final class DenseKeySet implements KeyLookup {
+  private static final int MAX_BIT_COUNT = 31;
+
+  /** An array of indexes with at most this many index bits is cached, and faster. */
+  private static final int MAX_ARRAY_BIT_COUNT = 16;
+
+  /** At this sparseness the bitmap is as large as the slots of a hash table. */
+  private static final long MAX_POSSIBLE_KEYS_PER_ROW = 128;
+
+  /** The log of the keys per block. */
+  private static final int BLOCK_SHIFT = 5;
+
+  private final KeySchema schema;
+  private final KeyLayout layout;
+  private final KeySchema.Encoder encoder;
+  private final KeyBatch keyBatch = new KeyBatch();
+
+  /** One bit per key in the low half, and the count of keys in earlier blocks in the high half. */
+  private final long[] blocks;
+
+  private int groupCount;
+
+  /** Creates an empty set for bounds that are {@link #isSuitable suitable}. */
+  public DenseKeySet(RowBounds bounds) {
+    schema = new KeySchema(bounds.getTypes());
+    layout = bounds.createLayout();
+    encoder = schema.createEncoder();
+    blocks = new long[1 << (layout.getBitCount() - BLOCK_SHIFT)];
+  }
+
+  public static boolean isSuitable(RowBounds bounds) {
+    int bitCount = bounds.createLayout().getBitCount();
+    return bitCount > MAX_ARRAY_BIT_COUNT
+        && bitCount <= MAX_BIT_COUNT
+        && 1L << bitCount <= MAX_POSSIBLE_KEYS_PER_ROW * bounds.getRowCount()
+        && !bounds.hasByteStrings();
+  }
+
+  public static long computeRetainedBytes(RowBounds bounds) {
+    return (long) Long.BYTES << (bounds.createLayout().getBitCount() - BLOCK_SHIFT);
+  }
+
+  /** Adds {@code keys}, and writes their packed forms to {@code packedKeys[offset..]}. */
+  public void addKeys(RowBatch keys, int[] packedKeys, int offset) {
+    keyBatch.packKeys(layout, encoder.encodeKeys(keys, false), keys.getRowCount());
+    long[] words = keyBatch.getWords()[0];
+    for (int row = 0; row < keys.getRowCount(); row++) {
+      int key = (int) words[row];
+      packedKeys[offset + row] = key;
+      blocks[key >>> BLOCK_SHIFT] |= 1L << (key & (Integer.SIZE - 1));
+    }
+  }
+
+  /** Completes the set, and replaces each of {@code packedKeys} by its group index. */
+  public void rankKeys(int[] packedKeys) {
+    long keyCount = 0;
+    for (int index = 0; index < blocks.length; index++) {
+      long bits = blocks[index];
+      blocks[index] = keyCount << Integer.SIZE | bits;
+      keyCount += Long.bitCount(bits);
+    }
+    groupCount = (int) keyCount;
+    for (int row = 0; row < packedKeys.length; row++) {
+      packedKeys[row] = findRank(blocks[packedKeys[row] >>> BLOCK_SHIFT], packedKeys[row]);
+    }
+  }
+
+  /** Returns the rank of {@code key}, which belongs to {@code block}, or -1 if it is absent. */
+  private static int findRank(long block, int key) {
+    // The shift uses the low five bits of ~key. It moves the key's bit to the sign bit.
+    int bits = (int) block << ~key;
+    return ((int) (block >>> Integer.SIZE) + Integer.bitCount(bits) - 1) | (~bits >> 31);
+  }
+
+  @Override
+  public int getGroupCount() {
+    return groupCount;
+  }
+
+  @Override
+  public GroupFinder createFinder() {
+    KeySchema.Encoder keyEncoder = schema.createEncoder();
+    KeyBatch batch = new KeyBatch();
+    return (keys, groupIndexes) -> {
+      int rowCount = keys.getRowCount();
+      KeyComponent[] components = keyEncoder.encodeKeys(keys, false);
+      boolean isPacked = batch.packKeys(layout, components, rowCount);
+      long[] loadedBlocks = batch.getProbe().getLoadedWords();
+      loadBlocks(blocks, batch.getWords()[0], rowCount, loadedBlocks);
+      findRanks(loadedBlocks, batch.getWords()[0], rowCount, groupIndexes);
+      if (!isPacked) {
+        layout.rejectUnpackableRows(components, rowCount, groupIndexes);
+      }
+    };
+  }
+
+  private static void loadBlocks(long[] blocks, long[] keys, int rowCount, long[] loadedBlocks) {
+    for (int row = 0; row < rowCount; row++) {
+      loadedBlocks[row] = blocks[((int) keys[row] >>> BLOCK_SHIFT) & (blocks.length - 1)];
+    }
+  }
+
+  private static void findRanks(long[] loadedBlocks, long[] keys, int rowCount, int[] ranks) {
+    for (int row = 0; row < rowCount; row++) {
+      ranks[row] = findRank(loadedBlocks[row], (int) keys[row]);
+    }
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return (long) Long.BYTES * blocks.length;
+  }
+}

@@ -1,0 +1,114 @@
+package dev.keelson.execution.join;
+
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.RowBatchBuilder;
+import dev.keelson.execution.ColumnIndexes;
+import dev.keelson.execution.hash.ArrayGrowth;
+import dev.keelson.execution.hash.DenseKeySet;
+import dev.keelson.execution.hash.GroupTable;
+import dev.keelson.execution.hash.KeyLookup;
+import dev.keelson.execution.hash.PackedRows;
+import dev.keelson.execution.hash.RowBounds;
+import org.jspecify.annotations.Nullable;
+
+/** Builds a {@link JoinTable} from the reduced build batches that its bounds have seen. */
+final class JoinTableBuilder {
+  private final JoinSchema schema;
+  private final int totalRowCount;
+  private final KeyLookup keys;
+  private final PackedRows fixedWidthRows;
+  private final RowBatchBuilder byteStrings;
+  private int[] batchGroups = new int[0];
+  private int rowCount;
+
+  /** The group of each row, or null while each row's group is its index. */
+  private int @Nullable [] rowGroups;
+
+  JoinTableBuilder(JoinSchema schema, RowBounds keyBounds, RowBounds fixedWidthBounds) {
+    this.schema = schema;
+    this.totalRowCount = keyBounds.getRowCount();
+    this.keys =
+        DenseKeySet.isSuitable(keyBounds) ? new DenseKeySet(keyBounds) : new GroupTable(keyBounds);
+    this.fixedWidthRows = new PackedRows(fixedWidthBounds);
+    this.byteStrings =
+        RowBatchBuilder.forTypes(
+            ColumnIndexes.selectTypes(schema.build.types, schema.bytesBuildColumns),
+            totalRowCount + 1);
+  }
+
+  void addBatch(RowBatch batch) {
+    RowBatch keyColumns = batch.selectColumns(schema.build.keyColumns);
+    switch (keys) {
+      case DenseKeySet set -> set.addKeys(keyColumns, getOrCreateRowGroups(), rowCount);
+      case GroupTable table -> addGroups(table, keyColumns);
+    }
+    fixedWidthRows.addBatch(batch.selectColumns(schema.fixedWidthBuildColumns));
+    byteStrings.appendBatch(batch.selectColumns(schema.bytesBuildColumns));
+    rowCount += batch.getRowCount();
+  }
+
+  private void addGroups(GroupTable table, RowBatch keyColumns) {
+    int count = keyColumns.getRowCount();
+    batchGroups = ArrayGrowth.ensureLength(batchGroups, count);
+    table.findOrAddGroups(keyColumns, batchGroups);
+    if (table.getGroupCount() < rowCount + count && needsEveryRow()) {
+      System.arraycopy(batchGroups, 0, getOrCreateRowGroups(), rowCount, count);
+    }
+  }
+
+  private boolean needsEveryRow() {
+    return !schema.isFilter() || schema.residualCondition != null;
+  }
+
+  private int[] getOrCreateRowGroups() {
+    if (rowGroups == null) {
+      rowGroups = GroupTable.createSequence(0, totalRowCount);
+    }
+    return rowGroups;
+  }
+
+  JoinTable buildTable() {
+    byteStrings.appendBatch(schema.build.createNullRows(1).selectColumns(schema.bytesBuildColumns));
+    RowBatch strings = byteStrings.build();
+    int[] groupStarts = null;
+    if (keys instanceof DenseKeySet set) {
+      set.rankKeys(getOrCreateRowGroups());
+    }
+    if (rowGroups != null && needsEveryRow()) {
+      groupStarts = keys.getGroupCount() == rowCount ? null : new int[keys.getGroupCount() + 1];
+      int[] rowIndexes =
+          groupStarts == null ? invertPermutation(rowGroups) : sortRows(rowGroups, groupStarts);
+      rowGroups = null;
+      fixedWidthRows.reorderRows(rowIndexes);
+      strings = strings.gather(rowIndexes, 0, rowIndexes.length);
+    }
+    return new JoinTable(
+        keys, rowCount, groupStarts, new JoinPayload(rowCount, fixedWidthRows, strings));
+  }
+
+  /** Returns the row of each group, then the padding row. */
+  private static int[] invertPermutation(int[] groupIndexes) {
+    int[] rowIndexes = new int[groupIndexes.length + 1];
+    for (int row = 0; row < groupIndexes.length; row++) {
+      rowIndexes[groupIndexes[row]] = row;
+    }
+    rowIndexes[groupIndexes.length] = groupIndexes.length;
+    return rowIndexes;
+  }
+
+  /** Returns the row indexes in group order, then the padding row, and fills {@code starts}. */
+  private static int[] sortRows(int[] groupIndexes, int[] starts) {
+    for (int groupIndex : groupIndexes) {
+      starts[groupIndex]++;
+    }
+    for (int groupIndex = 1; groupIndex < starts.length; groupIndex++) {
+      starts[groupIndex] += starts[groupIndex - 1];
+    }
+    int[] rowIndexes = new int[groupIndexes.length + 1];
+    rowIndexes[groupIndexes.length] = groupIndexes.length;
+    for (int row = groupIndexes.length - 1; row >= 0; row--) {
+      rowIndexes[--starts[groupIndexes[row]]] = row;
+    }
+    return rowIndexes;
+  }
+}
