@@ -126,7 +126,8 @@ public final class SourceFilter implements BatchConsumer, MalformedRecordHandler
                 .formatted(
                     timeColumn.name(),
                     time,
-                    ColumnValues.decodeLong(timeColumn.type(), horizonMicros));
+                    ColumnValues.getText(
+                        timeColumn.type(), new LongColumn(1, new long[] {horizonMicros}, null), 0));
     StringJoiner record = new StringJoiner(", ");
     for (int index = 0; index < columns.size(); index++) {
       Field column = columns.get(index);

@@ -14,7 +14,10 @@ final class BarrierSchedule {
   /** The part of the interval that is left for the delay from an append to the source's read. */
   private static final double READ_DELAY_FRACTION = 0.1;
 
-  private static final double DURATION_SAFETY_FACTOR = 1.5;
+  private static final double DURATION_SAFETY_FACTOR = 2;
+
+  /** Leaves room for a checkpoint that is much slower than all recent ones. */
+  private static final double MAX_PERIOD_FRACTION = 0.6;
 
   /** Bounds the checkpoint rate when checkpoints take most of the interval. */
   private static final double MIN_PERIOD_FRACTION = 0.25;
@@ -90,7 +93,8 @@ final class BarrierSchedule {
         intervalMillis * (1 - READ_DELAY_FRACTION)
             - durationMillis * DURATION_SAFETY_FACTOR
             - StreamCoordinator.TICK_MILLIS;
-    return Math.max(getMinPeriodMillis(), (long) periodMillis);
+    return Math.clamp(
+        (long) periodMillis, getMinPeriodMillis(), (long) (intervalMillis * MAX_PERIOD_FRACTION));
   }
 
   private long getMinPeriodMillis() {

@@ -62,6 +62,10 @@ final class Execution {
     return statuses.values();
   }
 
+  long getBacklogRecordCount() {
+    return statuses.values().stream().mapToLong(StreamTaskStatus::getBacklogRecordCount).sum();
+  }
+
   void addReport(StreamReport report) {
     report.getStatusesList().forEach(status -> statuses.put(status.getTask(), status));
     report.getSnapshotsList().forEach(snapshot -> snapshots.put(snapshot.getTask(), snapshot));

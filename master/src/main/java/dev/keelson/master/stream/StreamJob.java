@@ -11,11 +11,9 @@ import dev.keelson.protocol.control.StreamCommand;
 import dev.keelson.protocol.control.StreamDeployment;
 import dev.keelson.protocol.control.StreamPlacement;
 import dev.keelson.protocol.control.StreamReport;
-import dev.keelson.protocol.control.StreamTaskStatus;
 import dev.keelson.protocol.control.WorkerDescriptor;
 import dev.keelson.protocol.plan.Failure;
 import dev.keelson.protocol.plan.StreamSettings;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -39,7 +37,6 @@ final class StreamJob {
   private static final long STOP_TIMEOUT_MILLIS = 30_000;
 
   private static final long MIN_SLOW_CHECKPOINT_MILLIS = 3000;
-  private static final int DEFAULT_PARALLELISM = 4;
 
   /** A checkpoint may overlap the publication of its predecessor, but of no earlier one. */
   private static final int MAX_UNPUBLISHED_CHECKPOINT_COUNT = 2;
@@ -51,6 +48,7 @@ final class StreamJob {
   private final Consumer<StreamAction> actions;
   private final CheckpointAssembler assembler;
   private final BarrierSchedule schedule;
+  private final ParallelismPolicy parallelismPolicy;
   private final RestartPolicy restartPolicy = new RestartPolicy();
   private final long adoptionDeadlineMillis;
 
@@ -94,6 +92,8 @@ final class StreamJob {
     this.actions = actions;
     this.assembler = new CheckpointAssembler(definition);
     this.schedule = new BarrierSchedule(settings.getCheckpointIntervalMillis(), nowMillis);
+    this.parallelismPolicy =
+        new ParallelismPolicy(settings, definition.checkpoint().getParallelism());
     this.checkpoint = definition.checkpoint();
     this.publishedCheckpointId = definition.publishedCheckpointId();
     this.canAdopt = definition.isRecovered();
@@ -235,11 +235,7 @@ final class StreamJob {
     if (usableSlotCount == 0) {
       return;
     }
-    int parallelism =
-        settings.getParallelism() > 0
-            ? settings.getParallelism()
-            : Math.min(DEFAULT_PARALLELISM, usableSlotCount);
-    int slotCount = Math.min(parallelism, Collections.max(settings.getMaxStageParallelismsList()));
+    int slotCount = parallelismPolicy.chooseSlotCount(usableSlotCount);
     ExecutionId id =
         ExecutionId.newBuilder()
             .setJobId(definition.jobId())
@@ -315,6 +311,7 @@ final class StreamJob {
     if (!hasExecutionRun) {
       hasExecutionRun = true;
       schedule.handleExecutionStart(nowMillis);
+      parallelismPolicy.handleExecutionStart(nowMillis);
     }
     long nextCheckpointId = checkpoint.getCheckpointId() + 1;
     if (!isBarrierInFlight
@@ -327,24 +324,29 @@ final class StreamJob {
         finalCheckpointId = nextCheckpointId;
       }
     }
-    if (isBarrierInFlight && pendingDecision == null) {
-      current
-          .getSnapshots(nextCheckpointId)
-          .map(snapshots -> assembler.assembleCheckpoint(checkpoint, current, snapshots))
-          .ifPresent(decision -> requestDecision(decision, nowMillis));
-    }
     if (isThrottled != isCheckpointSlow(nowMillis)) {
       isThrottled = !isThrottled;
       broadcastCommand(current, StreamCommand.newBuilder().setIsThrottled(isThrottled));
     }
+    if (isBarrierInFlight && pendingDecision == null) {
+      current
+          .getSnapshots(nextCheckpointId)
+          .map(snapshots -> assembler.assembleCheckpoint(checkpoint, current, snapshots))
+          .ifPresent(decision -> requestDecision(current, decision, nowMillis));
+    }
   }
 
-  private void requestDecision(DecideCheckpoint decision, long nowMillis) {
+  private void requestDecision(Execution current, DecideCheckpoint decision, long nowMillis) {
     pendingDecision = decision.checkpoint();
     long recordCount = decision.checkpoint().getRecordCount() - checkpoint.getRecordCount();
     recordsPerSecond = recordCount * 1000.0 / Math.max(1, nowMillis - lastCompletionTimeMillis);
     lastCompletionTimeMillis = nowMillis;
     actions.accept(decision);
+    // Right after a checkpoint, a change of parallelism repeats the least input.
+    if (!isStopping()
+        && parallelismPolicy.sampleLoad(current, workers.getUsableSlotCount(), nowMillis)) {
+      cancelExecution();
+    }
   }
 
   private boolean isSinkBehind() {
@@ -388,11 +390,7 @@ final class StreamJob {
         checkpoint.getRecordCount(),
         checkpoint.getDeadLetterCount(),
         execution == null ? 0 : recordsPerSecond,
-        execution == null
-            ? 0
-            : execution.getStatuses().stream()
-                .mapToLong(StreamTaskStatus::getBacklogRecordCount)
-                .sum(),
+        execution == null ? 0 : execution.getBacklogRecordCount(),
         CheckpointAssembler.listStateFiles(checkpoint).values().stream()
             .mapToLong(Long::longValue)
             .sum(),

@@ -57,6 +57,7 @@ final class SimulatedStreamCluster {
   StreamAction endAction;
   long sinkUnavailableUntilMillis;
   long maxLagMillis;
+  boolean isOverloaded;
 
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(

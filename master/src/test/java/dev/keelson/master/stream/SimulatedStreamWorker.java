@@ -98,7 +98,9 @@ final class SimulatedStreamWorker {
         report
             .addStatusesBuilder()
             .setTask(StreamTopology.createTaskId(0, taskIndex))
-            .setBarrierCheckpointId(barrierId);
+            .setBarrierCheckpointId(barrierId)
+            .setCpuUtilization(cluster.isOverloaded ? 1 : 0.1)
+            .setBacklogRecordCount(cluster.isOverloaded ? cluster.getTimeMillis() : 0);
       }
       return failure == null ? report : report.setFailure(failure);
     }

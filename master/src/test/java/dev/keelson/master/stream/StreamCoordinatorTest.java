@@ -146,6 +146,20 @@ final class StreamCoordinatorTest {
   }
 
   @Test
+  void followsLoadWithinHalfOfCluster() {
+    cluster.isOverloaded = true;
+    cluster.runFor(4 * ParallelismPolicy.GROWTH_DELAY_MILLIS);
+    assertThat(cluster.getStatus().parallelism()).isEqualTo(6);
+
+    cluster.isOverloaded = false;
+    cluster.runFor(2 * ParallelismPolicy.SHRINK_DELAY_MILLIS);
+
+    assertThat(cluster.getStatus().parallelism()).isEqualTo(ParallelismPolicy.INITIAL_SLOT_COUNT);
+    assertThat(cluster.executionIds).hasSize(3);
+    assertThat(cluster.getStatus().restartCount()).isZero();
+  }
+
+  @Test
   void retriesDataErrorOnce() {
     cluster.findBusyWorker().failTasks(ErrorCode.DIVISION_BY_ZERO, "");
     cluster.runFor(2000);

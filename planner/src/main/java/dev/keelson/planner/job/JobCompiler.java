@@ -27,6 +27,7 @@ import dev.keelson.planner.sql.QueryCompiler;
 import dev.keelson.planner.sql.Relation.View;
 import dev.keelson.planner.stage.RemainingPlan;
 import dev.keelson.planner.stream.StreamPlanner;
+import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.JobSettings;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
@@ -242,7 +243,9 @@ public final class JobCompiler {
     }
     int sinkCount = outputs.getSinks().size();
     if (catalog.findRelation(name).orElse(null) instanceof Table table
-        && table.getSinkDefinition().getPrimaryKeyCount() == 0) {
+        && table.getSinkDefinition().getPrimaryKeyCount() == 0
+        && List.of(List.of(), SourceFilter.DEAD_LETTER_COLUMNS)
+            .contains(TypeCodec.decodeFields(table.getSinkDefinition().getColumnsList()))) {
       View deadLetters =
           new View(SourceFilter.DEAD_LETTER_COLUMNS, StreamPlanner.createDeadLetterNode());
       outputs.addSink(
@@ -251,7 +254,7 @@ public final class JobCompiler {
     if (outputs.getSinks().size() == sinkCount) {
       throw new KeelsonException(
           ErrorCode.INVALID_OPTION,
-          "Option '%s' is '%s'; expected a declared table that has no primary key and no INSERT"
+          "Option '%s' is '%s'; expected a declared table that has no column list and no INSERT"
               .formatted(JobOptions.DEAD_LETTER_TABLE, name));
     }
     return Optional.of(outputs.getPlan().roots().getLast());

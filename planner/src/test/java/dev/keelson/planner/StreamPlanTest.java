@@ -1,0 +1,206 @@
+package dev.keelson.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.protocol.plan.AggregateNode;
+import dev.keelson.protocol.plan.JobPlan;
+import dev.keelson.protocol.plan.StreamPlan;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.LocalDateTime;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Tests what a stream job refuses, how it treats late events, and how its state is named. */
+final class StreamPlanTest {
+  private static final String APPEND_SINK =
+      "CREATE TABLE sink (k INT, n BIGINT) WITH ('connector' = 'delta', 'path' = 'sink');";
+  private static final String UPSERT_SINK =
+      "CREATE TABLE sink (k INT, n BIGINT, PRIMARY KEY (k) NOT ENFORCED) WITH ('connector' = 'delta', 'path' = 'sink');";
+  private static final String DEAD_LETTER_TABLE =
+      "SET 'stream.dead-letter-table' = 'rejects'; CREATE TABLE rejects WITH ('connector' = 'delta', 'path' = 'rejects');";
+  private static final String WINDOW_COUNTS =
+      "INSERT INTO sink SELECT k, COUNT(*) FROM TABLE(TUMBLE(TABLE a, DESCRIPTOR(t), INTERVAL '1' MINUTE)) GROUP BY k, window_end";
+  private static final LocalDateTime START_TIME = EventTables.START_TIME;
+
+  @TempDir Path directory;
+
+  private final Random random = new Random(1);
+  private EventTables tables;
+
+  @BeforeEach
+  void createTables() throws IOException {
+    tables = new EventTables(directory, random);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          false | SELECT k FROM a | without INSERT INTO
+          false | INSERT OVERWRITE sink SELECT k, id FROM a | use INSERT INTO
+          false | INSERT INTO sink SELECT k, COUNT(*) FROM a GROUP BY k | has no primary key
+          false | INSERT INTO sink SELECT a.k, b.id FROM a LEFT JOIN b ON a.k = b.k | has no primary key
+          true | INSERT INTO sink SELECT k, id FROM a | primary key [k]
+          true | INSERT INTO sink SELECT k, COUNT(*) FROM a GROUP BY k, s | primary key [k]
+          true | INSERT INTO sink SELECT CAST(d AS INT), COUNT(*) FROM a GROUP BY d | primary key [k]
+          true | INSERT INTO sink SELECT k, COUNT(*) + RAND_INTEGER(5) FROM a GROUP BY k | nondeterministic
+          false | INSERT INTO sink SELECT k, id FROM a UNION ALL VALUES (1, 2) | union of a stream and a bounded table
+          false | INSERT INTO sink SELECT k, x FROM numbers AS n (x) LEFT JOIN a ON k = x | bounded table by a stream
+          false | SET 'stream.state.retention' = '1 h'; INSERT INTO sink SELECT k, id FROM a | WATERMARK
+          false | SET 'stream.dead-letter-table' = 'sink'; INSERT INTO sink SELECT k, id FROM a | stream.dead-letter-table
+          false | SET 'stream.dead-letter-table' = 'none'; INSERT INTO sink SELECT k, id FROM a | stream.dead-letter-table
+          false | INSERT INTO sink SELECT k, id FROM TABLE(HOP(TABLE a, DESCRIPTOR(t), INTERVAL '1' SECOND, INTERVAL '1' DAY)) | at most 1024
+          """)
+  void refusesUnsupportedScript(boolean hasPrimaryKey, String statements, String expectedMessage) {
+    assertThatThrownBy(() -> planScript((hasPrimaryKey ? UPSERT_SINK : APPEND_SINK) + statements))
+        .isInstanceOfSatisfying(
+            KeelsonException.class,
+            e -> assertThat(e.getErrorCode().getCategory()).isEqualTo(ErrorCode.Category.REQUEST))
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void correctsTotalsWithLateEventByDefault() {
+    String script =
+        UPSERT_SINK + "INSERT INTO sink SELECT k, COUNT(*) FROM a WHERE t IS NOT NULL GROUP BY k";
+    try (LocalStreamRunner runner = startPastFirstWindow(script)) {
+      runner.addRows("a", EventTables.createEvent(1, START_TIME));
+      runner.takeCheckpoint();
+
+      assertThat(runner.getCommittedRows(0)).hasToString("[[2, 1], [1, 2]]");
+    }
+  }
+
+  @Test
+  void failsOnEventOfFinalWindowWithoutDeadLetterTable() {
+    try (LocalStreamRunner runner = startPastFirstWindow(APPEND_SINK + WINDOW_COUNTS)) {
+      assertThatThrownBy(() -> runner.addRows("a", EventTables.createEvent(1, START_TIME)))
+          .hasMessageContainingAll(
+              "Table a has a late record", "2027-01-04 23:59:00", "stream.dead-letter-table");
+    }
+  }
+
+  @Test
+  void commitsLateAndMalformedRecordsOnceWithTheirCheckpoint() {
+    JobPlan plan = planScript(APPEND_SINK + DEAD_LETTER_TABLE + WINDOW_COUNTS);
+    try (LocalStreamRunner runner =
+        startPastFirstWindow(APPEND_SINK + DEAD_LETTER_TABLE + WINDOW_COUNTS)) {
+      for (int attempt = 0; attempt < 2; attempt++) {
+        runner.restart(plan);
+        runner.addRows("a", EventTables.createEvent(7, START_TIME));
+        runner.addRows("a", EventTables.createEvent(8, null));
+        runner
+            .listReaders()
+            .findFirst()
+            .orElseThrow()
+            .handleRecord("file", 12, new byte[] {'{'}, "truncated");
+      }
+      runner.takeCheckpoint();
+
+      assertThat(runner.getCommittedRows(0)).hasToString("[[1, 1]]");
+      assertThat(runner.getCommittedRows(1).stream().map(row -> row.getLast().toString()))
+          .containsExactlyInAnyOrder(
+              "truncated",
+              "the event time t is NULL",
+              "the event time t is 2027-01-04 23:59:00; expected at least 2027-01-05 00:58:55");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT k, id FROM (SELECT DISTINCT k, id, t FROM a)",
+        "SELECT a.k, b.id FROM a JOIN b ON a.k = b.k AND b.t BETWEEN a.t AND a.t + INTERVAL '10' SECOND"
+      })
+  void retentionBoundsState(String query) throws IOException {
+    String script = APPEND_SINK + "INSERT INTO sink " + query;
+
+    assertThat(measureStateBytes("SET 'stream.state.retention' = '10 s';" + script))
+        .isLessThan(measureStateBytes(script) / 3);
+  }
+
+  @Test
+  void keepsOperatorIdsAcrossCompatibleEditsOnly() {
+    List<String> ids = listOperatorIds("SELECT k, SUM(v) FROM a GROUP BY k");
+
+    assertThat(listOperatorIds("SELECT k, 2 * SUM(v) FROM a WHERE s <> 'test' GROUP BY k"))
+        .isEqualTo(ids);
+    assertThat(listOperatorIds("SELECT k, SUM(v + 1) FROM a GROUP BY k"))
+        .doesNotContainAnyElementsOf(ids);
+    assertThat(listOperatorIds("SELECT k, MAX(v) FROM a GROUP BY k"))
+        .doesNotContainAnyElementsOf(ids);
+    assertThat(listOperatorIds("SELECT v, SUM(k) FROM a GROUP BY v"))
+        .doesNotContainAnyElementsOf(ids);
+    assertThat(listOperatorIds("SELECT k, SUM(v) FROM b GROUP BY k"))
+        .doesNotContainAnyElementsOf(ids);
+    String twoLevels =
+        "SELECT k, COUNT(*) FROM (SELECT k, s FROM a GROUP BY k, s HAVING SUM(v) > %d) GROUP BY k";
+    assertThat(listOperatorIds(twoLevels.formatted(1)).getLast())
+        .isNotEqualTo(listOperatorIds(twoLevels.formatted(2)).getLast());
+  }
+
+  @Test
+  void combinesBeforeOnlyExchangeOfGroupedTotals() {
+    StreamPlan plan =
+        planScript(UPSERT_SINK + "INSERT INTO sink SELECT k, COUNT(*) FROM a GROUP BY k")
+            .getStream();
+
+    assertThat(plan.getStagesList()).hasSize(2);
+    assertThat(plan.getStages(0).getFragment().getNodesList())
+        .anyMatch(node -> node.getAggregate().getStep() == AggregateNode.Step.PARTIAL);
+  }
+
+  private LocalStreamRunner startPastFirstWindow(String script) {
+    LocalStreamRunner runner = new LocalStreamRunner(planScript(script), directory, random);
+    runner.addRows("a", EventTables.createEvent(1, START_TIME));
+    runner.addRows("a", EventTables.createEvent(2, START_TIME.plusHours(1)));
+    runner.takeCheckpoint();
+    runner.takeCheckpoint();
+    return runner;
+  }
+
+  private long measureStateBytes(String script) throws IOException {
+    try (LocalStreamRunner runner =
+        new LocalStreamRunner(planScript(script), directory, new Random(1))) {
+      for (int checkpointCount = 0; checkpointCount < 40; checkpointCount++) {
+        for (String name : EventTables.NAMES) {
+          runner.addRows(name, tables.appendEvents(name, 100));
+        }
+        runner.takeCheckpoint();
+      }
+      return runner.getStateBytes();
+    }
+  }
+
+  private List<String> listOperatorIds(String query) {
+    return planScript(UPSERT_SINK + "INSERT INTO sink " + query)
+        .getStream()
+        .getStagesList()
+        .stream()
+        .flatMap(stage -> stage.getFragment().getNodesList().stream())
+        .map(node -> node.getStream().getOperatorId())
+        .filter(id -> !id.isEmpty())
+        .toList();
+  }
+
+  private JobPlan planScript(String statements) {
+    return LocalJobRunner.planScript(
+        tables.defineTables(true) + statements,
+        Map.of(),
+        directory,
+        LocalJobRunner.DEFAULT_CLUSTER);
+  }
+}
