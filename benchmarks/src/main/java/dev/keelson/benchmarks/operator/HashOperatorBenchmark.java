@@ -1,9 +1,11 @@
 package dev.keelson.benchmarks.operator;
 
-import dev.keelson.columnar.BytesColumnBuilder;
+import static dev.keelson.benchmarks.operator.OperatorBenchmarks.generateLongs;
+import static dev.keelson.benchmarks.operator.OperatorBenchmarks.generateStrings;
+import static dev.keelson.benchmarks.operator.OperatorBenchmarks.measureCases;
+
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.DataType;
-import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowHasher;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
@@ -11,8 +13,6 @@ import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.TypeDescriptor;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,14 +22,8 @@ import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/**
- * Times aggregations and joins in nanoseconds of thread CPU time per input row: the first run,
- * which is cold if it is the JVM's only case, and the median of the later runs.
- *
- * <p>Arguments: a regular expression for the case names, and optionally a memory limit in MiB.
- */
+/** Times aggregations and joins. See {@link OperatorBenchmarks} for the arguments. */
 public final class HashOperatorBenchmark {
-  private static final int RUN_COUNT = 12;
   private static final int LARGE_ROW_COUNT = 30_000_000;
   private static final int TASK_ROW_COUNT = 2_000_000;
   private static final int BUILD_ROW_COUNT = 1_000_000;
@@ -64,45 +58,7 @@ public final class HashOperatorBenchmark {
   }
 
   public static void main(String[] arguments) {
-    long spillLimitBytes = arguments.length > 1 ? Long.parseLong(arguments[1]) << 20 : 1L << 40;
-    System.out.printf("%-26s %9s %9s %12s%n", "case", "first", "warm", "output rows");
-    new HashOperatorBenchmark()
-        .cases.forEach(
-            (name, factory) -> {
-              if (arguments.length == 0 || name.matches(arguments[0])) {
-                measureCase(name, factory.get(), spillLimitBytes);
-              }
-            });
-  }
-
-  private static void measureCase(String name, OperatorWorkload workload, long spillLimitBytes) {
-    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-    double[] nanosPerRow = new double[RUN_COUNT];
-    long outputRowCount = 0;
-    for (int run = 0; run < RUN_COUNT; run++) {
-      long startNanos = threads.getCurrentThreadCpuTime();
-      outputRowCount = workload.runTask(spillLimitBytes);
-      nanosPerRow[run] =
-          (threads.getCurrentThreadCpuTime() - startNanos) / (double) workload.getInputRowCount();
-    }
-    Arrays.sort(nanosPerRow, 1, RUN_COUNT);
-    System.out.printf(
-        "%-26s %9.1f %9.1f %12d%n",
-        name, nanosPerRow[0], nanosPerRow[RUN_COUNT / 2], outputRowCount);
-  }
-
-  private static Column generateLongs(int rowCount, IntToLongFunction generator) {
-    return new LongColumn(
-        rowCount, IntStream.range(0, rowCount).mapToLong(generator).toArray(), null);
-  }
-
-  private static Column generateStrings(int rowCount, IntToLongFunction generator) {
-    BytesColumnBuilder builder = new BytesColumnBuilder(rowCount);
-    for (int row = 0; row < rowCount; row++) {
-      builder.appendString(
-          "key-" + Long.toHexString(RowHasher.hashLong(generator.applyAsLong(row))));
-    }
-    return builder.build();
+    measureCases(new HashOperatorBenchmark().cases, arguments);
   }
 
   private Column[] generateZipfKeys(int rowCount) {
@@ -123,7 +79,7 @@ public final class HashOperatorBenchmark {
     return columns;
   }
 
-  private static AggregateCall.Builder createCall(String name, int... argumentColumns) {
+  static AggregateCall.Builder createCall(String name, int... argumentColumns) {
     AggregateCall.Builder call =
         AggregateCall.newBuilder()
             .setFunctionName(name)

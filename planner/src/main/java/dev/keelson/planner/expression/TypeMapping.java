@@ -28,6 +28,15 @@ public final class TypeMapping {
         public Charset getDefaultCharset() {
           return StandardCharsets.UTF_8;
         }
+
+        /**
+         * UNNEST of several arrays pads the shorter ones, so no element is known not to be NULL.
+         */
+        @Override
+        public RelDataType createArrayType(RelDataType elementType, long maxCardinality) {
+          return super.createArrayType(
+              createTypeWithNullability(elementType, true), maxCardinality);
+        }
       };
 
   private TypeMapping() {}
