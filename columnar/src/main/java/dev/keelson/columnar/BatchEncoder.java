@@ -30,6 +30,15 @@ public final class BatchEncoder {
     writeBlock(batch, 0, batch.getRowCount(), output);
   }
 
+  /** Appends a range of rows as blocks of at most the target row count, or none if it is empty. */
+  public void writeBlocks(RowBatch batch, int offset, int count, ByteWriter output) {
+    for (int row = offset, end = offset + count; row < end; ) {
+      int blockRowCount = (end - row) / Math.ceilDiv(end - row, RowBatch.TARGET_ROW_COUNT);
+      writeBlock(batch, row, blockRowCount, output);
+      row += blockRowCount;
+    }
+  }
+
   /** Appends the rows {@code [offset, offset + count)} of {@code batch} as one block. */
   public void writeBlock(RowBatch batch, int offset, int count, ByteWriter output) {
     if (count > BatchCodec.MAX_BLOCK_ROW_COUNT) {

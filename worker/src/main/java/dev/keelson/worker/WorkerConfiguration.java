@@ -57,7 +57,10 @@ public record WorkerConfiguration(
     return (heapBytes - RESERVED_HEAP_BYTES) / 2;
   }
 
-  /** Returns the memory for fetched shuffle input, beyond which it is stored on disk. */
+  /**
+   * Returns the memory for fetched shuffle input, beyond which it is stored on disk. A third as
+   * much again caches merged partitions.
+   */
   public long getFetchMemoryBytes() {
     return (heapBytes - RESERVED_HEAP_BYTES) / 6;
   }

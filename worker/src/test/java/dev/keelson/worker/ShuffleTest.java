@@ -44,11 +44,17 @@ class ShuffleTest {
     }
   }
 
-  // The last case exceeds the memory for fetched input and for the writer.
+  // With 24 maps, partitions are grouped. The last case exceeds the memory for fetched input and
+  // for the writer.
   @ParameterizedTest
-  @CsvSource({"0, 3, 3", "5, 2000, 200", "50000, 2000, 40", "30000, 1, 1", "1500000, 7, 2"})
-  void deliversEveryRowOnce(int rowsPerMap, int partitionCount, int reducerCount) throws Exception {
-    TestStages job = new TestStages(6, rowsPerMap, partitionCount, false);
+  @CsvSource({
+    "6, 0, 3, 3", "6, 5, 2000, 200", "6, 50000, 2000, 40", "6, 30000, 1, 1",
+    "24, 0, 100, 3", "24, 5, 2000, 200", "24, 20000, 2000, 300", "24, 1500, 33, 33",
+    "6, 1500000, 7, 2"
+  })
+  void deliversEveryRowOnce(int mapCount, int rowsPerMap, int partitionCount, int reducerCount)
+      throws Exception {
+    TestStages job = new TestStages(mapCount, rowsPerMap, partitionCount, false);
     try (TestWorkers workers = new TestWorkers(directory, 3)) {
       for (int map = 0; map < job.mapCount(); map++) {
         workers.runMap(map % 3, job, map);
@@ -102,6 +108,44 @@ class ShuffleTest {
       workers.sendSources(2, 0, 1);
 
       assertHasAllRows(workers, List.of(workers.assignReducer(2, job)), job);
+    }
+  }
+
+  @Test
+  void takesEachMapOnceFromOverlappingMergedAnswers() throws Exception {
+    TestStages job = new TestStages(24, 500, 64, false);
+    try (TestWorkers workers = new TestWorkers(directory, 3)) {
+      for (int index = 0; index < 3; index++) {
+        for (int map = 6 * index; map < 6 * index + 12; map++) {
+          workers.runMap(index, job, map);
+        }
+      }
+      workers.sendSources(1, 0, 1, 2);
+
+      assertHasAllRows(workers, List.of(workers.assignReducer(1, job)), job);
+      assertThat(workers.leader.getReports().getStatusesList()).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FLIPPED_BIT", "TRUNCATION", "DELETION"})
+  void losesOnlyDamagedOutputOfMergedAnswer(Damage damage) throws Exception {
+    TestStages job = new TestStages(16, 500, 64, false);
+    try (TestWorkers workers = new TestWorkers(directory, 2)) {
+      List<AttemptId> maps = new ArrayList<>();
+      for (int map = 0; map < job.mapCount(); map++) {
+        maps.add(workers.runMap(0, job, map));
+      }
+      damage.applyDamage(workers.listFiles("worker-0/shuffle").getFirst());
+      workers.sendSources(1, 0);
+      AttemptId reducer = workers.assignReducer(1, job);
+
+      assertThat(workers.leader.waitUntilBlocked(reducer).getMissingMapIndexesList())
+          .containsExactly(0);
+      workers.leader.waitUntilLost(maps.getFirst());
+      workers.runMap(0, job, 0);
+
+      assertHasAllRows(workers, List.of(reducer), job);
     }
   }
 

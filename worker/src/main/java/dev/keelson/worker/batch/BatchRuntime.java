@@ -79,6 +79,7 @@ public final class BatchRuntime implements AutoCloseable {
         new OutputStore(
             services.directory().resolve("shuffle"),
             services.incarnation(),
+            fetchMemoryBytes / 3,
             deletionLoop,
             attempt -> services.eventLoop().execute(() -> handleLostOutput(attempt)));
     outputs.listResults().forEach(reporter::retainSinkResult);

@@ -36,6 +36,8 @@ public final class ExchangeWriter implements Operator {
   private final int[] hashColumns;
   private final boolean hasPartitionColumn;
   private final int[] storedColumns;
+  private final boolean allowsGrouping;
+  private final OutputFileWriter file;
   private final MemoryReservation reservation;
   private final RowScatterer scatterer;
   private final RowBatchBuilder smallBatches;
@@ -45,12 +47,17 @@ public final class ExchangeWriter implements Operator {
   private long[] hashes = {};
   private int[] partitions = {};
   private long rowCount;
+  private long groupedBytes;
   private int segmentRowCount;
 
+  /**
+   * @param allowsGrouping whether a worker runs enough tasks of the stage to gain by merging them
+   */
   public ExchangeWriter(
       int nodeIndex,
       ExchangeWriteNode node,
       List<DataType> inputTypes,
+      boolean allowsGrouping,
       OutputFileWriter file,
       MemoryReservation reservation) {
     this.nodeIndex = nodeIndex;
@@ -62,6 +69,8 @@ public final class ExchangeWriter implements Operator {
     this.hasPartitionColumn = node.getHasPartitionColumn();
     this.storedColumns =
         IntStream.range(0, inputTypes.size() - (hasPartitionColumn ? 1 : 0)).toArray();
+    this.allowsGrouping = allowsGrouping;
+    this.file = file;
     this.reservation = reservation;
     List<ColumnLayout> layouts =
         inputTypes.stream().limit(storedColumns.length).map(DataType::getLayout).toList();
@@ -134,15 +143,19 @@ public final class ExchangeWriter implements Operator {
 
   private void encodeRun(RowBatch sortedRows) {
     segment.addRun(sortedRows, partitionEnds);
-    for (int partition = 0; partition < partitionCount; partition++) {
-      partitionRowCounts[partition] +=
-          partitionEnds[partition] - (partition == 0 ? 0 : partitionEnds[partition - 1]);
-    }
+    countPartitionRows();
     segmentRowCount += sortedRows.getRowCount();
     long targetBytes = (long) partitionCount * TARGET_PARTITION_BYTES;
     if (segment.getBufferedBytes() >= Math.clamp(targetBytes, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES)
         || segmentRowCount > Integer.MAX_VALUE / 2) {
       writeSegment();
+    }
+  }
+
+  private void countPartitionRows() {
+    for (int partition = 0; partition < partitionCount; partition++) {
+      partitionRowCounts[partition] +=
+          partitionEnds[partition] - (partition == 0 ? 0 : partitionEnds[partition - 1]);
     }
   }
 
@@ -155,10 +168,21 @@ public final class ExchangeWriter implements Operator {
 
   @Override
   public void finishInput(int inputIndex) {
-    flushRun();
-    // An exchange without rows gets a segment too, so that empty differs from missing.
-    if (segmentRowCount > 0 || rowCount == 0) {
-      segment.writeSegment();
+    int bufferedRowCount = scatterer.getRowCount();
+    if (allowsGrouping
+        && bufferedRowCount == rowCount
+        && PartitionGrouping.isWorthGrouping(
+            partitionCount, bufferedRowCount, scatterer.getRetainedBytes())) {
+      RowBatch sortedRows =
+          rowCount == 0 ? smallBatches.build() : scatterer.sortRows(partitionEnds);
+      groupedBytes = PartitionGrouping.writeSegment(nodeIndex, sortedRows, partitionEnds, file);
+      countPartitionRows();
+    } else {
+      flushRun();
+      // An exchange without rows gets a segment too, so that empty differs from missing.
+      if (segmentRowCount > 0 || rowCount == 0) {
+        segment.writeSegment();
+      }
     }
     close();
   }
@@ -167,7 +191,7 @@ public final class ExchangeWriter implements Operator {
     return ExchangeSize.newBuilder()
         .setNodeIndex(nodeIndex)
         .setRowCount(rowCount)
-        .setByteCount(segment.getWrittenBytes())
+        .setByteCount(segment.getWrittenBytes() + groupedBytes)
         .build();
   }
 

@@ -58,6 +58,11 @@ final class FetchPlan {
     return hasAskedAll && !(hasUnlistedMaps && missingMaps.cardinality() < listedFromMissingCount);
   }
 
+  /** Records that a source has missing maps, but sent them merged with maps that the input has. */
+  void requireNextRound() {
+    hasAskedAll = false;
+  }
+
   boolean isRetryDue(long nowNanos, int sourceCount) {
     return nowNanos - lastRoundNanos >= backoffNanos + sourceCount * SPACING_NANOS_PER_SOURCE;
   }

@@ -28,10 +28,10 @@ public final class MapOutput {
     long position = 0;
     long totalRowCount = 0;
     for (OutputFooter.Segment description : footer.getSegmentsList()) {
-      Segment segment = new Segment(description, position);
+      Segment segment = new Segment(description, file, position);
       segments.add(segment);
-      position += segment.byteOffsets[segment.partitionCount];
-      totalRowCount += segment.rowOffsets[segment.partitionCount];
+      position += segment.getByteCount();
+      totalRowCount += segment.getRowCount();
     }
     this.dataBytes = position;
     this.rowCount = totalRowCount;
@@ -65,42 +65,30 @@ public final class MapOutput {
     return isApproved && (read.getIncludesCopies() || result.getKind() == Assignment.Kind.COMPUTE);
   }
 
-  Chunk getWholeFile() {
-    return new Chunk.InFile(file, 0, fileBytes);
+  List<Segment> getSegments(int nodeIndex) {
+    return segments.stream().filter(segment -> segment.getNodeIndex() == nodeIndex).toList();
   }
 
-  /** Appends this map's part of {@code read}, unless the file lacks the exchange. */
+  /** Appends the bytes of {@code read}, whose exchange must not be grouped. */
   void appendSlice(SliceRead read, SliceData target) {
     if (read.getIsWholeFile()) {
-      target.addChunk(getWholeFile());
-      target.addMap(getMapIndex(), fileBytes, rowCount);
+      target.addChunk(new Chunk.InFile(file, 0, fileBytes));
       return;
     }
-    boolean hasExchange = false;
-    long sliceBytes = 0;
-    long sliceRowCount = 0;
     for (Segment segment : segments) {
-      if (segment.nodeIndex == read.getNodeIndex()) {
-        int end = Math.min(read.getPartitionEnd(), segment.partitionCount);
-        int start = Math.min(read.getPartitionStart(), end);
-        int byteCount = segment.byteOffsets[end] - segment.byteOffsets[start];
-        if (byteCount > 0) {
-          target.addChunk(
-              new Chunk.InFile(file, segment.position + segment.byteOffsets[start], byteCount));
-        }
-        hasExchange = true;
-        sliceBytes += byteCount;
-        sliceRowCount += segment.rowOffsets[end] - segment.rowOffsets[start];
+      if (segment.getNodeIndex() == read.getNodeIndex()) {
+        segment.appendEntries(
+            segment.findEntry(read.getPartitionStart()),
+            segment.findEntry(read.getPartitionEnd()),
+            target);
       }
-    }
-    if (hasExchange) {
-      target.addMap(getMapIndex(), sliceBytes, sliceRowCount);
     }
   }
 
   /** Throws {@link InvalidInputException} unless the bytes that {@code read} selects are intact. */
   void verifySlice(SliceRead read) {
-    if (read.getIsWholeFile()) {
+    if (read.getIsWholeFile()
+        || getSegments(read.getNodeIndex()).stream().anyMatch(Segment::isGrouped)) {
       verifyFile();
       return;
     }
@@ -116,11 +104,11 @@ public final class MapOutput {
     OutputFiles.readFooter(file.getPath());
     SliceData data = new SliceData();
     data.addChunk(new Chunk.InFile(file, 0, dataBytes));
-    data.addMap(getMapIndex(), dataBytes, rowCount);
+    data.addRows(rowCount);
     BlockReader.verifyRows(data);
   }
 
-  private void verifyLength() {
+  void verifyLength() {
     try {
       long actualBytes = Files.size(file.getPath());
       if (actualBytes != fileBytes) {
@@ -129,28 +117,6 @@ public final class MapOutput {
       }
     } catch (IOException e) {
       throw new InvalidInputException(e.toString(), e);
-    }
-  }
-
-  /** A segment's position, and the prefix sums of its partitions' sizes. */
-  private static final class Segment {
-    final int nodeIndex;
-    final long position;
-    final int partitionCount;
-    final int[] byteOffsets;
-    final int[] rowOffsets;
-
-    Segment(OutputFooter.Segment description, long position) {
-      this.nodeIndex = description.getNodeIndex();
-      this.position = position;
-      this.partitionCount = description.getByteCountsCount();
-      this.byteOffsets = new int[partitionCount + 1];
-      this.rowOffsets = new int[partitionCount + 1];
-      for (int index = 0; index < partitionCount; index++) {
-        byteOffsets[index + 1] =
-            Math.addExact(byteOffsets[index], description.getByteCounts(index));
-        rowOffsets[index + 1] = Math.addExact(rowOffsets[index], description.getRowCounts(index));
-      }
     }
   }
 }

@@ -9,20 +9,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,8 +33,10 @@ public final class OutputStore implements AutoCloseable {
   private final Consumer<AttemptId> lossListener;
   private final AtomicLong fileCount = new AtomicLong();
 
-  // Guarded by this store's monitor. A map may have several outputs, which are interchangeable.
-  private final Map<StageKey, NavigableMap<Integer, List<MapOutput>>> stages = new HashMap<>();
+  private final PartitionMerger merger;
+
+  // Guarded by this store's monitor.
+  private final Map<StageKey, StageOutputs> stages = new HashMap<>();
 
   /**
    * Opens {@code directory}, and keeps the intact outputs that earlier incarnations left there.
@@ -48,10 +44,15 @@ public final class OutputStore implements AutoCloseable {
    * @param lossListener is told, on any thread, of each output that is found corrupt later
    */
   public OutputStore(
-      Path directory, long incarnation, Executor deletionExecutor, Consumer<AttemptId> lossListener)
+      Path directory,
+      long incarnation,
+      long mergeCacheBytes,
+      Executor deletionExecutor,
+      Consumer<AttemptId> lossListener)
       throws IOException {
     this.directory = Files.createDirectories(directory).toAbsolutePath();
     this.incarnation = incarnation;
+    this.merger = new PartitionMerger(mergeCacheBytes);
     this.deletionExecutor = deletionExecutor;
     this.lossListener = lossListener;
     long deadlineNanos = System.nanoTime() + MAX_STARTUP_VERIFICATION_TIME.toNanos();
@@ -89,9 +90,8 @@ public final class OutputStore implements AutoCloseable {
 
   public synchronized void addOutput(MapOutput output) {
     stages
-        .computeIfAbsent(output.getResult().getAttempt().getStage(), _ -> new TreeMap<>())
-        .computeIfAbsent(output.getMapIndex(), _ -> new ArrayList<>(1))
-        .add(output);
+        .computeIfAbsent(output.getResult().getAttempt().getStage(), _ -> new StageOutputs())
+        .addOutput(output);
   }
 
   /** Deletes the file of an output that is not, or no longer, in this store. */
@@ -100,17 +100,13 @@ public final class OutputStore implements AutoCloseable {
   }
 
   public synchronized void approveOutput(AttemptId attempt) {
-    MapOutput output = findOutput(attempt);
-    if (output != null) {
-      output.markApproved();
-    }
+    getStage(attempt.getStage()).approveOutput(attempt);
   }
 
   /** Deletes the output of {@code attempt} and returns whether it existed. */
   public synchronized boolean deleteOutput(AttemptId attempt) {
-    MapOutput output = findOutput(attempt);
+    MapOutput output = getStage(attempt.getStage()).removeOutput(attempt);
     if (output != null) {
-      getOutputs(attempt.getStage(), attempt.getTaskIndex()).remove(output);
       discardOutput(output);
     }
     return output != null;
@@ -118,10 +114,10 @@ public final class OutputStore implements AutoCloseable {
 
   public synchronized void deleteStages(Predicate<StageKey> condition) {
     for (StageKey stage : stages.keySet().stream().filter(condition).toList()) {
-      Objects.requireNonNull(stages.remove(stage))
-          .values()
-          .forEach(outputs -> outputs.forEach(this::discardOutput));
+      getStage(stage).streamOutputs().forEach(this::discardOutput);
+      stages.remove(stage);
     }
+    deletionExecutor.execute(merger::removeDeletedWindows);
   }
 
   public List<AttemptResult> listResults() {
@@ -133,47 +129,44 @@ public final class OutputStore implements AutoCloseable {
   }
 
   private synchronized List<MapOutput> listOutputs() {
-    return stages.values().stream()
-        .flatMap(maps -> maps.values().stream())
-        .flatMap(List::stream)
-        .toList();
+    return stages.values().stream().flatMap(StageOutputs::streamOutputs).toList();
   }
 
   /** Returns what this worker holds of {@code read}, with each map at most once. */
   SliceData selectData(SliceRead read) {
-    SliceData data = new SliceData();
-    for (MapOutput output : selectOutputs(read)) {
-      if (read.getVerifiesChecksums() && !isIntact(output, () -> output.verifySlice(read))) {
-        AttemptId attempt = output.getResult().getAttempt();
-        if (deleteOutput(attempt)) {
-          lossListener.accept(attempt);
-        }
-      } else {
-        output.appendSlice(read, data);
-      }
+    if (read.getVerifiesChecksums()) {
+      deleteCorruptOutputs(read);
     }
-    return data;
+    try {
+      return selectOutputs(read).selectData(read, merger);
+    } catch (InvalidInputException e) {
+      // The reader finds its maps missing and asks again.
+      deleteCorruptOutputs(read);
+      return new SliceData();
+    }
   }
 
-  private synchronized List<MapOutput> selectOutputs(SliceRead read) {
-    NavigableMap<Integer, List<MapOutput>> maps = stages.get(read.getStage());
-    if (maps == null) {
-      return List.of();
-    }
-    Collection<List<MapOutput>> candidates =
-        read.getMapIndexesCount() == 0
-            ? maps.subMap(read.getMapStart(), read.getMapEnd()).values()
-            : read.getMapIndexesList().stream().map(maps::get).filter(Objects::nonNull).toList();
-    List<MapOutput> selected = new ArrayList<>();
-    for (List<MapOutput> outputs : candidates) {
-      for (MapOutput output : outputs) {
-        if (output.isServable(read)) {
-          selected.add(output);
-          break;
-        }
+  synchronized OutputSelection selectOutputs(SliceRead read) {
+    return getStage(read.getStage()).selectOutputs(read);
+  }
+
+  /** Deletes and reports the outputs in which the bytes of {@code read} are not intact. */
+  void deleteCorruptOutputs(SliceRead read) {
+    deleteFailingOutputs(read, output -> output.verifySlice(read));
+  }
+
+  /** Like {@link #deleteCorruptOutputs}, but checks only that each file has its length. */
+  void deleteTruncatedOutputs(SliceRead read) {
+    deleteFailingOutputs(read, MapOutput::verifyLength);
+  }
+
+  private void deleteFailingOutputs(SliceRead read, Consumer<MapOutput> verification) {
+    for (MapOutput output : selectOutputs(read).getOutputs()) {
+      AttemptId attempt = output.getResult().getAttempt();
+      if (!isIntact(output, () -> verification.accept(output)) && deleteOutput(attempt)) {
+        lossListener.accept(attempt);
       }
     }
-    return selected;
   }
 
   private static boolean isIntact(MapOutput output, Runnable verification) {
@@ -189,16 +182,9 @@ public final class OutputStore implements AutoCloseable {
     }
   }
 
-  private @Nullable MapOutput findOutput(AttemptId attempt) {
-    return getOutputs(attempt.getStage(), attempt.getTaskIndex()).stream()
-        .filter(output -> output.getResult().getAttempt().equals(attempt))
-        .findFirst()
-        .orElse(null);
-  }
-
-  private List<MapOutput> getOutputs(StageKey stage, int mapIndex) {
-    NavigableMap<Integer, List<MapOutput>> maps = stages.get(stage);
-    return maps == null ? List.of() : maps.getOrDefault(mapIndex, List.of());
+  private StageOutputs getStage(StageKey key) {
+    StageOutputs stage = stages.get(key);
+    return stage == null ? new StageOutputs() : stage;
   }
 
   /** Closes the descriptors and leaves the files for the next incarnation. */

@@ -181,7 +181,6 @@ final class Peer implements FrameHandler<FetchResponse> {
     final long readId;
     final ExchangeInput input;
     final SliceData answer = new SliceData();
-    long receivedBytes;
 
     PendingRead(long readId, ExchangeInput input) {
       this.readId = readId;
@@ -190,15 +189,13 @@ final class Peer implements FrameHandler<FetchResponse> {
 
     /** Returns whether the answer is now complete. */
     boolean addPart(FetchResponse.Part part, ByteBuf content) {
-      answer.readMaps(part);
+      answer.readGroups(part);
       answer.addChunk(input.chunkStore.storeBytes(content, part.getPayloadBytes()));
-      receivedBytes += part.getPayloadBytes();
       for (FetchResponse.FileRange range : part.getFileRangesList()) {
         answer.addChunk(
             new Chunk.InPeerFile(range.getPath(), range.getPosition(), range.getLength()));
-        receivedBytes += range.getLength();
       }
-      return receivedBytes == answer.getByteCount();
+      return answer.isComplete();
     }
   }
 }

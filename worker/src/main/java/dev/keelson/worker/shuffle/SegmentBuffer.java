@@ -50,11 +50,8 @@ final class SegmentBuffer {
     for (int partition = 0; partition < partitionCount; partition++) {
       int end = partitionEnds[partition];
       segmentRowCounts[partition] += end - row;
-      while (row < end) {
-        int count = (end - row) / Math.ceilDiv(end - row, RowBatch.TARGET_ROW_COUNT);
-        encoder.writeBlock(batch, row, count, bytes);
-        row += count;
-      }
+      encoder.writeBlocks(batch, row, end - row, bytes);
+      row = end;
       offsets[partition + 1] = bytes.getSize();
     }
     runOffsets.add(offsets);

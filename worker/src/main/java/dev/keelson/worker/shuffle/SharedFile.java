@@ -26,7 +26,7 @@ final class SharedFile {
 
   private final Path path;
   private volatile @Nullable FileChannel channel;
-  private boolean isClosed;
+  private volatile boolean isClosed;
 
   SharedFile(Path path) {
     this.path = path;
@@ -34,6 +34,10 @@ final class SharedFile {
 
   Path getPath() {
     return path;
+  }
+
+  boolean isClosed() {
+    return isClosed;
   }
 
   /** Fills the remainder of {@code destination} from {@code position}. */

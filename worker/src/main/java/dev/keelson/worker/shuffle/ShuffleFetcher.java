@@ -23,6 +23,9 @@ public final class ShuffleFetcher {
   private static final long MIN_FRAME_BUDGET_BYTES = 8 << 20;
   private static final long MAX_FRAME_BUDGET_BYTES = 64 << 20;
 
+  /** The memory in which an input records one map. */
+  private static final long MAP_OVERHEAD_BYTES = 64;
+
   private final WorkerServices services;
   private final OutputStore outputs;
   private final Runnable stateListener;
@@ -99,14 +102,15 @@ public final class ShuffleFetcher {
    * @return -1 if this worker has none of the maps
    */
   public long estimateRemoteBytes(SliceRead slice) {
-    SliceData local = outputs.selectData(slice.toBuilder().setIncludesCopies(true).build());
-    long remoteMapCount = (long) slice.getMapEnd() - slice.getMapStart() - local.getMapCount();
+    OutputSelection local = outputs.selectOutputs(slice);
+    long remoteMapCount =
+        (long) slice.getMapEnd() - slice.getMapStart() - local.getOutputs().size();
     if (remoteMapCount == 0) {
       return 0;
     }
-    return local.getMapCount() == 0
+    return local.getOutputs().isEmpty()
         ? -1
-        : 1 + local.getByteCount() / local.getMapCount() * remoteMapCount;
+        : (local.estimateMapBytes(slice) + MAP_OVERHEAD_BYTES) * remoteMapCount;
   }
 
   /** Starts to fetch {@code slice}. The caller passes the input to {@link #closeInput} later. */
@@ -159,12 +163,12 @@ public final class ShuffleFetcher {
   }
 
   private void startRound(ExchangeInput input, List<String> sources, long nowNanos) {
-    addAnswer(input, outputs.selectData(input.slice.toBuilder().setIncludesCopies(true).build()));
+    FetchPlan.Round round =
+        input.plan.startRound(input.slice, input.missingMaps, sources, nowNanos);
+    addAnswer(input, outputs.selectData(round.read()));
     if (!input.isIncomplete()) {
       return;
     }
-    FetchPlan.Round round =
-        input.plan.startRound(input.slice, input.missingMaps, sources, nowNanos);
     for (String workerId : round.workerIds()) {
       Peer peer = peers.getPeer(workerId);
       if (peer != null && !input.pendingReads.containsKey(peer)) {
@@ -176,7 +180,9 @@ public final class ShuffleFetcher {
 
   private void addAnswer(ExchangeInput input, SliceData answer) {
     int previousMapCount = input.data.getMapCount();
-    input.data.takeMissingMaps(answer, input.missingMaps);
+    if (!input.data.takeMissingMaps(answer, input.missingMaps)) {
+      input.plan.requireNextRound();
+    }
     if (input.missingMaps.isEmpty()) {
       finishInput(input, State.COMPLETE);
     } else if (input.state == State.BLOCKED && input.data.getMapCount() > previousMapCount) {

@@ -146,7 +146,10 @@ public final class ShuffleServer implements ConnectionAcceptor {
         connection
             .sendTracked(response, ResponsePayload.createParts(chunks, connection.getAllocator()))
             .addListener(future -> finishFrame(reads, future.cause()));
-      } catch (IOException | RuntimeException | OutOfMemoryError e) {
+      } catch (IOException e) {
+        finishFrame(reads, e);
+        reads.forEach(outputs::deleteCorruptOutputs);
+      } catch (RuntimeException | OutOfMemoryError e) {
         finishFrame(reads, e);
       }
     }
@@ -164,11 +167,11 @@ public final class ShuffleServer implements ConnectionAcceptor {
         if (answer.cursor == null) {
           SliceData data =
               answer.relayedData != null ? answer.relayedData : outputs.selectData(answer.read);
-          data.writeMaps(part);
+          data.writeGroups(part);
           listedMapCount += data.getMapCount();
           boolean sendsRanges =
               answer.read.getAcceptsFileRanges()
-                  && data.getByteCount() >= MIN_MEAN_FILE_RANGE_BYTES * data.getChunks().size();
+                  && data.hasOnlyFileRanges(MIN_MEAN_FILE_RANGE_BYTES);
           if (sendsRanges) {
             data.writeFileRanges(part);
           }
@@ -195,9 +198,7 @@ public final class ShuffleServer implements ConnectionAcceptor {
       // file, which is one possible cause, is out of the store.
       logger.debug("Cannot answer {}: {}", connection, failure.toString());
       connection.close();
-      for (SliceRead read : reads) {
-        outputs.selectData(read.toBuilder().setVerifiesChecksums(true).build());
-      }
+      reads.forEach(outputs::deleteTruncatedOutputs);
     }
   }
 }

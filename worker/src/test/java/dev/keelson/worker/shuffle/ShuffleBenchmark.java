@@ -72,7 +72,12 @@ final class ShuffleBenchmark {
     try (OutputFileWriter file = new OutputFileWriter(path);
         ExchangeWriter writer =
             new ExchangeWriter(
-                0, node, types, file, new MemoryManager(1L << 32, 1).createSharedReservation(""))) {
+                0,
+                node,
+                types,
+                false,
+                file,
+                new MemoryManager(1L << 32, 1).createSharedReservation(""))) {
       for (int index = 0; index < BATCH_COUNT; index++) {
         writer.addBatch(0, batches.get(index % batches.size()));
       }

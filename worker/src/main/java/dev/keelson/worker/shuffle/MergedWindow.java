@@ -1,0 +1,104 @@
+package dev.keelson.worker.shuffle;
+
+import dev.keelson.columnar.BatchEncoder;
+import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnLayout;
+import dev.keelson.columnar.RowBatch;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A range of partitions of many grouped segments, with each partition's rows in large blocks. */
+final class MergedWindow {
+  private static final int MAX_RUN_ROW_COUNT = 64 << 10;
+  private static final int CHUNK_OVERHEAD_BYTES = 96;
+
+  private final int firstPartition;
+  private final SliceData[] partitions;
+  private long memoryBytes;
+
+  /**
+   * Reads the partitions {@code [firstPartition, firstPartition + width)} of {@code segments}.
+   *
+   * @throws InvalidInputException if one of the segments is corrupt or deleted
+   */
+  MergedWindow(List<Segment> segments, int firstPartition, int width) {
+    this.firstPartition = firstPartition;
+    this.partitions = new SliceData[width];
+    Arrays.setAll(partitions, _ -> new SliceData());
+    SliceData mixedBlocks = new SliceData();
+    for (Segment segment : segments) {
+      int endPartition = Math.min(firstPartition + width, segment.getPartitionCount());
+      int entry = segment.findEntry(firstPartition);
+      for (int start; (start = segment.getPartitionStart(entry)) < endPartition; entry++) {
+        boolean isMixed = segment.getPartitionStart(entry + 1) - start > 1;
+        segment.appendEntries(
+            entry, entry + 1, isMixed ? mixedBlocks : partitions[start - firstPartition]);
+      }
+    }
+    Splitter splitter = new Splitter();
+    BlockReader.decodeRows(mixedBlocks, splitter::addRows);
+    splitter.encodeRun();
+    for (SliceData partition : partitions) {
+      memoryBytes += CHUNK_OVERHEAD_BYTES * (2L + partition.getChunks().size());
+    }
+  }
+
+  long getMemoryBytes() {
+    return memoryBytes;
+  }
+
+  /** Appends this window's part of the partitions {@code [start, end)} to {@code target}. */
+  void appendPartitions(int start, int end, SliceData target) {
+    int endIndex = Math.min(end - firstPartition, partitions.length);
+    for (int index = Math.max(0, start - firstPartition); index < endIndex; index++) {
+      partitions[index].getChunks().forEach(target::addChunk);
+      target.addRows(partitions[index].getRowCount());
+    }
+  }
+
+  /** Sorts rows by their partition column and encodes them without it. */
+  private final class Splitter {
+    private final BatchEncoder encoder = new BatchEncoder();
+    private final ByteWriter bytes = new ByteWriter(0);
+    private @Nullable RowScatterer scatterer;
+
+    void addRows(RowBatch batch) {
+      int partitionColumn = batch.getColumnCount() - 1;
+      if (scatterer == null) {
+        List<ColumnLayout> layouts =
+            batch.getColumns().stream().limit(partitionColumn).map(Column::getLayout).toList();
+        // The last partition takes the rows of blocks that extend beyond this window.
+        scatterer = new RowScatterer(layouts, partitions.length + 1);
+      }
+      long[] values = batch.getLongColumn(partitionColumn).getValues();
+      int[] indexes = new int[batch.getRowCount()];
+      for (int row = 0; row < indexes.length; row++) {
+        int index = (int) values[row] - firstPartition;
+        indexes[row] = Math.min(index & Integer.MAX_VALUE, partitions.length);
+      }
+      scatterer.addRows(batch, indexes);
+      if (scatterer.getRowCount() >= MAX_RUN_ROW_COUNT) {
+        encodeRun();
+      }
+    }
+
+    void encodeRun() {
+      if (scatterer == null || scatterer.getRowCount() == 0) {
+        return;
+      }
+      int[] ends = new int[partitions.length + 1];
+      RowBatch sortedRows = scatterer.sortRows(ends);
+      for (int index = 0; index < partitions.length; index++) {
+        int start = index == 0 ? 0 : ends[index - 1];
+        bytes.setSize(0);
+        encoder.writeBlocks(sortedRows, start, ends[index] - start, bytes);
+        partitions[index].addChunk(new Chunk.InMemory(ByteBuffer.wrap(bytes.toByteArray())));
+        partitions[index].addRows(ends[index] - start);
+        memoryBytes += bytes.getSize();
+      }
+    }
+  }
+}

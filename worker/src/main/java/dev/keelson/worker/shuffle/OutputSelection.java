@@ -1,0 +1,66 @@
+package dev.keelson.worker.shuffle;
+
+import dev.keelson.protocol.shuffle.SliceRead;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outputs, one per map, that answer the reads of one exchange and one set of maps. It is
+ * immutable, and reused for every partition.
+ */
+final class OutputSelection {
+  private final List<MapOutput> outputs;
+  private final List<MapOutput> ungroupedOutputs = new ArrayList<>();
+  private final PartitionMerger.@Nullable SegmentSet groupedSegments;
+  private final int[] groupedMapIndexes;
+  private long byteCount;
+  private int partitionCount = 1;
+
+  OutputSelection(List<MapOutput> outputs, int nodeIndex) {
+    this.outputs = outputs;
+    List<Segment> segments = new ArrayList<>();
+    List<MapOutput> groupedOutputs = new ArrayList<>();
+    for (MapOutput output : outputs) {
+      List<Segment> exchange = output.getSegments(nodeIndex);
+      for (Segment segment : exchange) {
+        byteCount += segment.getByteCount();
+        partitionCount = segment.getPartitionCount();
+      }
+      if (exchange.size() == 1 && exchange.getFirst().isGrouped()) {
+        segments.add(exchange.getFirst());
+        groupedOutputs.add(output);
+      } else if (!exchange.isEmpty()) {
+        ungroupedOutputs.add(output);
+      }
+    }
+    groupedSegments = segments.isEmpty() ? null : new PartitionMerger.SegmentSet(segments);
+    groupedMapIndexes = groupedOutputs.stream().mapToInt(MapOutput::getMapIndex).toArray();
+  }
+
+  List<MapOutput> getOutputs() {
+    return outputs;
+  }
+
+  /** Returns the mean size that one map contributes to the partitions of {@code read}. */
+  long estimateMapBytes(SliceRead read) {
+    int readPartitionCount =
+        Math.min(read.getPartitionEnd(), partitionCount) - read.getPartitionStart();
+    return (long) ((double) byteCount * readPartitionCount / partitionCount / outputs.size());
+  }
+
+  /** Throws {@link InvalidInputException} if it has to merge an output that is not intact. */
+  SliceData selectData(SliceRead read, PartitionMerger merger) {
+    SliceData data = new SliceData();
+    for (MapOutput output : read.getIsWholeFile() ? outputs : ungroupedOutputs) {
+      output.appendSlice(read, data);
+      data.finishGroup(output.getMapIndex());
+    }
+    if (groupedSegments != null && !read.getIsWholeFile()) {
+      merger.appendPartitions(
+          groupedSegments, read.getPartitionStart(), read.getPartitionEnd(), data);
+      data.finishGroup(groupedMapIndexes, 0, groupedMapIndexes.length);
+    }
+    return data;
+  }
+}
