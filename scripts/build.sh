@@ -11,6 +11,7 @@ is_up_to_date() {
 }
 
 # Packages the module $1 and its dependencies if a source file is newer than the last build.
+# The other arguments are the command that runs Keelson from the result.
 build_if_stale() {
   local stamp=$root/$1/target/build.stamp
   is_up_to_date "$stamp" && return
@@ -28,6 +29,14 @@ build_if_stale() {
       cat "$root/.cache/build.log" >&2
       exit 1
     }
+    if [[ ${KEELSON_OPTIMIZE:-true} == true ]]; then
+      echo "Creating the JVM start-up caches (KEELSON_OPTIMIZE=false skips this)." >&2
+      "${@:2}" optimize >>"$root/.cache/build.log" 2>&1 9>&- || echo "Continuing without them; see $root/.cache/build.log." >&2
+    fi
     mv "$stamp.new" "$stamp"
   ) 9>"$root/.cache/build.lock"
+}
+
+build_benchmarks() {
+  build_if_stale benchmarks "$JAVA_HOME/bin/java" -cp "$root/benchmarks/target/keelson/*" dev.keelson.cli.KeelsonCommand
 }

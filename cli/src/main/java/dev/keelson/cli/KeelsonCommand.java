@@ -7,6 +7,7 @@ import dev.keelson.cli.client.NodeCommand;
 import dev.keelson.cli.client.RunCommand;
 import dev.keelson.cli.client.SqlCommand;
 import dev.keelson.cli.cluster.ClusterCommand;
+import dev.keelson.cli.cluster.OptimizeCommand;
 import dev.keelson.cli.node.MasterCommand;
 import dev.keelson.cli.node.MemorySize;
 import dev.keelson.cli.node.WorkerCommand;
@@ -113,6 +114,7 @@ public final class KeelsonCommand {
     factories.put("master", MasterCommand::new);
     factories.put("worker", WorkerCommand::new);
     factories.put("credentials", CredentialsCommand::new);
+    factories.put("optimize", OptimizeCommand::new);
     Supplier<Object> selected = factories.get(selectedName);
     if (selected != null) {
       commandLine.addSubcommand(selected.get());

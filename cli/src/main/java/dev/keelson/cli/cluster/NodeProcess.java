@@ -4,8 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cli.CommandException;
-import dev.keelson.cli.KeelsonCommand;
-import java.io.File;
+import dev.keelson.cli.node.JvmCommands;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -19,8 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /** The operating-system process of one node of a local cluster, tracked through a pid file. */
 public final class NodeProcess {
@@ -75,15 +72,8 @@ public final class NodeProcess {
     Files.createDirectories(requireNonNull(logFile.getParent()));
     Files.createDirectories(requireNonNull(pidFile.getParent()));
     Files.deleteIfExists(readyFile);
-    List<String> command = new ArrayList<>();
-    if (Files.isExecutable(SETSID)) {
-      command.add(SETSID.toString());
-    }
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(jvmOptions);
-    command.add(KeelsonCommand.class.getName());
-    command.addAll(arguments);
-    command.addAll(
+    List<String> nodeArguments = new ArrayList<>(arguments);
+    nodeArguments.addAll(
         List.of(
             "--id",
             nodeId,
@@ -93,13 +83,14 @@ public final class NodeProcess {
             readyFile.toString(),
             "--debug"));
     ProcessBuilder builder =
-        new ProcessBuilder(command)
+        JvmCommands.createKeelsonProcess(
+                Files.isExecutable(SETSID) ? List.of(SETSID.toString()) : List.of(),
+                jvmOptions,
+                nodeArguments)
             .directory(requireNonNull(logFile.getParent()).toFile())
-            .redirectInput(new File("/dev/null"))
-            .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
     builder.environment().putAll(environment);
-    builder.environment().put("CLASSPATH", getAbsoluteClassPath());
+
     // glibc otherwise creates up to 8 arenas per core, whose free memory counts against --memory.
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
     Files.writeString(pidFile, identifyProcess(builder.start().toHandle()));
@@ -172,12 +163,5 @@ public final class NodeProcess {
     } catch (IOException e) {
       return Long.toString(process.pid());
     }
-  }
-
-  private static String getAbsoluteClassPath() {
-    return Pattern.compile(File.pathSeparator)
-        .splitAsStream(System.getProperty("java.class.path"))
-        .map(entry -> Path.of(entry).toAbsolutePath().toString())
-        .collect(Collectors.joining(File.pathSeparator));
   }
 }

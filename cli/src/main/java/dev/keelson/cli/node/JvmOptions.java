@@ -1,8 +1,12 @@
 package dev.keelson.cli.node;
 
+import dev.keelson.api.client.NodeStatus;
 import dev.keelson.protocol.transport.NodeAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
@@ -30,7 +34,7 @@ public final class JvmOptions {
           "--sun-misc-unsafe-memory-access=allow",
           "-XX:+UseCompactObjectHeaders",
           "-Xlog:disable",
-          "-Xlog:all=error:stderr");
+          "-Xlog:all=error,aot*=off:stderr");
 
   private JvmOptions() {}
 
@@ -65,7 +69,7 @@ public final class JvmOptions {
             "-XX:+UseG1GC",
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:ActiveProcessorCount=" + Math.min(4, Runtime.getRuntime().availableProcessors())));
-    return appendUserOptions(options, "KEELSON_MASTER_JVM_OPTIONS");
+    return appendRoleOptions(options, NodeStatus.MASTER_ROLE);
   }
 
   public static List<String> createWorkerOptions(MemorySize memory, int slotCount) {
@@ -83,7 +87,7 @@ public final class JvmOptions {
     } else {
       options.addAll(List.of("-XX:InitialRAMPercentage=100", "-XX:+UseTransparentHugePages"));
     }
-    return appendUserOptions(options, "KEELSON_WORKER_JVM_OPTIONS");
+    return appendRoleOptions(options, NodeStatus.WORKER_ROLE);
   }
 
   private static long requireMemory(MemorySize memory, long minMebibytes, String role) {
@@ -105,7 +109,16 @@ public final class JvmOptions {
     return options;
   }
 
-  private static List<String> appendUserOptions(List<String> options, String variableName) {
+  /**
+   * Adds the AOT cache of {@code role} if it exists, and the options in {@code
+   * KEELSON_<ROLE>_JVM_OPTIONS}.
+   */
+  private static List<String> appendRoleOptions(List<String> options, String role) {
+    Path cacheFile = JvmCommands.getAotCacheFile(role);
+    if (Files.exists(cacheFile)) {
+      options.add("-XX:AOTCache=" + cacheFile);
+    }
+    String variableName = "KEELSON_" + role.toUpperCase(Locale.ROOT) + "_JVM_OPTIONS";
     Pattern.compile("\\s+")
         .splitAsStream(System.getenv().getOrDefault(variableName, ""))
         .filter(option -> !option.isEmpty())
