@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  * <p>Arguments: a regular expression for the case names, and optionally a memory limit in MiB.
  */
 final class OperatorBenchmarks {
-  private static final int RUN_COUNT = 12;
+  private static final int RUN_COUNT = 20;
 
   private OperatorBenchmarks() {}
 

@@ -24,6 +24,7 @@ import java.util.function.Supplier;
 /** Times sorts, top ranks and windows. See {@link OperatorBenchmarks} for the arguments. */
 public final class SortOperatorBenchmark {
   private static final int ROW_COUNT = 1_000_000;
+  private static final int TASK_ROW_COUNT = 400_000;
   private static final int LARGE_ROW_COUNT = 10_000_000;
   private static final long MICROS_PER_WEEK = 7 * 86_400_000_000L;
 
@@ -39,14 +40,14 @@ public final class SortOperatorBenchmark {
     cases.put(
         "rank-deduplicate",
         () -> keepTopRows(row -> RowHasher.hashLong(row - row / 100) >>> 32, 1));
-    cases.put("rank-8-duplicates", () -> keepTopRows(_ -> random.nextInt(ROW_COUNT / 8), 1));
+    cases.put("rank-8-duplicates", () -> keepTopRows(_ -> random.nextInt(TASK_ROW_COUNT / 8), 1));
     cases.put("rank-top-3-of-1000", () -> keepTopRows(_ -> random.nextInt(1000), 3));
     cases.put(
         "window-lag-min",
         () ->
             computeWindow(
-                ROW_COUNT,
-                ROW_COUNT / 8,
+                TASK_ROW_COUNT,
+                TASK_ROW_COUNT / 8,
                 7,
                 createLag(2),
                 createLag(3),
@@ -98,7 +99,7 @@ public final class SortOperatorBenchmark {
     TopRankNode.Builder node =
         TopRankNode.newBuilder().addPartitionColumns(0).addOrder(createKey(1)).setLimit(limit);
     return new OperatorWorkload()
-        .addInput(generateEvents(ROW_COUNT, partitions, 10))
+        .addInput(generateEvents(TASK_ROW_COUNT, partitions, 10))
         .setOperator(PlanNode.newBuilder().setTopRank(node));
   }
 

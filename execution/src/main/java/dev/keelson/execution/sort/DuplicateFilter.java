@@ -2,58 +2,87 @@ package dev.keelson.execution.sort;
 
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowHasher;
+import dev.keelson.execution.hash.ArrayGrowth;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
 
 /**
- * Finds the rows that may share their key with another row, using two bit sets that are far smaller
- * than a hash table of the keys. It has false positives and no false negatives.
+ * Finds the rows that may share their key with another row. It has false positives and no false
+ * negatives.
+ *
+ * <p>A first Bloom filter, of one or two bytes per row, finds the keys that may have occurred
+ * before. A second one, of only those keys, then finds their first occurrences too. Both are far
+ * smaller than a hash table of the keys, and fit in the CPU cache.
  */
 final class DuplicateFilter {
-  /** Gives about one false positive in 16 to 32 rows. */
-  private static final int MIN_BITS_PER_ROW = 16;
+  private static final int KEYS_PER_WORD = 8;
+  private static final int REPEATED_KEYS_PER_WORD = 2;
 
-  private static final int MAX_SLOT_BITS = 30;
+  private DuplicateFilter() {}
 
-  /** Even words have a bit per slot with one or more rows, odd words per slot with two or more. */
-  private final long[] words;
-
-  private final int slotMask;
-
-  DuplicateFilter(long rowCount) {
-    int slotBits =
-        Long.SIZE - Long.numberOfLeadingZeros(Math.max(Long.SIZE, rowCount * MIN_BITS_PER_ROW));
-    this.slotMask = (1 << Math.min(slotBits, MAX_SLOT_BITS)) - 1;
-    this.words = new long[2 * (slotMask / Long.SIZE + 1)];
+  /** Returns, for each batch, a bit set of the rows that may be duplicates. */
+  static Deque<long[]> findCandidates(
+      Collection<RowBatch> batches, int rowCount, int[] keyColumns) {
+    long[] hashes = new long[batches.stream().mapToInt(RowBatch::getRowCount).max().orElse(0)];
+    long[] seenWords = createWords(rowCount / KEYS_PER_WORD);
+    long[] repeatedHashes = new long[hashes.length];
+    int repeatedCount = 0;
+    for (RowBatch batch : batches) {
+      RowHasher.hashRows(batch, keyColumns, hashes);
+      repeatedHashes =
+          ArrayGrowth.ensureLength(repeatedHashes, repeatedCount + (long) batch.getRowCount());
+      repeatedCount =
+          addHashes(hashes, batch.getRowCount(), seenWords, repeatedHashes, repeatedCount);
+    }
+    long[] repeatedWords = createWords(repeatedCount / REPEATED_KEYS_PER_WORD);
+    addHashes(repeatedHashes, repeatedCount, repeatedWords, repeatedHashes, 0);
+    Deque<long[]> candidates = new ArrayDeque<>();
+    for (RowBatch batch : batches) {
+      RowHasher.hashRows(batch, keyColumns, hashes);
+      candidates.add(testHashes(hashes, batch.getRowCount(), repeatedWords));
+    }
+    return candidates;
   }
 
-  /** Returns the 32 bits of each row's key hash that the filter uses. */
-  static int[] hashKeys(RowBatch batch, int[] keyColumns) {
-    long[] hashes = RowHasher.hashRows(batch, keyColumns);
-    int[] result = new int[hashes.length];
-    for (int rowIndex = 0; rowIndex < result.length; rowIndex++) {
-      result[rowIndex] = (int) hashes[rowIndex];
+  private static long[] createWords(int minWordCount) {
+    return new long[Integer.highestOneBit(2 * minWordCount + 1)];
+  }
+
+  /** Appends the hashes that were already present to {@code repeated}, and returns its new size. */
+  private static int addHashes(
+      long[] hashes, int count, long[] words, long[] repeated, int repeatedCount) {
+    int size = repeatedCount;
+    for (int index = 0; index < count; index++) {
+      long hash = hashes[index];
+      int wordIndex = getWordIndex(hash, words);
+      long bits = getBits(hash);
+      long word = words[wordIndex];
+      words[wordIndex] = word | bits;
+      if ((word & bits) == bits) {
+        repeated[size++] = hash;
+      }
+    }
+    return size;
+  }
+
+  private static long[] testHashes(long[] hashes, int count, long[] words) {
+    long[] result = new long[Math.ceilDiv(count, Long.SIZE)];
+    for (int index = 0; index < count; index++) {
+      long bits = getBits(hashes[index]);
+      if ((words[getWordIndex(hashes[index], words)] & bits) == bits) {
+        result[index >>> 6] |= 1L << index;
+      }
     }
     return result;
   }
 
-  void addRows(int[] hashes) {
-    for (int hash : hashes) {
-      int wordIndex = ((hash & slotMask) >>> 6) * 2;
-      long bit = 1L << hash;
-      long seen = words[wordIndex];
-      words[wordIndex] = seen | bit;
-      words[wordIndex + 1] |= seen & bit;
-    }
+  /** Spill partitions have used the lowest 8 bits of the hash, and exchanges the highest. */
+  private static int getWordIndex(long hash, long[] words) {
+    return (int) (hash >>> 26) & (words.length - 1);
   }
 
-  /** Divides row indexes between the two arrays and returns the number of {@code uniqueRows}. */
-  int divideRows(int[] hashes, int[] uniqueRows, int[] candidateRows) {
-    int candidateCount = 0;
-    for (int rowIndex = 0; rowIndex < hashes.length; rowIndex++) {
-      int hash = hashes[rowIndex];
-      uniqueRows[rowIndex - candidateCount] = rowIndex;
-      candidateRows[candidateCount] = rowIndex;
-      candidateCount += (int) (words[((hash & slotMask) >>> 6) * 2 + 1] >>> hash) & 1;
-    }
-    return hashes.length - candidateCount;
+  private static long getBits(long hash) {
+    return 1L << (hash >>> 8) | 1L << (hash >>> 14) | 1L << (hash >>> 20);
   }
 }

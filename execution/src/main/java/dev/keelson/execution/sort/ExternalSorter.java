@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 /** Sorts any number of rows: in memory while they fit, otherwise as runs on disk that it merges. */
 public final class ExternalSorter implements BatchConsumer, AutoCloseable {
   /** Keeps a column's arrays within Java's limit. */
-  private static final long MAX_BUFFER_BYTES = 1L << 30;
+  static final long MAX_BUFFER_BYTES = 1L << 30;
 
   /** A smaller buffer is never spilled, so that low memory cannot produce a run per batch. */
   private static final long MIN_RUN_BYTES = 1 << 16;
@@ -45,7 +45,7 @@ public final class ExternalSorter implements BatchConsumer, AutoCloseable {
   }
 
   /** Presizes the empty buffer, if memory allows, so that it does not grow by copying. */
-  public void expectRows(long rowCount) {
+  void expectRows(long rowCount) {
     long byteCount = rowCount * (2L * Long.BYTES * types.size() + RowSorter.BYTES_PER_ROW);
     boolean isGranted = byteCount < MAX_BUFFER_BYTES && reservation.tryResize(byteCount);
     buffer = RowBatchBuilder.forTypes(types, isGranted ? (int) rowCount : 0);
@@ -53,12 +53,7 @@ public final class ExternalSorter implements BatchConsumer, AutoCloseable {
 
   @Override
   public void addBatch(RowBatch batch) {
-    addRange(batch, 0, batch.getRowCount());
-  }
-
-  /** Adds the rows {@code [offset, offset + count)}. */
-  public void addRange(RowBatch batch, int offset, int count) {
-    buffer.appendRange(batch, offset, count);
+    buffer.appendBatch(batch);
     // Half as much again, for the array that is being doubled.
     long byteCount =
         buffer.getRetainedBytes() / 2 * 3 + (long) buffer.getRowCount() * RowSorter.BYTES_PER_ROW;
@@ -71,7 +66,7 @@ public final class ExternalSorter implements BatchConsumer, AutoCloseable {
   /** Emits the first {@code limit} rows in order, and makes the sorter empty. */
   public void drainRows(long limit, BatchConsumer output) {
     if (runs.isEmpty()) {
-      emitRows(sortBuffer(), limit, RowBatch.TARGET_ROW_COUNT, output);
+      emitRows(sorter.sortRows(buffer.build()), limit, RowBatch.TARGET_ROW_COUNT, output);
     } else {
       spillBuffer();
       reduceRunCount(limit);
@@ -83,7 +78,7 @@ public final class ExternalSorter implements BatchConsumer, AutoCloseable {
   /** Passes all rows to {@code reader}, which must not keep them, and makes the sorter empty. */
   public void drainRows(Consumer<SortedRows> reader) {
     if (runs.isEmpty()) {
-      reader.accept(sortBuffer());
+      reader.accept(sorter.sortRows(buffer.build()));
       return;
     }
     spillBuffer();
@@ -94,11 +89,6 @@ public final class ExternalSorter implements BatchConsumer, AutoCloseable {
     }
   }
 
-  private PermutedRows sortBuffer() {
-    RowBatch batch = buffer.build();
-    return new PermutedRows(batch, sorter.sortRows(batch));
-  }
-
   private void spillBuffer() {
     if (!buffer.isEmpty()) {
       RowBatch batch = buffer.build();
@@ -107,11 +97,7 @@ public final class ExternalSorter implements BatchConsumer, AutoCloseable {
               maxRowBytes, BatchSizes.computeMaxRowBytes(batch) + (long) Long.BYTES * types.size());
       SpillFile run = context.createSpillFile(types);
       runs.add(run);
-      emitRows(
-          new PermutedRows(batch, sorter.sortRows(batch)),
-          Long.MAX_VALUE,
-          getSpillBatchRowCount(),
-          run);
+      emitRows(sorter.sortRows(batch), Long.MAX_VALUE, getSpillBatchRowCount(), run);
     }
     sorter = new RowSorter(order);
     reservation.resize(0);

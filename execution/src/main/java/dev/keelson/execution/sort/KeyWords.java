@@ -34,7 +34,11 @@ final class KeyWords {
   /** Per key, the rank of each dictionary entry, once it is computed. */
   private final long[] @Nullable [] entryRanks;
 
-  KeyWords(SortOrder order, RowBatch batch) {
+  private final int rowCount;
+
+  /** Takes the number of rows of {@code batch} that are being sorted. */
+  KeyWords(SortOrder order, RowBatch batch, int rowCount) {
+    this.rowCount = rowCount;
     this.order = order;
     this.batch = batch;
     this.entryRanks = new long[order.getKeyCount()][];
@@ -76,7 +80,7 @@ final class KeyWords {
           values, 0, hasMoreWords ? inversion : inversion ^ Long.MIN_VALUE, rows, from, to, words);
     } else {
       BytesColumn bytes = (BytesColumn) column;
-      if (bytes.getEntryCount() <= batch.getRowCount() / MIN_ROWS_PER_ENTRY) {
+      if (bytes.getEntryCount() <= rowCount / MIN_ROWS_PER_ENTRY) {
         long[] ranks = getEntryRanks(position.keyIndex(), bytes);
         for (int index = from; index < to; index++) {
           words[index] = ranks[bytes.getEntryIndex(rows[index])] ^ inversion;
@@ -131,12 +135,14 @@ final class KeyWords {
       Column entries = new BytesColumn(entryCount, column.getData(), column.getOffsets(), null);
       SortOrder entryOrder =
           new SortOrder(List.of(SortKey.getDefaultInstance()), List.of(DataType.VARBINARY));
-      int[] sorted = new RowSorter(entryOrder).sortRows(new RowBatch(entryCount, entries));
+      PermutedRows sorted = new RowSorter(entryOrder).sortRows(new RowBatch(entryCount, entries));
       ranks = new long[entryCount];
       for (int index = 1; index < entryCount; index++) {
-        int comparison =
-            ValueOrder.compareValues(entries, sorted[index - 1], entries, sorted[index], 0);
-        ranks[sorted[index]] = ranks[sorted[index - 1]] + (comparison == 0 ? 0 : 1);
+        int previous = sorted.getBatchRow(index - 1);
+        int entry = sorted.getBatchRow(index);
+        ranks[entry] =
+            ranks[previous]
+                + (ValueOrder.compareValues(entries, previous, entries, entry, 0) == 0 ? 0 : 1);
       }
       entryRanks[keyIndex] = ranks;
     }

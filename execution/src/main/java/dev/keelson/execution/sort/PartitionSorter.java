@@ -4,12 +4,11 @@ import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
-import dev.keelson.columnar.RowBatchBuilder;
 import dev.keelson.columnar.RowBatches;
-import dev.keelson.columnar.RowHasher;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.SpillFile;
 import dev.keelson.execution.memory.BatchSizes;
+import dev.keelson.execution.memory.PartitionedSpill;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,26 +21,22 @@ import java.util.function.Consumer;
  * that exceeds memory needs no merge unless one bucket does.
  */
 public final class PartitionSorter implements BatchConsumer, AutoCloseable {
-  private static final int BUCKET_COUNT = 64;
-
   /** Up to this many rows are sorted as one bucket. */
-  private static final int MAX_UNDIVIDED_ROW_COUNT = 1 << 15;
-
-  /** Bucket {@code b} is the rows {@code [offsets[b], offsets[b + 1])}. */
-  private record BucketedBatch(RowBatch batch, int[] offsets) {}
+  private static final int MAX_UNDIVIDED_ROW_COUNT = 1 << 14;
 
   private final List<DataType> types;
   private final int[] partitionColumns;
+  private final SortOrder order;
   private final OperatorContext context;
   private final MemoryReservation reservation;
-  private final ExternalSorter sorter;
-  private final List<RowBatch> pendingBatches = new ArrayList<>();
-  private final List<BucketedBatch> bucketedBatches = new ArrayList<>();
+
+  /** Sorts each spilled bucket, or all rows if there are no partition columns. */
+  private final ExternalSorter externalSorter;
+
+  private final List<RowBatch> batches = new ArrayList<>();
   private final List<SpillFile> bucketFiles = new ArrayList<>();
-  private final long[] bucketRowCounts = new long[BUCKET_COUNT];
-  private int pendingRowCount;
-  private long retainedBytes;
-  private boolean isDivided;
+  private int rowCount;
+  private long neededBytes;
 
   public PartitionSorter(
       String ownerName,
@@ -51,130 +46,97 @@ public final class PartitionSorter implements BatchConsumer, AutoCloseable {
       OperatorContext context) {
     this.types = types;
     this.partitionColumns = partitionColumns;
+    this.order = order;
     this.context = context;
     this.reservation = context.createReservation(ownerName);
-    this.sorter = new ExternalSorter(ownerName, types, order, context);
+    this.externalSorter = new ExternalSorter(ownerName, types, order, context);
   }
 
   @Override
   public void addBatch(RowBatch batch) {
     if (partitionColumns.length == 0) {
-      sorter.addBatch(batch);
+      externalSorter.addBatch(batch);
       return;
     }
     RowBatch compactBatch = RetainedBatches.compactIfSparse(batch);
-    pendingBatches.add(compactBatch);
-    pendingRowCount += batch.getRowCount();
-    retainedBytes += compactBatch.getRetainedBytes();
-    if (!reservation.tryResize(retainedBytes)) {
+    batches.add(compactBatch);
+    rowCount += batch.getRowCount();
+    // The batch, its copy in bucket order, and the sort's buffers if all rows are in one bucket.
+    neededBytes +=
+        compactBatch.getRetainedBytes()
+            + BatchSizes.computeCopyBytes(compactBatch)
+            + (long) RowSorter.BYTES_PER_ROW * batch.getRowCount();
+    if (neededBytes > ExternalSorter.MAX_BUFFER_BYTES || !reservation.tryResize(neededBytes)) {
       spillBuckets();
-    } else if (pendingRowCount
-        > (isDivided ? RowBatch.TARGET_ROW_COUNT / 2 : MAX_UNDIVIDED_ROW_COUNT)) {
-      dividePendingBatches();
     }
   }
 
   /** Passes each sorted bucket to {@code reader}, which must not keep it. */
   public void drainBuckets(Consumer<SortedRows> reader) {
-    if (!isDivided) {
-      if (pendingRowCount > 0) {
-        sorter.expectRows(pendingRowCount);
-      }
-      pendingBatches.forEach(sorter::addBatch);
-      pendingBatches.clear();
-      reservation.resize(0);
-      sorter.drainRows(reader);
-      return;
-    }
-    if (bucketFiles.isEmpty()) {
-      dividePendingBatches();
-    } else {
-      spillBuckets();
-    }
-    for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
-      if (bucketRowCounts[bucket] > 0) {
-        loadBucket(bucket);
-        sorter.drainRows(reader);
-      }
-    }
-  }
-
-  private void loadBucket(int bucket) {
-    context.checkCancellation();
-    sorter.expectRows(bucketRowCounts[bucket]);
     if (!bucketFiles.isEmpty()) {
-      try (SpillFile file = bucketFiles.get(bucket)) {
-        file.readBatches().forEachRemaining(sorter::addBatch);
+      spillBuckets();
+      bucketFiles.forEach(file -> drainFile(file, reader));
+    } else if (batches.isEmpty()) {
+      externalSorter.drainRows(reader);
+    } else if (rowCount <= MAX_UNDIVIDED_ROW_COUNT) {
+      reader.accept(new RowSorter(order).sortRows(RowBatches.concatenate(batches)));
+    } else {
+      BucketedRows buckets = divideBatches();
+      RowSorter sorter = new RowSorter(order);
+      for (int bucket = 0; bucket < BucketedRows.BUCKET_COUNT; bucket++) {
+        context.checkCancellation();
+        reader.accept(
+            sorter.sortRows(buckets.getBatch(), buckets.getStart(bucket), buckets.getEnd(bucket)));
       }
     }
-    for (BucketedBatch bucketed : bucketedBatches) {
-      int start = bucketed.offsets()[bucket];
-      sorter.addRange(bucketed.batch(), start, bucketed.offsets()[bucket + 1] - start);
-    }
   }
 
-  private void dividePendingBatches() {
-    isDivided = true;
-    if (!pendingBatches.isEmpty()) {
-      bucketedBatches.add(divideBatch(RowBatches.concatenate(pendingBatches)));
-      pendingBatches.clear();
-      pendingRowCount = 0;
+  private void drainFile(SpillFile file, Consumer<SortedRows> reader) {
+    try (file) {
+      externalSorter.expectRows(file.getRowCount());
+      PartitionedSpill.readCombinedBatches(file, context)
+          .forEachRemaining(externalSorter::addBatch);
     }
+    externalSorter.drainRows(reader);
   }
 
-  private BucketedBatch divideBatch(RowBatch batch) {
-    long[] hashes = RowHasher.hashRows(batch, partitionColumns);
-    int[] offsets = new int[BUCKET_COUNT + 1];
-    for (long hash : hashes) {
-      offsets[getBucket(hash) + 1]++;
-    }
-    for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
-      bucketRowCounts[bucket] += offsets[bucket + 1];
-      offsets[bucket + 1] += offsets[bucket];
-    }
-    int[] positions = offsets.clone();
-    int[] rowIndexes = new int[hashes.length];
-    for (int rowIndex = 0; rowIndex < hashes.length; rowIndex++) {
-      rowIndexes[positions[getBucket(hashes[rowIndex])]++] = rowIndex;
-    }
-    return new BucketedBatch(batch.gather(rowIndexes, 0, rowIndexes.length), offsets);
-  }
-
-  /**
-   * Uses bits that neither exchanges (the highest) nor spilling operators (the lowest) have used.
-   */
-  private static int getBucket(long hash) {
-    return (int) (hash >>> 24) & (BUCKET_COUNT - 1);
+  private BucketedRows divideBatches() {
+    BucketedRows buckets = new BucketedRows(batches, partitionColumns);
+    batches.clear();
+    rowCount = 0;
+    return buckets;
   }
 
   private void spillBuckets() {
-    dividePendingBatches();
-    while (bucketFiles.size() < BUCKET_COUNT) {
-      bucketFiles.add(context.createSpillFile(types));
+    if (batches.isEmpty()) {
+      return;
     }
-    RowBatchBuilder builder = RowBatchBuilder.forTypes(types, 0);
-    for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
+    BucketedRows buckets = divideBatches();
+    RowBatch batch = buckets.getBatch();
+    int maxRowCount =
+        BatchSizes.limitRowCount(RowBatch.TARGET_ROW_COUNT, BatchSizes.computeMaxRowBytes(batch));
+    for (int bucket = 0; bucket < BucketedRows.BUCKET_COUNT; bucket++) {
       context.checkCancellation();
-      for (BucketedBatch bucketed : bucketedBatches) {
-        int start = bucketed.offsets()[bucket];
-        builder.appendRange(bucketed.batch(), start, bucketed.offsets()[bucket + 1] - start);
-        if (builder.isFull() || builder.getRetainedBytes() > BatchSizes.MAX_BATCH_BYTES) {
-          bucketFiles.get(bucket).addBatch(builder.build());
-        }
+      if (bucket == bucketFiles.size()) {
+        bucketFiles.add(context.createSpillFile(types));
       }
-      bucketFiles.get(bucket).addBatch(builder.build());
+      for (int start = buckets.getStart(bucket);
+          start < buckets.getEnd(bucket);
+          start += maxRowCount) {
+        bucketFiles
+            .get(bucket)
+            .addBatch(batch.slice(start, Math.min(maxRowCount, buckets.getEnd(bucket) - start)));
+      }
     }
-    bucketedBatches.clear();
-    retainedBytes = 0;
+    neededBytes = 0;
     reservation.resize(0);
   }
 
   @Override
   public void close() {
-    pendingBatches.clear();
-    bucketedBatches.clear();
+    batches.clear();
     bucketFiles.forEach(SpillFile::close);
-    sorter.close();
+    externalSorter.close();
     reservation.close();
   }
 }

@@ -2,19 +2,27 @@ package dev.keelson.execution.sort;
 
 import dev.keelson.columnar.RowBatch;
 
-/** An unsorted batch and the permutation that sorts it. */
+/** Rows of an unsorted batch, and the permutation that sorts them. */
 final class PermutedRows implements SortedRows {
   private final RowBatch batch;
   private final int[] permutation;
 
-  PermutedRows(RowBatch batch, int[] permutation) {
+  private final int rowCount;
+
+  PermutedRows(RowBatch batch, int[] permutation, int rowCount) {
+    this.rowCount = rowCount;
     this.batch = batch;
     this.permutation = permutation;
   }
 
   @Override
   public int getRowCount() {
-    return batch.getRowCount();
+    return rowCount;
+  }
+
+  /** Returns the index in the batch of the row at {@code position} in the order. */
+  int getBatchRow(int position) {
+    return permutation[position];
   }
 
   @Override

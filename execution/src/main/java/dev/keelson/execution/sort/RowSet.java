@@ -104,6 +104,21 @@ public final class RowSet {
     return precedingCounts[wordIndex] + Long.bitCount(words[wordIndex] & ((1L << rowIndex) - 1));
   }
 
+  /** Returns the members in {@code [start, end)}, in order. */
+  public int[] listMembers(int start, int end) {
+    int[] members = new int[countMembersBefore(end) - countMembersBefore(start)];
+    int wordIndex = start / Long.SIZE;
+    long word = words[wordIndex] & (-1L << start);
+    for (int index = 0; index < members.length; index++) {
+      while (word == 0) {
+        word = words[++wordIndex];
+      }
+      members[index] = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word);
+      word &= word - 1;
+    }
+    return members;
+  }
+
   /** Returns the member with {@code ordinal} smaller members, or the row count if there is none. */
   public int findMember(int ordinal) {
     if (ordinal >= getMemberCount()) {
@@ -135,6 +150,20 @@ public final class RowSet {
       starts[index] = start;
     }
     return starts;
+  }
+
+  /**
+   * Returns for each row from {@code offset} the number of members after {@code offset} up to it.
+   */
+  public int[] numberRanges(int offset, int count) {
+    int[] numbers = new int[count];
+    int number = 0;
+    for (int index = 1; index < count; index++) {
+      int row = offset + index;
+      number += (int) (words[row >>> 6] >>> row) & 1;
+      numbers[index] = number;
+    }
+    return numbers;
   }
 
   /** Returns for each row from {@code offset} the first member after it, or the row count. */

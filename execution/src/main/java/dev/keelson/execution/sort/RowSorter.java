@@ -13,7 +13,7 @@ import java.util.Deque;
  * several keys. Each range of rows with equal prefixes is then sorted in the same way by the rest
  * of the key.
  */
-public final class RowSorter {
+final class RowSorter {
   /** The size of the buffers per row. */
   static final int BYTES_PER_ROW = Integer.BYTES + 2 * Long.BYTES;
 
@@ -33,13 +33,17 @@ public final class RowSorter {
   private long[] prefixes = {};
   private long[] words = {};
 
-  public RowSorter(SortOrder order) {
+  RowSorter(SortOrder order) {
     this.order = order;
   }
 
-  /** Returns an array that starts with the row indexes in order. The next call overwrites it. */
-  public int[] sortRows(RowBatch batch) {
-    int rowCount = batch.getRowCount();
+  PermutedRows sortRows(RowBatch batch) {
+    return sortRows(batch, 0, batch.getRowCount());
+  }
+
+  /** Sorts the rows {@code [start, end)}. The result is valid until the next call. */
+  PermutedRows sortRows(RowBatch batch, int start, int end) {
+    int rowCount = end - start;
     if (rows.length < rowCount) {
       int capacity = rows.length == 0 ? rowCount : rowCount + rowCount / 8;
       rows = new int[capacity];
@@ -47,14 +51,14 @@ public final class RowSorter {
       words = new long[capacity];
     }
     for (int index = 0; index < rowCount; index++) {
-      rows[index] = index;
+      rows[index] = start + index;
     }
-    KeyWords keyWords = new KeyWords(order, batch);
+    KeyWords keyWords = new KeyWords(order, batch, rowCount);
     sortTies(batch, 0, rowCount, KeyWords.Position.FIRST);
     while (!pendingRanges.isEmpty()) {
       sortRange(batch, keyWords, pendingRanges.pop());
     }
-    return rows;
+    return new PermutedRows(batch, rows, rowCount);
   }
 
   private void sortRange(RowBatch batch, KeyWords keyWords, Range range) {

@@ -75,7 +75,6 @@ final class RunMerger {
         iterator.remove();
       }
     }
-    RowBatch block = builder.build();
-    return new PermutedRows(block, sorter.sortRows(block));
+    return sorter.sortRows(builder.build());
   }
 }

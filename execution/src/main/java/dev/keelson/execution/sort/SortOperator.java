@@ -65,10 +65,11 @@ public final class SortOperator implements Operator {
 
   private RowBatch selectPrecedingRows(RowBatch batch, RowBatch bound) {
     int[] rowIndexes = new int[batch.getRowCount()];
+    int candidateCount = order.selectByFirstKey(batch, bound, rowIndexes);
     int count = 0;
-    for (int rowIndex = 0; rowIndex < rowIndexes.length; rowIndex++) {
-      if (order.compareRows(batch, rowIndex, bound, 0) < 0) {
-        rowIndexes[count++] = rowIndex;
+    for (int index = 0; index < candidateCount; index++) {
+      if (order.compareRows(batch, rowIndexes[index], bound, 0) < 0) {
+        rowIndexes[count++] = rowIndexes[index];
       }
     }
     return batch.gather(rowIndexes, 0, count);

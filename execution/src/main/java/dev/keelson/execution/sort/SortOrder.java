@@ -2,10 +2,12 @@ package dev.keelson.execution.sort;
 
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.ValueOrder;
 import dev.keelson.protocol.plan.SortKey;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** A list of sort keys, resolved against the types of the rows. Immutable. */
@@ -78,6 +80,32 @@ public final class SortOrder {
       }
     }
     return 0;
+  }
+
+  /**
+   * Writes the indexes of the rows that may precede row 0 of {@code bound}, and returns their
+   * count. It excludes only what a quick test of the first key can.
+   */
+  int selectByFirstKey(RowBatch batch, RowBatch bound, int[] rowIndexes) {
+    if (keys.length == 0
+        || !(batch.getColumn(keys[0].columnIndex()) instanceof LongColumn column)
+        || bound.getColumn(keys[0].columnIndex()).isNull(0)) {
+      Arrays.setAll(rowIndexes, index -> index);
+      return rowIndexes.length;
+    }
+    long flipMask = keys[0].flipMask();
+    long inversion = keys[0].isDescending() ? -1 : 0;
+    long limit =
+        ValueOrder.toOrderedLong(bound.getLongColumn(keys[0].columnIndex()).getLong(0), flipMask)
+            ^ inversion;
+    int count = 0;
+    for (int rowIndex = 0; rowIndex < rowIndexes.length; rowIndex++) {
+      if ((ValueOrder.toOrderedLong(column.getLong(rowIndex), flipMask) ^ inversion) <= limit
+          || column.isNull(rowIndex)) {
+        rowIndexes[count++] = rowIndex;
+      }
+    }
+    return count;
   }
 
   /** Returns the index of the first row of {@code sorted}, from {@code start}, after the bound. */

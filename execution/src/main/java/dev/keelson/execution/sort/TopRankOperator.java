@@ -36,7 +36,9 @@ public final class TopRankOperator implements Operator {
    */
   private static final int MAX_SPILL_LEVEL = 2;
 
-  /** For the key hash and the filter. */
+  private static final int MAX_BUFFER_ROW_COUNT = 1 << 27;
+
+  /** For the {@link DuplicateFilter}. */
   private static final int OVERHEAD_BYTES_PER_ROW = 12;
 
   private final TopRankNode node;
@@ -58,6 +60,8 @@ public final class TopRankOperator implements Operator {
   private @Nullable PartitionSorter overflowSorter;
 
   private long[] firstRanks = {};
+  private int[] uniqueRows = {};
+  private int[] candidateRows = {};
 
   public TopRankOperator(
       TopRankNode node, List<DataType> inputTypes, OperatorContext context, BatchConsumer output) {
@@ -105,7 +109,7 @@ public final class TopRankOperator implements Operator {
     rowCount += batch.getRowCount();
     retainedBytes +=
         compactBatch.getRetainedBytes() + (long) OVERHEAD_BYTES_PER_ROW * batch.getRowCount();
-    if (!reservation.tryResize(retainedBytes)) {
+    if (rowCount > MAX_BUFFER_ROW_COUNT || !reservation.tryResize(retainedBytes)) {
       if (spillLevel < MAX_SPILL_LEVEL && partitionColumns.length > 0) {
         spill = new PartitionedSpill(types, partitionColumns, spillLevel, context);
       } else {
@@ -160,13 +164,9 @@ public final class TopRankOperator implements Operator {
   }
 
   private void emitBufferedRows(BatchConsumer consumer) {
-    DuplicateFilter filter = new DuplicateFilter(rowCount);
+    Deque<long[]> candidates =
+        DuplicateFilter.findCandidates(batches, (int) rowCount, partitionColumns);
     Deque<RowBatch> buffered = takeBatches();
-    Deque<int[]> batchHashes = new ArrayDeque<>();
-    for (RowBatch batch : buffered) {
-      batchHashes.add(DuplicateFilter.hashKeys(batch, partitionColumns));
-      filter.addRows(batchHashes.getLast());
-    }
     try (PartitionSorter sorter = createSorter()) {
       while (!buffered.isEmpty()) {
         context.checkCancellation();
@@ -175,36 +175,45 @@ public final class TopRankOperator implements Operator {
             Math.max(
                 retainedBytes,
                 reservation.getReservedBytes() / buffered.size() * (buffered.size() - 1)));
-        divideBatch(buffered.remove(), batchHashes.remove(), filter, consumer, sorter);
+        divideBatch(buffered.remove(), candidates.remove(), consumer, sorter);
       }
       sorter.drainBuckets(rows -> rankFilter.emitTopRows(rows, consumer));
     }
   }
 
   private void divideBatch(
-      RowBatch batch,
-      int[] hashes,
-      DuplicateFilter filter,
-      BatchConsumer consumer,
-      PartitionSorter sorter) {
-    int[] uniqueRows = new int[hashes.length];
-    int[] candidateRows = new int[hashes.length];
-    int uniqueCount = filter.divideRows(hashes, uniqueRows, candidateRows);
-    if (uniqueCount == 0) {
+      RowBatch batch, long[] candidateBits, BatchConsumer consumer, PartitionSorter sorter) {
+    int batchRowCount = batch.getRowCount();
+    if (firstRanks.length < batchRowCount) {
+      firstRanks = new long[batchRowCount];
+      Arrays.fill(firstRanks, 1);
+      uniqueRows = new int[batchRowCount];
+      candidateRows = new int[batchRowCount];
+    }
+    int candidateCount = divideRows(candidateBits, batchRowCount);
+    int uniqueCount = batchRowCount - candidateCount;
+    // Sorting a few rows that need no sort costs less than copying the others.
+    if (uniqueCount <= batchRowCount / 8) {
       sorter.addBatch(batch);
       return;
     }
-    if (uniqueCount < hashes.length) {
-      sorter.addBatch(batch.gather(candidateRows, 0, hashes.length - uniqueCount));
+    if (candidateCount > 0) {
+      sorter.addBatch(batch.gather(candidateRows, 0, candidateCount));
     }
-    if (firstRanks.length < uniqueCount) {
-      firstRanks = new long[hashes.length];
-      Arrays.fill(firstRanks, 1);
-    }
+    RowBatch uniqueBatch = candidateCount == 0 ? batch : batch.gather(uniqueRows, 0, uniqueCount);
     consumer.addBatch(
-        RowBatches.appendColumns(
-            batch.gather(uniqueRows, 0, uniqueCount),
-            new LongColumn(uniqueCount, firstRanks, null)));
+        RowBatches.appendColumns(uniqueBatch, new LongColumn(uniqueCount, firstRanks, null)));
+  }
+
+  /** Fills {@code uniqueRows} and {@code candidateRows}, and returns the number of candidates. */
+  private int divideRows(long[] candidateBits, int batchRowCount) {
+    int candidateCount = 0;
+    for (int rowIndex = 0; rowIndex < batchRowCount; rowIndex++) {
+      uniqueRows[rowIndex - candidateCount] = rowIndex;
+      candidateRows[candidateCount] = rowIndex;
+      candidateCount += (int) (candidateBits[rowIndex >>> 6] >>> rowIndex) & 1;
+    }
+    return candidateCount;
   }
 
   private PartitionSorter createSorter() {

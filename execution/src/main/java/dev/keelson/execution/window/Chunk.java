@@ -11,7 +11,7 @@ final class Chunk {
   private final WindowRows window;
   private final int offset;
   private final RowBatch batch;
-  private final int[] partitionStarts;
+  private int @Nullable [] partitionStarts;
   private int @Nullable [] partitionEnds;
   private int @Nullable [] peerStarts;
   private int @Nullable [] peerEnds;
@@ -20,7 +20,6 @@ final class Chunk {
     this.window = window;
     this.offset = offset;
     this.batch = batch;
-    this.partitionStarts = window.getPartitionStarts().findRangeStarts(offset, batch.getRowCount());
   }
 
   /** Returns the index of the first row. */
@@ -37,6 +36,9 @@ final class Chunk {
   }
 
   int[] getPartitionStarts() {
+    if (partitionStarts == null) {
+      partitionStarts = window.getPartitionStarts().findRangeStarts(offset, getRowCount());
+    }
     return partitionStarts;
   }
 

@@ -96,14 +96,10 @@ final class FrameAggregate implements WindowFunction {
               RowBatch columns = rows.gatherRows(arguments.getColumnIndexes(), rowIndexes, count);
               accumulator.addRows(groupIndexes, arguments.selectArguments(columns));
             });
-    if (frames.isWholePartition()) {
-      rowBatcher.addFrames(groups);
-    } else {
-      if (tree == null) {
-        tree = new SegmentTree(arguments, rows, context);
-      }
-      tree.addFrames(groups, rowBatcher, accumulator);
+    if (tree == null) {
+      tree = new SegmentTree(arguments, rows, context);
     }
+    tree.addFrames(groups, rowBatcher, accumulator);
     rowBatcher.flushRanges();
     return accumulator.gatherResults(GroupTable.createSequence(0, groupCount), groupCount);
   }

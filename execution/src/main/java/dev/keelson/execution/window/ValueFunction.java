@@ -21,6 +21,7 @@ final class ValueFunction implements WindowFunction {
   private final AggregateCall call;
   private final FrameLocator frames;
   private final SortedRows rows;
+  private final RowSet partitionStarts;
 
   /** The rows that count, for IGNORE NULLS. */
   private final @Nullable RowSet countedRows;
@@ -29,6 +30,7 @@ final class ValueFunction implements WindowFunction {
     this.call = call.getFunction();
     this.frames = frames;
     this.rows = window.getRows();
+    this.partitionStarts = window.getPartitionStarts();
     this.countedRows =
         call.getIgnoresNulls()
             ? RowSet.findNonNullRows(rows, this.call.getArgumentColumns(0))
@@ -48,13 +50,16 @@ final class ValueFunction implements WindowFunction {
   public Column computeChunk(Chunk chunk) {
     String name = call.getFunctionName();
     LongColumn distances = (LongColumn) findArgument(chunk, 1);
+    int direction = name.equals("lag") ? -1 : name.equals("lead") ? 1 : 0;
+    if (direction != 0
+        && distances == null
+        && countedRows == null
+        && findArgument(chunk, 0) instanceof LongColumn column) {
+      return shiftColumn(chunk, column, direction);
+    }
     int[] targets = new int[chunk.getRowCount()];
-    if (name.equals("lag") || name.equals("lead")) {
-      if (distances == null && countedRows == null) {
-        findAdjacentRows(chunk, name.equals("lag"), targets);
-      } else {
-        findDistantRows(chunk, distances, name.equals("lag") ? -1 : 1, targets);
-      }
+    if (direction != 0) {
+      findDistantRows(chunk, distances, direction, targets);
     } else {
       findFrameRows(frames.locateFrames(chunk), distances, name.equals("last_value"), targets);
     }
@@ -88,16 +93,36 @@ final class ValueFunction implements WindowFunction {
         : null;
   }
 
-  private static void findAdjacentRows(Chunk chunk, boolean isLag, int[] targets) {
-    int[] limits = isLag ? chunk.getPartitionStarts() : chunk.getPartitionEnds();
-    int firstTarget = chunk.getOffset() + (isLag ? -1 : 1);
-    int limitAdjustment = isLag ? -1 : 0;
-    for (int index = 0; index < targets.length; index++) {
-      int target = firstTarget + index;
-      int difference = target ^ (limits[index] + limitAdjustment);
-      // All bits are set, which is NO_ROW, if the target is just outside the partition.
-      targets[index] = target | ~((difference | -difference) >> 31);
+  /**
+   * LAG or LEAD by one row: copies the chunk's own column, then clears each partition's edge row.
+   */
+  private Column shiftColumn(Chunk chunk, LongColumn column, int direction) {
+    int count = chunk.getRowCount();
+    int sourceStart = Math.max(direction, 0);
+    long[] values = new long[count];
+    boolean[] nulls = new boolean[count];
+    System.arraycopy(column.getValues(), sourceStart, values, 1 - sourceStart, count - 1);
+    boolean[] sourceNulls = column.getNulls();
+    if (sourceNulls != null) {
+      System.arraycopy(sourceNulls, sourceStart, nulls, 1 - sourceStart, count - 1);
     }
+    int edgeIndex = direction < 0 ? 0 : count - 1;
+    int neighborRow = chunk.getOffset() + edgeIndex + direction;
+    nulls[edgeIndex] = true;
+    if (neighborRow >= 0 && neighborRow < rows.getRowCount()) {
+      LongColumn neighbor =
+          rows.readRange(new int[] {call.getArgumentColumns(0)}, neighborRow, 1).getLongColumn(0);
+      values[edgeIndex] = neighbor.getLong(0);
+      nulls[edgeIndex] = neighbor.isNull(0);
+    }
+    // A partition that starts at row r clears row r for LAG, and row r - 1 for LEAD.
+    int firstRow = chunk.getOffset() + sourceStart;
+    for (int start :
+        partitionStarts.listMembers(firstRow, Math.min(firstRow + count, rows.getRowCount()))) {
+      values[start - firstRow] = 0;
+      nulls[start - firstRow] = true;
+    }
+    return new LongColumn(count, values, nulls);
   }
 
   private void findDistantRows(

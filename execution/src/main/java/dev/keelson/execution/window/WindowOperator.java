@@ -8,6 +8,7 @@ import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.ColumnIndexes;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorContext;
+import dev.keelson.execution.aggregation.AggregateFunctions;
 import dev.keelson.execution.hash.GroupTable;
 import dev.keelson.execution.sort.PartitionSorter;
 import dev.keelson.execution.sort.SortOrder;
@@ -93,7 +94,10 @@ public final class WindowOperator implements Operator {
     if (ValueFunction.NAMES.contains(function.getFunctionName())) {
       return new ValueFunction(call, frames, window);
     }
-    return !frames.isWholePartition() && SlidingAggregate.isSupported(function)
+    if (frames.isWholePartition() && AggregateFunctions.isDecomposable(function)) {
+      return new PartitionAggregate(function, window);
+    }
+    return SlidingAggregate.isSupported(function)
         ? new SlidingAggregate(function, frames, window.getRows())
         : new FrameAggregate(function, frames, window.getRows(), types, context);
   }

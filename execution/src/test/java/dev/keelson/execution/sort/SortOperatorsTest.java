@@ -115,9 +115,9 @@ class SortOperatorsTest {
     RowBatch batch = ColumnValues.createBatch(types, table.rows());
     List<SortKey> keys = List.of(SortKey.getDefaultInstance());
 
-    int[] permutation = new RowSorter(new SortOrder(keys, types)).sortRows(batch);
+    PermutedRows sorted = new RowSorter(new SortOrder(keys, types)).sortRows(batch);
 
-    assertThat(ColumnValues.getRows(types, batch.gather(permutation, 0, batch.getRowCount())))
+    assertThat(ColumnValues.getRows(types, sorted.readRows(0, batch.getRowCount())))
         .isEqualTo(table.rows().stream().sorted(createComparator(keys)).toList());
   }
 
