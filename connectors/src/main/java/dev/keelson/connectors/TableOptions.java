@@ -61,9 +61,8 @@ public final class TableOptions {
     return value;
   }
 
-  public boolean getBoolean(String key, boolean defaultValue) {
-    return Boolean.parseBoolean(
-        getChoice(key, String.valueOf(defaultValue), String.valueOf(!defaultValue)));
+  public Optional<Boolean> findBoolean(String key) {
+    return findString(key).map(_ -> Boolean.parseBoolean(getChoice(key, "true", "false")));
   }
 
   public Optional<Long> findLong(String key) {

@@ -136,7 +136,9 @@ final class CsvBoundaries {
     if (state == State.QUOTED) {
       return state;
     }
-    if (value == dialect.delimiter()) {
+    if (value == dialect.delimiter()
+        || ((isBetweenRecords(state) || state == State.FIELD_START)
+            && dialect.isSkippedSpace(value))) {
       return State.FIELD_START;
     }
     if (CsvDialect.isLineBreak(value)) {

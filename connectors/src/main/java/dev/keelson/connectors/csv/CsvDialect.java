@@ -1,21 +1,30 @@
 package dev.keelson.connectors.csv;
 
 import com.google.protobuf.ByteString;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.TableOptions;
+import dev.keelson.connectors.text.TextValues;
 import java.util.Optional;
 
 /**
- * The {@code csv.*} options.
+ * The {@code csv.*} options. Where an optional flag is absent, the reader fails if the file shows
+ * that the choice matters, and otherwise takes it as false.
  *
- * @param header whether the first record names the columns; absent if the table does not say
+ * @param header whether the first record names the columns
  * @param skippedLineCount the lines before the header or the first record, such as a title
+ * @param skipsInitialSpace whether spaces at the start of a field are not part of it
+ * @param allowsQuotedNulls whether the NULL literal is NULL in quotes too
+ * @param skipsEmptyRecords whether a record of only delimiters is ignored
  */
 record CsvDialect(
     byte delimiter,
     byte quote,
     ByteString nullLiteral,
     Optional<Boolean> header,
-    long skippedLineCount) {
+    long skippedLineCount,
+    Optional<Boolean> skipsInitialSpace,
+    Optional<Boolean> allowsQuotedNulls,
+    Optional<Boolean> skipsEmptyRecords) {
   /** Stands for a disabled quote character. UTF-8 never has this byte. */
   static final byte NO_QUOTE = -1;
 
@@ -36,14 +45,40 @@ record CsvDialect(
     }
     return new CsvDialect(
         delimiter,
-        options.getBoolean("csv.disable-quote-character", false) ? NO_QUOTE : quote,
+        options.findBoolean("csv.disable-quote-character").orElse(false) ? NO_QUOTE : quote,
         ByteString.copyFromUtf8(nullLiteral),
-        options.findString("csv.header").map(_ -> options.getBoolean("csv.header", false)),
-        options.findLong("csv.skip-lines").orElse(0L));
+        options.findBoolean("csv.header"),
+        options.findLong("csv.skip-lines").orElse(0L),
+        options.findBoolean("csv.skip-initial-space"),
+        options.findBoolean("csv.allow-quoted-nulls"),
+        options.findBoolean("csv.skip-empty-records"));
   }
 
   static boolean isLineBreak(int value) {
     return value == '\n' || value == '\r';
+  }
+
+  static KeelsonException createAmbiguityError(String observation, String key) {
+    return TextValues.createRecordError(
+        "%s; set '%s' to 'true' or 'false'".formatted(observation, key));
+  }
+
+  /** Returns a dialect in which every line is a record. */
+  CsvDialect disableQuotes() {
+    return new CsvDialect(
+        delimiter,
+        NO_QUOTE,
+        nullLiteral,
+        header,
+        skippedLineCount,
+        skipsInitialSpace,
+        allowsQuotedNulls,
+        skipsEmptyRecords);
+  }
+
+  /** Returns whether {@code value} is skipped at the start of a field. */
+  boolean isSkippedSpace(byte value) {
+    return value == ' ' && delimiter != ' ' && skipsInitialSpace.orElse(false);
   }
 
   boolean hasHeader() {

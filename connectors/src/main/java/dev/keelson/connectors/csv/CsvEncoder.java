@@ -78,6 +78,7 @@ final class CsvEncoder implements RowEncoder {
         return true;
       }
     }
-    return Arrays.equals(bytes, start, end, nullLiteral, 0, nullLiteral.length);
+    return (start < end && dialect.isSkippedSpace(bytes[start]))
+        || Arrays.equals(bytes, start, end, nullLiteral, 0, nullLiteral.length);
   }
 }

@@ -32,8 +32,8 @@ public final class CsvFormat implements FileFormat {
   private final CsvDialect dialect;
   private final List<Field> storedColumns;
 
-  /** The names of a file's fields, and the position of its first record. */
-  private record Preamble(List<String> fieldNames, long endPosition) {}
+  /** What precedes a file's first record, which is at {@code endPosition}. */
+  private record Preamble(List<String> fieldNames, boolean mayQuoteNulls, long endPosition) {}
 
   /** Creates the format of files that store {@code storedColumns}, which is empty if undeclared. */
   public CsvFormat(ObjectStore store, TableOptions options, List<Field> storedColumns) {
@@ -90,14 +90,13 @@ public final class CsvFormat implements FileFormat {
             dialect, position -> files.openFile(file, position), preamble.endPosition);
     try (TextInput input = boundaries.openAtRecord(start)) {
       CsvTokenizer tokenizer = new CsvTokenizer(dialect, input);
-      int fieldCount = preamble.fieldNames.size();
+
       files.readRecords(
           file,
           input,
           batch,
           output,
-          () ->
-              input.getPosition() < end && parseRecord(tokenizer, fieldCount, fieldIndexes, batch));
+          () -> input.getPosition() < end && parseRecord(tokenizer, preamble, fieldIndexes, batch));
     }
   }
 
@@ -128,13 +127,24 @@ public final class CsvFormat implements FileFormat {
 
   /** Returns false at the end of the file. A blank line is a NULL if records have one field. */
   private boolean parseRecord(
-      CsvTokenizer tokenizer, int fieldCount, int[] fieldIndexes, BatchParser batch) {
+      CsvTokenizer tokenizer, Preamble preamble, int[] fieldIndexes, BatchParser batch) {
     if (!tokenizer.peekRecord()) {
       return false;
     }
-    if (tokenizer.getFieldCount() == fieldCount) {
+    int fieldCount = preamble.fieldNames.size();
+    if (tokenizer.hasOnlyDelimiters() && dialect.skipsEmptyRecords().orElse(dialect.hasHeader())) {
+      if (dialect.skipsEmptyRecords().isEmpty()) {
+        throw CsvDialect.createAmbiguityError(
+            "the record has only delimiters, so it may be a row of NULLs or spreadsheet padding",
+            "csv.skip-empty-records");
+      }
+    } else if (tokenizer.getFieldCount() == fieldCount) {
       for (int index = 0; index < fieldIndexes.length; index++) {
-        tokenizer.parseField(fieldIndexes[index], batch.getColumn(index), batch.getRowIndex());
+        tokenizer.parseField(
+            fieldIndexes[index],
+            batch.getColumn(index),
+            batch.getRowIndex(),
+            preamble.mayQuoteNulls);
       }
       batch.finishRow(tokenizer.getRecordLength());
     } else if (!tokenizer.isBlankRecord()) {
@@ -155,8 +165,16 @@ public final class CsvFormat implements FileFormat {
           tokenizer.skipLine();
         }
         List<String> names =
-            dialect.hasHeader() ? readHeader(tokenizer, columns) : getDeclaredNames(tokenizer);
-        return new Preamble(names, input.getPosition());
+            dialect.hasHeader() ? peekHeader(tokenizer, columns) : getDeclaredNames(tokenizer);
+        boolean hasHeader = dialect.hasHeader() && !names.isEmpty();
+        boolean mayQuoteNulls =
+            dialect
+                .allowsQuotedNulls()
+                .orElse(hasHeader && tokenizer.allFieldsStartWith(0, dialect.quote()));
+        if (hasHeader) {
+          tokenizer.consumeRecord();
+        }
+        return new Preamble(names, mayQuoteNulls, input.getPosition());
       } catch (KeelsonException e) {
         throw files.addLocation(file, input.getPosition(), e);
       }
@@ -164,7 +182,7 @@ public final class CsvFormat implements FileFormat {
   }
 
   /** Returns no names for a file without records. */
-  private List<String> readHeader(CsvTokenizer tokenizer, List<Field> columns) {
+  private List<String> peekHeader(CsvTokenizer tokenizer, List<Field> columns) {
     for (; tokenizer.peekRecord(); tokenizer.consumeRecord()) {
       if (!tokenizer.isBlankRecord()) {
         List<String> names = tokenizer.getTexts().stream().map(String::strip).toList();
@@ -173,7 +191,10 @@ public final class CsvFormat implements FileFormat {
             storedColumns.stream()
                 .allMatch(column -> TableColumns.findName(names, column.name()).isEmpty());
         (hasNoColumn ? storedColumns : columns).forEach(column -> findField(names, column));
-        tokenizer.consumeRecord();
+        if (dialect.skipsInitialSpace().isEmpty() && tokenizer.allFieldsStartWith(1, (byte) ' ')) {
+          throw CsvDialect.createAmbiguityError(
+              "the header has a space after each delimiter", "csv.skip-initial-space");
+        }
         return names;
       }
     }
@@ -186,8 +207,7 @@ public final class CsvFormat implements FileFormat {
         && tokenizer.peekRecord()
         && tokenizer.getTexts().stream()
             .allMatch(text -> TableColumns.findName(names, text.strip()).isPresent())) {
-      throw TextValues.createRecordError(
-          "the record consists of column names; set 'csv.header' to 'true' or 'false'");
+      throw CsvDialect.createAmbiguityError("the record consists of column names", "csv.header");
     }
     return names;
   }

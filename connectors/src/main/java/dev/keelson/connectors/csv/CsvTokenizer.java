@@ -2,7 +2,6 @@ package dev.keelson.connectors.csv;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.LittleEndian;
@@ -15,7 +14,7 @@ import dev.keelson.connectors.text.TextValues;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Splits text into records and fields as RFC 4180 does. It also accepts LF and CR as line breaks,
@@ -59,10 +58,7 @@ final class CsvTokenizer {
 
   /** Consumes a line without interpreting its quotes. */
   void skipLine() {
-    CsvTokenizer lines =
-        new CsvTokenizer(
-            new CsvDialect((byte) ',', CsvDialect.NO_QUOTE, ByteString.EMPTY, Optional.empty(), 0),
-            input);
+    CsvTokenizer lines = new CsvTokenizer(dialect.disableQuotes(), input);
     if (lines.peekRecord()) {
       lines.consumeRecord();
     }
@@ -84,7 +80,7 @@ final class CsvTokenizer {
   List<String> getTexts() {
     List<String> texts = new ArrayList<>();
     for (int index = 0; index < fieldCount; index++) {
-      unescapeField(fieldStarts[index], fieldStarts[index + 1] - 1);
+      unescapeField(getFieldStart(index), fieldStarts[index + 1] - 1);
       if (!Utf8Validator.isWellFormed(unescaped.getArray(), 0, unescaped.getSize())) {
         throw TextValues.createRecordError(
             "the text is not valid UTF-8; set 'encoding', such as 'windows-1252'");
@@ -94,18 +90,48 @@ final class CsvTokenizer {
     return texts;
   }
 
+  /** Returns whether the record has several fields, all of them empty. */
+  boolean hasOnlyDelimiters() {
+    return fieldCount > 1 && fieldStarts[fieldCount] - fieldStarts[0] == fieldCount;
+  }
+
   /**
-   * Parses a field. The unquoted NULL literal is NULL, and so is blank text unless it is a string.
+   * Returns whether each field from {@code firstIndex} starts with {@code value}, and there is one.
    */
-  void parseField(int fieldIndex, ColumnParser column, int rowIndex) {
+  boolean allFieldsStartWith(int firstIndex, byte value) {
+    return firstIndex < fieldCount
+        && IntStream.range(firstIndex, fieldCount)
+            .allMatch(
+                index ->
+                    fieldStarts[index + 1] - fieldStarts[index] > 1
+                        && input.getBuffer()[fieldStarts[index]] == value);
+  }
+
+  /**
+   * Parses a field. The NULL literal is NULL, and so is blank text unless it is a string.
+   *
+   * @param mayQuoteNulls whether the file's writer may have put the NULL literal in quotes
+   */
+  void parseField(int fieldIndex, ColumnParser column, int rowIndex, boolean mayQuoteNulls) {
     byte[] bytes = input.getBuffer();
-    int start = fieldStarts[fieldIndex];
+    int start = getFieldStart(fieldIndex);
     int end = fieldStarts[fieldIndex + 1] - 1;
-    if (end - start == dialect.nullLiteral().size() && isNullLiteral(start)) {
+    if (isNullLiteral(start, end)) {
       column.setNull(rowIndex);
       return;
     }
     if (start < end && bytes[start] == dialect.quote()) {
+      if (mayQuoteNulls && isNullLiteral(start + 1, end - 1)) {
+        if (dialect.allowsQuotedNulls().isEmpty()
+            && column.getColumn().type().getLayout() == ColumnLayout.BYTES) {
+          throw CsvDialect.createAmbiguityError(
+              "the file quotes every field, so field %d may be a string or NULL"
+                  .formatted(fieldIndex + 1),
+              "csv.allow-quoted-nulls");
+        }
+        column.setNull(rowIndex);
+        return;
+      }
       unescapeField(start, end);
       bytes = unescaped.getArray();
       start = 0;
@@ -119,7 +145,21 @@ final class CsvTokenizer {
     }
   }
 
-  private boolean isNullLiteral(int start) {
+  private int getFieldStart(int fieldIndex) {
+    return skipInitialSpace(fieldStarts[fieldIndex], fieldStarts[fieldIndex + 1] - 1);
+  }
+
+  private int skipInitialSpace(int offset, int limit) {
+    while (offset < limit && dialect.isSkippedSpace(input.getBuffer()[offset])) {
+      offset++;
+    }
+    return offset;
+  }
+
+  private boolean isNullLiteral(int start, int end) {
+    if (end - start != dialect.nullLiteral().size()) {
+      return false;
+    }
     for (int index = 0; index < dialect.nullLiteral().size(); index++) {
       if (input.getBuffer()[start + index] != dialect.nullLiteral().byteAt(index)) {
         return false;
@@ -155,6 +195,7 @@ final class CsvTokenizer {
         fieldStarts = Arrays.copyOf(fieldStarts, 2 * fieldStarts.length);
       }
       fieldStarts[fieldCount++] = offset;
+      offset = skipInitialSpace(offset, limit);
       offset =
           offset < limit && bytes[offset] == dialect.quote()
               ? skipQuotedField(bytes, offset, limit, isAtEnd)
@@ -192,7 +233,8 @@ final class CsvTokenizer {
     }
     if (offset < limit && bytes[offset] == dialect.quote()) {
       throw TextValues.createRecordError(
-          "field %d has a space before its opening quote".formatted(fieldCount));
+          "field %d has a space before its opening quote; set 'csv.skip-initial-space' to 'true'"
+              .formatted(fieldCount));
     }
   }
 

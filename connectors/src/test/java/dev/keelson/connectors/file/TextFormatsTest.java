@@ -10,6 +10,7 @@ import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.Messages;
 import dev.keelson.connectors.RandomRows;
 import dev.keelson.connectors.TestTables;
@@ -23,6 +24,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -140,6 +144,81 @@ class TextFormatsTest {
         .containsExactly(createRow(7, "Zoë"), createRow(null, null));
   }
 
+  static Stream<Arguments> listAmbiguousFiles() {
+    return Stream.of(
+        Arguments.of(
+            "\"id\",\"name\"\n\"1\",\"\"\n",
+            "csv.allow-quoted-nulls",
+            List.of(createRow(1, null)),
+            List.of(createRow(1, ""))),
+        Arguments.of(
+            "id, name\n1, a\n",
+            "csv.skip-initial-space",
+            List.of(createRow(1, "a")),
+            List.of(createRow(1, " a"))),
+        Arguments.of(
+            "id,name\n,\n", "csv.skip-empty-records", List.of(), List.of(createRow(null, null))));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listAmbiguousFiles")
+  void requiresOptionForAmbiguousFile(
+      String text, String key, List<List<Object>> rowsIfTrue, List<List<Object>> rowsIfFalse)
+      throws IOException {
+    TableDefinition table =
+        defineFiles(
+            COLUMNS,
+            Files.writeString(directory.resolve("file"), text),
+            "csv",
+            "csv.header",
+            "true");
+
+    assertFailure(ErrorCode.MALFORMED_INPUT, () -> tables.readRows(table), key);
+    assertThat(tables.readRows(table.toBuilder().putOptions(key, "true").build()))
+        .isEqualTo(rowsIfTrue);
+    assertThat(tables.readRows(table.toBuilder().putOptions(key, "false").build()))
+        .isEqualTo(rowsIfFalse);
+  }
+
+  @Test
+  void givesSameRowsOrErrorForAnySplitOfRandomText() throws IOException {
+    List<String> fields =
+        List.of("", "a", " b", "\"\"", "\"\n\"", " \",\r\n\"", "\"\"\"\"", "c\"", "\"");
+    List<Field> columns =
+        List.of(new Field("x", DataType.VARCHAR), new Field("y", DataType.VARCHAR));
+    Random random = new Random(1);
+    for (int iteration = 0; iteration < 500; iteration++) {
+      Supplier<String> field =
+          () -> fields.get(random.nextInt(fields.size() - (random.nextInt(9) == 0 ? 0 : 1)));
+      String text =
+          Stream.generate(
+                  () ->
+                      field.get()
+                          + ","
+                          + field.get()
+                          + List.of("\n", "\r", "\r\n").get(random.nextInt(3)))
+              .limit(4)
+              .collect(Collectors.joining());
+      TableDefinition table =
+          defineFiles(
+              columns,
+              Files.writeString(directory.resolve("file" + iteration), text),
+              "csv",
+              "csv.skip-initial-space",
+              "true");
+      int splitBytes = 1 + random.nextInt(8);
+      List<List<Object>> expectedRows;
+      try {
+        expectedRows = tables.readRows(table);
+      } catch (KeelsonException e) {
+        assertFailure(
+            ErrorCode.MALFORMED_INPUT, () -> readInSplits(table, splitBytes), e.getMessage());
+        continue;
+      }
+      assertThat(readInSplits(table, splitBytes)).as(text).isEqualTo(expectedRows);
+    }
+  }
+
   static Stream<Arguments> listMalformedFiles() {
     return Stream.of(
         Arguments.of("csv", "id,name\n1,a\n", "line 1: the record consists of column names"),
@@ -191,7 +270,8 @@ class TextFormatsTest {
       source.readSplit(
           split.toByteString(),
           columns,
-          batch -> rows.addAll(ColumnValues.getRows(TestTables.getTypes(COLUMNS), batch)));
+          batch ->
+              rows.addAll(ColumnValues.getRows(TestTables.getTypes(source.getColumns()), batch)));
     }
     return rows;
   }
