@@ -101,7 +101,7 @@ final class AttemptMonitor {
         && elapsedSeconds
             > STRAGGLER_FACTOR
                 * stage.getMeanTaskSeconds()
-                * Math.max(1, stage.estimateRelativeSize(task));
+                * Math.max(1, stage.getRelativeSize(task));
   }
 
   /** Removes one side of a broken path or, if all sources answered, the copies that they lack. */

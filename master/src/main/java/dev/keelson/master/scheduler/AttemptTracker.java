@@ -13,6 +13,9 @@ import java.util.TreeSet;
 
 /** Starts and ends attempts, and keeps the counts that depend on them. */
 final class AttemptTracker {
+  // A slice of at most this many maps is located map by map.
+  private static final int MAX_HINTED_MAP_COUNT = 16;
+
   private final long epoch;
   private final WorkerPool workers;
   private final Outbox outbox;
@@ -147,7 +150,7 @@ final class AttemptTracker {
 
   private static void addSliceHints(ScheduledTask task, Assignment.Builder assignment) {
     for (ExchangeSlice slice : task.getDefinition().getSlicesList()) {
-      if (slice.getMapEnd() - slice.getMapStart() > StageStatistics.MAX_NARROW_MAP_COUNT) {
+      if (slice.getMapEnd() - slice.getMapStart() > MAX_HINTED_MAP_COUNT) {
         continue;
       }
       Set<Integer> workerIndexes = new TreeSet<>();

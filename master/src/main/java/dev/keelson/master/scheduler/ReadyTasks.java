@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReadyTasks {
   // A task with this many times the mean input starts first, so that it does not end the stage.
-  private static final int LARGE_TASK_FACTOR = 2;
+  private static final double LARGE_TASK_FACTOR = 1.5;
 
   private final TreeMap<TaskQueue, TaskQueue> queues = new TreeMap<>(TaskQueue.DISPATCH_ORDER);
   private final Map<ScheduledTask, List<ScheduledTask>> watchersByInput = new HashMap<>();
@@ -55,7 +55,7 @@ final class ReadyTasks {
         .addTask(
             task,
             isDownload ? null : findInputHolder(task),
-            task.stage.estimateRelativeSize(task) > LARGE_TASK_FACTOR);
+            task.stage.getRelativeSize(task) > LARGE_TASK_FACTOR);
   }
 
   /** Reconsiders the tasks that watched {@code input}, whose output is now available. */

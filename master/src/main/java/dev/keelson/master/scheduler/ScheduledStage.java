@@ -6,6 +6,7 @@ import dev.keelson.protocol.plan.ExchangeId;
 import dev.keelson.protocol.plan.ExchangeSlice;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.Stage;
+import dev.keelson.protocol.plan.Task;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -26,6 +27,7 @@ final class ScheduledStage {
   final boolean hasSinks;
   final StageStatistics statistics;
   final List<Integer> producerIds;
+  private final long estimatedRowCount;
   final List<ScheduledStage> broadcastProducers = new ArrayList<>();
   // The tasks without a reachable copy of their output.
   final BitSet unavailableOutputs = new BitSet();
@@ -70,6 +72,8 @@ final class ScheduledStage {
     Arrays.setAll(tasks, index -> new ScheduledTask(this, index));
     List<PlanNode> nodes = definition.getFragment().getNodesList();
     this.hasSinks = nodes.stream().anyMatch(node -> node.hasSink() || node.hasResult());
+    this.estimatedRowCount =
+        definition.getTasksList().stream().mapToLong(Task::getEstimatedRowCount).sum();
     this.statistics = new StageStatistics(definition);
     Set<Integer> producers = new TreeSet<>();
     int generation = minGeneration;
@@ -135,16 +139,10 @@ final class ScheduledStage {
         : definition.getEstimatedCost() / Math.max(1, tasks.length);
   }
 
-  /** Estimates the rows that {@code task} reads from slices, as a multiple of the stage's mean. */
-  double estimateRelativeSize(ScheduledTask task) {
-    long rowCount = 0;
-    long stageRowCount = 0;
-    for (ExchangeSlice slice : task.getDefinition().getSlicesList()) {
-      ScheduledStage producer = getProducer(slice);
-      int nodeIndex = getExchange(slice).getNodeIndex();
-      rowCount += producer.statistics.estimateRowCount(nodeIndex, slice, producer.tasks);
-      stageRowCount += producer.statistics.getRowCount(nodeIndex);
-    }
-    return stageRowCount == 0 ? 1 : (double) rowCount * tasks.length / stageRowCount;
+  /** Returns the planner's estimate of the task's input, as a multiple of the stage's mean. */
+  double getRelativeSize(ScheduledTask task) {
+    return estimatedRowCount == 0
+        ? 1
+        : (double) task.getDefinition().getEstimatedRowCount() * tasks.length / estimatedRowCount;
   }
 }

@@ -4,7 +4,6 @@ import dev.keelson.protocol.control.AttemptResult;
 import dev.keelson.protocol.control.ExchangeSize;
 import dev.keelson.protocol.control.PartitionHistogram;
 import dev.keelson.protocol.plan.ExchangeId;
-import dev.keelson.protocol.plan.ExchangeSlice;
 import dev.keelson.protocol.plan.ExchangeStatistics;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.Stage;
@@ -16,9 +15,6 @@ import java.util.Objects;
 
 /** The sizes and run times of one stage, in memory proportional to maps plus partitions. */
 final class StageStatistics {
-  /** A slice of at most this many maps is located map by map. */
-  static final int MAX_NARROW_MAP_COUNT = 16;
-
   private static final class Exchange {
     final int position;
     final int partitionCount;
@@ -34,9 +30,7 @@ final class StageStatistics {
     }
 
     long estimateRowCount(int partition) {
-      return histogramRowCount == 0
-          ? rowCount / partitionCount
-          : Math.round(histogram[partition] * ((double) rowCount / histogramRowCount));
+      return Math.round(histogram[partition] * ((double) rowCount / histogramRowCount));
     }
   }
 
@@ -101,22 +95,6 @@ final class StageStatistics {
     }
   }
 
-  long estimateRowCount(int nodeIndex, ExchangeSlice slice, ScheduledTask[] tasks) {
-    Exchange exchange = getExchange(nodeIndex);
-    int mapCount = slice.getMapEnd() - slice.getMapStart();
-    long rowCount = 0;
-    if (exchange.partitionCount == 1 && mapCount <= MAX_NARROW_MAP_COUNT) {
-      for (int map = slice.getMapStart(); map < slice.getMapEnd(); map++) {
-        rowCount += getRowCount(tasks[map], exchange);
-      }
-      return rowCount;
-    }
-    for (int index = slice.getPartitionStart(); index < slice.getPartitionEnd(); index++) {
-      rowCount += exchange.estimateRowCount(index);
-    }
-    return (long) (rowCount * ((double) mapCount / Math.max(1, tasks.length)));
-  }
-
   List<ExchangeStatistics> listExchangeStatistics(ScheduledTask[] tasks) {
     List<ExchangeStatistics> result = new ArrayList<>();
     exchangesByNodeIndex.forEach(
@@ -155,10 +133,6 @@ final class StageStatistics {
 
   double getRecomputationSeconds() {
     return recomputationMicros / 1e6;
-  }
-
-  long getRowCount(int nodeIndex) {
-    return getExchange(nodeIndex).rowCount;
   }
 
   long getByteCount() {
