@@ -29,12 +29,24 @@ public final class JvmOptions {
 
   private static final List<String> COMMON_OPTIONS =
       List.of(
-          "--add-modules=jdk.incubator.vector",
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow",
           "-XX:+UseCompactObjectHeaders",
           "-Xlog:disable",
           "-Xlog:all=error,aot*=off:stderr");
+
+  /**
+   * Operators are loops over a few thousand rows, called often. These options compile each one
+   * once, on entry, instead of once per running loop, and inline less into them.
+   * journal/jvm-settings.md has the gains.
+   */
+  private static final List<String> BATCH_COMPILER_OPTIONS =
+      List.of(
+          "-XX:Tier3MinInvocationThreshold=2",
+          "-XX:Tier4MinInvocationThreshold=20",
+          "-XX:Tier4BackEdgeThreshold=1500000",
+          "-XX:FreqInlineSize=120",
+          "-XX:InlineSmallCode=1000");
 
   private JvmOptions() {}
 
@@ -81,11 +93,14 @@ public final class JvmOptions {
     options.add(
         "-XX:ActiveProcessorCount="
             + Math.min(slotCount, Runtime.getRuntime().availableProcessors()));
+    // Masters omit this module, because it disables class linking in the AOT cache.
+    options.add("--add-modules=jdk.incubator.vector");
     options.add(slotCount == 1 || isSmall ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC");
     if (isSmall) {
       options.addAll(List.of("-Xms16m", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData"));
     } else {
       options.addAll(List.of("-XX:InitialRAMPercentage=100", "-XX:+UseTransparentHugePages"));
+      options.addAll(BATCH_COMPILER_OPTIONS);
     }
     return appendRoleOptions(options, NodeStatus.WORKER_ROLE);
   }
