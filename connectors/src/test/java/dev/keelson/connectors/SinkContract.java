@@ -142,6 +142,10 @@ public abstract class SinkContract {
         ErrorCode.SINK_CONFLICT,
         () -> committer.publishCommit(stageAppend("job", 1, 2)),
         "different commit 1");
+    assertFailure(
+        ErrorCode.SINK_CONFLICT,
+        () -> committer.verifyCommit(stageAppend("job", 1)),
+        "continues from commit 0");
   }
 
   @Test

@@ -43,4 +43,19 @@ public record CommitMarker(long sequenceNumber, long digest) {
     }
     return sequenceNumber >= commit.sequenceNumber();
   }
+
+  /**
+   * Returns whether a batch commit still has to be verified, because the sink does not hold it. A
+   * stream job is verified only at its submission, when the sink must hold exactly the preceding
+   * commit.
+   */
+  public boolean checkPending(SinkCommit commit, String tableName) {
+    if (commit.isStream() && sequenceNumber != commit.sequenceNumber() - 1) {
+      throw new KeelsonException(
+          ErrorCode.SINK_CONFLICT,
+          "%s holds commit %d of job %s, but the checkpoint continues from commit %d; resume the job that wrote it last, or start a new job on an empty table"
+              .formatted(tableName, sequenceNumber, commit.ownerId(), commit.sequenceNumber() - 1));
+    }
+    return sequenceNumber < commit.sequenceNumber();
+  }
 }

@@ -12,6 +12,7 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.connectors.text.RowEncoder;
 import dev.keelson.connectors.text.TextValues;
+import dev.keelson.connectors.text.ValueWriter;
 import java.util.Arrays;
 import java.util.List;
 
@@ -42,7 +43,7 @@ final class CsvEncoder implements RowEncoder {
         writeField(strings.getData(), strings.getStart(rowIndex), strings.getEnd(rowIndex), output);
       } else {
         text.setSize(0);
-        TextValues.writeValue(types.get(index), column, rowIndex, text);
+        ValueWriter.writeValue(types.get(index), column, rowIndex, text);
         writeField(text.getArray(), 0, text.getSize(), output);
       }
     }

@@ -56,7 +56,7 @@ final class DeltaCommitter implements SinkCommitter {
   @Override
   public void verifyCommit(SinkCommit commit) {
     DeltaSnapshot snapshot = readWritableSnapshot();
-    if (DeltaTransactions.getMarker(snapshot, commit).sequenceNumber() < commit.sequenceNumber()) {
+    if (DeltaTransactions.getMarker(snapshot, commit).checkPending(commit, tableName)) {
       checkTable(snapshot, commit);
     }
     StagedFiles.verifyWriteAccess(sink.getStore(), sink.tableUri() + "/_delta_log");

@@ -108,7 +108,7 @@ final class PostgresCommitter implements SinkCommitter {
     advanceEpoch(commits);
     CommitMarker marker = readMarker(commits, target, commit);
     if (isVerification
-        ? marker.sequenceNumber() >= commit.sequenceNumber()
+        ? !marker.checkPending(commit, sink.getTableIdentity())
         : marker.isApplied(commit, sink.getTableIdentity())) {
       return;
     }

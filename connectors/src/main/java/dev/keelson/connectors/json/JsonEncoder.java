@@ -5,17 +5,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.NestedValues;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.connectors.IntegerTypes;
 import dev.keelson.connectors.text.RowEncoder;
 import dev.keelson.connectors.text.TextValues;
+import dev.keelson.connectors.text.ValueWriter;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -48,13 +51,23 @@ public final class JsonEncoder implements RowEncoder {
       } else if (type.kind() == TypeKind.VARCHAR && column instanceof BytesColumn strings) {
         writeString(
             strings.getData(), strings.getStart(rowIndex), strings.getEnd(rowIndex), output);
-      } else if (IntegerTypes.getBitWidth(type) > 0) {
-        TextValues.writeValue(type, column, rowIndex, output);
+      } else if (isNumber(type, column, rowIndex)) {
+        ValueWriter.writeValue(type, column, rowIndex, output);
+      } else if (column.getLayout() == ColumnLayout.LONG && type.kind() != TypeKind.BOOLEAN) {
+        output.writeByte('"');
+        ValueWriter.writeValue(type, column, rowIndex, output);
+        output.writeByte('"');
       } else {
         writeObject(type, ColumnValues.getObject(type, column, rowIndex), output);
       }
     }
     output.writeByte('}');
+  }
+
+  private static boolean isNumber(DataType type, Column column, int rowIndex) {
+    return type.isFloatingPoint()
+        ? Double.isFinite(((LongColumn) column).getDouble(rowIndex))
+        : IntegerTypes.getBitWidth(type) > 0 || type.kind() == TypeKind.DECIMAL;
   }
 
   private static void writeObject(DataType type, @Nullable Object value, ByteWriter output) {

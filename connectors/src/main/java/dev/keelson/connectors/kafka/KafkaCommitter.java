@@ -70,8 +70,10 @@ final class KafkaCommitter implements SinkCommitter {
   public void verifyCommit(SinkCommit commit) {
     table.runRequest(() -> table.requestPartitions(getAdmin()).get());
     FencingChecks.checkEpoch(token, readState(epochGroup, false).offset(), table.toString());
-    checkOwner(commit, readState(getMarkerGroup(commit), false));
-    RowStagingWriter.verifyRows(store, commit.pendingWrites());
+    if (checkOwner(commit, readState(getMarkerGroup(commit), true))
+        .checkPending(commit, table.toString())) {
+      RowStagingWriter.verifyRows(store, commit.pendingWrites());
+    }
   }
 
   @Override

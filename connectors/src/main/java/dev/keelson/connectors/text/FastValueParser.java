@@ -1,7 +1,9 @@
 package dev.keelson.connectors.text;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.io.NumberInput;
 import dev.keelson.columnar.LittleEndian;
 import dev.keelson.columnar.LongColumn;
 import java.time.LocalDate;
@@ -10,8 +12,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * Parses the usual spellings of numbers and timestamps from padded arrays, without allocating.
- * Every method returns {@link #FAILED} for any other text, which the general parser then decides.
+ * Parses the usual spellings of numbers and timestamps from padded arrays, a word at a time. Every
+ * method returns {@link #FAILED} for any other text, which the general parser then decides.
  */
 final class FastValueParser {
   static final long FAILED = Long.MIN_VALUE;
@@ -27,6 +29,10 @@ final class FastValueParser {
       LongStream.iterate(1, power -> 10 * power).limit(MAX_DIGIT_COUNT + 1).toArray();
   private static final byte[] TRUE_TEXT = "true".getBytes(UTF_8);
   private static final byte[] FALSE_TEXT = "false".getBytes(UTF_8);
+  private static final long LOW_NIBBLES = 0x0F0F0F0F0F0F0F0FL;
+  private static final long YEAR_MONTH = createPattern("0000-00-");
+  private static final long MONTH_DAY = createPattern("00-00-00");
+  private static final long TIME = createPattern("00:00:00");
   private static final int FIRST_YEAR = 1900;
   private static final int YEAR_COUNT = 300;
   private static final long[] MONTH_START_DAYS = createMonthStartDays();
@@ -63,7 +69,7 @@ final class FastValueParser {
     int scale = Math.max(0, end - ByteSearch.findByte(bytes, start, end, (byte) '.') - 1);
     long unscaled = parseDecimal(bytes, start, end, MAX_DIGIT_COUNT, scale);
     if (unscaled < -MAX_EXACT_DOUBLE || unscaled > MAX_EXACT_DOUBLE) {
-      return FAILED;
+      return parseLongDouble(bytes, start, end);
     }
     return LongColumn.encodeDouble((double) unscaled / POWERS_OF_TEN[scale]);
   }
@@ -76,41 +82,72 @@ final class FastValueParser {
   }
 
   static long parseDate(byte[] bytes, int start, int end) {
-    if (end - start != DATE_LENGTH || bytes[start + 4] != '-' || bytes[start + 7] != '-') {
+    return end - start == DATE_LENGTH
+        ? toEpochDay(
+            parsePairs(LittleEndian.getLong(bytes, start), YEAR_MONTH),
+            parsePairs(LittleEndian.getLong(bytes, start + 2), MONTH_DAY) >> 48)
+        : FAILED;
+  }
+
+  static long parseTimestamp(byte[] bytes, int start, int end) {
+    if (end - start < TIMESTAMP_LENGTH
+        || (bytes[start + DATE_LENGTH] != ' ' && bytes[start + DATE_LENGTH] != 'T')) {
       return FAILED;
     }
-    int yearIndex =
-        100 * parseTwoDigits(bytes, start) + parseTwoDigits(bytes, start + 2) - FIRST_YEAR;
-    int monthIndex = parseTwoDigits(bytes, start + 5) - 1;
-    int dayIndex = parseTwoDigits(bytes, start + 8) - 1;
-    if ((yearIndex | monthIndex | dayIndex) < 0 || yearIndex >= YEAR_COUNT || monthIndex >= 12) {
+    long day = parseDate(bytes, start, start + DATE_LENGTH);
+    long time = parsePairs(LittleEndian.getLong(bytes, start + DATE_LENGTH + 1), TIME);
+    long hour = time & 0xFF;
+    long minute = (time >>> 24) & 0xFF;
+    long second = (time >>> 48) & 0xFF;
+    long micros =
+        parseFraction(bytes, start + TIMESTAMP_LENGTH, bytes[end - 1] == 'Z' ? end - 1 : end);
+    if (day == FAILED || (time | micros) < 0 || hour > 23 || minute > 59 || second > 59) {
+      return FAILED;
+    }
+    return day * MICROS_PER_DAY + (3600 * hour + 60 * minute + second) * MICROS_PER_SECOND + micros;
+  }
+
+  /** Parses plain or scientific notation with any digit count. This allocates a string. */
+  private static long parseLongDouble(byte[] bytes, int start, int end) {
+    for (int offset = start; offset < end; offset++) {
+      if ((bytes[offset] < '+' || bytes[offset] > '9') && (bytes[offset] | 0x20) != 'e') {
+        return FAILED;
+      }
+    }
+    try {
+      double value = NumberInput.parseDouble(new String(bytes, start, end - start, US_ASCII), true);
+      return Double.isInfinite(value) ? FAILED : LongColumn.encodeDouble(value);
+    } catch (NumberFormatException e) {
+      return FAILED;
+    }
+  }
+
+  /**
+   * Combines the pairs of YYYY-MM- with {@code dayPair}, whose lowest byte is the day of the month.
+   */
+  private static long toEpochDay(long pairs, long dayPair) {
+    int yearIndex = (int) (100 * (pairs & 0xFF) + ((pairs >>> 16) & 0xFF)) - FIRST_YEAR;
+    int monthIndex = (int) ((pairs >>> 40) & 0xFF) - 1;
+    long dayIndex = (dayPair & 0xFF) - 1;
+    if ((pairs | dayPair | yearIndex | monthIndex | dayIndex) < 0
+        || yearIndex >= YEAR_COUNT
+        || monthIndex >= 12) {
       return FAILED;
     }
     long day = MONTH_START_DAYS[12 * yearIndex + monthIndex] + dayIndex;
     return day < MONTH_START_DAYS[12 * yearIndex + monthIndex + 1] ? day : FAILED;
   }
 
-  static long parseTimestamp(byte[] bytes, int start, int end) {
-    if (end - start < TIMESTAMP_LENGTH
-        || (bytes[start + DATE_LENGTH] != ' ' && bytes[start + DATE_LENGTH] != 'T')
-        || bytes[start + 13] != ':'
-        || bytes[start + 16] != ':') {
-      return FAILED;
-    }
-    long day = parseDate(bytes, start, start + DATE_LENGTH);
-    int hour = parseTwoDigits(bytes, start + 11);
-    int minute = parseTwoDigits(bytes, start + 14);
-    int second = parseTwoDigits(bytes, start + 17);
-    long micros =
-        parseFraction(bytes, start + TIMESTAMP_LENGTH, bytes[end - 1] == 'Z' ? end - 1 : end);
-    if (day == FAILED
-        || (hour | minute | second | micros) < 0
-        || hour > 23
-        || minute > 59
-        || second > 59) {
-      return FAILED;
-    }
-    return day * MICROS_PER_DAY + (3600 * hour + 60 * minute + second) * MICROS_PER_SECOND + micros;
+  /**
+   * Returns a word whose byte i is the number of the digits i and i + 1 of {@code word}, if it has
+   * digits where {@code pattern} has zeros and equals it elsewhere.
+   */
+  private static long parsePairs(long word, long pattern) {
+    long digits = word ^ pattern;
+    // Separators, unlike '0', have a bit set in their lower half.
+    long separators = ((pattern & LOW_NIBBLES) + LOW_NIBBLES) & 0x1010101010101010L;
+    long overflows = digits | (digits + 0x7676767676767676L + (separators >>> 4) * 9);
+    return ByteSearch.matchNonAscii(overflows) == 0 ? 10 * digits + (digits >>> Byte.SIZE) : FAILED;
   }
 
   private static long parseFraction(byte[] bytes, int start, int end) {
@@ -143,17 +180,14 @@ final class FastValueParser {
     if (ByteSearch.matchNonDigit(word) << shift != 0) {
       return FAILED;
     }
-    long digits = (word & 0x0F0F0F0F0F0F0F0FL) << shift;
+    long digits = (word & LOW_NIBBLES) << shift;
     long pairs = (digits * 10 + (digits >>> 8)) & 0x00FF00FF00FF00FFL;
     long quadruples = (pairs * 100 + (pairs >>> 16)) & 0x0000FFFF0000FFFFL;
     return (quadruples * 10_000 + (quadruples >>> 32)) & 0xFFFFFFFFL;
   }
 
-  /** Returns a number below -10,000 if either byte is not a digit. */
-  private static int parseTwoDigits(byte[] bytes, int start) {
-    int tens = bytes[start] - '0';
-    int ones = bytes[start + 1] - '0';
-    return (tens | ones | (9 - tens) | (9 - ones)) < 0 ? Short.MIN_VALUE : 10 * tens + ones;
+  private static long createPattern(String text) {
+    return LittleEndian.getLong(text.getBytes(US_ASCII), 0);
   }
 
   private static long[] createMonthStartDays() {

@@ -3,12 +3,10 @@ package dev.keelson.connectors.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.columnar.ByteWriter;
-import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.columnar.ValueText;
 import dev.keelson.connectors.IntegerTypes;
@@ -51,15 +49,6 @@ public final class TextValues {
       return ValueText.parseValue(type, stripped);
     } catch (IllegalArgumentException | ArithmeticException | KeelsonException e) {
       throw createValueError(type, text);
-    }
-  }
-
-  /** Writes the text of a scalar that is not NULL. */
-  public static void writeValue(DataType type, Column column, int rowIndex, ByteWriter output) {
-    if (IntegerTypes.getBitWidth(type) > 0) {
-      writeInteger(((LongColumn) column).getLong(rowIndex), output);
-    } else {
-      writeUtf8(formatObject(ColumnValues.getObject(type, column, rowIndex)), output);
     }
   }
 
@@ -119,23 +108,5 @@ public final class TextValues {
         yield value;
       }
     };
-  }
-
-  private static void writeInteger(long value, ByteWriter output) {
-    if (value < 0) {
-      output.writeByte('-');
-    }
-    // Digits come from the negative of the magnitude, which exists for Long.MIN_VALUE too.
-    long remainder = value < 0 ? value : -value;
-    int length = 1;
-    for (long bound = -10; length < 19 && remainder <= bound; bound *= 10) {
-      length++;
-    }
-    byte[] bytes = output.reserve(length);
-    int start = output.getSize();
-    for (int offset = start + length - 1; offset >= start; offset--, remainder /= 10) {
-      bytes[offset] = (byte) ('0' - remainder % 10);
-    }
-    output.setSize(start + length);
   }
 }

@@ -22,6 +22,7 @@ class FastValueParserTest {
         createCase(DataType.BIGINT, "-12345678901234567", FastValueParser::parseInteger),
         createCase(DataType.BIGINT, "105", FastValueParser::parseInteger),
         createCase(DataType.DOUBLE, "-12345678.9012345", FastValueParser::parseDouble),
+        createCase(DataType.DOUBLE, "1.2345678901234567890e-30", FastValueParser::parseDouble),
         createCase(DataType.DOUBLE, "-0.0", FastValueParser::parseDouble),
         createCase(
             DataType.ofDecimal(6, 3),
@@ -35,7 +36,7 @@ class FastValueParserTest {
   @ParameterizedTest
   @MethodSource("listParsers")
   void agreesWithGeneralParserWheneverItSucceeds(DataType type, String sample, Parser parser) {
-    String alphabet = "01234567890123456789-+.:/ TZeé";
+    String alphabet = "01234567890123456789-+.,:;/ TZeé";
     Random random = new Random(1);
     int successCount = 0;
     for (int iteration = 0; iteration < 30_000; iteration++) {
