@@ -24,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -284,6 +285,31 @@ class CommitFaultTest {
 
     assertThat(waitForJob(jobId).state()).isEqualTo(JobState.SUCCEEDED);
     assertTablesHoldInput();
+  }
+
+  @Test
+  void newLeaderWaitsWithACauseForAPlanThatIsInStorage() throws Exception {
+    List<String> workerIds = List.of("worker-1", "worker-2");
+    String text = "x".repeat(600_000);
+    cluster.pauseNodes(workerIds);
+    String jobId =
+        client.submitJob(SubmitJobRequest.forScript("SELECT '%s' AS text".formatted(text)));
+
+    minio.kill();
+    try {
+      cluster.killNodes(List.of(cluster.getLeaderId()));
+      waitUntil(
+          "the job states its cause",
+          () -> client.getJob(jobId).waitCauses().toString().contains("Reading the job's plan"));
+    } finally {
+      minio.restart();
+      cluster.resumeNodes(workerIds);
+    }
+
+    assertThat(waitForJob(jobId).state()).isEqualTo(JobState.SUCCEEDED);
+    List<List<String>> rows = new ArrayList<>();
+    client.readResult(jobId, page -> rows.addAll(page.rows()));
+    assertThat(rows).containsExactly(List.of(text));
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.keelson.master.leader;
 
 import dev.keelson.master.raft.LeadershipLostException;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +25,7 @@ final class EventLoop implements Executor {
   private final Queue<Runnable> events = new ConcurrentLinkedQueue<>();
   private final Map<Thread, CompletableFuture<?>> pendingCalls = new ConcurrentHashMap<>();
   private final Thread thread;
+  private volatile boolean started;
   private volatile boolean stopped;
 
   /** The caller invokes {@link #runEvents} on {@code thread}. */
@@ -71,10 +73,19 @@ final class EventLoop implements Executor {
   }
 
   /**
+   * As {@link #call}, but returns nothing at once while the leader reads the inherited jobs, which
+   * lasts as long as a storage outage. The operator must be able to see and cancel them meanwhile.
+   */
+  <T> Optional<T> tryCall(Supplier<T> query) {
+    return started ? Optional.of(call(query)) : Optional.empty();
+  }
+
+  /**
    * Runs events until {@link #stop}. After each group of events it calls {@code iterationEnd},
    * which returns the longest time in milliseconds until its next call.
    */
   void runEvents(LongSupplier iterationEnd) {
+    started = true;
     while (!stopped) {
       Runnable event;
       for (int eventCount = 0;

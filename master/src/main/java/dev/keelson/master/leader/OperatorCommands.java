@@ -48,7 +48,7 @@ public final class OperatorCommands {
   public JobStatus cancelJob(String jobId) throws InterruptedException {
     JobRecord job = statusReporter.getJob(jobId);
     if (JobRecords.isLive(job)) {
-      JobSummary summary = loop.call(() -> jobs.getSummary(job));
+      JobSummary summary = loop.tryCall(() -> jobs.getSummary(job)).orElse(JobSummary.EMPTY);
       context
           .log()
           .appendJobEnd(

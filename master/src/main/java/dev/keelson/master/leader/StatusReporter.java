@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -67,37 +68,32 @@ public final class StatusReporter {
             .waitUntil(
                 () -> context.state().findJob(jobId).map(JobRecords::isFinished).orElse(true),
                 maxWait);
-    JobRecord job = getJob(jobId);
-    return JobRecords.isLive(job)
-        ? loop.call(() -> createCurrentStatus(job, true))
-        : createEndedStatus(job, true);
+    return getStatus(getJob(jobId), true);
   }
 
   public List<JobStatus> listJobs() {
     context.log().confirmLeadership();
-    return context.state().listJobs().stream()
-        .map(
-            job ->
-                JobRecords.isLive(job)
-                    ? loop.call(() -> createCurrentStatus(job, false))
-                    : createEndedStatus(job, false))
-        .toList();
+    return context.state().listJobs().stream().map(job -> getStatus(job, false)).toList();
   }
 
   /** Returns the status of the jobs that are not finished, without confirming the leadership. */
   public List<JobStatus> listUnfinishedJobs() {
-    return loop.call(
-        () ->
-            context.state().listUnfinishedJobs().stream()
-                .map(job -> createCurrentStatus(job, false))
-                .toList());
+    return context.state().listUnfinishedJobs().stream().map(job -> getStatus(job, false)).toList();
+  }
+
+  private JobStatus getStatus(JobRecord job, boolean includesStages) {
+    Optional<JobStatus> current =
+        JobRecords.isLive(job)
+            ? loop.tryCall(() -> createCurrentStatus(job, includesStages))
+            : Optional.empty();
+    return current.orElseGet(() -> createLoggedStatus(job, includesStages));
   }
 
   /** Runs on the event loop, by when the job may have ended and left the state machines. */
   private JobStatus createCurrentStatus(JobRecord earlierRecord, boolean includesStages) {
     JobRecord job = context.state().findJob(earlierRecord.getJobId()).orElse(earlierRecord);
     if (!JobRecords.isLive(job)) {
-      return createEndedStatus(job, includesStages);
+      return createLoggedStatus(job, includesStages);
     }
     return createStatus(
         job,
@@ -106,7 +102,7 @@ public final class StatusReporter {
         includesStages);
   }
 
-  private JobStatus createEndedStatus(JobRecord job, boolean includesStages) {
+  private JobStatus createLoggedStatus(JobRecord job, boolean includesStages) {
     return createStatus(
         job, JobRecords.getState(job), JobSummary.decode(job.getSummaryJson()), includesStages);
   }
@@ -181,6 +177,6 @@ public final class StatusReporter {
   }
 
   public List<NodeStatus> listWorkers() {
-    return loop.call(workers::listWorkers);
+    return loop.tryCall(workers::listWorkers).orElse(List.of());
   }
 }
