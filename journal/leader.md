@@ -1,0 +1,45 @@
+# The leader: what it logs, when, and how many messages it sends
+
+Figures are from one shared 32-core virtual machine, three masters and four two-slot workers on loopback.
+
+## Blocking work
+
+The state machines need one thread that never blocks, but a commit is a sequence of blocking calls with retries. Each job
+runs that sequence as straight-line code on its own thread, which the end of the epoch interrupts, and nothing in it has
+to be undone: the next leader repeats whatever the log does not mark as done. The admission limits bound the threads.
+With 100 concurrent clients, 1,500 one-stage jobs ran at 289 a second, the slowest in 0.69 s (load average 44).
+
+## Small jobs
+
+A count over 100,000 generated rows took 51 ms from the request to the result (median of the last 100 of 200 runs, load 5),
+with 2 ms in its task and three log appends of 7 to 9 ms: submission, plan step, commit. The first step now goes into the
+submission's record. Afterwards the job took 32 ms (median of the last 50 of 100, load 44), but on a cluster that 1,800
+jobs had warmed, so that difference overstates the gain, which is one append.
+
+## Running a plan step before it is logged: rejected
+
+On a warm cluster, the nightly job at 5M scans took 3.5 s. Its 29 later steps took 171 ms to plan and 428 ms to log (load
+about 50), most of it on the critical path. A step could run while its record is in flight, if the stage keys included the
+planning epoch. But a leader that is cut off would then run a step that never commits, and its successor would plan and
+run those stages again. That breaks the rule that a failover reruns no finished task, for at most a tenth of a short job
+and far less of a long one. It was not built.
+
+## Reads that see all of a job's tables
+
+| Option | Why not |
+|---|---|
+| One lock for planning and publication | A stuck commit would block every submission. |
+| Plan, then plan again if a publication overlapped | A stream that writes two tables five times a second would starve a reader that plans for a second. |
+| Exclusion per table path, found by observing the planner's storage calls (chosen) | A publication waits for the planning of jobs that read its tables. It covers only tables in storage. |
+
+## Messages
+
+A request costs a one-core test machine about 0.85 ms, so four behaviors that are free on loopback were changed by
+arithmetic for 600 workers, not by measurement:
+
+| Behavior | Before | Now |
+|---|---|---|
+| Workers look for a leader | A handshake with each master every 125 ms: 4,800 a second per master | One connection; the elected master announces itself on it |
+| A small job ends | 600 messages | One per worker that ran it |
+| Workers register | The changes go to all workers every 50 ms: 12,000 messages a second | At most 1,000 a second |
+| A heartbeat arrives | A scheduler pass | It waits for the next pass, at most 25 ms |

@@ -1,0 +1,74 @@
+# Raft: Ratis on the cluster's own transport, behind a vote gate
+
+All figures are from one shared 32-core virtual machine with loopback connections and a 0.16 ms `fdatasync`, while other
+builds ran; each row gives the load average.
+
+## Problem
+
+The log must survive a master that returns with an empty, old or torn disk, and scheduling must resume within 2 s of the
+loss of a leader. Plain Raft loses acknowledged entries when a rolled-back member votes for a lagging one.
+
+## Transport: gRPC or our own
+
+The plan was Ratis over gRPC, with a server interceptor for the gate and `leaderElectionManagement` to pause the member's
+own campaigns. It was never built, because reading the Ratis 3.3.0 source showed three problems:
+
+- A paused member whose election timer fires becomes a candidate without starting an election, and resuming does not
+  start one. When the whole group restarts, every member can end in that state.
+- A server interceptor cannot see the member's own campaign, which is a vote for itself.
+- gRPC needs its own port, token check and TLS setup.
+
+Ratis lets the application supply the RPC layer. `RatisRpc` and `RaftCallHandler` carry its four calls over the
+transport that workers use, so the gate checks votes in both directions and nothing is ever paused. Ratis's default log
+appender is then synchronous, with one append in flight, as the gRPC settings would have made it.
+
+Ratis never lowers a follower's match index, so a follower that lost acknowledged entries got nothing until the next
+write. `RatisRpc` restarts the appender when a reply contradicts the match index; no filler entries are needed.
+
+## The gate
+
+`RaftModel` has three members, three terms, and one restart from any earlier state of the disk. With the real `VoteGate`
+no reachable state has two leaders in a term or diverging commits. Each of four weaker gates reaches one: ignoring the
+reported terms in votes, ignoring the reported logs in votes, accepting all appends, and asking only a majority. The
+model has no message delay inside a call, no second rollback and no membership change.
+
+Two additions are for liveness and are argued, not modelled:
+
+- A reported last entry may exist only in the reporter's memory. If that member then loses power, no log satisfies the
+  bound. So a member without a leader collects reports again, which equals another restart.
+- A replacement removes the old master before it adds the new one; otherwise the new one's gate waits for the dead one.
+
+A wrong guess: refusing votes at a closed gate is harmless. Ratis waits a whole election timeout after a refusal, and the
+first leader came 1.07 s after the gates opened. Delaying the vote instead gave 0.21 s (one run each).
+
+A 110 s soak with three submitting clients, snapshots every 50 entries and 23 random faults (kill, wipe, pause, kill all)
+acknowledged 1,189 submissions. All 1,189 jobs existed once and succeeded.
+
+## Failover
+
+Three masters, four workers, a file-to-Delta stream at a 200 ms interval; seconds from the signal, four trials each, load
+14 to 19.
+
+| Signal to the leader | New leader answers | A small job has finished | Longest gap between stream commits |
+|---|---|---|---|
+| `SIGKILL` | 0.25-0.37 | 0.50-0.70 | 0.79-1.16 |
+| `SIGSTOP` | 1.24-2.42 | 1.50-2.55 | 1.69-2.66 |
+
+The second row is the election timeout alone. The first is `EarlyElection`: a refused connection proves that the process
+has ended, so nobody waits for a timeout. A silent leader misses the 2 s goal in some trials, because a Ratis follower
+sleeps for a whole timeout between checks. A timeout shorter than 0.9 to 1.3 s was not tried. With this one, three
+masters that shared two cores with 16 busy loops for 45 s had no election and ran 406 small jobs, the slowest in 0.49 s.
+
+## Append latency
+
+One empty append through the REST API, 700 in a row after 700 of warm-up, load about 20:
+
+| Setting | Median | p99 |
+|---|---|---|
+| Commit-index entries in the log (Ratis's default, kept) | 8.7 ms | 16 ms |
+| Without them | 7.9 ms | 112 ms |
+
+The guess was that these entries double the latency, since each append is followed by a second round trip. They cost a
+tenth. The tail without them is probably a missed wake-up in Ratis's 100 ms wait, which the second entry normally ends.
+At load 48 an append took 11.4 ms: 4.0 in the follower, 3.8 between the two processes and 3.6 in the leader. The disk is
+a small part; an append passes through about fifteen threads.
