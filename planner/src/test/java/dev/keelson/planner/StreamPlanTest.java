@@ -128,8 +128,20 @@ final class StreamPlanTest {
   void retentionBoundsState(String query) throws IOException {
     String script = APPEND_SINK + "INSERT INTO sink " + query;
 
-    assertThat(measureStateBytes("SET 'stream.state.retention' = '10 s';" + script))
-        .isLessThan(measureStateBytes(script) / 3);
+    assertThat(measureStateBytes("SET 'stream.state.retention' = '10 s';" + script, 40))
+        .isLessThan(measureStateBytes(script, 40) / 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT k, COUNT(*) FROM TABLE(SESSION(TABLE a, DESCRIPTOR(t), DESCRIPTOR(k), INTERVAL '1' SECOND)) GROUP BY k, window_start, window_end",
+        "SELECT k, COUNT(*) OVER (PARTITION BY k ORDER BY t RANGE INTERVAL '9' SECOND PRECEDING) FROM a"
+      })
+  void dropsRowsThatNoWindowNeeds(String query) throws IOException {
+    String script = APPEND_SINK + "INSERT INTO sink " + query;
+
+    assertThat(measureStateBytes(script, 120)).isLessThan(2 * measureStateBytes(script, 20));
   }
 
   @Test
@@ -172,10 +184,10 @@ final class StreamPlanTest {
     return runner;
   }
 
-  private long measureStateBytes(String script) throws IOException {
+  private long measureStateBytes(String script, int checkpointLimit) throws IOException {
     try (LocalStreamRunner runner =
         new LocalStreamRunner(planScript(script), directory, new Random(1))) {
-      for (int checkpointCount = 0; checkpointCount < 40; checkpointCount++) {
+      for (int checkpointCount = 0; checkpointCount < checkpointLimit; checkpointCount++) {
         for (String name : EventTables.NAMES) {
           runner.addRows(name, tables.appendEvents(name, 100));
         }

@@ -19,6 +19,7 @@ import dev.keelson.testservices.KafkaServer;
 import dev.keelson.testservices.MinioServer;
 import dev.keelson.testservices.PostgresServer;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Statement;
@@ -304,6 +305,43 @@ final class StreamFaultTest {
 
       billing.finishAndVerify();
     }
+  }
+
+  @Test
+  void appendsEachClosedWindowOnceThroughWorkerKill() throws Exception {
+    Path events = Files.createDirectories(directory.resolve("timed-events"));
+    String table =
+        "CREATE TABLE counts (minute_of_hour BIGINT, n BIGINT) WITH ('connector' = 'delta', 'path' = '%s');"
+            .formatted(directory.resolve("counts"));
+    jobId =
+        client.submitJob(
+            SubmitJobRequest.forScript(
+                table
+                    + """
+                    SET 'execution.checkpointing.interval' = '200 ms';
+                    CREATE TABLE events (t TIMESTAMP(3), WATERMARK FOR t AS t - INTERVAL '1' MINUTE) WITH (
+                      'connector' = 'filesystem', 'format' = 'json', 'path' = '%s', 'source.monitor-interval' = '50 ms');
+                    INSERT INTO counts SELECT EXTRACT(MINUTE FROM window_start), COUNT(*)
+                    FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(t), INTERVAL '1' MINUTE)) GROUP BY window_start
+                    """
+                        .formatted(events)));
+
+    for (int minute = 1; minute <= 6; minute++) {
+      Files.writeString(
+          events.resolve(minute + ".json"),
+          "{\"t\":\"2027-01-04 10:0%d:00\"}\n{\"t\":\"2027-01-04 10:0%d:30\"}\n"
+              .formatted(minute, minute - 1));
+      long eventCount = 2L * minute;
+      stream.waitUntil(() -> getStatus().eventCount() == eventCount);
+      if (minute == 3) {
+        cluster.destroyNodes(List.of(getStatus().workerIds().getFirst()));
+      }
+    }
+    long checkpointId = getStatus().checkpointId();
+    stream.waitUntil(() -> getStatus().checkpointId() > checkpointId + 5);
+
+    assertThat(cluster.getRunner().runQuery(table + "SELECT * FROM counts ORDER BY 1"))
+        .hasToString("[[0, 1], [1, 2], [2, 2], [3, 2], [4, 2]]");
   }
 
   private void startJob(SubmitJobRequest request) throws InterruptedException {

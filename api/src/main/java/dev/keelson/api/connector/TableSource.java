@@ -44,6 +44,14 @@ public sealed interface TableSource {
     /** Returns the number of readers that the table can keep busy. */
     int getMaxParallelism();
 
+    /**
+     * Returns the reader count for a job that depends on event time. A reader that reports no
+     * backlog must have every record that is older than one that another reader has.
+     */
+    default int getMaxEventTimeParallelism() {
+      return getMaxParallelism();
+    }
+
     /** Returns the positions at which a new job starts. They are logged before any read. */
     Map<String, ByteString> resolveStartPositions();
 

@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** Decodes the lines that a {@link DirectoryScanner} finds. A record's offset is its first byte. */
@@ -29,6 +30,7 @@ final class DirectoryReader implements StreamReader {
   private final DirectoryScanner scanner;
   private final MalformedRecordHandler handler;
   private final JsonDecoder decoder;
+  private boolean hasFinishedScan;
 
   DirectoryReader(
       String directoryUri,
@@ -47,7 +49,9 @@ final class DirectoryReader implements StreamReader {
   @Override
   public int pollRecords(Duration timeout, BatchConsumer output) {
     try {
-      return scanner.pollChunk(timeout).map(chunk -> decodeChunk(chunk, output)).orElse(0);
+      Optional<DirectoryScanner.Chunk> next = scanner.pollChunk(timeout);
+      next.ifPresent(chunk -> hasFinishedScan = chunk.equals(DirectoryScanner.END_OF_SCAN));
+      return next.filter(_ -> !hasFinishedScan).map(chunk -> decodeChunk(chunk, output)).orElse(0);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new KeelsonException(
@@ -62,7 +66,7 @@ final class DirectoryReader implements StreamReader {
 
   @Override
   public OptionalLong getBacklog() {
-    return OptionalLong.empty();
+    return hasFinishedScan ? OptionalLong.of(0) : OptionalLong.empty();
   }
 
   @Override

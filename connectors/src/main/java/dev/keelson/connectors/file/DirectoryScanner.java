@@ -38,6 +38,9 @@ final class DirectoryScanner implements AutoCloseable {
   /** How long an incomplete last line may stay unchanged before it counts as malformed. */
   private static final Duration INCOMPLETE_LINE_TIMEOUT = Duration.ofMinutes(1);
 
+  /** Follows the chunks of every complete scan. */
+  static final Chunk END_OF_SCAN = new Chunk("", new byte[0], 0, FilePosition.getDefaultInstance());
+
   private final MonitoredDirectory directory;
   private final Predicate<String> isAssigned;
   private final BlockingQueue<Chunk> chunks = new ArrayBlockingQueue<>(QUEUE_CAPACITY);
@@ -81,6 +84,7 @@ final class DirectoryScanner implements AutoCloseable {
       while (true) {
         try {
           scanDirectory();
+          chunks.put(END_OF_SCAN);
         } catch (KeelsonException e) {
           if (e.getErrorCode() != ErrorCode.SERVICE_UNAVAILABLE) {
             throw e;

@@ -35,6 +35,12 @@ record MonitoredDirectory(
     return MAX_READER_COUNT;
   }
 
+  /** Readers list the directory at different times. */
+  @Override
+  public int getMaxEventTimeParallelism() {
+    return 1;
+  }
+
   @Override
   public Map<String, ByteString> resolveStartPositions() {
     // An S3 prefix does not exist before its first object, so only listing it can fail.

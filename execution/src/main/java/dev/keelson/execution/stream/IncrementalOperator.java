@@ -10,8 +10,11 @@ import dev.keelson.execution.stream.StoredInput.KeySet;
 import dev.keelson.execution.stream.state.KeyedStateStore;
 import dev.keelson.execution.stream.state.StateKeys;
 import dev.keelson.protocol.plan.IncrementalNode;
+import dev.keelson.protocol.plan.TimeBound;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +51,7 @@ final class IncrementalOperator implements Operator {
   private final List<DataType> outputTypes;
   private final BatchConsumer output;
   private final MemoryReservation reservation;
+  private final LongSupplier horizonMicros;
 
   /**
    * Without keys, the result for an empty input may have a row, which is emitted once in the life
@@ -55,7 +59,9 @@ final class IncrementalOperator implements Operator {
    */
   private @Nullable KeyedStateStore startMarker;
 
-  IncrementalOperator(OperatorSpecification specification, OperatorState state) {
+  IncrementalOperator(
+      OperatorSpecification specification, OperatorState state, LongSupplier horizonMicros) {
+    this.horizonMicros = horizonMicros;
     node = specification.node().getStream().getIncremental();
     body = new BodyFragment(node.getBody(), specification.context());
     reducer =
@@ -136,8 +142,7 @@ final class IncrementalOperator implements Operator {
     } else {
       List<RowBatch> oldRows = rows.get(inputs.indexOf(input));
       List<RowBatch> newRows = computeNewRows(input, oldRows, insertions, deletions);
-      emitDifference(rows, input, newRows);
-      input.stored.replaceRows(keys, newRows);
+      input.stored.replaceRows(keys, emitDifference(rows, input, newRows));
     }
     reservation.resize(0);
   }
@@ -167,14 +172,40 @@ final class IncrementalOperator implements Operator {
     return reducedRows;
   }
 
-  private void emitDifference(List<List<RowBatch>> rows, Input input, List<RowBatch> newRows) {
+  /** Returns the rows of {@code newRows} that later changes may need. */
+  private List<RowBatch> emitDifference(
+      List<List<RowBatch>> rows, Input input, List<RowBatch> newRows) {
     ChangeBuffer difference = new ChangeBuffer(Changes.removeWeightType(outputTypes));
     body.evaluateBody(rows, result -> difference.addRows(result, Changes.DELETION));
     rows.set(inputs.indexOf(input), newRows);
-    body.evaluateBody(rows, result -> difference.addRows(result, Changes.INSERTION));
+    List<RowBatch> unexpiredRows = new ArrayList<>();
+    body.evaluateBody(
+        rows,
+        result -> {
+          difference.addRows(result, Changes.INSERTION);
+          if (node.hasRowExpiry()) {
+            unexpiredRows.add(selectUnexpiredRows(result, input.stored.getTypes().size()));
+          }
+        });
     // Deletions go first, so that no consumer sees two rows of a unique key.
     difference.emitRows(Changes.DELETION, result -> emitRows(result, Changes.DELETION));
     difference.emitRows(Changes.INSERTION, result -> emitRows(result, Changes.INSERTION));
+    return node.hasRowExpiry() ? unexpiredRows : newRows;
+  }
+
+  private RowBatch selectUnexpiredRows(RowBatch result, int inputColumnCount) {
+    TimeBound expiry = node.getRowExpiry();
+    long[] times = result.getLongColumn(expiry.getColumnIndex()).getValues();
+    int[] rowIndexes =
+        IntStream.range(0, result.getRowCount())
+            .filter(
+                row ->
+                    OperatorState.computeExpiryMicros(expiry, times[row])
+                        > horizonMicros.getAsLong())
+            .toArray();
+    return result
+        .selectColumns(IntStream.range(0, inputColumnCount).toArray())
+        .gather(rowIndexes, 0, rowIndexes.length);
   }
 
   private void emitRows(RowBatch rows, long weight) {

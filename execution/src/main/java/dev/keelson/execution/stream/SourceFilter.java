@@ -191,7 +191,7 @@ public final class SourceFilter implements BatchConsumer, MalformedRecordHandler
     snapshot.setDeadLetterCount(deadLetterCount);
     if (source.hasTimeColumn()) {
       EventTimeProgress.Builder progress = snapshot.getEventTimeBuilder();
-      progress.setIsIdle(!hasBacklog && !hasReadSinceSnapshot);
+      progress.setSourceId(source.getSourceId()).setIsIdle(!hasBacklog && !hasReadSinceSnapshot);
       if (completeTimeMicros != NO_TIME) {
         progress.setHorizonMicros(completeTimeMicros - source.getHorizonDelayMicros());
       }

@@ -58,7 +58,7 @@ public final class StreamFragment implements AutoCloseable {
       case DISTINCT ->
           new DistinctOperator(
               state.openStore(specification.outputTypes()), specification.output());
-      case INCREMENTAL -> new IncrementalOperator(specification, state);
+      case INCREMENTAL -> new IncrementalOperator(specification, state, () -> horizonMicros);
       case EPOCH -> new EpochOperator(specification);
       case FINALIZE ->
           new FinalizeOperator(

@@ -90,6 +90,9 @@ public final class WindowOperator implements Operator {
     if (RankingFunction.NAMES.contains(function.getFunctionName())) {
       return new RankingFunction(function, window);
     }
+    if (SessionFunction.NAMES.contains(function.getFunctionName())) {
+      return new SessionFunction(call, window);
+    }
     FrameLocator frames = new FrameLocator(call, node.getOrderList(), types, window);
     if (ValueFunction.NAMES.contains(function.getFunctionName())) {
       return new ValueFunction(call, frames, window);

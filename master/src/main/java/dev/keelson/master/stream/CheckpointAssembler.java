@@ -1,7 +1,6 @@
 package dev.keelson.master.stream;
 
 import dev.keelson.master.stream.StreamAction.DecideCheckpoint;
-import dev.keelson.protocol.control.EventTimeProgress;
 import dev.keelson.protocol.control.ExecutionId;
 import dev.keelson.protocol.control.OperatorSnapshot;
 import dev.keelson.protocol.control.SinkWrites;
@@ -13,7 +12,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /** Combines task snapshots into a checkpoint, and determines what that makes garbage. */
@@ -45,7 +43,7 @@ public final class CheckpointAssembler {
   DecideCheckpoint assembleCheckpoint(
       StreamCheckpoint previous, Execution execution, List<TaskSnapshot> snapshots) {
     StreamCheckpoint.Builder builder = StreamCheckpoint.newBuilder();
-    advanceHorizon(previous, snapshots).ifPresent(builder::setHorizonMicros);
+    Horizons.advanceHorizons(previous, snapshots, builder);
     StreamCheckpoint checkpoint =
         builder
             .setCheckpointId(previous.getCheckpointId() + 1)
@@ -69,29 +67,6 @@ public final class CheckpointAssembler {
         checkpoint,
         List.copyOf(garbageFiles.keySet()),
         listEndedDirectories(previous.getExecution(), execution.getId()));
-  }
-
-  /**
-   * Returns the earliest horizon of the readers that are not idle, or the latest one if all are
-   * idle. The horizon never decreases.
-   */
-  private static OptionalLong advanceHorizon(
-      StreamCheckpoint previous, List<TaskSnapshot> snapshots) {
-    long earliestActiveMicros = Long.MAX_VALUE;
-    long latestMicros = Long.MIN_VALUE;
-    for (TaskSnapshot snapshot : snapshots) {
-      EventTimeProgress reader = snapshot.getEventTime();
-      long horizonMicros = reader.hasHorizonMicros() ? reader.getHorizonMicros() : Long.MIN_VALUE;
-      latestMicros = Math.max(latestMicros, horizonMicros);
-      if (snapshot.hasEventTime() && !reader.getIsIdle()) {
-        earliestActiveMicros = Math.min(earliestActiveMicros, horizonMicros);
-      }
-    }
-    long horizonMicros =
-        Math.max(
-            previous.hasHorizonMicros() ? previous.getHorizonMicros() : Long.MIN_VALUE,
-            Math.min(earliestActiveMicros, latestMicros));
-    return horizonMicros == Long.MIN_VALUE ? OptionalLong.empty() : OptionalLong.of(horizonMicros);
   }
 
   /** A partition that no reader reports, as while its server is down, keeps its position. */

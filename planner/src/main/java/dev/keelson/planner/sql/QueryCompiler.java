@@ -155,7 +155,7 @@ public final class QueryCompiler {
     SqlValidator validator =
         SqlValidatorUtil.newValidator(
             catalog.getOperators(), reader, TypeMapping.TYPE_FACTORY, VALIDATOR_CONFIG);
-    SqlNode validatedNode = validator.validate(node);
+    SqlNode validatedNode = validator.validate(WindowTableFunctions.rewriteSessionKeys(node));
     RelOptCluster cluster =
         RelOptCluster.create(
             new HepPlanner(HepProgram.builder().build()), new RexBuilder(TypeMapping.TYPE_FACTORY));

@@ -1,14 +1,17 @@
 package dev.keelson.planner.sql;
 
+import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
+import dev.keelson.execution.window.SessionFunction;
 import dev.keelson.planner.expression.LiteralTranslator;
 import dev.keelson.planner.expression.TypeMapping;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.logical.TimeShift;
+import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.ExpandNode;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.FrameBound;
@@ -17,13 +20,20 @@ import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.protocol.plan.WindowNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.apache.calcite.rel.core.TableFunctionScan;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.sql.util.SqlShuttle;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Translates TUMBLE, HOP and SESSION, which append {@code window_start} and {@code window_end} to
@@ -59,6 +69,31 @@ final class WindowTableFunctions {
     }
     input =
         rows.addFilter(List.of(Expressions.createCall("is_not_null", Expressions.BOOLEAN, time)));
+  }
+
+  /** Rewrites Flink's {@code SESSION(TABLE t PARTITION BY k, ...)} to Calcite's key descriptor. */
+  static SqlNode rewriteSessionKeys(SqlNode query) {
+    SqlShuttle rewriter =
+        new SqlShuttle() {
+          @Override
+          public @Nullable SqlNode visit(SqlCall original) {
+            SqlNode node = super.visit(original);
+            if (!(node instanceof SqlCall call)
+                || !call.getOperator().getName().equalsIgnoreCase("SESSION")
+                || call.operandCount() != 3
+                || !(call.getOperandList().getFirst() instanceof SqlCall table)
+                || table.getKind() != SqlKind.SET_SEMANTICS_TABLE) {
+              return node;
+            }
+            SqlNodeList keys = table.operand(1);
+            SqlNode descriptor =
+                SqlStdOperatorTable.DESCRIPTOR.createCall(keys.getParserPosition(), keys.getList());
+            List<SqlNode> operands =
+                List.of(table.operand(0), call.operand(1), descriptor, call.operand(2));
+            return call.getOperator().createCall(call.getParserPosition(), operands);
+          }
+        };
+    return Objects.requireNonNull(query.accept(rewriter));
   }
 
   static boolean isWindowFunction(TableFunctionScan scan) {
@@ -111,46 +146,21 @@ final class WindowTableFunctions {
     return appendColumn(rows, end);
   }
 
-  /** A row starts a session unless it is at most the gap later than its predecessor. */
   private LogicalNode assignSessions(long gapMicros) {
-    List<Integer> keyColumns = descriptors.size() > 1 ? descriptors.get(1) : List.of();
-    int columnCount = input.getColumnCount();
-    LogicalNode rows = addWindowCall(input, "lag", time, keyColumns, true);
-    Expression previousEnd = new TimeShift(rows.getColumn(columnCount), gapMicros).toExpression();
-    Expression continuesSession =
-        Expressions.createCall("less_or_equal", Expressions.BOOLEAN, time, previousEnd);
-    Expression startTime =
-        Expressions.createCall(
-            "case", time.getType(), continuesSession, Expressions.createNull(time.getType()), time);
-    rows = rows.addProject(Nodes.concatenate(input.getColumns(), List.of(startTime)));
-    rows = addWindowCall(rows, "max", rows.getColumn(columnCount), keyColumns, true);
-    rows =
-        rows.addProject(
-            Nodes.concatenate(input.getColumns(), List.of(rows.getColumn(columnCount + 1))));
-    rows =
-        addWindowCall(
-            rows, "max", time, Nodes.concatenate(keyColumns, List.of(columnCount)), false);
-    List<Expression> outputs = rows.getColumns();
-    outputs.add(new TimeShift(outputs.removeLast(), gapMicros).toExpression());
-    return rows.addProject(outputs);
-  }
-
-  private LogicalNode addWindowCall(
-      LogicalNode rows,
-      String functionName,
-      Expression argument,
-      List<Integer> partitionColumns,
-      boolean isOrdered) {
-    WindowNode.Builder window = WindowNode.newBuilder().addAllPartitionColumns(partitionColumns);
-    if (isOrdered) {
-      window.addOrderBuilder().setColumnIndex(time.getColumnIndex());
+    WindowNode.Builder window =
+        WindowNode.newBuilder()
+            .addAllPartitionColumns(descriptors.size() > 1 ? descriptors.get(1) : List.of());
+    window.addOrderBuilder().setColumnIndex(time.getColumnIndex());
+    for (String functionName : List.of(SessionFunction.START_NAME, SessionFunction.END_NAME)) {
+      window
+          .addCallsBuilder()
+          .setFunction(Nodes.createAggregateCall(functionName, time.getType(), List.of(time)))
+          .getFrameEndBuilder()
+          .setKind(FrameBound.Kind.FOLLOWING)
+          .setOffset(
+              Expressions.createLiteral(gapMicros, TypeCodec.encodeType(DataType.INTERVAL_DAY)));
     }
-    window
-        .addCallsBuilder()
-        .setFunction(Nodes.createAggregateCall(functionName, argument.getType(), List.of(argument)))
-        .getFrameEndBuilder()
-        .setKind(FrameBound.Kind.CURRENT_ROW);
-    return Nodes.createWindow(rows, window);
+    return Nodes.createWindow(input, window);
   }
 
   private static LogicalNode appendColumn(LogicalNode rows, Expression column) {

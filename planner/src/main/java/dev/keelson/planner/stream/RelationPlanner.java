@@ -190,8 +190,14 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
       LogicalNode node, List<Integer> keyColumns, @Nullable LogicalNode reducer) {
     StreamRelation input = getResult(node.getInput(0));
     String kind = node.getKind().name().toLowerCase(Locale.ROOT).replace('_', '-');
+    StreamNode.Builder operator =
+        createOperator(kind, node, timeBounds.findKeyExpiry(node.getInput(0), keyColumns));
+    timeBounds
+        .findRowExpiry(node)
+        .filter(_ -> usesHorizon)
+        .ifPresent(operator.getIncrementalBuilder()::setRowExpiry);
     return Bodies.maintainBody(
-        createOperator(kind, node, timeBounds.findKeyExpiry(node.getInput(0), keyColumns)),
+        operator,
         input,
         keyColumns,
         Bodies.detachNode(node),

@@ -1,5 +1,6 @@
 package dev.keelson.planner.stream;
 
+import dev.keelson.api.connector.TableSource;
 import dev.keelson.execution.stream.state.KeyGroupRange;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
@@ -84,9 +85,12 @@ final class StageBuilder {
       StreamNode operator = node.getOperator().getStream();
       PendingStage stage;
       if (operator.hasSource()) {
+        TableSource.Unbounded table = sources.getUnboundedTable(operator.getSource().getSourceId());
         stage =
             addStage(
-                sources.getUnboundedTable(operator.getSource().getSourceId()).getMaxParallelism());
+                operator.getSource().hasTimeColumn()
+                    ? table.getMaxEventTimeParallelism()
+                    : table.getMaxParallelism());
       } else if (streamInput.isEmpty()) {
         continue;
       } else if (streamInput.get().getOperator().hasExchangeWrite()) {

@@ -1,6 +1,7 @@
 package dev.keelson.planner.stream;
 
 import dev.keelson.columnar.TypeKind;
+import dev.keelson.execution.window.SessionFunction;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
@@ -11,6 +12,7 @@ import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.protocol.plan.TimeBound;
 import dev.keelson.protocol.plan.TopRankNode;
+import dev.keelson.protocol.plan.WindowNode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /**
@@ -88,7 +91,7 @@ final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
       case UNION -> intersectBounds(node.getInputs().stream().map(this::getResult).toList());
       case AGGREGATE ->
           selectBounds(getResult(node.getInput(0)), operator.getAggregate().getKeyColumnsList());
-      case WINDOW -> retainBounds(node, operator.getWindow().getPartitionColumnsList());
+      case WINDOW -> findWindowBounds(node);
       case TOP_RANK -> findTopRankBounds(node);
       case SORT ->
           operator.getSort().hasLimit() || operator.getSort().getOffset() > 0
@@ -97,6 +100,55 @@ final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
       case JOIN -> selectBounds(findJoinBounds(node), operator.getJoin().getOutputColumnsList());
       default -> Map.of();
     };
+  }
+
+  /** Returns a bound on the output of a window beyond which its input rows are no longer needed. */
+  Optional<TimeBound> findRowExpiry(LogicalNode node) {
+    WindowNode window = node.getOperator().getWindow();
+    OptionalLong lookbackMicros = WindowReach.findLookbackMicros(window.getCallsList());
+    if (lookbackMicros.isEmpty()) {
+      return chooseTightest(findSessionBounds(node));
+    }
+    return findOrderBound(node)
+        .map(
+            bound ->
+                bound.toBuilder()
+                    .setOffsetMicros(bound.getOffsetMicros() + lookbackMicros.getAsLong())
+                    .build());
+  }
+
+  private Map<Integer, TimeBound> findWindowBounds(LogicalNode node) {
+    WindowNode window = node.getOperator().getWindow();
+    Map<Integer, TimeBound> bounds = retainBounds(node, window.getPartitionColumnsList());
+    bounds.putAll(findSessionBounds(node));
+    if (window.getCallsList().stream().allMatch(WindowReach::looksOnlyBackward)) {
+      findOrderBound(node).ifPresent(bound -> bounds.put(bound.getColumnIndex(), bound));
+    }
+    return bounds;
+  }
+
+  /** A change of a row affects only sessions that end at or after its time. */
+  private Map<Integer, TimeBound> findSessionBounds(LogicalNode node) {
+    int callIndex =
+        node.getOperator().getWindow().getCallsList().stream()
+            .map(call -> call.getFunction().getFunctionName())
+            .toList()
+            .indexOf(SessionFunction.END_NAME);
+    return findOrderBound(node)
+        .filter(_ -> callIndex >= 0)
+        .map(bound -> Map.of(node.getInput(0).getColumnCount() + callIndex, bound))
+        .orElse(Map.of());
+  }
+
+  /** Returns the bound of a window's first order column, if that order is ascending. */
+  private Optional<TimeBound> findOrderBound(LogicalNode node) {
+    return node.getOperator().getWindow().getOrderList().stream()
+        .findFirst()
+        .filter(key -> !key.getIsDescending())
+        .flatMap(
+            key ->
+                Optional.ofNullable(getResult(node.getInput(0)).get(key.getColumnIndex()))
+                    .map(bound -> bound.toBuilder().setColumnIndex(key.getColumnIndex()).build()));
   }
 
   /** A change of a row affects only the ranks of rows that follow it. */

@@ -1,0 +1,57 @@
+package dev.keelson.execution.window;
+
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.LongColumn;
+import dev.keelson.protocol.plan.WindowCall;
+import java.util.Set;
+
+/**
+ * The bounds of a row's session: the longest run of rows, in the order of a time that is never
+ * NULL, in which each is at most a gap later than its predecessor. A session ends one gap after its
+ * last row. The argument is the time, and the offset of the frame's end is the gap.
+ */
+public final class SessionFunction implements WindowFunction {
+  public static final String START_NAME = "session_start";
+  public static final String END_NAME = "session_end";
+  public static final Set<String> NAMES = Set.of(START_NAME, END_NAME);
+
+  private final boolean isStart;
+  private final long gapMicros;
+  private final RowCursor times;
+  private int sessionEndIndex;
+  private long resultMicros;
+
+  SessionFunction(WindowCall call, WindowRows window) {
+    isStart = call.getFunction().getFunctionName().equals(START_NAME);
+    gapMicros = call.getFrameEnd().getOffset().getLiteral().getLongValue();
+    times =
+        new RowCursor(
+            window.getRows(), new int[] {call.getFunction().getArgumentColumns(0)}, batch -> batch);
+  }
+
+  @Override
+  public Column computeChunk(Chunk chunk) {
+    long[] values = new long[chunk.getRowCount()];
+    for (int index = 0; index < values.length; index++) {
+      if (chunk.getOffset() + index == sessionEndIndex) {
+        findNextSession(chunk.getPartitionEnds()[index]);
+      }
+      values[index] = resultMicros;
+    }
+    return new LongColumn(values.length, values, null);
+  }
+
+  private void findNextSession(int partitionEnd) {
+    long startMicros = readTime(sessionEndIndex);
+    long endMicros = startMicros;
+    while (sessionEndIndex < partitionEnd && readTime(sessionEndIndex) <= endMicros) {
+      endMicros = readTime(sessionEndIndex++) + gapMicros;
+    }
+    resultMicros = isStart ? startMicros : endMicros;
+  }
+
+  private long readTime(int rowIndex) {
+    int batchIndex = times.seekRow(rowIndex);
+    return times.getBatch().getLongColumn(0).getLong(batchIndex);
+  }
+}

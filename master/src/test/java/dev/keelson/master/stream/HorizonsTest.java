@@ -1,0 +1,53 @@
+package dev.keelson.master.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.protocol.control.EventTimeProgress;
+import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.control.TaskSnapshot;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class HorizonsTest {
+  private StreamCheckpoint checkpoint = StreamCheckpoint.getDefaultInstance();
+
+  @Test
+  void followsSlowestActiveReaderAndIgnoresIdleOnes() {
+    assertThat(advanceHorizon(createReader("a", 50L, false), createReader("a", null, false)))
+        .isNull();
+    assertThat(advanceHorizon(createReader("a", 50L, false), createReader("a", 20L, false)))
+        .isEqualTo(20);
+    assertThat(advanceHorizon(createReader("a", 60L, false), createReader("a", 20L, true)))
+        .isEqualTo(60);
+    assertThat(advanceHorizon(createReader("a", 70L, true), createReader("a", 30L, false)))
+        .isEqualTo(60);
+    assertThat(advanceHorizon(createReader("a", 70L, true), createReader("a", 30L, true)))
+        .isEqualTo(70);
+  }
+
+  @Test
+  void waitsForEverySourceAndRemembersThemAcrossRestarts() {
+    assertThat(advanceHorizon(createReader("a", 50L, true), createReader("b", null, true)))
+        .isNull();
+    assertThat(advanceHorizon(createReader("a", 50L, true), createReader("b", 10L, true)))
+        .isEqualTo(10);
+    assertThat(advanceHorizon(createReader("a", null, true), createReader("b", 90L, false)))
+        .isEqualTo(50);
+  }
+
+  private Long advanceHorizon(TaskSnapshot... snapshots) {
+    StreamCheckpoint.Builder next = StreamCheckpoint.newBuilder();
+    Horizons.advanceHorizons(checkpoint, List.of(snapshots), next);
+    checkpoint = next.build();
+    return checkpoint.hasHorizonMicros() ? checkpoint.getHorizonMicros() : null;
+  }
+
+  private static TaskSnapshot createReader(String sourceId, Long horizonMicros, boolean isIdle) {
+    EventTimeProgress.Builder progress =
+        EventTimeProgress.newBuilder().setSourceId(sourceId).setIsIdle(isIdle);
+    if (horizonMicros != null) {
+      progress.setHorizonMicros(horizonMicros);
+    }
+    return TaskSnapshot.newBuilder().setEventTime(progress).build();
+  }
+}
