@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * the kernel once per dictionary entry.
  */
 final class CallEvaluator extends Evaluator {
+  /** Bounds the memory of the results per entry, which is not reserved. */
+  private static final int MAX_DICTIONARY_ENTRY_COUNT = 1 << 16;
+
   private final String functionName;
   private final Kernel kernel;
   private final Evaluator[] operands;
@@ -74,7 +77,11 @@ final class CallEvaluator extends Evaluator {
         arguments[index] = scope.evaluate(operands[index]);
       }
     }
-    return applyKernel(arguments, scope.getRowCount());
+    Column result = applyKernel(arguments, scope.getRowCount());
+    if (result instanceof BytesColumn bytes) {
+      scope.addComputedBytes(bytes.getOffsets()[bytes.getEntryCount()] - bytes.getOffsets()[0]);
+    }
+    return result;
   }
 
   private Column applyKernel(Column[] arguments, int rowCount) {
@@ -104,7 +111,9 @@ final class CallEvaluator extends Evaluator {
       entryResults = null;
     }
     dictionaryRowCount += column.getRowCount();
-    if (entryResults == null && dictionaryRowCount > column.getEntryCount()) {
+    if (entryResults == null
+        && dictionaryRowCount > column.getEntryCount()
+        && column.getEntryCount() <= MAX_DICTIONARY_ENTRY_COUNT) {
       try {
         entryResults = computeEntryResults(column);
       } catch (KeelsonException _) {

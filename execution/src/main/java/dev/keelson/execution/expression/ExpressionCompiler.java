@@ -1,6 +1,7 @@
 package dev.keelson.execution.expression;
 
 import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.KeelsonException;
@@ -8,6 +9,7 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.expression.function.CallSignature;
 import dev.keelson.execution.expression.function.FunctionLibrary;
+import dev.keelson.execution.expression.function.FusedExpression;
 import dev.keelson.execution.expression.function.Kernel;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.Call;
@@ -28,14 +30,26 @@ import org.jspecify.annotations.Nullable;
  * or signature. An error in a constant, such as {@code 1 / 0}, is raised only if a row reaches it.
  */
 public final class ExpressionCompiler {
+  private static final long FUSION_ROW_COUNT = Long.getLong("keelson.fusion.rows", 1 << 20);
+
+  private final long fusionRowCount;
   private final ClassLoader userClassLoader;
   private final Map<Expression, Evaluator> sharedEvaluators = new HashMap<>();
+
+  private final Map<Integer, Evaluator> columnReferences = new HashMap<>();
+  private boolean hasBytesCall;
 
   /** The number of nondeterministic calls compiled so far. */
   private int nondeterministicCallCount;
 
   public ExpressionCompiler(ClassLoader userClassLoader) {
+    this(userClassLoader, FUSION_ROW_COUNT);
+  }
+
+  /** Takes the number of rows after which an expression gets a generated loop. */
+  ExpressionCompiler(ClassLoader userClassLoader, long fusionRowCount) {
     this.userClassLoader = userClassLoader;
+    this.fusionRowCount = fusionRowCount;
   }
 
   public Filter compileFilter(Expression condition) {
@@ -53,6 +67,11 @@ public final class ExpressionCompiler {
     return compileExpression(expression) instanceof Evaluator.Constant constant
         ? Optional.of(Literals.createLiteral(constant.getValue(), 0))
         : Optional.empty();
+  }
+
+  /** Returns whether a call compiled so far may return byte strings larger than its input. */
+  boolean hasBytesCall() {
+    return hasBytesCall;
   }
 
   private void addConjuncts(Expression condition, List<Evaluator> conjuncts) {
@@ -81,8 +100,8 @@ public final class ExpressionCompiler {
     DataType type = TypeCodec.decodeType(expression.getType());
     Evaluator evaluator =
         switch (expression.getKindCase()) {
-          case COLUMN_INDEX -> new Evaluator.ColumnReference(expression.getColumnIndex());
-          case CALL -> compileCall(expression.getCall(), type);
+          case COLUMN_INDEX -> getColumnReference(expression.getColumnIndex());
+          case CALL -> fuseCalls(expression, compileCall(expression.getCall(), type));
           case LITERAL, KIND_NOT_SET ->
               new Evaluator.Constant(Literals.createColumn(expression.getLiteral(), type, 1));
         };
@@ -92,6 +111,24 @@ public final class ExpressionCompiler {
     return evaluator;
   }
 
+  /** The loop of an enclosing expression includes this one, whose own then counts no more rows. */
+  private Evaluator fuseCalls(Expression expression, Evaluator kernels) {
+    FusedExpression fused =
+        kernels instanceof Evaluator.Constant
+            ? null
+            : FusedExpression.findFused(expression).orElse(null);
+    if (fused == null) {
+      return kernels;
+    }
+    Evaluator[] inputs =
+        fused.getColumnIndexes().stream().map(this::getColumnReference).toArray(Evaluator[]::new);
+    return new FusedEvaluator(fused, kernels, inputs, fusionRowCount);
+  }
+
+  private Evaluator getColumnReference(int columnIndex) {
+    return columnReferences.computeIfAbsent(columnIndex, Evaluator.ColumnReference::new);
+  }
+
   private Evaluator compileCall(Call call, DataType type) {
     List<Evaluator> operands = compileExpressions(call.getArgumentsList());
     List<DataType> types = new ArrayList<>();
@@ -99,6 +136,8 @@ public final class ExpressionCompiler {
       types.add(TypeCodec.decodeType(argument.getType()));
     }
     String name = call.getFunctionName();
+    hasBytesCall |=
+        type.getLayout() == ColumnLayout.BYTES && !name.equals("case") && !name.equals("coalesce");
     if (!FunctionLibrary.isDeterministic(call)) {
       nondeterministicCallCount++;
       CallSignature signature = createSignature(name, type, operands, types);

@@ -18,6 +18,7 @@ final class Scope {
   private final int[] parentRowIndexes;
   private final int rowCount;
   private final IdentityHashMap<Evaluator, Column> results = new IdentityHashMap<>();
+  private long computedBytes;
 
   Scope(RowBatch batch) {
     this(batch, null, NO_ROW_INDEXES, batch.getRowCount());
@@ -28,6 +29,18 @@ final class Scope {
     this.parent = parent;
     this.parentRowIndexes = parentRowIndexes;
     this.rowCount = rowCount;
+  }
+
+  /** Returns the size of the byte strings that calls have returned here and in child scopes. */
+  long getComputedBytes() {
+    return computedBytes;
+  }
+
+  void addComputedBytes(long byteCount) {
+    computedBytes += byteCount;
+    if (parent != null) {
+      parent.addComputedBytes(byteCount);
+    }
   }
 
   int getRowCount() {

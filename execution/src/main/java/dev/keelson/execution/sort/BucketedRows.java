@@ -16,8 +16,15 @@ final class BucketedRows {
   /** Bits that neither exchanges (the highest) nor spilling operators (the lowest) have used. */
   private static final int HASH_SHIFT = 24;
 
+  private static final int LONGS_PER_CACHE_LINE = 8;
+  private static final int MAX_PREFETCH_ROW_COUNT = 1 << 16;
+
   private final int[] offsets = new int[BUCKET_COUNT + 1];
   private final RowBatch batch;
+
+  /** Keeps the JIT compiler from removing the reads of {@link #prefetchBucket}. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchedBits;
 
   /** Takes a list that is not empty. */
   BucketedRows(List<RowBatch> batches, int[] keyColumns) {
@@ -53,6 +60,24 @@ final class BucketedRows {
 
   int getEnd(int bucket) {
     return offsets[bucket + 1];
+  }
+
+  /** Loads a bucket into the CPU cache by sequential reads, ahead of the random ones of a sort. */
+  void prefetchBucket(int bucket) {
+    int end = Math.min(getEnd(bucket), getStart(bucket) + MAX_PREFETCH_ROW_COUNT);
+    for (Column column : batch.getColumns()) {
+      if (column instanceof LongColumn longs) {
+        prefetchedBits ^= readCacheLines(longs.getValues(), getStart(bucket), end);
+      }
+    }
+  }
+
+  private static long readCacheLines(long[] values, int start, int end) {
+    long bits = 0;
+    for (int index = start; index < end; index += LONGS_PER_CACHE_LINE) {
+      bits ^= values[index];
+    }
+    return bits;
   }
 
   private int[] findBuckets(RowBatch input, int[] keyColumns) {

@@ -22,7 +22,7 @@ import java.util.function.Consumer;
  */
 public final class PartitionSorter implements BatchConsumer, AutoCloseable {
   /** Up to this many rows are sorted as one bucket. */
-  private static final int MAX_UNDIVIDED_ROW_COUNT = 1 << 14;
+  private static final int MAX_UNDIVIDED_ROW_COUNT = 1 << 15;
 
   private final List<DataType> types;
   private final int[] partitionColumns;
@@ -85,6 +85,7 @@ public final class PartitionSorter implements BatchConsumer, AutoCloseable {
       RowSorter sorter = new RowSorter(order);
       for (int bucket = 0; bucket < BucketedRows.BUCKET_COUNT; bucket++) {
         context.checkCancellation();
+        buckets.prefetchBucket(bucket);
         reader.accept(
             sorter.sortRows(buckets.getBatch(), buckets.getStart(bucket), buckets.getEnd(bucket)));
       }

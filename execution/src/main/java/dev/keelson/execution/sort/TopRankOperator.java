@@ -10,9 +10,11 @@ import dev.keelson.execution.ColumnIndexes;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.SpillFile;
+import dev.keelson.execution.memory.BatchSizes;
 import dev.keelson.execution.memory.PartitionedSpill;
 import dev.keelson.protocol.plan.TopRankNode;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
@@ -59,6 +61,9 @@ public final class TopRankOperator implements Operator {
   private @Nullable PartitionedSpill spill;
   private @Nullable PartitionSorter overflowSorter;
 
+  /** Exists while the partitions are few. */
+  private @Nullable RankThresholds thresholds;
+
   private long[] firstRanks = {};
   private int[] uniqueRows = {};
   private int[] candidateRows = {};
@@ -92,7 +97,10 @@ public final class TopRankOperator implements Operator {
     if (node.getLimit() < 1) {
       return;
     }
-    bufferBatch(batch);
+    RowBatch candidates = thresholds == null ? batch : thresholds.selectRows(batch);
+    if (candidates.getRowCount() > 0) {
+      bufferBatch(candidates);
+    }
     if (rowCount >= reductionRowCount) {
       reduceBuffer();
     }
@@ -134,7 +142,20 @@ public final class TopRankOperator implements Operator {
   private void reduceBuffer() {
     long previousRowCount = rowCount;
     int[] inputColumns = IntStream.range(0, types.size()).toArray();
-    emitBufferedRows(batch -> bufferBatch(batch.selectColumns(inputColumns)));
+    List<RowBatch> rankedBatches = new ArrayList<>();
+    emitBufferedRows(
+        batch -> {
+          bufferBatch(batch.selectColumns(inputColumns));
+          if (rowCount <= MIN_REDUCTION_ROW_COUNT && spill == null && overflowSorter == null) {
+            rankedBatches.add(batch);
+          }
+        });
+    thresholds = null;
+    if (rowCount <= Math.min(previousRowCount / 2, MIN_REDUCTION_ROW_COUNT)
+        && retainedBytes <= BatchSizes.MAX_BATCH_BYTES) {
+      thresholds = new RankThresholds(node, types);
+      rankedBatches.forEach(thresholds::addBatch);
+    }
     boolean isEffective = rowCount <= previousRowCount / 2;
     reductionRowCount = Math.max(MIN_REDUCTION_ROW_COUNT, rowCount * (isEffective ? 4 : 256));
   }

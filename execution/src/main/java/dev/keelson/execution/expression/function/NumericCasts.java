@@ -106,11 +106,15 @@ final class NumericCasts {
     return new LongColumn(values.length, values, column.getNulls());
   }
 
+  /** Returns the bits of a magnitude up to which every double rounds to a value of {@code type}. */
+  static long getLargestSafeBits(DataType type) {
+    return Double.doubleToRawLongBits(Math.nextDown((double) Types.getMaxValue(type)));
+  }
+
   private static Column convertFloatsToIntegers(LongColumn column, DataType target) {
     long[] input = column.getValues();
     long[] values = new long[column.getRowCount()];
-    long largestBits =
-        Double.doubleToRawLongBits(Math.nextDown((double) Types.getMaxValue(target)));
+    long largestBits = getLargestSafeBits(target);
     long signs = 0;
     for (int rowIndex = 0; rowIndex < values.length; rowIndex++) {
       values[rowIndex] = (long) Math.rint(Double.longBitsToDouble(input[rowIndex]));
