@@ -20,6 +20,11 @@
   </properties>
 
   <dependencies>
+    <!-- First on the class path: the AOT cache cannot hold its classes, and the JVM opens each jar before it. -->
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
     <dependency>
       <groupId>dev.keelson</groupId>
       <artifactId>keelson-examples</artifactId>

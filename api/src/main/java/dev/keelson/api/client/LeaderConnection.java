@@ -8,6 +8,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +49,9 @@ final class LeaderConnection implements AutoCloseable {
             .connectTimeout(CONNECT_TIMEOUT);
     if (sslContext != null) {
       builder.sslContext(sslContext);
+    } else if (servers.stream().allMatch(server -> "http".equals(server.getScheme()))) {
+      // The default context would load the system's trust store, which delays each command.
+      builder.sslContext(createUnusedSslContext()).sslParameters(new SSLParameters());
     }
     this.httpClient = builder.build();
   }
@@ -120,6 +125,14 @@ final class LeaderConnection implements AutoCloseable {
     }
   }
 
+  private static SSLContext createUnusedSslContext() {
+    try {
+      return SSLContext.getInstance("TLS");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("The JDK does not provide TLS", e);
+    }
+  }
+
   private HttpRequest buildRequest(
       URI server, String path, @Nullable Object body, Duration responseTimeout) {
     HttpRequest.Builder request =
@@ -176,5 +189,7 @@ final class LeaderConnection implements AutoCloseable {
   @Override
   public void close() {
     httpClient.shutdownNow();
+    // Waits for the selector thread, which would otherwise delay the exit of the JVM.
+    httpClient.close();
   }
 }

@@ -89,7 +89,7 @@ public final class JvmOptions {
     boolean isSmall = totalMebibytes < SMALL_WORKER_MEBIBYTES;
     List<String> options =
         createMemoryOptions(
-            totalMebibytes, Math.clamp(totalMebibytes / 16, 16, 1024), isSmall ? 80 : 160);
+            totalMebibytes, Math.clamp(totalMebibytes / 16, 16, 1024), isSmall ? 86 : 160);
     options.add(
         "-XX:ActiveProcessorCount="
             + Math.min(slotCount, Runtime.getRuntime().availableProcessors()));
@@ -98,6 +98,8 @@ public final class JvmOptions {
     options.add(slotCount == 1 || isSmall ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC");
     if (isSmall) {
       options.addAll(List.of("-Xms16m", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData"));
+      // At a fixed address, all workers on a machine share the pages of the AOT cache.
+      options.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
     } else {
       options.addAll(List.of("-XX:InitialRAMPercentage=100", "-XX:+UseTransparentHugePages"));
       options.addAll(BATCH_COMPILER_OPTIONS);
