@@ -21,6 +21,7 @@ public final class Accumulators {
       case "sum" -> createSum(call);
       case "max", "bool_or" -> createExtremum(getArgumentType(call), true);
       case "min", "bool_and", "any_value" -> createExtremum(getArgumentType(call), false);
+      case "bit_and", "bit_or", "bit_xor" -> new BitwiseAccumulator(call.getFunctionName());
       default -> createRetractable(call);
     };
   }
@@ -28,10 +29,10 @@ public final class Accumulators {
   public static boolean isRetractable(AggregateCall call) {
     String name = call.getFunctionName();
     return call.getClassName().isEmpty()
-        && (name.equals("count")
+        && (AggregateFunctions.isCount(call)
             || name.equals("sum")
             || name.equals("avg")
-            || AggregateFunctions.isVariance(name));
+            || Statistic.findStatistic(name).isPresent());
   }
 
   /** The state of a retractable {@code sum} has the types of that of {@code avg}. */
@@ -43,11 +44,12 @@ public final class Accumulators {
           ErrorCode.UNSUPPORTED, "The aggregate function %s cannot retract rows".formatted(name));
     }
     return switch (name) {
-      case "count" -> new CountAccumulator();
+      case "count", "count_if" -> new CountAccumulator(name.equals("count_if"));
       case "sum", "avg" -> new CountedSumAccumulator(createSum(call), name.equals("avg"));
       default ->
-          new VarianceAccumulator(
-              getArgumentType(call), !name.endsWith("_pop"), name.startsWith("stddev"));
+          new MomentAccumulator(
+              Statistic.findStatistic(name).orElseThrow(),
+              TypeCodec.decodeTypes(call.getArgumentTypesList()));
     };
   }
 

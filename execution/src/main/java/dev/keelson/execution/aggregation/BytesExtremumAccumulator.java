@@ -10,7 +10,7 @@ import java.util.Arrays;
  * The minimum or maximum of byte strings, in unsigned order. All values are in one array, from
  * which replaced values are removed when it is full.
  */
-final class BytesExtremumAccumulator implements ExtremumAccumulator {
+final class BytesExtremumAccumulator implements SingleValueAccumulator {
   private static final int CACHED_DATA_BYTES = 1 << 19;
 
   private final int direction;

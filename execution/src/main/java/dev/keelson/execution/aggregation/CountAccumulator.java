@@ -3,14 +3,26 @@ package dev.keelson.execution.aggregation;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.NullMasks;
 import dev.keelson.execution.hash.ArrayGrowth;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Counts the rows in which no argument is NULL. */
+/**
+ * Counts the rows in which no argument is NULL, or for {@code count_if} those in which it is true.
+ */
 final class CountAccumulator implements RetractableAccumulator {
+  private final boolean countsTrueOnly;
   private long[] counts = new long[0];
+
+  CountAccumulator() {
+    this(false);
+  }
+
+  CountAccumulator(boolean countsTrueOnly) {
+    this.countsTrueOnly = countsTrueOnly;
+  }
 
   long getCount(int groupIndex) {
     return counts[groupIndex];
@@ -33,7 +45,7 @@ final class CountAccumulator implements RetractableAccumulator {
 
   private void addCounts(int[] groupIndexes, RowBatch arguments, long increment) {
     long[] target = counts;
-    boolean[] nulls = combineNulls(arguments);
+    boolean[] nulls = findIgnoredRows(arguments);
     int rowCount = arguments.getRowCount();
     if (nulls == null) {
       for (int row = 0; row < rowCount; row++) {
@@ -44,6 +56,14 @@ final class CountAccumulator implements RetractableAccumulator {
         target[groupIndexes[row]] += increment & ((nulls[row] ? 1L : 0L) - 1);
       }
     }
+  }
+
+  private boolean @Nullable [] findIgnoredRows(RowBatch arguments) {
+    if (!countsTrueOnly) {
+      return combineNulls(arguments);
+    }
+    LongColumn conditions = arguments.getLongColumn(0);
+    return NullMasks.maskRows(conditions, conditions.getValues()).getNulls();
   }
 
   /** Returns for each row whether any column is NULL, or null if no column has NULL flags. */
@@ -80,7 +100,7 @@ final class CountAccumulator implements RetractableAccumulator {
   @Override
   public List<Column> createRowStates(RowBatch arguments) {
     long[] values = new long[arguments.getRowCount()];
-    boolean[] nulls = combineNulls(arguments);
+    boolean[] nulls = findIgnoredRows(arguments);
     Arrays.fill(values, 1);
     for (int row = 0; nulls != null && row < values.length; row++) {
       values[row] = nulls[row] ? 0 : 1;

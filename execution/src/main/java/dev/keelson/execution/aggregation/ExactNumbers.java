@@ -1,11 +1,14 @@
 package dev.keelson.execution.aggregation;
 
+import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnBuilder;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Int128Column;
 import dev.keelson.columnar.Int128ColumnBuilder;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.LongColumnBuilder;
 import dev.keelson.columnar.TypeKind;
 import java.math.BigDecimal;
@@ -13,7 +16,7 @@ import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
 
-/** Converts exact sums to an aggregate call's result type. */
+/** Converts between the numbers that accumulators hold and the values of SQL types. */
 final class ExactNumbers {
   private static final long MAX_EXACT_DOUBLE = 1L << 53;
 
@@ -67,6 +70,21 @@ final class ExactNumbers {
     ((LongColumnBuilder) results).appendDouble(rounded);
   }
 
+  /** Returns a value of any numeric type as a double. */
+  static double getDouble(DataType type, Column column, int rowIndex) {
+    double unscaledValue;
+    if (column instanceof Int128Column decimals) {
+      long low = decimals.getLowWords()[rowIndex];
+      unscaledValue =
+          (double) (decimals.getHighWords()[rowIndex] - (low >> 63)) * 0x1p64 + (double) low;
+    } else {
+      LongColumn longs = (LongColumn) column;
+      unscaledValue =
+          type.isFloatingPoint() ? longs.getDouble(rowIndex) : (double) longs.getLong(rowIndex);
+    }
+    return type.scale() == 0 ? unscaledValue : unscaledValue / Math.pow(10, type.scale());
+  }
+
   private static boolean isExactDouble(long value) {
     return value >= -MAX_EXACT_DOUBLE && value <= MAX_EXACT_DOUBLE;
   }
@@ -85,7 +103,7 @@ final class ExactNumbers {
     };
   }
 
-  private static KeelsonException createOverflow(String value, DataType type) {
+  static KeelsonException createOverflow(String value, DataType type) {
     return new KeelsonException(
         ErrorCode.NUMERIC_OVERFLOW,
         "The aggregate result %s is out of range for %s".formatted(value, type));

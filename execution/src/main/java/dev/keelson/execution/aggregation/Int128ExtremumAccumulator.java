@@ -6,7 +6,7 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.hash.ArrayGrowth;
 
 /** The minimum or maximum of 128-bit decimals. */
-final class Int128ExtremumAccumulator implements ExtremumAccumulator {
+final class Int128ExtremumAccumulator implements SingleValueAccumulator {
   private final boolean isMaximum;
   private long[] highWords = new long[0];
   private long[] lowWords = new long[0];

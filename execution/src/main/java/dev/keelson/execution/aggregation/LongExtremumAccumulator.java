@@ -10,7 +10,7 @@ import java.util.Arrays;
  * The minimum or maximum of 64-bit values. It maps them to keys of which it keeps the signed
  * maximum, so one loop serves both directions and floating-point values, with NaN as the largest.
  */
-final class LongExtremumAccumulator implements ExtremumAccumulator {
+final class LongExtremumAccumulator implements SingleValueAccumulator {
   private final long directionMask;
   private final long negativeMask;
   private long[] keys = new long[0];

@@ -49,7 +49,7 @@ final class OrderedStage implements CallStage {
     List<Integer> columns = new ArrayList<>(IntStream.of(keyColumns).boxed().toList());
     columns.addAll(call.getArgumentColumnsList());
     List<SortKey> sortKeys = new ArrayList<>(createSortKeys(0, keyCount));
-    for (SortKey key : call.getOrderList()) {
+    for (SortKey key : getOrder(call)) {
       if (!columns.contains(key.getColumnIndex())) {
         checkNotDistinct(call);
         columns.add(key.getColumnIndex());
@@ -61,15 +61,40 @@ final class OrderedStage implements CallStage {
     List<DataType> types = ColumnIndexes.selectTypes(inputTypes, inputColumns);
     this.keyOrder = new SortOrder(sortKeys.subList(0, keyCount), types);
     this.rowOrder = new SortOrder(sortKeys, types);
-    this.aggregator =
-        call.getClassName().isEmpty()
-            ? new ConcatenatingAggregator(call.getFunctionName())
-            : new UserAggregator(call, context.getUserClassLoader());
+    this.aggregator = createAggregator(call, context);
     List<DataType> resultTypes = new ArrayList<>(types.subList(0, keyCount));
     resultTypes.add(TypeCodec.decodeType(call.getResultType()));
     this.results = RowBatchBuilder.forTypes(resultTypes, 0);
     this.sorter = new ExternalSorter(call.getFunctionName(), types, rowOrder, context);
     this.reservation = context.createReservation(call.getFunctionName());
+  }
+
+  private static RowAggregator createAggregator(AggregateCall call, OperatorContext context) {
+    if (!call.getClassName().isEmpty()) {
+      return new UserAggregator(call, context.getUserClassLoader());
+    }
+    String name = call.getFunctionName();
+    List<DataType> argumentTypes = TypeCodec.decodeTypes(call.getArgumentTypesList());
+    return switch (name) {
+      case "string_agg", "array_agg" -> new ConcatenatingAggregator(name);
+      case "mode", "max_by", "min_by" ->
+          new SelectingAggregator(name.equals("mode"), argumentTypes);
+      default -> new PercentileAggregator(name.equals("percentile_disc"), argumentTypes, context);
+    };
+  }
+
+  /** Returns the call's order, unless its function defines one. */
+  private static List<SortKey> getOrder(AggregateCall call) {
+    String name = call.getClassName().isEmpty() ? call.getFunctionName() : "";
+    return switch (name) {
+      case "median", "mode", "max_by", "min_by" ->
+          List.of(
+              SortKey.newBuilder()
+                  .setColumnIndex(call.getArgumentColumnsList().getLast())
+                  .setIsDescending(name.equals("max_by"))
+                  .build());
+      default -> call.getOrderList();
+    };
   }
 
   private static List<SortKey> createSortKeys(int startColumn, int endColumn) {

@@ -10,5 +10,7 @@ interface RowAggregator {
   /** Appends the result of the rows since the last call, of which there is at least one. */
   void finishGroup(ColumnBuilder results);
 
-  long getRetainedBytes();
+  default long getRetainedBytes() {
+    return 0;
+  }
 }

@@ -74,9 +74,4 @@ final class UserAggregator implements RowAggregator {
             .formatted(call.getFunctionName(), call.getClassName(), cause),
         cause);
   }
-
-  @Override
-  public long getRetainedBytes() {
-    return 0;
-  }
 }

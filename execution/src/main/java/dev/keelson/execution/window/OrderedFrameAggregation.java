@@ -10,6 +10,7 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorContext;
+import dev.keelson.execution.aggregation.AggregateFunctions;
 import dev.keelson.execution.aggregation.AggregateOperator;
 import dev.keelson.execution.sort.SortedRows;
 import dev.keelson.protocol.TypeCodec;
@@ -57,8 +58,7 @@ final class OrderedFrameAggregation {
     DataType resultType = TypeCodec.decodeType(call.getResultType());
     ColumnBuilder results = ColumnBuilder.create(resultType.getLayout(), 0);
     // Result 0 is that of an empty frame.
-    ColumnValues.appendObject(
-        results, resultType, call.getFunctionName().equals("count") ? 0L : null);
+    ColumnValues.appendObject(results, resultType, AggregateFunctions.isCount(call) ? 0L : null);
     int[] resultIndexes = new int[frames.starts().length];
     BatchConsumer collector =
         batch -> {

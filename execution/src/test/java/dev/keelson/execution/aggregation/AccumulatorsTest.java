@@ -68,7 +68,8 @@ class AccumulatorsTest {
     assertThat(aggregateValues("sum", DataType.DOUBLE, -infinity, infinity)).isEqualTo(Double.NaN);
     assertThat(aggregateValues("max", DataType.DOUBLE, Double.NaN, infinity)).isEqualTo(Double.NaN);
     assertThat(aggregateValues("min", DataType.DOUBLE, Double.NaN, -1.0, -2.0)).isEqualTo(-2.0);
-    assertThat(aggregateValues("stddev", DataType.DOUBLE, 1.0, infinity)).isEqualTo(Double.NaN);
+    assertThat(aggregateValues("stddev_samp", DataType.DOUBLE, 1.0, infinity))
+        .isEqualTo(Double.NaN);
   }
 
   @Example

@@ -132,6 +132,27 @@ public class OrderedAggregatesTest {
   }
 
   @Test
+  void findsPercentilesOfAGroupOnDisk() {
+    List<List<Object>> rows = new ArrayList<>();
+    for (long index = 0; index < 1 << 17; index++) {
+      rows.add(List.of(1L, "", "", index * 7 % (1 << 17), true));
+    }
+
+    assertThat(aggregateRows(createAggregateCall("median", DataType.DOUBLE, TYPES, 3), rows))
+        .containsEntry(1L, 65535.5);
+  }
+
+  @Test
+  void breaksTiesOfModeAndMinByTowardTheSmallestValue() {
+    List<List<Object>> rows = ROWS.subList(0, 3);
+
+    assertThat(aggregateRows(createAggregateCall("mode", DataType.VARCHAR, TYPES, 1), rows))
+        .containsEntry(1L, "a");
+    assertThat(aggregateRows(createAggregateCall("min_by", DataType.VARCHAR, TYPES, 1, 3), rows))
+        .containsEntry(1L, "a");
+  }
+
+  @Test
   void callsAUserFunctionAndNamesItWhenItFails() {
     AggregateCall.Builder call =
         createAggregateCall("median", DataType.BIGINT, TYPES, 3)

@@ -32,9 +32,11 @@ public final class OperatorTable {
 
   private static final SqlOperatorTable BUILT_IN_OPERATORS =
       new OverridingOperatorTable(
-          SqlOperatorTables.of(
-              new AdditiveOperator(SqlStdOperatorTable.PLUS),
-              new AdditiveOperator(SqlStdOperatorTable.MINUS)),
+          SqlOperatorTables.chain(
+              SqlOperatorTables.of(
+                  new AdditiveOperator(SqlStdOperatorTable.PLUS),
+                  new AdditiveOperator(SqlStdOperatorTable.MINUS)),
+              SqlOperatorTables.of(LibraryAggregates.createFunctions())),
           SqlOperatorTables.chain(
               SqlStdOperatorTable.instance(),
               SqlOperatorTables.of(LIBRARY_OPERATORS),

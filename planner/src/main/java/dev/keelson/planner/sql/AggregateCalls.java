@@ -20,12 +20,22 @@ import org.apache.calcite.sql.SqlAggFunction;
 final class AggregateCalls {
   private static final Map<String, String> ALIASES =
       Map.of(
-          "every", "bool_and",
-          "some", "bool_or",
-          "listagg", "string_agg",
-          "approx_count_distinct", "count",
-          "stddev", "stddev_samp",
-          "variance", "var_samp");
+          "arg_max",
+          "max_by",
+          "arg_min",
+          "min_by",
+          "every",
+          "bool_and",
+          "some",
+          "bool_or",
+          "listagg",
+          "string_agg",
+          "approx_count_distinct",
+          "count",
+          "stddev",
+          "stddev_samp",
+          "variance",
+          "var_samp");
   private static final Set<String> WINDOW_FUNCTIONS =
       Set.of(
           "row_number",

@@ -2,6 +2,7 @@ package dev.keelson.planner.sql;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.execution.aggregation.AggregateFunctions;
 import dev.keelson.planner.expression.TypeMapping;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
@@ -19,6 +20,7 @@ import java.util.List;
 import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.util.ImmutableBitSet;
+import org.apache.calcite.util.Optionality;
 
 /** Translates one GROUP BY, with its grouping sets. */
 final class AggregateTranslator {
@@ -76,7 +78,12 @@ final class AggregateTranslator {
     if (call.distinctKeys != null) {
       throw RelTranslator.createUnsupportedError("WITHIN DISTINCT");
     }
-    List<Expression> arguments = call.getArgList().stream().map(input::getColumn).toList();
+    List<Integer> argumentColumns = new ArrayList<>(call.getArgList());
+    if (call.getAggregation().requiresGroupOrder() == Optionality.MANDATORY) {
+      // A percentile aggregates the column of its WITHIN GROUP clause.
+      argumentColumns.addAll(call.getCollation().getKeys());
+    }
+    List<Expression> arguments = argumentColumns.stream().map(input::getColumn).toList();
     AggregateCall.Builder result =
         AggregateCalls.createCall(call.getAggregation(), call.getType(), arguments, false)
             .toBuilder();
@@ -106,7 +113,7 @@ final class AggregateTranslator {
     for (AggregateCall call : calls) {
       Expression result = node.getColumn(2 * domainColumnCount + results.size());
       results.add(
-          !domain.isEmpty() && call.getFunctionName().equals("count")
+          !domain.isEmpty() && AggregateFunctions.isCount(call)
               ? Expressions.createCall(
                   "coalesce",
                   result.getType(),

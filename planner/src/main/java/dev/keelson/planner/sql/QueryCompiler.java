@@ -6,6 +6,7 @@ import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.SqlException;
 import dev.keelson.planner.expression.Convertlets;
+import dev.keelson.planner.expression.LibraryAggregates;
 import dev.keelson.planner.expression.RexTranslator;
 import dev.keelson.planner.expression.TypeMapping;
 import dev.keelson.planner.logical.LogicalNode;
@@ -155,6 +156,7 @@ public final class QueryCompiler {
     SqlValidator validator =
         SqlValidatorUtil.newValidator(
             catalog.getOperators(), reader, TypeMapping.TYPE_FACTORY, VALIDATOR_CONFIG);
+    LibraryAggregates.rebindPercentiles(node);
     SqlNode validatedNode = validator.validate(WindowTableFunctions.rewriteSessionKeys(node));
     RelOptCluster cluster =
         RelOptCluster.create(

@@ -4,9 +4,8 @@ import dev.keelson.columnar.Column;
 import dev.keelson.columnar.RowBatch;
 import java.util.List;
 
-/** A minimum or a maximum, whose state is its result. */
-sealed interface ExtremumAccumulator extends Accumulator
-    permits LongExtremumAccumulator, Int128ExtremumAccumulator, BytesExtremumAccumulator {
+/** An accumulator whose state is its result, which it merges like an argument. */
+interface SingleValueAccumulator extends Accumulator {
   @Override
   default void mergeStates(int[] groupIndexes, RowBatch states) {
     addRows(groupIndexes, states);

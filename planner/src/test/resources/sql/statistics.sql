@@ -1,0 +1,11 @@
+SELECT status, CORR(price, weight), COVAR_POP(price, id), COVAR_SAMP(quantity, weight) FROM orders GROUP BY status;
+SELECT status, REGR_SLOPE(price, id), REGR_INTERCEPT(price, id), REGR_R2(weight, id) FROM orders GROUP BY status;
+SELECT CORR(id, id), COVAR_POP(id, id), MEDIAN(id), BIT_OR(id), MAX_BY(id, id), MODE(id) FROM no_rows;
+SELECT id, COVAR_POP(price, weight) OVER (ORDER BY id ROWS 5 PRECEDING), MEDIAN(weight) OVER (PARTITION BY status) FROM orders;
+SELECT status, MEDIAN(weight), MEDIAN(quantity), MEDIAN(DISTINCT id) FILTER (WHERE is_urgent) FROM orders GROUP BY ROLLUP (status);
+SELECT status, PERCENTILE_CONT(0.9) WITHIN GROUP (ORDER BY id), PERCENTILE_CONT(0.25) WITHIN GROUP (ORDER BY weight DESC) FROM orders GROUP BY status;
+SELECT quantity, PERCENTILE_DISC(0.3) WITHIN GROUP (ORDER BY price), PERCENTILE_DISC(1) WITHIN GROUP (ORDER BY id) FROM orders GROUP BY quantity;
+SELECT status, MAX_BY(id, order_time), MIN_BY(id, order_time), ARG_MAX(id * 2, -id) FROM orders GROUP BY status;
+SELECT MODE(id), MODE(name) FROM regions;
+SELECT customer_id, BIT_AND(quantity), BIT_OR(id), BIT_XOR(id) FROM orders GROUP BY customer_id;
+SELECT status, COUNT_IF(is_urgent), COUNT_IF(price > 100) FILTER (WHERE id > 50) FROM orders GROUP BY status;
