@@ -35,7 +35,7 @@ final class JoinPayload {
     if (hasPadding && columns.length > 0) {
       long[] isBuildRow = new long[count];
       for (int index = 0; index < count; index++) {
-        isBuildRow[index] = (rowIndexes[index] - rowCount) >>> 31;
+        isBuildRow[index] = ((long) rowIndexes[index] - rowCount) >>> 63;
       }
       for (int index = 0; index < columns.length; index++) {
         columns[index] = NullMasks.maskRows(columns[index], isBuildRow);
