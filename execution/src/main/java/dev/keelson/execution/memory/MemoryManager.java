@@ -59,6 +59,10 @@ public final class MemoryManager {
     return reservedBytes;
   }
 
+  public synchronized boolean hasStreamTasks() {
+    return tasks.stream().anyMatch(task -> task.kind == TaskKind.STREAM);
+  }
+
   public synchronized TaskMemory createTaskMemory(TaskKind kind) {
     TaskMemory task = new TaskMemory(kind);
     tasks.add(task);

@@ -11,9 +11,11 @@ import dev.keelson.protocol.control.StreamTaskStatus;
 import dev.keelson.protocol.control.TaskSnapshot;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 
 /**
  * What the leader knows about the tasks of one execution.
@@ -28,7 +30,9 @@ final class Execution {
   private final List<StreamTaskId> tasks;
   private final List<String> workerIds;
   private final Map<StreamTaskId, StreamTaskStatus> statuses = new HashMap<>();
-  private final Map<StreamTaskId, TaskSnapshot> snapshots = new HashMap<>();
+
+  /** In the order of arrival. */
+  private final SequencedMap<StreamTaskId, TaskSnapshot> snapshots = new LinkedHashMap<>();
 
   Execution(ExecutionId id, StreamTopology topology) {
     this.id = id;
@@ -68,7 +72,7 @@ final class Execution {
 
   void addReport(StreamReport report) {
     report.getStatusesList().forEach(status -> statuses.put(status.getTask(), status));
-    report.getSnapshotsList().forEach(snapshot -> snapshots.put(snapshot.getTask(), snapshot));
+    report.getSnapshotsList().forEach(snapshot -> snapshots.putLast(snapshot.getTask(), snapshot));
   }
 
   /** Returns whether every task has restored its state. */
@@ -81,6 +85,11 @@ final class Execution {
     return tasks.stream().allMatch(task -> hasSnapshot(task, checkpointId))
         ? Optional.of(tasks.stream().map(snapshots::get).toList())
         : Optional.empty();
+  }
+
+  /** Names the task whose snapshot arrived last. */
+  String describeLastSnapshot() {
+    return topology.describeTask(snapshots.sequencedKeySet().getLast());
   }
 
   /** Names a task that has not restored its state. */

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The state machine of one stream job. It has at most one execution, which it starts, or adopts
@@ -27,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * while a decision is pending; otherwise it would repeat input that the sinks are about to get.
  */
 final class StreamJob {
+  private static final Logger logger = LoggerFactory.getLogger(StreamJob.class);
+
   /** How long a new leader waits for the workers of a running execution to register. */
   static final long ADOPTION_TIMEOUT_MILLIS = 3000;
 
@@ -338,6 +342,15 @@ final class StreamJob {
 
   private void requestDecision(Execution current, DecideCheckpoint decision, long nowMillis) {
     pendingDecision = decision.checkpoint();
+    long durationMillis = schedule.getTimeSinceBarrierMillis(nowMillis);
+    if (durationMillis > settings.getCheckpointIntervalMillis() / 2) {
+      logger.info(
+          "Checkpoint {} of job {} waited {} ms for {}",
+          pendingDecision.getCheckpointId(),
+          definition.jobId(),
+          durationMillis,
+          current.describeLastSnapshot());
+    }
     long recordCount = decision.checkpoint().getRecordCount() - checkpoint.getRecordCount();
     recordsPerSecond = recordCount * 1000.0 / Math.max(1, nowMillis - lastCompletionTimeMillis);
     lastCompletionTimeMillis = nowMillis;

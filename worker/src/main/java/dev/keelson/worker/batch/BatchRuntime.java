@@ -88,7 +88,11 @@ public final class BatchRuntime implements AutoCloseable {
     broadcasts = new BroadcastCache(services, fetcher);
     server = new ShuffleServer(outputs, broadcasts);
     prefetcher = new InputPrefetcher(fetcher, broadcasts, slotCount);
-    threads = new TaskThreads(services.eventLoop());
+    // With more slots, a low priority would make stragglers on a machine that has several workers.
+    threads =
+        new TaskThreads(
+            services.eventLoop(),
+            () -> slotCount == 1 && services.memoryManager().hasStreamTasks());
     slots = new SlotPool(slotCount);
   }
 

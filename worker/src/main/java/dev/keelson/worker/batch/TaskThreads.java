@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +35,7 @@ final class TaskThreads implements AutoCloseable {
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 2;
 
   private final EventLoop eventLoop;
+  private final BooleanSupplier sharesCore;
   private final Set<Run> runs = new LinkedHashSet<>();
   private final AtomicInteger threadCount = new AtomicInteger();
   private final ExecutorService executor =
@@ -41,7 +43,12 @@ final class TaskThreads implements AutoCloseable {
           body -> new TaskThread(body, "worker-task-" + threadCount.incrementAndGet()));
   private int abandonedCount;
 
-  TaskThreads(EventLoop eventLoop) {
+  /**
+   * Creates the pool. A run yields the CPU to other threads if {@code sharesCore} holds at its
+   * start.
+   */
+  TaskThreads(EventLoop eventLoop, BooleanSupplier sharesCore) {
+    this.sharesCore = sharesCore;
     this.eventLoop = eventLoop;
     eventLoop.scheduleRepeatedly(TICK_INTERVAL, () -> List.copyOf(runs).forEach(Run::handleTick));
   }
@@ -64,7 +71,13 @@ final class TaskThreads implements AutoCloseable {
       Consumer<AttemptOutcome> lateListener) {
     Run run = new Run(body, timeout, listener, lateListener);
     runs.add(run);
-    executor.execute(run::executeBody);
+    executor.execute(
+        () -> {
+          if (sharesCore.getAsBoolean()) {
+            ((TaskThread) Thread.currentThread()).lowerPriority();
+          }
+          run.executeBody();
+        });
     return run;
   }
 

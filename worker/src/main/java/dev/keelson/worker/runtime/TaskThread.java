@@ -3,6 +3,7 @@ package dev.keelson.worker.runtime;
 /** A thread that runs tasks, and that can be terminated inside user code. */
 public final class TaskThread extends Thread {
   private volatile boolean isTerminating;
+  private boolean hasLowPriority;
 
   public TaskThread(Runnable body, String name) {
     super(body, name);
@@ -26,6 +27,14 @@ public final class TaskThread extends Thread {
   public void resetFlags() {
     isTerminating = false;
     var _ = Thread.interrupted();
+  }
+
+  /** Gives the current thread, which must be this one, a low priority for the rest of its life. */
+  public void lowerPriority() {
+    if (!hasLowPriority) {
+      hasLowPriority = true;
+      ThreadPriority.lowerCurrentThread();
+    }
   }
 
   /** An Error, so that a handler for exceptions in user code does not catch it. */
