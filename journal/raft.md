@@ -39,7 +39,8 @@ Two additions are for liveness and are argued, not modelled:
 - A replacement removes the old master before it adds the new one; otherwise the new one's gate waits for the dead one.
 
 A wrong guess: refusing votes at a closed gate is harmless. Ratis waits a whole election timeout after a refusal, and the
-first leader came 1.07 s after the gates opened. Delaying the vote instead gave 0.21 s (one run each).
+first leader came 1.07 s after the gates opened. Delaying the vote instead gave 0.21 s (one run each; the first
+in one JVM, the second in three).
 
 A 110 s soak with three submitting clients, snapshots every 50 entries and 23 random faults (kill, wipe, pause, kill all)
 acknowledged 1,189 submissions. All 1,189 jobs existed once and succeeded.

@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -71,6 +72,8 @@ class MasterNodeTest {
     startMaster();
 
     assertThat(client.submitJob(request)).isEqualTo(jobId);
+    assertThat(client.getJobLog(jobId).getLast().message())
+        .isEqualTo("The leader changed to master-1 in epoch 2");
     assertThat(client.listJobs()).extracting(JobStatus::id).containsExactly(jobId);
     assertThatThrownBy(
             () ->
@@ -189,6 +192,14 @@ class MasterNodeTest {
 
     assertThatThrownBy(() -> node.getTermination().get())
         .hasMessageContaining("format-version does not contain 1");
+  }
+
+  @Test
+  void refusesTheDirectoryOfAnotherCluster() throws IOException {
+    stopMaster();
+    Files.createDirectory(directory.resolve("node/raft").resolve(UUID.randomUUID().toString()));
+
+    assertThatThrownBy(this::startMaster).hasMessageContaining("is not the log of cluster");
   }
 
   @Test

@@ -122,6 +122,7 @@ class WebUiTest {
     waitForText(MARKUP);
     openJob(jobId);
     waitForText("INVALID_CAST");
+    waitForText("Task 0 of stage 0 failed on worker-");
 
     assertThat(countElements("img")).isZero();
     saveScreenshot("failed-job");

@@ -11,6 +11,8 @@ import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.planner.ClusterShape;
 import dev.keelson.planner.StagePlanner;
+import dev.keelson.protocol.control.AttemptFailure;
+import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.SchedulerDecision;
 import dev.keelson.protocol.log.Blob;
 import dev.keelson.protocol.log.JobEnd;
@@ -32,12 +34,14 @@ import org.slf4j.LoggerFactory;
  */
 final class BatchJobHost {
   private static final Logger logger = LoggerFactory.getLogger(BatchJobHost.class);
+  private static final int MAX_LOGGED_FAILURE_COUNT = 10;
 
   /** The logged state of a live batch job, with its blobs read. */
   record BatchJob(JobPlan plan, List<PlanStep> steps, List<SchedulerDecision> decisions) {}
 
   private static final class AdmittedJob {
     ByteString plannerState;
+    int loggedFailureCount;
     // The last figures, for the time between the scheduler's last command and the job's end.
     JobSummary finalSummary = JobSummary.EMPTY;
 
@@ -96,6 +100,25 @@ final class BatchJobHost {
     while (admittedJobs.size() < maxRunningJobCount && !queuedJobs.isEmpty()) {
       Map.Entry<String, BatchJob> next = queuedJobs.pollFirstEntry();
       admitJob(next.getKey(), next.getValue());
+    }
+  }
+
+  /** Adds the job's first failed attempts to its log, also those that a retry repairs. */
+  void logTaskFailure(String workerId, AttemptFailure failure) {
+    AttemptId attempt = failure.getAttempt();
+    AdmittedJob job = admittedJobs.get(attempt.getStage().getJobId());
+    if (job != null && job.loggedFailureCount++ < MAX_LOGGED_FAILURE_COUNT) {
+      context
+          .log()
+          .appendWarning(
+              attempt.getStage().getJobId(),
+              "Task %d of stage %d failed on %s: %s: %s"
+                  .formatted(
+                      attempt.getTaskIndex(),
+                      attempt.getStage().getStageId(),
+                      workerId,
+                      failure.getFailure().getCode(),
+                      failure.getFailure().getMessage()));
     }
   }
 

@@ -9,6 +9,7 @@ import dev.keelson.master.commit.ReadIsolation;
 import dev.keelson.master.commit.Retrier;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.JobRecords;
+import dev.keelson.protocol.control.AttemptFailure;
 import dev.keelson.protocol.control.SchedulerDecision;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.JobRecord;
@@ -135,6 +136,10 @@ final class JobHost {
     batchJobs.removeJob(jobId);
     streamJobs.removeJob(jobId);
     sessions.releaseJob(jobId);
+  }
+
+  void logTaskFailure(String workerId, AttemptFailure failure) {
+    batchJobs.logTaskFailure(workerId, failure);
   }
 
   void requestStop(String jobId) {

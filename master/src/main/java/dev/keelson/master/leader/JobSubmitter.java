@@ -195,7 +195,8 @@ public final class JobSubmitter {
     } else {
       context.log().appendRecord(record);
     }
-    logger.info("Job {} is submitted", jobId);
+    logger.info(
+        "Job {} is submitted after {} ms", jobId, ChronoUnit.MILLIS.between(now, Instant.now()));
     loop.execute(() -> jobs.startJob(jobId, plan, steps, checkpoint));
   }
 

@@ -49,11 +49,13 @@ public final class Leader {
     executor = new JobExecutor(context.log());
     StateMachines machines = StateMachines.createForEpoch(epoch, loop, settings.membership());
     ClusterTimeline timeline = new ClusterTimeline();
-    timeline.addEntry(loop.getNowMillis(), "INFO", "A leader was elected for epoch " + epoch);
-    ReadIsolation readIsolation = new ReadIsolation(ISOLATED_READ_TIMEOUT);
-    workers = new WorkerHost(machines, context.state(), timeline, new ExitProbe(transport));
 
+    ReadIsolation readIsolation = new ReadIsolation(ISOLATED_READ_TIMEOUT);
     jobs = new JobHost(context, machines, executor, readIsolation, settings.maxRunningJobCount());
+    workers =
+        new WorkerHost(
+            machines, context.state(), timeline, jobs::logTaskFailure, new ExitProbe(transport));
+
     garbageCollector = new GarbageCollector(context, settings.maxHistoryJobCount());
     submitter =
         new JobSubmitter(

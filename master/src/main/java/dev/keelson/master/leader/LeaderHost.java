@@ -76,12 +76,12 @@ public final class LeaderHost implements LeadershipListener {
             connectorContext,
             new ConnectorRegistry(connectorContext)::createSink,
             new WaitCauses());
+    log.startAppend(
+        LogRecord.newBuilder().setLeader(descriptor.toBuilder().setEpoch(leaderLog.getEpoch())));
     Leader newLeader = new Leader(context, settings, transport, leaderLog::close);
     newLeader.start();
     leader = newLeader;
     gateway.beginEpoch(newLeader.getWorkerReceiver());
-    log.startAppend(
-        LogRecord.newBuilder().setLeader(descriptor.toBuilder().setEpoch(leaderLog.getEpoch())));
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.keelson.master.scheduler.BatchScheduler;
 import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.master.stream.StreamCoordinator;
 import dev.keelson.planner.ClusterShape;
+import dev.keelson.protocol.control.AttemptFailure;
 import dev.keelson.protocol.control.BatchReport;
 import dev.keelson.protocol.control.Heartbeat;
 import dev.keelson.protocol.control.Registration;
@@ -16,6 +17,7 @@ import dev.keelson.protocol.control.WorkerState;
 import dev.keelson.protocol.transport.Connection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -30,6 +32,7 @@ final class WorkerHost {
   private final BatchScheduler scheduler;
   private final StreamCoordinator coordinator;
   private final ClusterTimeline timeline;
+  private final BiConsumer<String, AttemptFailure> failureListener;
   private final ExitProbe exitProbe;
   private long nextTickMillis;
 
@@ -37,7 +40,9 @@ final class WorkerHost {
       StateMachines machines,
       ReplicatedState state,
       ClusterTimeline timeline,
+      BiConsumer<String, AttemptFailure> failureListener,
       ExitProbe exitProbe) {
+    this.failureListener = failureListener;
     this.loop = machines.loop();
     this.membership = machines.membership();
     this.sessions = machines.sessions();
@@ -57,6 +62,10 @@ final class WorkerHost {
     if (session == null) {
       connection.close();
     } else if (message.hasBatchReport()) {
+      message
+          .getBatchReport()
+          .getFailuresList()
+          .forEach(failure -> failureListener.accept(connection.getPeerId(), failure));
       scheduler.applyReport(session.workerIndex, message.getBatchReport());
     } else if (message.hasStreamReport()) {
       coordinator.handleReport(

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.keelson.protocol.raft.PositionReport;
 import dev.keelson.protocol.raft.RecordBatch;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -48,6 +50,7 @@ final class RatisMember implements AutoCloseable {
       throws IOException {
     groupId =
         RaftGroupId.valueOf(UUID.nameUUIDFromBytes(configuration.clusterId().getBytes(UTF_8)));
+    checkDirectory(configuration, groupId);
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(configuration.nodeId()))
@@ -69,6 +72,23 @@ final class RatisMember implements AutoCloseable {
           "cannot load the log in %s: %s. If the other masters are intact, delete the directory and start again."
               .formatted(configuration.directory(), e.getMessage()),
           e);
+    }
+  }
+
+  /** Ratis would load the log of another cluster as a second group, into the same state machine. */
+  private static void checkDirectory(RaftConfiguration configuration, RaftGroupId groupId)
+      throws IOException {
+    try (Stream<Path> entries = Files.list(Files.createDirectories(configuration.directory()))) {
+      Optional<Path> otherLog =
+          entries
+              .filter(Files::isDirectory)
+              .filter(entry -> !entry.endsWith(groupId.getUuid().toString()))
+              .findAny();
+      if (otherLog.isPresent()) {
+        throw new IOException(
+            "%s is not the log of cluster %s; use that cluster's credentials or another directory"
+                .formatted(otherLog.get(), configuration.clusterId()));
+      }
     }
   }
 

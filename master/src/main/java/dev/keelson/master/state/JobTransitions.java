@@ -1,6 +1,8 @@
 package dev.keelson.master.state;
 
 import com.google.protobuf.ByteString;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.log.Commit;
 import dev.keelson.protocol.log.CommitDecision;
 import dev.keelson.protocol.log.JobEnd;
@@ -76,6 +78,13 @@ final class JobTransitions {
             .setFailure(record.getResolution());
         addEvent(next, record, "ERROR", record.getResolution().getMessage());
       }
+      case LEADER ->
+          addEvent(
+              next,
+              record,
+              "WARN",
+              "The leader changed to %s in epoch %d"
+                  .formatted(record.getLeader().getNodeId(), record.getLeader().getEpoch()));
       case JOB_EVENT ->
           addEvent(
               next, record, record.getJobEvent().getLevel(), record.getJobEvent().getMessage());
@@ -97,7 +106,7 @@ final class JobTransitions {
               && record.getCommitDecision().getCommit().getCheckpointId()
                   == job.getLastCommit().getCheckpointId() + 1;
       case IS_STOP_REQUESTED -> JobRecords.isLive(job) && !job.getIsStopRequested();
-      case PUBLISHED_CHECKPOINT_ID, JOB_EVENT -> !JobRecords.isFinished(job);
+      case PUBLISHED_CHECKPOINT_ID, JOB_EVENT, LEADER -> !JobRecords.isFinished(job);
       case RESOLUTION -> !JobRecords.isLive(job) && !JobRecords.isFinished(job);
       default -> JobRecords.isLive(job);
     };
@@ -123,13 +132,18 @@ final class JobTransitions {
     if (end.hasFailure()) {
       Failure failure = end.getFailure();
       job.setFailure(failure.toBuilder().clearStackTrace());
+      // Viewers read the log, and the causes of a connector's error are a library's unfiltered
+      // text.
+      ErrorCode code = FailureCodec.getErrorCode(failure);
+      String stackTrace =
+          code == ErrorCode.INTERNAL_ERROR || code == ErrorCode.FUNCTION_FAILED
+              ? failure.getStackTrace()
+              : "";
       addEvent(
           job,
           record,
           "ERROR",
-          "%s: %s\n%s"
-              .formatted(failure.getCode(), failure.getMessage(), failure.getStackTrace())
-              .strip());
+          "%s: %s\n%s".formatted(failure.getCode(), failure.getMessage(), stackTrace).strip());
     }
   }
 

@@ -130,7 +130,10 @@ public final class ReplicatedState implements LogApplication {
       case SUBMISSION -> addJob(record);
       case SWEEP -> applySweep(record.getSweep());
       case MASTER_REPLACEMENT -> replaceMaster(record.getMasterReplacement());
-      case LEADER -> leader = record.getLeader();
+      case LEADER -> {
+        leader = record.getLeader();
+        listUnfinishedJobs().forEach(job -> updateJob(job, record));
+      }
       case WORKER_DRAIN ->
           workerDrains.put(record.getWorkerDrain().getWorkerId(), record.getWorkerDrain());
       default -> findJob(record.getJobId()).ifPresent(job -> updateJob(job, record));

@@ -19,10 +19,12 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.nio.channels.ClosedChannelException;
 import java.util.Map;
 import java.util.Optional;
@@ -109,10 +111,30 @@ public final class Transport implements AutoCloseable {
    */
   public CompletableFuture<Connection> connect(
       NodeAddress address, ConnectionKind kind, FrameHandler<?> handler) {
-    if (ioThreads.isShuttingDown()) {
-      return CompletableFuture.failedFuture(new ClosedChannelException());
-    }
     CompletableFuture<Connection> result = new CompletableFuture<>();
+    Runnable attempt = () -> openChannel(address, kind, handler, result);
+    if (NetUtil.isValidIpV4Address(address.host())) {
+      attempt.run();
+    } else {
+      // A name lookup can block for seconds, which would stall every connection of an I/O thread.
+      Thread.startVirtualThread(attempt);
+    }
+    return result;
+  }
+
+  private void openChannel(
+      NodeAddress address,
+      ConnectionKind kind,
+      FrameHandler<?> handler,
+      CompletableFuture<Connection> result) {
+    InetSocketAddress socketAddress = address.toSocketAddress();
+    if (socketAddress.isUnresolved() || ioThreads.isShuttingDown()) {
+      result.completeExceptionally(
+          socketAddress.isUnresolved()
+              ? new UnknownHostException(address.host())
+              : new ClosedChannelException());
+      return;
+    }
     ChannelFuture attempt =
         new Bootstrap()
             .group(ioThreads)
@@ -123,7 +145,7 @@ public final class Transport implements AutoCloseable {
                 createInitializer(
                     clientTls,
                     () -> new ClientHandshake(credentials, nodeId, address, kind, handler, result)))
-            .connect(InetSocketAddress.createUnresolved(address.host(), address.port()));
+            .connect(socketAddress);
     attempt.addListener(
         _ -> {
           if (!attempt.isSuccess()) {
@@ -135,7 +157,6 @@ public final class Transport implements AutoCloseable {
           var _ = attempt.channel().close();
           return null;
         });
-    return result;
   }
 
   /**

@@ -62,6 +62,14 @@ class TransportTest {
   }
 
   @Test
+  void connectsByHostName() throws Exception {
+    NodeAddress address = new NodeAddress("localhost", startServer(CREDENTIALS).port());
+
+    assertThat(connect(CREDENTIALS, address, ConnectionKind.SHUFFLE).get().getPeerId())
+        .isEqualTo("server");
+  }
+
+  @Test
   void concatenatesBuffersAndFileRegions(@TempDir Path directory) throws Exception {
     byte[] expected = new byte[3_000_000];
     new Random(1).nextBytes(expected);

@@ -79,6 +79,6 @@ export async function renderClusterPage(fetchJson, cluster) {
       racks.map(([rack, rackWorkers]) => createNodeRow(rack, rackWorkers, workers.length <= MAX_NAMED_WORKER_COUNT)),
     ),
     createSection("Jobs", createJobTable(jobs)),
-    createSection("Events in this epoch", createEventTable(entries)),
+    createSection("Worker events in this epoch", createEventTable(entries)),
   ];
 }
