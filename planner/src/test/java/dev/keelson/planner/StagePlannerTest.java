@@ -157,6 +157,31 @@ class StagePlannerTest {
   }
 
   @Test
+  void shufflesTableOnceForAllJoinsOnOneKey() {
+    JobResult job =
+        runScript(
+            NO_BROADCAST
+                + """
+                CREATE VIEW first AS SELECT a.id, COUNT(*) AS n FROM numbers a JOIN events ON a.id = account GROUP BY a.id;
+                CREATE VIEW next AS SELECT CAST(id AS INTEGER) AS id, n FROM first WHERE n > 0;
+                SELECT SUM(n) FROM numbers b JOIN next ON b.id = next.id
+                """);
+
+    assertThat(countShuffles(job)).isEqualTo(2);
+    assertThat(job.getRows()).containsExactly(List.of(600_000L));
+  }
+
+  @Test
+  void filtersLargeInputByKeysOfSmallInputThatCannotBeBroadcast() {
+    JobResult job =
+        runScript(
+            "SELECT COUNT(*) FROM numbers WHERE id % 1000 = 0 AND NOT EXISTS (SELECT 1 FROM events WHERE account = numbers.id)");
+
+    assertThat(job.statistics()).allMatch(exchange -> exchange.getRowCount() <= 600);
+    assertThat(job.getRows()).containsExactly(List.of(300L));
+  }
+
+  @Test
   void dividesHotJoinPartitionAmongTasks() {
     JobResult job =
         runScript(

@@ -13,10 +13,8 @@ record SplitStatistics(
     Map<LogicalNode, List<PinnedSplit>> splits, Map<LogicalNode, TableSource> scanSources)
     implements TableStatistics {
   @Override
-  public double getRowCount(LogicalNode scan) {
-    return splits.getOrDefault(scan, List.of()).stream()
-        .mapToDouble(PinnedSplit::getRowCount)
-        .sum();
+  public List<PinnedSplit> getSplits(LogicalNode node) {
+    return splits.getOrDefault(node, List.of());
   }
 
   @Override

@@ -25,11 +25,19 @@ public final class RowEstimator {
   private static final int VARIABLE_WIDTH_BYTES = 24;
 
   private final ToDoubleFunction<LogicalNode> leafRowCounts;
+  private final ToDoubleFunction<LogicalNode> leafSourceRowCounts;
+  private final Map<LogicalNode, Double> sourceRowCounts = new HashMap<>();
   private final Map<LogicalNode, Double> rowCounts = new HashMap<>();
 
   /** {@code leafRowCounts} gives the row count of a scan or an exchange read. */
   public RowEstimator(ToDoubleFunction<LogicalNode> leafRowCounts) {
+    this(leafRowCounts, leafRowCounts);
+  }
+
+  /** {@code leafSourceRowCounts} gives the value of {@link #findSourceRows} for a leaf. */
+  public RowEstimator(ToDoubleFunction<LogicalNode> leafRowCounts, ToDoubleFunction<LogicalNode> leafSourceRowCounts) {
     this.leafRowCounts = leafRowCounts;
+    this.leafSourceRowCounts = leafSourceRowCounts;
   }
 
   public double estimateRows(LogicalNode node) {
@@ -98,7 +106,7 @@ public final class RowEstimator {
                 : Math.sqrt(GROUPS_PER_ROW);
         yield aggregate.getKeyColumnsCount() == 0 ? 1 : inputRows * fraction;
       }
-      case JOIN -> estimateJoinRows(operator.getJoin(), inputRows, estimateRows(node.getInput(1)));
+      case JOIN -> estimateJoinRows(node);
       case SORT -> {
         SortNode sort = operator.getSort();
         yield sort.hasLimit() ? Math.min(inputRows, (double) sort.getLimit()) : inputRows;
@@ -107,13 +115,55 @@ public final class RowEstimator {
     };
   }
 
-  /** Assumes that the smaller input is unique on the keys. */
-  private static double estimateJoinRows(JoinNode join, double probeRows, double buildRows) {
+  /** Assumes a foreign key from the input that was larger before its filters to the other. */
+  private double estimateJoinRows(LogicalNode node) {
+    JoinNode join = node.getOperator().getJoin();
+    double probeRows = estimateRows(node.getInput(0));
+    double buildRows = estimateRows(node.getInput(1));
     if (!Joins.canSwapInputs(join.getType())) {
-      return join.getType() == JoinNode.Type.SEMI ? probeRows * DEFAULT_SELECTIVITY : probeRows;
+      return isSemiJoin(node) ? probeRows * DEFAULT_SELECTIVITY : probeRows;
     }
-    return join.getProbeKeyColumnsCount() == 0
-        ? Math.max(1, probeRows) * Math.max(1, buildRows)
-        : Math.max(probeRows, buildRows);
+    if (join.getProbeKeyColumnsCount() == 0) {
+      return Math.max(1, probeRows) * Math.max(1, buildRows);
+    }
+    if (join.getType() != JoinNode.Type.INNER) {
+      return Math.max(probeRows, buildRows);
+    }
+    int referringInput = findReferringInput(node);
+    return estimateRows(node.getInput(referringInput))
+        * estimateRetainedFraction(node.getInput(1 - referringInput));
+  }
+
+  private int findReferringInput(LogicalNode join) {
+    return estimateUnfilteredRows(join.getInput(0)) >= estimateUnfilteredRows(join.getInput(1)) ? 0 : 1;
+  }
+
+  /** Returns the rows that {@code node} would have without its filters. */
+  public double estimateUnfilteredRows(LogicalNode node) {
+    return Math.max(estimateRows(node), findSourceRows(node));
+  }
+
+  /** Returns the fraction of rows that the filters below {@code node} keep. */
+  public double estimateRetainedFraction(LogicalNode node) {
+    return Math.max(1, estimateRows(node)) / Math.max(1, estimateUnfilteredRows(node));
+  }
+
+  /** Returns the rows of the table of which {@code node} has a subset, or 0 if there is none. */
+  public double findSourceRows(LogicalNode node) {
+    Double rowCount = sourceRowCounts.get(node);
+    if (rowCount == null) {
+      rowCount =
+          switch (node.getKind()) {
+            case SCAN, EXCHANGE_READ -> leafSourceRowCounts.applyAsDouble(node);
+            case PROJECT, WINDOW, EXCHANGE_WRITE -> findSourceRows(node.getInput(0));
+            case JOIN ->
+                findSourceRows(
+                    node.getInput(
+                        Joins.canSwapInputs(node.getOperator().getJoin().getType()) ? findReferringInput(node) : 0));
+            default -> 0.0;
+          };
+      sourceRowCounts.put(node, rowCount);
+    }
+    return rowCount;
   }
 }

@@ -23,10 +23,7 @@ final class JoinCardinality {
 
   /** Returns the rows of {@code node} before its filters, which bounds the domain of its keys. */
   double estimateUnfilteredRows(LogicalNode node) {
-    PlanNode operator = node.getOperator();
-    return operator.hasProject() || RowEstimator.isSemiJoin(node)
-        ? estimateUnfilteredRows(node.getInput(0))
-        : estimateRows(node);
+    return Math.max(1, estimator.estimateUnfilteredRows(node));
   }
 
   /** Returns the distinct values of a column before filters, from the scan that it comes from. */

@@ -42,6 +42,7 @@ public final class Optimizer {
       narrowPlan(plan);
       ColumnMasking.maskColumns(plan);
       ProjectMerging.mergeProjects(plan);
+      NodeSharing.mergeEqualNodes(plan, statistics.get());
     }
     plan.listNodes().forEach(NestingLimits::flattenExpressions);
     plan.listNodes().forEach(Optimizer::addTieBreakers);

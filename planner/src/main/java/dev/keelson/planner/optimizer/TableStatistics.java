@@ -1,11 +1,18 @@
 package dev.keelson.planner.optimizer;
+import java.util.List;
+import dev.keelson.protocol.planner.PinnedSplit;
 
 import dev.keelson.planner.logical.LogicalNode;
 import java.util.OptionalLong;
 
 /** What is known about the scans of a batch job before it runs. */
 public interface TableStatistics {
-  double getRowCount(LogicalNode scan);
+  /** Returns the splits of a scan, and none for any other node. */
+  List<PinnedSplit> getSplits(LogicalNode node);
+
+  default double getRowCount(LogicalNode scan) {
+    return getSplits(scan).stream().mapToDouble(PinnedSplit::getRowCount).sum();
+  }
 
   /** Returns an upper bound on the distinct values of an output column of {@code scan}. */
   OptionalLong getDistinctCount(LogicalNode scan, int columnIndex);

@@ -1,4 +1,6 @@
 package dev.keelson.planner.stage;
+import dev.keelson.planner.expression.Coercions;
+import dev.keelson.planner.logical.Expressions;
 
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
@@ -105,8 +107,17 @@ record HashKeys(List<Set<Integer>> keys) {
     };
   }
 
+  /** All integer types have one representation, so a cast between them keeps the hash. */
   private static int getSourceColumn(Expression projection) {
+    if (Expressions.isCall(projection, "cast") && isInteger(projection)) {
+      Expression operand = Expressions.getArguments(projection).getFirst();
+      return isInteger(operand) ? getSourceColumn(operand) : -1;
+    }
     return projection.hasColumnIndex() ? projection.getColumnIndex() : -1;
+  }
+
+  private static boolean isInteger(Expression expression) {
+    return Coercions.isInteger(Coercions.getType(expression));
   }
 
   private HashKeys mapThroughJoin(LogicalNode node, int inputIndex) {

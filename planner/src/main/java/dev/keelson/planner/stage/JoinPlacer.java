@@ -25,6 +25,9 @@ final class JoinPlacer {
   /** The factor by which the estimate of a filtered or aggregated input may be too high. */
   private static final double ESTIMATE_ERROR = 16;
 
+  /** Above this fraction of matching rows, a key filter costs more than it saves. */
+  private static final double MAX_FILTER_FRACTION = 0.25;
+
   private final NodePlacer placer;
   private final RemainingPlan plan;
   private final Sizing sizing;
@@ -201,10 +204,16 @@ final class JoinPlacer {
     if (!isPartitionedOnKeys(otherIndex)) {
       // An input that is partitioned on other keys will probably have to be shuffled back.
       shuffledRowCount +=
-          estimateRows(otherIndex) * (getPlacement(otherIndex).keys().isKnown() ? 2 : 1);
+          estimateRows(otherIndex) * (getPlacement(otherIndex).keys().isKnown() ? 2 : 1)
+              / countJoinsSharingShuffle(otherIndex);
     }
     return rowCount <= Math.max(1, estimateRows(otherIndex)) * ESTIMATE_ERROR
         && sizing.isBroadcastBetter(rowCount, rowBytes, shuffledRowCount);
+  }
+
+  private int countJoinsSharingShuffle(int inputIndex) {
+    List<Integer> keyColumns = Joins.getKeyColumns(getJoin(), inputIndex);
+    return Math.max(1, placer.findJoinsOnKeys(node.getInput(inputIndex), keyColumns).size());
   }
 
   private static boolean hasKnownSize(LogicalNode input) {
@@ -225,58 +234,88 @@ final class JoinPlacer {
     if (inputIndex == 0) {
       Joins.swapInputs(node);
     }
-    LogicalNode build = node.getInput(1);
-    LogicalNode read = plan.createBroadcast(skipColumnSelection(build));
+    node.replaceWith(createBroadcastJoin(getJoin(), node.getInput(0), node.getInput(1)));
+    return placeWithInput(0);
+  }
 
+  private LogicalNode createBroadcastJoin(JoinNode original, LogicalNode probe, LogicalNode build) {
     // A shared hash table is built from the exchange itself, so the join takes over the selection.
     IntUnaryOperator buildMapping =
         build.getOperator().hasProject()
             ? column -> build.getOperator().getProject().getProjections(column).getColumnIndex()
             : column -> column;
-    int probeCount = node.getInput(0).getColumnCount();
+    int probeCount = probe.getColumnCount();
     IntUnaryOperator mapping =
-        column ->
-            column < probeCount
-                ? column
-                : probeCount + buildMapping.applyAsInt(column - probeCount);
-    JoinNode original = getJoin();
+        column -> column < probeCount ? column : probeCount + buildMapping.applyAsInt(column - probeCount);
     JoinNode.Builder join =
         original.toBuilder().setIsBuildShared(true).clearBuildKeyColumns().clearOutputColumns();
-    original
-        .getBuildKeyColumnsList()
-        .forEach(key -> join.addBuildKeyColumns(buildMapping.applyAsInt(key)));
-    original
-        .getOutputColumnsList()
-        .forEach(column -> join.addOutputColumns(mapping.applyAsInt(column)));
+    original.getBuildKeyColumnsList().forEach(key -> join.addBuildKeyColumns(buildMapping.applyAsInt(key)));
+    original.getOutputColumnsList().forEach(column -> join.addOutputColumns(mapping.applyAsInt(column)));
     if (original.hasResidualCondition()) {
       join.setResidualCondition(Expressions.remapColumns(original.getResidualCondition(), mapping));
     }
-    node.replaceWith(Joins.createJoin(join, node.getInput(0), read));
-    return placeWithInput(0);
+    return Joins.createJoin(join, probe, plan.createBroadcast(skipColumnSelection(build)));
   }
 
   private void shuffleInputs() {
-    int smallerInput = getSmallerInput();
-    int largerInput = 1 - smallerInput;
     if (getJoin().getProbeKeyColumnsCount() == 0) {
       for (int inputIndex = 0; inputIndex < 2; inputIndex++) {
         addExchange(inputIndex, List.of(), 1);
       }
-    } else if (isPartitionedOnKeys(largerInput)) {
+      return;
+    }
+    int smallerInput = getSmallerInput();
+    int largerInput = 1 - smallerInput;
+    if (isPartitionedOnKeys(largerInput)) {
       shuffleLike(smallerInput, largerInput);
-    } else if (isPartitionedOnKeys(smallerInput) && hasEnoughTasks(smallerInput)) {
+      return;
+    }
+    boolean isFilterUseful = isKeyFilterUseful(largerInput);
+    boolean isSmallerPartitioned = isPartitionedOnKeys(smallerInput) && hasEnoughTasks(smallerInput);
+    int partitionCount = choosePartitionCount();
+    if (isFilterUseful && isMeasured(smallerInput)) {
+      addKeyFilter(largerInput);
+    }
+    boolean awaitsFilter = isFilterUseful && !isMeasured(smallerInput);
+    if (isSmallerPartitioned && awaitsFilter) {
+      placer.requestStorage(node.getInput(smallerInput));
+    } else if (isSmallerPartitioned) {
       shuffleLike(largerInput, smallerInput);
     } else {
       List<Integer> keyIndexes = Nodes.listRange(0, getJoin().getProbeKeyColumnsCount());
-      int partitionCount = choosePartitionCount();
-      // If the smaller input turns out to be small, the larger one is never shuffled.
-      boolean shufflesBoth =
-          hasKnownSize(node.getInput(smallerInput)) || !canBroadcast(smallerInput);
+      // If the smaller input turns out to be small, the larger one is filtered or never shuffled.
+      boolean awaitsSize = !hasKnownSize(node.getInput(smallerInput));
       addExchange(smallerInput, keyIndexes, partitionCount);
-      if (shufflesBoth) {
+      if (!awaitsFilter && !awaitsSize) {
         addExchange(largerInput, keyIndexes, partitionCount);
       }
     }
+  }
+
+  /** Returns whether the other input's keys are few, and match few rows of this input. */
+  private boolean isKeyFilterUseful(int inputIndex) {
+    LogicalNode other = node.getInput(1 - inputIndex);
+    return !Joins.emitsUnmatchedRows(getJoin().getType(), inputIndex)
+        && placer.estimateRetainedFraction(other) <= MAX_FILTER_FRACTION
+        && estimateRows(1 - inputIndex) <= MAX_FILTER_FRACTION * estimateRows(inputIndex)
+        && sizing.isBroadcastBetter(
+            estimateRows(1 - inputIndex),
+            (double) Long.BYTES * getJoin().getProbeKeyColumnsCount(),
+            estimateRows(inputIndex));
+  }
+
+  /** Drops the rows of an input that have no match before they are shuffled. */
+  private void addKeyFilter(int inputIndex) {
+    LogicalNode input = node.getInput(inputIndex);
+    JoinNode semiJoin =
+        JoinNode.newBuilder()
+            .setType(JoinNode.Type.SEMI)
+            .addAllProbeKeyColumns(Joins.getKeyColumns(getJoin(), inputIndex))
+            .addAllBuildKeyColumns(Joins.getKeyColumns(getJoin(), 1 - inputIndex))
+            .addAllNullsMatch(getJoin().getNullsMatchList())
+            .addAllOutputColumns(Nodes.listRange(0, input.getColumnCount()))
+            .build();
+    node.setInput(inputIndex, createBroadcastJoin(semiJoin, input, node.getInput(1 - inputIndex)));
   }
 
   private boolean hasEnoughTasks(int inputIndex) {
@@ -304,7 +343,15 @@ final class JoinPlacer {
   private void addExchange(int inputIndex, List<Integer> keyIndexes, int partitionCount) {
     List<Integer> keyColumns =
         keyIndexes.stream().map(Joins.getKeyColumns(getJoin(), inputIndex)::get).toList();
-    node.setInput(
-        inputIndex, Exchanges.addExchange(node.getInput(inputIndex), keyColumns, partitionCount));
+    LogicalNode input = node.getInput(inputIndex);
+    if (input.getOperator().hasExchangeWrite()) {
+      // A self join on the same keys got this exchange together with its other input.
+      return;
+    }
+    LogicalNode exchange = Exchanges.addExchange(input, keyColumns, partitionCount);
+    if (!keyColumns.isEmpty()) {
+      placer.findJoinsOnKeys(input, keyColumns).forEach(edge -> edge.setInput(exchange));
+    }
+    node.setInput(inputIndex, exchange);
   }
 }

@@ -1,4 +1,8 @@
 package dev.keelson.planner.stage;
+import java.util.ArrayList;
+import dev.keelson.planner.logical.Joins;
+import dev.keelson.planner.logical.LogicalPlan.Edge;
+import dev.keelson.protocol.plan.JoinNode;
 
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
@@ -34,11 +38,40 @@ final class NodePlacer {
     this.plan = plan;
     this.sizing = sizing;
     this.consumers = plan.getPlan().findConsumers();
-    this.estimator = new RowEstimator(plan::getLeafRowCount);
+    this.estimator = plan.createEstimator();
   }
 
   double estimateRows(LogicalNode node) {
     return estimator.estimateRows(node);
+  }
+
+  double estimateRetainedFraction(LogicalNode node) {
+    return estimator.estimateRetainedFraction(node);
+  }
+
+  /**
+   * Returns the edges on which joins that are not yet placed will probably need {@code node}
+   * shuffled by {@code keyColumns}.
+   */
+  List<Edge> findJoinsOnKeys(LogicalNode node, List<Integer> keyColumns) {
+    List<Edge> edges = new ArrayList<>();
+    for (Edge edge : consumers.getEdges(node)) {
+      LogicalNode consumer = edge.consumer();
+      JoinNode join = consumer.getOperator().getJoin();
+      if (consumer.getOperator().hasJoin()
+          && !join.getIsBuildShared()
+          && placements.getOrDefault(consumer, Optional.empty()).isEmpty()
+          && edge.getInput().equals(node)
+          && Joins.getKeyColumns(join, edge.inputIndex()).equals(keyColumns)
+          && isTooLargeToBroadcast(consumer.getInput(1 - edge.inputIndex()), node)) {
+        edges.add(edge);
+      }
+    }
+    return edges;
+  }
+
+  private boolean isTooLargeToBroadcast(LogicalNode build, LogicalNode probe) {
+    return !sizing.isLikelyBroadcast(estimateRows(build), build, estimateRows(probe));
   }
 
   /** Asks that {@code node} be stored in this step, so that the next one knows its size. */
@@ -117,7 +150,7 @@ final class NodePlacer {
         || sizing.fitsSingleTask(rowCount, 0)
         || new PartitioningDemand(
                     consumers,
-                    input -> !sizing.isLikelyBroadcast(estimateRows(input), input, rowCount))
+                    input -> isTooLargeToBroadcast(input, node))
                 .countConsumers(node, keys)
             < 2) {
       return false;

@@ -1,4 +1,5 @@
 package dev.keelson.planner.stage;
+import dev.keelson.planner.logical.RowEstimator;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -211,6 +212,12 @@ public final class RemainingPlan {
     Arrays.setAll(
         rows, index -> rowCounts.size() == count ? (double) rowCounts.get(index) : meanRows);
     return rows;
+  }
+
+  RowEstimator createEstimator() {
+    return new RowEstimator(
+        this::getLeafRowCount,
+        leaf -> leaf.getOperator().hasScan() ? getLeafRowCount(leaf) : getLayout(leaf).getSourceRowCount());
   }
 
   double getLeafRowCount(LogicalNode leaf) {

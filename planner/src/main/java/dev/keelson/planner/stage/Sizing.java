@@ -44,7 +44,7 @@ final class Sizing {
   private static final double HASH_ENTRY_BYTES = 40;
 
   /** The cost of shuffling a row, relative to inserting one into a hash table. */
-  private static final double SHUFFLE_COST = 2;
+  private static final double SHUFFLE_COST = 1.5;
 
   /** A table of this size is built in less time than another stage takes. */
   private static final double ALWAYS_BROADCAST_BYTES = 24 << 20;

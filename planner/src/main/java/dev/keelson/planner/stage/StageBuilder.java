@@ -104,13 +104,19 @@ final class StageBuilder {
   private boolean needsStorage(LogicalNode node, Set<LogicalNode> requestedNodes) {
     return computedNodes.contains(node)
         && !listLaterEdges(node).isEmpty()
-        && (requestedNodes.contains(node) || !isCheapToRepeat(node));
+        && (requestedNodes.contains(node) || !(isCheapToRepeat(node) || isBareScan(node)));
+  }
+
+  /** A table is stored already, and reading it again needs no disk space. */
+  private static boolean isBareScan(LogicalNode node) {
+    return (Nodes.isColumnSelection(node) ? node.getInput(0) : node).getOperator().hasScan();
   }
 
   /** Stored rows are local, so reading them again is cheaper than storing a projection of them. */
   private boolean isCheapToRepeat(LogicalNode node) {
     PlanNode operator = node.getOperator();
     return plan.hasLayout(node, ExchangeLayout.Kind.STORED)
+        || operator.hasValues()
         || operator.getExchangeRead().getIsBroadcast()
         || (operator.hasProject()
             && Nodes.isDeterministic(operator)
@@ -159,7 +165,7 @@ final class StageBuilder {
     Map<LogicalNode, Integer> nodeIndexes = new HashMap<>();
     nodes.forEach(node -> nodeIndexes.put(node, nodeIndexes.size()));
     TaskLayout tasks = new TaskLayout(plan, sizing, group, nodeIndexes);
-    RowEstimator estimator = new RowEstimator(plan::getLeafRowCount);
+    RowEstimator estimator = plan.createEstimator();
     Fragment.Builder fragment = fragmentPlan.encodeFragment().toBuilder();
     Stage.Builder stage =
         Stage.newBuilder()
@@ -175,7 +181,7 @@ final class StageBuilder {
       ExchangeId id =
           ExchangeId.newBuilder().setStageId(stage.getStageId()).setNodeIndex(nodeIndex).build();
       ExchangeLayout layout =
-          createLayout(output, tasks).setEstimatedRowCount(estimator.estimateRows(write)).build();
+          createLayout(output, tasks).setEstimatedRowCount(estimator.estimateRows(write)).setSourceRowCount(estimator.findSourceRows(write)).build();
       if (layout.getKind() == ExchangeLayout.Kind.STORED) {
         fragment.getNodesBuilder(nodeIndex).getExchangeWriteBuilder().setPartitionCount(1);
       }

@@ -44,7 +44,7 @@ public final class StepPlanner {
         .distinct()
         .sorted()
         .forEach(step::addRetainedStageIds);
-    RowEstimator estimator = new RowEstimator(plan::getLeafRowCount);
+    RowEstimator estimator = plan.createEstimator();
     return Optional.of(
         step.setPlannerState(plan.encodeState())
             .setIsLast(remainingNodes.isEmpty())
