@@ -162,9 +162,9 @@ class StagePlannerTest {
         runScript(
             NO_BROADCAST
                 + """
-                CREATE VIEW first AS SELECT a.id, COUNT(*) AS n FROM numbers a JOIN events ON a.id = account GROUP BY a.id;
-                CREATE VIEW next AS SELECT CAST(id AS INTEGER) AS id, n FROM first WHERE n > 0;
-                SELECT SUM(n) FROM numbers b JOIN next ON b.id = next.id
+                CREATE VIEW counts AS SELECT a.id, COUNT(*) AS n FROM numbers a JOIN events ON a.id = account GROUP BY a.id;
+                CREATE VIEW narrowed AS SELECT CAST(id AS INTEGER) AS id, n FROM counts WHERE n > 0;
+                SELECT SUM(n) FROM numbers b JOIN narrowed c ON b.id = c.id
                 """);
 
     assertThat(countShuffles(job)).isEqualTo(2);

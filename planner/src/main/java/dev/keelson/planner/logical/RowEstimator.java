@@ -35,7 +35,9 @@ public final class RowEstimator {
   }
 
   /** {@code leafSourceRowCounts} gives the value of {@link #findSourceRows} for a leaf. */
-  public RowEstimator(ToDoubleFunction<LogicalNode> leafRowCounts, ToDoubleFunction<LogicalNode> leafSourceRowCounts) {
+  public RowEstimator(
+      ToDoubleFunction<LogicalNode> leafRowCounts,
+      ToDoubleFunction<LogicalNode> leafSourceRowCounts) {
     this.leafRowCounts = leafRowCounts;
     this.leafSourceRowCounts = leafSourceRowCounts;
   }
@@ -135,7 +137,9 @@ public final class RowEstimator {
   }
 
   private int findReferringInput(LogicalNode join) {
-    return estimateUnfilteredRows(join.getInput(0)) >= estimateUnfilteredRows(join.getInput(1)) ? 0 : 1;
+    return estimateUnfilteredRows(join.getInput(0)) >= estimateUnfilteredRows(join.getInput(1))
+        ? 0
+        : 1;
   }
 
   /** Returns the rows that {@code node} would have without its filters. */
@@ -159,7 +163,9 @@ public final class RowEstimator {
             case JOIN ->
                 findSourceRows(
                     node.getInput(
-                        Joins.canSwapInputs(node.getOperator().getJoin().getType()) ? findReferringInput(node) : 0));
+                        Joins.canSwapInputs(node.getOperator().getJoin().getType())
+                            ? findReferringInput(node)
+                            : 0));
             default -> 0.0;
           };
       sourceRowCounts.put(node, rowCount);

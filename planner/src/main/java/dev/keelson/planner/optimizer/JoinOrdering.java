@@ -14,8 +14,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Reorders inner joins greedily: the connected pair with the fewest estimated result rows comes
- * first. The stage planner chooses the build sides later, from measured sizes.
+ * Reorders inner joins greedily: the connected pair with the fewest estimated result and build rows
+ * comes first. The stage planner chooses the build sides later, from measured sizes.
  */
 final class JoinOrdering {
   /** The query's own order stays unless the new one has clearly fewer intermediate rows. */
@@ -75,7 +75,9 @@ final class JoinOrdering {
         if (isBestConnected && !isConnected) {
           continue;
         }
-        double rows = graph.estimateRows(combineInputs(left, right));
+        double rows =
+            graph.estimateRows(combineInputs(left, right))
+                + Math.min(graph.estimateRows(left.inputs()), graph.estimateRows(right.inputs()));
         if (bestPair.isEmpty() || isConnected != isBestConnected || rows < bestRows) {
           bestPair = List.of(left, right);
           isBestConnected = isConnected;

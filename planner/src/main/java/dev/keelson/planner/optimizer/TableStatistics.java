@@ -1,8 +1,8 @@
 package dev.keelson.planner.optimizer;
-import java.util.List;
-import dev.keelson.protocol.planner.PinnedSplit;
 
 import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.protocol.planner.PinnedSplit;
+import java.util.List;
 import java.util.OptionalLong;
 
 /** What is known about the scans of a batch job before it runs. */

@@ -1,7 +1,7 @@
 package dev.keelson.planner.stage;
+
 import dev.keelson.planner.expression.Coercions;
 import dev.keelson.planner.logical.Expressions;
-
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
@@ -76,6 +76,20 @@ record HashKeys(List<Set<Integer>> keys) {
                 index ->
                     !Collections.disjoint(
                         findEqualColumns(keys.get(index), join, 0), buildKeys.keys.get(index)));
+  }
+
+  /** Combines two descriptions of the same values. Either may be {@link #NONE}. */
+  HashKeys addEqualKeys(HashKeys other) {
+    if (keys.isEmpty() || other.keys.isEmpty()) {
+      return keys.isEmpty() ? other : this;
+    }
+    List<Set<Integer>> combinedKeys = new ArrayList<>();
+    for (Set<Integer> key : keys) {
+      Set<Integer> columns = new TreeSet<>(key);
+      columns.addAll(other.keys.get(combinedKeys.size()));
+      combinedKeys.add(columns);
+    }
+    return new HashKeys(combinedKeys);
   }
 
   /** Returns the keys in an output whose column i is input column {@code sources[i]}. */

@@ -127,7 +127,12 @@ final class JoinPlacer {
     if (getSmallerInput() == 0 && Joins.canSwapInputs(getJoin().getType())) {
       Joins.swapInputs(node);
     }
-    return placeWithInput(getJoin().getType() == JoinNode.Type.RIGHT ? 1 : 0);
+    Placement probe = placeWithInput(0);
+    Placement build = placeWithInput(1);
+    return new Placement(
+        probe.getGroup(),
+        probe.getGroup().isSingle() ? HashKeys.NONE : probe.keys().addEqualKeys(build.keys()),
+        getJoin().getType() == JoinNode.Type.RIGHT ? build.formerKeys() : probe.formerKeys());
   }
 
   private Optional<Placement> placeColocatedJoin() {
@@ -204,7 +209,8 @@ final class JoinPlacer {
     if (!isPartitionedOnKeys(otherIndex)) {
       // An input that is partitioned on other keys will probably have to be shuffled back.
       shuffledRowCount +=
-          estimateRows(otherIndex) * (getPlacement(otherIndex).keys().isKnown() ? 2 : 1)
+          estimateRows(otherIndex)
+              * (getPlacement(otherIndex).keys().isKnown() ? 2 : 1)
               / countJoinsSharingShuffle(otherIndex);
     }
     return rowCount <= Math.max(1, estimateRows(otherIndex)) * ESTIMATE_ERROR
@@ -246,11 +252,18 @@ final class JoinPlacer {
             : column -> column;
     int probeCount = probe.getColumnCount();
     IntUnaryOperator mapping =
-        column -> column < probeCount ? column : probeCount + buildMapping.applyAsInt(column - probeCount);
+        column ->
+            column < probeCount
+                ? column
+                : probeCount + buildMapping.applyAsInt(column - probeCount);
     JoinNode.Builder join =
         original.toBuilder().setIsBuildShared(true).clearBuildKeyColumns().clearOutputColumns();
-    original.getBuildKeyColumnsList().forEach(key -> join.addBuildKeyColumns(buildMapping.applyAsInt(key)));
-    original.getOutputColumnsList().forEach(column -> join.addOutputColumns(mapping.applyAsInt(column)));
+    original
+        .getBuildKeyColumnsList()
+        .forEach(key -> join.addBuildKeyColumns(buildMapping.applyAsInt(key)));
+    original
+        .getOutputColumnsList()
+        .forEach(column -> join.addOutputColumns(mapping.applyAsInt(column)));
     if (original.hasResidualCondition()) {
       join.setResidualCondition(Expressions.remapColumns(original.getResidualCondition(), mapping));
     }
@@ -271,7 +284,8 @@ final class JoinPlacer {
       return;
     }
     boolean isFilterUseful = isKeyFilterUseful(largerInput);
-    boolean isSmallerPartitioned = isPartitionedOnKeys(smallerInput) && hasEnoughTasks(smallerInput);
+    boolean isSmallerPartitioned =
+        isPartitionedOnKeys(smallerInput) && hasEnoughTasks(smallerInput);
     int partitionCount = choosePartitionCount();
     if (isFilterUseful && isMeasured(smallerInput)) {
       addKeyFilter(largerInput);

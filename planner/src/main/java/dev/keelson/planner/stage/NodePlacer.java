@@ -1,17 +1,17 @@
 package dev.keelson.planner.stage;
-import java.util.ArrayList;
-import dev.keelson.planner.logical.Joins;
-import dev.keelson.planner.logical.LogicalPlan.Edge;
-import dev.keelson.protocol.plan.JoinNode;
 
+import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.logical.LogicalPlan.Edge;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.logical.RowEstimator;
 import dev.keelson.protocol.plan.AggregateNode;
+import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.SortNode;
 import dev.keelson.protocol.planner.ExchangeLayout;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -148,9 +148,7 @@ final class NodePlacer {
         || placement.getGroup().isSingle()
         || placement.keys().isCoveredBy(keys.listColumns())
         || sizing.fitsSingleTask(rowCount, 0)
-        || new PartitioningDemand(
-                    consumers,
-                    input -> isTooLargeToBroadcast(input, node))
+        || new PartitioningDemand(consumers, input -> isTooLargeToBroadcast(input, node))
                 .countConsumers(node, keys)
             < 2) {
       return false;

@@ -1,5 +1,4 @@
 package dev.keelson.planner.stage;
-import dev.keelson.planner.logical.RowEstimator;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -7,6 +6,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.logical.RowEstimator;
 import dev.keelson.protocol.plan.ExchangeId;
 import dev.keelson.protocol.plan.ExchangeReadNode;
 import dev.keelson.protocol.plan.ExchangeStatistics;
@@ -217,7 +217,10 @@ public final class RemainingPlan {
   RowEstimator createEstimator() {
     return new RowEstimator(
         this::getLeafRowCount,
-        leaf -> leaf.getOperator().hasScan() ? getLeafRowCount(leaf) : getLayout(leaf).getSourceRowCount());
+        leaf ->
+            leaf.getOperator().hasScan()
+                ? getLeafRowCount(leaf)
+                : getLayout(leaf).getSourceRowCount());
   }
 
   double getLeafRowCount(LogicalNode leaf) {

@@ -115,11 +115,12 @@ final class Sizing {
    * whereas they share a shuffle.
    */
   boolean isBroadcastBetter(double buildRowCount, double rowBytes, double shuffledRowCount) {
-    double tableBytes = buildRowCount * (HASH_ENTRY_BYTES + 0.75 * rowBytes);
+    double entryBytes = HASH_ENTRY_BYTES + 0.75 * rowBytes;
+    double tableBytes = buildRowCount * entryBytes;
+    double shuffleRowsPerSlot = shuffledRowCount * SHUFFLE_COST / cluster.slotCount();
     return buildRowCount <= options.getMaxBroadcastRowCount()
         && tableBytes <= cluster.getTaskMemoryBytesPerWorker() * BROADCAST_MEMORY_FRACTION
-        && (tableBytes <= ALWAYS_BROADCAST_BYTES
-            || buildRowCount * cluster.slotCount() <= shuffledRowCount * SHUFFLE_COST);
+        && tableBytes <= ALWAYS_BROADCAST_BYTES + shuffleRowsPerSlot * entryBytes;
   }
 
   boolean isLikelyBroadcast(double buildRowCount, LogicalNode build, double probeRowCount) {

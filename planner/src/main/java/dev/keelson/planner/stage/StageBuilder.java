@@ -181,7 +181,10 @@ final class StageBuilder {
       ExchangeId id =
           ExchangeId.newBuilder().setStageId(stage.getStageId()).setNodeIndex(nodeIndex).build();
       ExchangeLayout layout =
-          createLayout(output, tasks).setEstimatedRowCount(estimator.estimateRows(write)).setSourceRowCount(estimator.findSourceRows(write)).build();
+          createLayout(output, tasks)
+              .setEstimatedRowCount(estimator.estimateRows(write))
+              .setSourceRowCount(estimator.findSourceRows(write))
+              .build();
       if (layout.getKind() == ExchangeLayout.Kind.STORED) {
         fragment.getNodesBuilder(nodeIndex).getExchangeWriteBuilder().setPartitionCount(1);
       }
