@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -127,25 +128,29 @@ class ShuffleTest {
     }
   }
 
+  // The damage is in the middle of a pack of 17 outputs.
   @ParameterizedTest
-  @CsvSource({"FLIPPED_BIT", "TRUNCATION", "DELETION"})
-  void losesOnlyDamagedOutputOfMergedAnswer(Damage damage) throws Exception {
-    TestStages job = new TestStages(16, 500, 64, false);
+  @CsvSource({"FLIPPED_BIT, 8, 9", "TRUNCATION, 8, 17", "DELETION, 0, 17"})
+  void losesOnlyDamagedOutputsOfPack(Damage damage, int firstLostMap, int endLostMap)
+      throws Exception {
+    TestStages job = new TestStages(17, 500, 64, false);
     try (TestWorkers workers = new TestWorkers(directory, 2)) {
-      List<AttemptId> maps = new ArrayList<>();
       for (int map = 0; map < job.mapCount(); map++) {
-        maps.add(workers.runMap(0, job, map));
+        workers.runMap(0, job, map);
       }
       damage.applyDamage(workers.listFiles("worker-0/shuffle").getFirst());
       workers.sendSources(1, 0);
       AttemptId reducer = workers.assignReducer(1, job);
 
-      assertThat(workers.leader.waitUntilBlocked(reducer).getMissingMapIndexesList())
-          .containsExactly(0);
-      workers.leader.waitUntilLost(maps.getFirst());
-      workers.runMap(0, job, 0);
+      List<Integer> lostMaps = workers.leader.waitUntilBlocked(reducer).getMissingMapIndexesList();
+      assertThat(lostMaps).isEqualTo(IntStream.range(firstLostMap, endLostMap).boxed().toList());
+      lostMaps.forEach(map -> workers.runMap(0, job, map));
 
       assertHasAllRows(workers, List.of(reducer), job);
+      assertThat(workers.restartWorker(0).getBatchState().getResultsList()).hasSize(job.mapCount());
+      workers.leader.waitForResult(workers.assignCopy(1, Assignment.Kind.REPLICATE, 3, 0));
+      workers.sendSources(1, 0);
+      assertHasAllRows(workers, List.of(workers.assignReducer(1, job)), job);
     }
   }
 

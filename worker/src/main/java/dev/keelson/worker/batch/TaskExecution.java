@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a task's fragment, from its complete inputs to its output file and sinks. */
 final class TaskExecution implements AttemptBody {
-  private static final int MIN_GROUPED_TASKS_PER_WORKER = 8;
+  /** From this many tasks of a stage per worker, small outputs are grouped and packed. */
+  private static final int MANY_TASKS_PER_WORKER = 8;
 
   /** The rows {@code [firstRow, endRow)} of a split, counted from 0. */
   private record ScanPosition(String splitDescription, long firstRow, long endRow) {}
@@ -42,7 +43,7 @@ final class TaskExecution implements AttemptBody {
   private final SharedJoinBuilds sharedBuilds;
   private final Assignment assignment;
   private final Map<Integer, ExchangeInput> inputs;
-  private final int workerCount;
+  private final boolean hasManyTasks;
   private final String writerName;
   private final AttemptResult.Builder result = AttemptResult.newBuilder();
   private final OutputDigest digest = new OutputDigest();
@@ -69,7 +70,8 @@ final class TaskExecution implements AttemptBody {
     this.sharedBuilds = sharedBuilds;
     this.assignment = assignment;
     this.inputs = inputs;
-    this.workerCount = services.workers().getWorkerCount();
+    this.hasManyTasks =
+        stage.getTaskCount() >= MANY_TASKS_PER_WORKER * services.workers().getWorkerCount();
     AttemptId id = assignment.getAttempt();
     this.writerName =
         "s%d-t%d-e%d-a%d-r%d"
@@ -87,7 +89,7 @@ final class TaskExecution implements AttemptBody {
     boolean hasExchanges =
         stage.getFragment().getNodesList().stream().anyMatch(PlanNode::hasExchangeWrite);
     try (OutputFileWriter file =
-        hasExchanges ? outputs.createWriter(assignment.getAttempt()) : null) {
+        hasExchanges ? outputs.createWriter(assignment.getAttempt(), hasManyTasks) : null) {
       runFragment(file);
       Map<Integer, long[]> histograms = new HashMap<>();
       exchangeWriters.forEach(
@@ -148,7 +150,7 @@ final class TaskExecution implements AttemptBody {
               nodeIndex,
               node.getExchangeWrite(),
               specification.inputTypes().getFirst(),
-              stage.getTaskCount() >= MIN_GROUPED_TASKS_PER_WORKER * workerCount,
+              hasManyTasks,
               file,
               specification.context().createReservation("Shuffle writer"));
       exchangeWriters.put(nodeIndex, writer);

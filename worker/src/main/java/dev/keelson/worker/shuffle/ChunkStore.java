@@ -57,7 +57,7 @@ final class ChunkStore {
     availableMemoryBytes.addAndGet(memoryBytes);
     memoryBytes = 0;
     if (fileBytes > 0) {
-      overflowFile.deleteFile();
+      overflowFile.releaseFile();
     }
   }
 }

@@ -10,25 +10,25 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A complete output file and the index of its partitions. Thread-safe. */
+/**
+ * A complete output, in its own file or in a pack, and the index of its partitions. Thread-safe.
+ */
 public final class MapOutput {
-  private final SharedFile file;
-  private final long fileBytes;
+  private final Chunk.InFile content;
   private final AttemptResult result;
   private final List<Segment> segments = new ArrayList<>();
   private final long dataBytes;
   private final long rowCount;
   private volatile boolean isApproved;
 
-  MapOutput(Path path, long fileBytes, OutputFooter footer) {
-    this.file = new SharedFile(path);
-    this.fileBytes = fileBytes;
+  MapOutput(Chunk.InFile content, OutputFooter footer) {
+    this.content = content;
     this.result = footer.getResult();
     this.isApproved = !footer.getRequiresApproval();
     long position = 0;
     long totalRowCount = 0;
     for (OutputFooter.Segment description : footer.getSegmentsList()) {
-      Segment segment = new Segment(description, file, position);
+      Segment segment = new Segment(description, content.file(), content.position() + position);
       segments.add(segment);
       position += segment.getByteCount();
       totalRowCount += segment.getRowCount();
@@ -46,11 +46,11 @@ public final class MapOutput {
   }
 
   SharedFile getFile() {
-    return file;
+    return content.file();
   }
 
   long getFileBytes() {
-    return fileBytes;
+    return content.length();
   }
 
   long getDataBytes() {
@@ -72,7 +72,7 @@ public final class MapOutput {
   /** Appends the bytes of {@code read}, whose exchange must not be grouped. */
   void appendSlice(SliceRead read, SliceData target) {
     if (read.getIsWholeFile()) {
-      target.addChunk(new Chunk.InFile(file, 0, fileBytes));
+      target.addChunk(content);
       return;
     }
     for (Segment segment : segments) {
@@ -101,19 +101,22 @@ public final class MapOutput {
   /** Throws {@link InvalidInputException} unless the whole file is intact. */
   void verifyFile() {
     verifyLength();
-    OutputFiles.readFooter(file.getPath());
+    OutputFiles.readFooter(content);
     SliceData data = new SliceData();
-    data.addChunk(new Chunk.InFile(file, 0, dataBytes));
+    data.addChunk(content.slice(0, dataBytes));
     data.addRows(rowCount);
     BlockReader.verifyRows(data);
   }
 
   void verifyLength() {
     try {
-      long actualBytes = Files.size(file.getPath());
-      if (actualBytes != fileBytes) {
+      Path path = content.file().getPath();
+      long actualBytes = Files.size(path);
+      long expectedBytes = content.position() + content.length();
+      if (actualBytes < expectedBytes) {
         throw new InvalidInputException(
-            "%s has %d bytes; expected %d".formatted(file.getPath(), actualBytes, fileBytes), null);
+            "%s has %d bytes; expected at least %d".formatted(path, actualBytes, expectedBytes),
+            null);
       }
     } catch (IOException e) {
       throw new InvalidInputException(e.toString(), e);

@@ -40,7 +40,7 @@ public final class OutputCopier {
 
   /** Stores the complete {@code input} of {@link #createFileRead} as an output of this worker. */
   public MapOutput storeReplica(Assignment assignment, ExchangeInput input) {
-    try (OutputFileWriter file = outputs.createWriter(assignment.getAttempt())) {
+    try (OutputFileWriter file = outputs.createWriter(assignment.getAttempt(), false)) {
       readChunks(input.data, file::appendBytes);
       return file.finishCopy(createResult(assignment));
     }
@@ -73,7 +73,7 @@ public final class OutputCopier {
                         ErrorCode.PATH_NOT_FOUND,
                         "Lineage checkpoint %s does not exist".formatted(uri)));
     byte[] buffer = new byte[(int) Math.min(object.length(), DOWNLOAD_RANGE_BYTES)];
-    try (OutputFileWriter file = outputs.createWriter(assignment.getAttempt())) {
+    try (OutputFileWriter file = outputs.createWriter(assignment.getAttempt(), false)) {
       for (long position = 0; position < object.length(); position += buffer.length) {
         int count = (int) Math.min(buffer.length, object.length() - position);
         storage.objectStore().readRange(object, position, ByteBuffer.wrap(buffer, 0, count));

@@ -8,28 +8,28 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the output file of one attempt, on one thread that has no other writer open. Closing it
- * before {@link #finishFile} deletes the file. Failures are {@code LOCAL_DISK_FAILURE}s.
+ * Writes the output of one attempt, on one thread that has no other writer open. Closing it before
+ * {@link #finishFile} deletes what it wrote. Failures are {@code LOCAL_DISK_FAILURE}s.
  */
 public final class OutputFileWriter implements AutoCloseable {
   private static final ThreadLocal<ByteBuffer> BUFFERS =
       ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(256 << 10));
 
   private final Path path;
-  private final FileChannel channel;
+  private final @Nullable PackFile pack;
   private final ByteBuffer buffer = BUFFERS.get().clear();
   private final OutputFooter.Builder footer = OutputFooter.newBuilder();
+  private @Nullable FileChannel channel;
+  private long fileBytes;
   private boolean isFinished;
 
-  OutputFileWriter(Path path) {
+  /** Creates a writer to {@code path}, or to {@code pack} if the whole output fits the buffer. */
+  OutputFileWriter(Path path, @Nullable PackFile pack) {
     this.path = path;
-    try {
-      channel = LocalDisk.openFile(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
-    } catch (IOException e) {
-      throw LocalDisk.createFailure("create", path, e);
-    }
+    this.pack = pack;
   }
 
   /** Appends {@code bytes[start..end)}. */
@@ -53,47 +53,51 @@ public final class OutputFileWriter implements AutoCloseable {
     footer.setResult(result).setRequiresApproval(requiresApproval);
     byte[] encodedFooter = OutputFiles.encodeFooter(footer.build());
     appendBytes(encodedFooter, 0, encodedFooter.length);
-    flushBuffer();
+    if (channel == null && pack != null) {
+      return new MapOutput(pack.appendRecord(buffer.flip()), footer.build());
+    }
     try {
-      MapOutput output = new MapOutput(path, channel.position(), footer.build());
-      channel.close();
-      isFinished = true;
-      return output;
+      flushBuffer().close();
     } catch (IOException e) {
       throw LocalDisk.createFailure("write", path, e);
     }
+    isFinished = true;
+    return new MapOutput(new Chunk.InFile(new SharedFile(path), 0, fileBytes), footer.build());
   }
 
-  /**
-   * Treats the appended bytes as a copy of an output file, verifies it and gives it a new owner.
-   */
+  /** Treats the appended bytes as a copy of an output, verifies it and gives it a new owner. */
   MapOutput finishCopy(AttemptResult.Builder result) {
-    flushBuffer();
-    OutputFooter original = OutputFiles.readFooter(path);
+    FileChannel openChannel = flushBuffer();
+    Chunk.InFile content = new Chunk.InFile(new SharedFile(path), 0, fileBytes);
     try {
-      MapOutput copy = new MapOutput(path, channel.position(), original);
-      try {
-        copy.verifyFile();
-      } finally {
-        copy.getFile().closeFile();
-      }
-      channel.truncate(copy.getDataBytes());
+      OutputFooter original = OutputFiles.readFooter(content);
+      MapOutput copy = new MapOutput(content, original);
+      copy.verifyFile();
+      fileBytes = copy.getDataBytes();
+      openChannel.truncate(fileBytes);
+      footer.addAllSegments(original.getSegmentsList());
+      result
+          .addAllExchanges(original.getResult().getExchangesList())
+          .setDigest(original.getResult().getDigest());
     } catch (IOException e) {
       throw LocalDisk.createFailure("write", path, e);
+    } finally {
+      content.file().closeFile();
     }
-    footer.addAllSegments(original.getSegmentsList());
-    result
-        .addAllExchanges(original.getResult().getExchangesList())
-        .setDigest(original.getResult().getDigest());
     return finishFile(result.build(), false);
   }
 
-  private void flushBuffer() {
+  /** Writes the buffer to the file, which the first call creates, and returns its channel. */
+  private FileChannel flushBuffer() {
     try {
+      if (channel == null) {
+        channel = LocalDisk.openFile(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+      }
       for (buffer.flip(); buffer.hasRemaining(); ) {
-        channel.write(buffer);
+        fileBytes += channel.write(buffer);
       }
       buffer.clear();
+      return channel;
     } catch (IOException e) {
       throw LocalDisk.createFailure("write", path, e);
     }
@@ -101,7 +105,7 @@ public final class OutputFileWriter implements AutoCloseable {
 
   @Override
   public void close() {
-    if (isFinished) {
+    if (isFinished || channel == null) {
       return;
     }
     LocalDisk.deleteFile(path);

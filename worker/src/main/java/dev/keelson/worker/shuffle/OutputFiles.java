@@ -4,11 +4,8 @@ import dev.keelson.columnar.BatchCodec;
 import dev.keelson.columnar.ByteReader;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.protocol.shuffle.OutputFooter;
-import dev.keelson.worker.runtime.LocalDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Path;
 
 /**
  * The format of an output file: its segments, an {@link OutputFooter}, and a trailer with the
@@ -35,10 +32,10 @@ final class OutputFiles {
   }
 
   /** Returns the footer, or throws {@link InvalidInputException}. */
-  static OutputFooter readFooter(Path path) {
-    try (FileChannel channel = FileChannel.open(path)) {
-      long footerEnd = channel.size() - TRAILER_BYTES;
-      ByteReader trailer = new ByteReader(readRange(channel, footerEnd, TRAILER_BYTES));
+  static OutputFooter readFooter(Chunk.InFile content) {
+    try {
+      long footerEnd = content.length() - TRAILER_BYTES;
+      ByteReader trailer = new ByteReader(readRange(content, footerEnd, TRAILER_BYTES));
       int length = trailer.readInt();
       int checksum = trailer.readInt();
       int version = trailer.readInt();
@@ -48,23 +45,24 @@ final class OutputFiles {
       if (version != VERSION) {
         throw new IOException("the format version is %d; expected %d".formatted(version, VERSION));
       }
-      byte[] footer = readRange(channel, footerEnd - length, length);
+      byte[] footer = readRange(content, footerEnd - length, length);
       if (BatchCodec.computeChecksum(footer, 0, length) != checksum) {
         throw new IOException("the CRC32C of the footer is wrong");
       }
       return OutputFooter.parseFrom(footer);
     } catch (IOException e) {
-      throw new InvalidInputException("cannot read %s: %s".formatted(path, e), e);
+      throw new InvalidInputException(
+          "cannot read %s: %s".formatted(content.file().getPath(), e), e);
     }
   }
 
-  private static byte[] readRange(FileChannel channel, long position, int length)
+  private static byte[] readRange(Chunk.InFile content, long position, int length)
       throws IOException {
     if (position < 0 || length < 0) {
       throw new IOException("the file is truncated");
     }
     byte[] bytes = new byte[length];
-    LocalDisk.readFully(channel, position, ByteBuffer.wrap(bytes));
+    content.file().readFully(content.position() + position, ByteBuffer.wrap(bytes));
     return bytes;
   }
 }

@@ -4,7 +4,6 @@ import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.AttemptResult;
 import dev.keelson.protocol.control.StageKey;
 import dev.keelson.protocol.shuffle.SliceRead;
-import dev.keelson.worker.runtime.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +11,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -34,6 +34,7 @@ public final class OutputStore implements AutoCloseable {
   private final AtomicLong fileCount = new AtomicLong();
 
   private final PartitionMerger merger;
+  private final Map<StageKey, PackFile> packs = new ConcurrentHashMap<>();
 
   // Guarded by this store's monitor.
   private final Map<StageKey, StageOutputs> stages = new HashMap<>();
@@ -58,34 +59,49 @@ public final class OutputStore implements AutoCloseable {
     long deadlineNanos = System.nanoTime() + MAX_STARTUP_VERIFICATION_TIME.toNanos();
     try (Stream<Path> paths = Files.list(this.directory)) {
       for (Path path : paths.toList()) {
-        recoverOutput(path, System.nanoTime() - deadlineNanos < 0);
+        recoverFile(path, System.nanoTime() - deadlineNanos < 0);
       }
     }
   }
 
-  private void recoverOutput(Path path, boolean verifiesBlocks) throws IOException {
-    try {
-      MapOutput output = new MapOutput(path, Files.size(path), OutputFiles.readFooter(path));
-      if (!verifiesBlocks || isIntact(output, output::verifyFile)) {
-        addOutput(output);
-      } else {
-        output.getFile().deleteFile();
+  private void recoverFile(Path path, boolean verifiesBlocks) throws IOException {
+    SharedFile file = new SharedFile(path);
+    List<Chunk.InFile> contents =
+        path.toString().endsWith(PackFile.SUFFIX)
+            ? PackFile.listRecords(file)
+            : List.of(new Chunk.InFile(file, 0, Files.size(path)));
+    for (Chunk.InFile content : contents) {
+      try {
+        MapOutput output = new MapOutput(content, OutputFiles.readFooter(content));
+        if ((!verifiesBlocks || isIntact(output, output::verifyFile)) && file.tryRetain()) {
+          addOutput(output);
+        }
+      } catch (InvalidInputException e) {
+        logger.info("Deleting an incomplete output: {}", e.getMessage());
       }
-    } catch (InvalidInputException e) {
-      logger.info("Deleting an incomplete output: {}", e.getMessage());
-      LocalDisk.deleteFile(path);
     }
+    file.releaseFile();
   }
 
-  public OutputFileWriter createWriter(AttemptId attempt) {
-    String name =
-        "stage%d-task%d-%d-%d.shuffle"
-            .formatted(
-                attempt.getStage().getStageId(),
-                attempt.getTaskIndex(),
-                incarnation,
-                fileCount.incrementAndGet());
-    return new OutputFileWriter(directory.resolve(name));
+  /**
+   * @param allowsPacking whether this worker runs enough tasks of the stage to gain from a pack
+   *     file
+   */
+  public OutputFileWriter createWriter(AttemptId attempt, boolean allowsPacking) {
+    String prefix = "stage" + attempt.getStage().getStageId();
+    PackFile pack =
+        allowsPacking
+            ? packs.computeIfAbsent(
+                attempt.getStage(),
+                _ -> new PackFile(() -> new SharedFile(createPath(prefix, PackFile.SUFFIX))))
+            : null;
+    return new OutputFileWriter(
+        createPath(prefix + "-task" + attempt.getTaskIndex(), ".shuffle"), pack);
+  }
+
+  private Path createPath(String prefix, String suffix) {
+    return directory.resolve(
+        prefix + "-" + incarnation + "-" + fileCount.incrementAndGet() + suffix);
   }
 
   public synchronized void addOutput(MapOutput output) {
@@ -96,7 +112,7 @@ public final class OutputStore implements AutoCloseable {
 
   /** Deletes the file of an output that is not, or no longer, in this store. */
   public void discardOutput(MapOutput output) {
-    deletionExecutor.execute(output.getFile()::deleteFile);
+    deletionExecutor.execute(output.getFile()::releaseFile);
   }
 
   public synchronized void approveOutput(AttemptId attempt) {
@@ -117,6 +133,7 @@ public final class OutputStore implements AutoCloseable {
       getStage(stage).streamOutputs().forEach(this::discardOutput);
       stages.remove(stage);
     }
+    packs.keySet().removeIf(condition);
     deletionExecutor.execute(merger::removeDeletedWindows);
   }
 
@@ -164,6 +181,10 @@ public final class OutputStore implements AutoCloseable {
     for (MapOutput output : selectOutputs(read).getOutputs()) {
       AttemptId attempt = output.getResult().getAttempt();
       if (!isIntact(output, () -> verification.accept(output)) && deleteOutput(attempt)) {
+        PackFile pack = packs.get(attempt.getStage());
+        if (pack != null) {
+          pack.abandonFile();
+        }
         lossListener.accept(attempt);
       }
     }

@@ -9,13 +9,15 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A file that any thread reads by position. Its descriptor is opened on demand, and the process
- * keeps a bounded number of them.
+ * keeps a bounded number of them. Its creator owns the first reference; releasing the last one
+ * deletes it.
  */
 final class SharedFile {
   private static final Logger logger = LoggerFactory.getLogger(SharedFile.class);
@@ -25,6 +27,7 @@ final class SharedFile {
   private static final SequencedSet<SharedFile> openFiles = new LinkedHashSet<>();
 
   private final Path path;
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
   private volatile @Nullable FileChannel channel;
   private volatile boolean isClosed;
 
@@ -87,9 +90,16 @@ final class SharedFile {
     closeChannel();
   }
 
-  void deleteFile() {
-    closeFile();
-    LocalDisk.deleteFile(path);
+  /** Adds a reference, unless the last one has been released. */
+  boolean tryRetain() {
+    return referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+  }
+
+  void releaseFile() {
+    if (referenceCount.decrementAndGet() == 0) {
+      closeFile();
+      LocalDisk.deleteFile(path);
+    }
   }
 
   private void closeChannel() {

@@ -69,7 +69,7 @@ class OutputStoreTest {
     MemoryManager memory = new MemoryManager(random.nextBoolean() ? 0 : 1L << 30, 1);
     int hotPartition = random.nextInt(partitionCount);
     List<List<Object>> rows = new ArrayList<>();
-    try (OutputFileWriter file = store.createWriter(attempt);
+    try (OutputFileWriter file = store.createWriter(attempt, random.nextBoolean());
         ExchangeWriter writer =
             new ExchangeWriter(
                 0, node, TYPES, random.nextInt(4) > 0, file, memory.createSharedReservation(""))) {

@@ -57,7 +57,7 @@ final class ShuffleBenchmark {
       readNanos[iteration] = (getCpuNanos() - writtenNanos) / rowCount;
       writeNanos[iteration] = (writtenNanos - startNanos) / rowCount;
       fileBytes = output.getFileBytes();
-      output.getFile().deleteFile();
+      output.getFile().releaseFile();
     }
     System.out.printf(
         "%4d partitions: write %.1f ns, read %.1f ns, %.1f bytes per row%n",
@@ -69,7 +69,7 @@ final class ShuffleBenchmark {
     types.add(DataType.VARCHAR);
     ExchangeWriteNode node =
         ExchangeWriteNode.newBuilder().setPartitionCount(partitionCount).addHashColumns(0).build();
-    try (OutputFileWriter file = new OutputFileWriter(path);
+    try (OutputFileWriter file = new OutputFileWriter(path, null);
         ExchangeWriter writer =
             new ExchangeWriter(
                 0,
