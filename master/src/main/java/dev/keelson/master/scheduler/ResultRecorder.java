@@ -191,8 +191,10 @@ final class ResultRecorder {
           || stage.producerIds.stream().anyMatch(replacedIds::get)) {
         replacedIds.set(stage.id);
         lineage.releaseStage(stage);
-        job.stages.set(
-            stage.id, new ScheduledStage(job, stage.definition, generations.getGeneration()));
+        ScheduledStage replacement =
+            new ScheduledStage(job, stage.definition, generations.getGeneration());
+        replacement.statistics.recordDiscardedGeneration(stage.statistics);
+        job.stages.set(stage.id, replacement);
       }
     }
     job.lastGeneration = generations.getGeneration();

@@ -84,6 +84,12 @@ final class StageStatistics {
     recomputationMicros += result.getRunTimeMicros();
   }
 
+  /** Counts all tasks that the previous generation ran as recomputed. */
+  void recordDiscardedGeneration(StageStatistics previous) {
+    recomputedTaskCount += previous.finishedTaskCount + previous.recomputedTaskCount;
+    recomputationMicros += previous.firstRunMicros + previous.recomputationMicros;
+  }
+
   void addHistogram(PartitionHistogram histogram) {
     Exchange exchange = getExchange(histogram.getNodeIndex());
     if (exchange.histogram.length == 0) {

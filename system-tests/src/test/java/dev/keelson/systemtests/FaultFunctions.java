@@ -1,0 +1,48 @@
+package dev.keelson.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.spi.ToolProvider;
+
+/**
+ * Builds a JAR of the functions in {@code functions/Faults.java}, which no node has on its class
+ * path.
+ */
+final class FaultFunctions {
+  private FaultFunctions() {}
+
+  /** Returns the statements that declare {@code barrier(value, directory)} and {@code poison}. */
+  static String buildDeclarations(Path directory) throws IOException {
+    Path source = Files.createDirectories(directory).resolve("Faults.java");
+    try (InputStream input = FaultFunctions.class.getResourceAsStream("/functions/Faults.java")) {
+      Files.copy(input, source);
+    }
+    String classes = directory.resolve("classes").toString();
+    String jar = directory.resolve("faults.jar").toString();
+    runTool(
+        "javac",
+        "-proc:none",
+        "-cp",
+        System.getProperty("java.class.path"),
+        "-d",
+        classes,
+        source.toString());
+    runTool("jar", "--create", "--file", jar, "-C", classes, ".");
+    return """
+        ADD JAR '%s';
+        CREATE FUNCTION barrier AS 'example.Faults$Barrier';
+        CREATE FUNCTION poison AS 'example.Faults$Poison';
+        """
+        .formatted(jar);
+  }
+
+  private static void runTool(String name, String... arguments) {
+    assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments))
+        .as("exit status of " + name)
+        .isZero();
+  }
+}
