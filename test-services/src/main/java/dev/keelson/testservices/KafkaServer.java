@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
@@ -24,6 +25,14 @@ public final class KafkaServer implements AutoCloseable {
   private KafkaServer() throws IOException {}
 
   public static KafkaServer start() throws IOException {
+    return start(_ -> "");
+  }
+
+  /**
+   * Starts a broker with the further properties that {@code overrides} gives for its plaintext
+   * port.
+   */
+  public static KafkaServer start(IntFunction<String> overrides) throws IOException {
     KafkaServer server = new KafkaServer();
     Files.writeString(
         server.process.getDirectory().resolve("server.properties"),
@@ -42,7 +51,8 @@ public final class KafkaServer implements AutoCloseable {
         transaction.state.log.min.isr=1
         transaction.state.log.num.partitions=1
         """
-            .formatted(server.port, LoopbackPorts.findFreePort()));
+                .formatted(server.port, LoopbackPorts.findFreePort())
+            + overrides.apply(server.port));
     Files.writeString(
         server.process.getDirectory().resolve("logback.xml"),
         """

@@ -1,0 +1,204 @@
+package dev.keelson.connectors.kafka;
+
+import static dev.keelson.connectors.TestTables.assertFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import dev.keelson.api.connector.StreamReader;
+import dev.keelson.api.connector.TableSource;
+import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.connectors.TestTables;
+import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.testservices.KafkaServer;
+import dev.keelson.testservices.LoopbackPorts;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Reads from two brokers over SASL and TLS. */
+@Timeout(120)
+class KafkaClusterTest {
+  private static final String PASSWORD = "test-password";
+  private static final String LOGIN_MODULE =
+      "org.apache.kafka.common.security.plain.PlainLoginModule required ";
+
+  @TempDir private static Path directory;
+  private static KafkaServer first;
+  private static KafkaServer second;
+  private static int securePort;
+  private static Admin admin;
+
+  private final String topic = UUID.randomUUID().toString();
+  private final List<Object> ids = new ArrayList<>();
+
+  @BeforeAll
+  static void startBrokers() throws Exception {
+    List<String> keytool =
+        Lists.newArrayList(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
+    keytool.addAll(
+        Splitter.on(' ')
+            .splitToList(
+                "-genkeypair -keyalg EC -dname CN=test -ext san=ip:127.0.0.1 -keystore keys.p12 -storepass "
+                    + PASSWORD));
+    assertThat(new ProcessBuilder(keytool).directory(directory.toFile()).start().waitFor())
+        .isZero();
+    int controllerPort = LoopbackPorts.findFreePort();
+    securePort = LoopbackPorts.findFreePort();
+    first = KafkaServer.start(port -> configureBroker(1, port, securePort, controllerPort));
+    second =
+        KafkaServer.start(
+            port -> configureBroker(2, port, LoopbackPorts.findFreePort(), controllerPort));
+    admin = first.createAdmin();
+  }
+
+  @AfterAll
+  static void stopBrokers() {
+    admin.close();
+    second.close();
+    first.close();
+  }
+
+  @Test
+  void followsPartitionToNewLeader() throws Exception {
+    admin.createTopics(List.of(new NewTopic(topic, Map.of(0, List.of(1))))).all().get();
+    try (StreamReader reader = openReader(PASSWORD)) {
+      for (int id = 0; id < 3; id++) {
+        sendRecord("key", id);
+        pollUntil(reader, id);
+        admin
+            .alterPartitionReassignments(
+                Map.of(
+                    new TopicPartition(topic, 0),
+                    Optional.of(new NewPartitionReassignment(List.of(2 - id % 2)))))
+            .all()
+            .get();
+        while (!admin.listPartitionReassignments().reassignments().get().isEmpty()) {
+          pollOnce(reader);
+        }
+      }
+    }
+    assertThat(ids).containsExactly(0, 1, 2);
+  }
+
+  @Test
+  void skipsGapsOfCompactedTopic() throws Exception {
+    Map<String, String> compaction =
+        Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0");
+    admin
+        .createTopics(List.of(new NewTopic(topic, Map.of(0, List.of(1))).configs(compaction)))
+        .all()
+        .get();
+    List<String> keys = List.of("a", "b", "a", "a", "c");
+    for (int id = 0; id < keys.size(); id++) {
+      sendRecord(keys.get(id), id);
+    }
+
+    do {
+      ids.clear();
+      try (StreamReader reader = openReader(PASSWORD)) {
+        pollUntil(reader, 4);
+      }
+    } while (ids.size() > 3);
+
+    assertThat(ids).containsExactly(1, 3, 4);
+  }
+
+  @Test
+  void reportsWrongPassword() {
+    try (StreamReader reader = openReader("wrong")) {
+      assertFailure(ErrorCode.ACCESS_DENIED, () -> pollUntil(reader, 0), topic);
+    }
+  }
+
+  private static String configureBroker(
+      int nodeId, int plaintextPort, int saslPort, int controllerPort) {
+    return """
+        node.id=%d
+        process.roles=broker%s
+        controller.quorum.voters=1@127.0.0.1:%d
+        listeners=PLAINTEXT://127.0.0.1:%d,SASL_SSL://127.0.0.1:%d%s
+        listener.security.protocol.map=PLAINTEXT:PLAINTEXT,SASL_SSL:SASL_SSL,CONTROLLER:PLAINTEXT
+        sasl.enabled.mechanisms=PLAIN
+        listener.name.sasl_ssl.plain.sasl.jaas.config=%s user_reader="%s";
+        ssl.keystore.location=%s
+        ssl.keystore.password=%s
+        log.cleaner.backoff.ms=50
+        """
+        .formatted(
+            nodeId,
+            nodeId == 1 ? ",controller" : "",
+            controllerPort,
+            plaintextPort,
+            saslPort,
+            nodeId == 1 ? ",CONTROLLER://127.0.0.1:" + controllerPort : "",
+            LOGIN_MODULE,
+            PASSWORD,
+            directory.resolve("keys.p12"),
+            PASSWORD);
+  }
+
+  /** The discovery interval is long, so only an error can make the reader refresh its metadata. */
+  private StreamReader openReader(String password) {
+    TableDefinition table =
+        TestTables.defineTable(
+                List.of(new Field("id", DataType.INTEGER)), "connector", "kafka", "topic", topic)
+            .toBuilder()
+            .putOptions("scan.topic-partition-discovery.interval", "1 h")
+            .putOptions("properties.bootstrap.servers", "127.0.0.1:" + securePort)
+            .putOptions("properties.security.protocol", "SASL_SSL")
+            .putOptions("properties.sasl.mechanism", "PLAIN")
+            .putOptions(
+                "properties.sasl.jaas.config",
+                LOGIN_MODULE + "username=\"reader\" password=\"" + password + "\";")
+            .putOptions(
+                "properties.ssl.truststore.location", directory.resolve("keys.p12").toString())
+            .putOptions("properties.ssl.truststore.password", PASSWORD)
+            .build();
+    TableSource.Unbounded source =
+        (TableSource.Unbounded) new TestTables(directory).createSource(table);
+    Map<String, ByteString> positions =
+        KafkaStreamReader.encodePositions(Map.of(new TopicPartition(topic, 0), 0L));
+    return source.openReader(new int[] {0}, 0, 1, positions, (_, _, _, reason) -> ids.add(reason));
+  }
+
+  private void pollUntil(StreamReader reader, int id) {
+    while (!ids.contains(id)) {
+      pollOnce(reader);
+    }
+  }
+
+  private void pollOnce(StreamReader reader) {
+    reader.pollRecords(
+        Duration.ofMillis(10),
+        batch -> ColumnValues.getRows(List.of(DataType.INTEGER), batch).forEach(ids::addAll));
+  }
+
+  private void sendRecord(String key, int id) throws Exception {
+    Map<String, Object> configuration = Map.of("bootstrap.servers", first.getBootstrapServers());
+    try (KafkaProducer<String, String> producer =
+        new KafkaProducer<>(configuration, new StringSerializer(), new StringSerializer())) {
+      producer.send(new ProducerRecord<>(topic, key, "{\"id\":" + id + "}")).get();
+    }
+  }
+}
