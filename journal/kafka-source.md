@@ -10,12 +10,12 @@ buffer slices per event, and its record loop led the profile outside the decoder
 
 `ConnectorBenchmark events` reads 5 million 190-byte events from four partitions of a local broker and decodes three
 fields. A figure is the median of seven warm passes in one JVM, pinned to four cores that the broker shares. The two
-builds ran alternately. The host (AMD EPYC, 32 virtual cores) had a load average near 30, so wall times are noisy.
+builds ran alternately. The host (AMD EPYC, 32 virtual cores) had a load average of 30 or more, so wall times are noisy.
 
 | Option | CPU ns per event, three runs | Wall ns per event |
 |---|---|---|
 | `KafkaConsumer` with a zero-copy deserializer | 564, 548, 548 | 710, 598, 690 |
-| Own fetch loop on Kafka's `NetworkClient` | 352, 302,  | 500, 712, 0 |
+| Own fetch loop on Kafka's `NetworkClient` | 352, 302, 356 | 500, 712, 611 |
 
 The second build also has a fetch minimum of 256 KiB with a 10 ms wait, which was not measured by itself.
 
