@@ -299,6 +299,15 @@ public final class LocalCluster {
       arguments.addAll(launchOptions.network().getWorkerArguments(node));
       jvmOptions = JvmOptions.createWorkerOptions(settings.workerMemory(), settings.slotCount());
     }
-    getProcess(node.id()).launch(jvmOptions, arguments, launchOptions.environment());
+    // With more workers than cores, busy workers would otherwise starve the masters into elections.
+    boolean lowersPriority =
+        !node.hasMasterRole()
+            && settings.workerCount() > Runtime.getRuntime().availableProcessors();
+    getProcess(node.id())
+        .launch(
+            lowersPriority ? List.of("nice", "-n", "15") : List.of(),
+            jvmOptions,
+            arguments,
+            launchOptions.environment());
   }
 }

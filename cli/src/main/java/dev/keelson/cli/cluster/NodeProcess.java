@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 
 /** The operating-system process of one node of a local cluster, tracked through a pid file. */
 public final class NodeProcess {
@@ -67,7 +68,11 @@ public final class NodeProcess {
    * Starts {@code keelson} with {@code arguments} in a new session, so that it outlives the
    * terminal.
    */
-  void launch(List<String> jvmOptions, List<String> arguments, Map<String, String> environment)
+  void launch(
+      List<String> commandPrefix,
+      List<String> jvmOptions,
+      List<String> arguments,
+      Map<String, String> environment)
       throws IOException {
     Files.createDirectories(requireNonNull(logFile.getParent()));
     Files.createDirectories(requireNonNull(pidFile.getParent()));
@@ -84,7 +89,9 @@ public final class NodeProcess {
             "--debug"));
     ProcessBuilder builder =
         JvmCommands.createKeelsonProcess(
-                Files.isExecutable(SETSID) ? List.of(SETSID.toString()) : List.of(),
+                Files.isExecutable(SETSID)
+                    ? Stream.concat(Stream.of(SETSID.toString()), commandPrefix.stream()).toList()
+                    : commandPrefix,
                 jvmOptions,
                 nodeArguments)
             .directory(requireNonNull(logFile.getParent()).toFile())
