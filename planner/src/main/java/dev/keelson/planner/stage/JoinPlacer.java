@@ -214,6 +214,7 @@ final class JoinPlacer {
               / countJoinsSharingShuffle(otherIndex);
     }
     return rowCount <= Math.max(1, estimateRows(otherIndex)) * ESTIMATE_ERROR
+        && !(isKeyFilterUseful(inputIndex) && !sizing.fitsSingleTask(rowCount, 0))
         && sizing.isBroadcastBetter(rowCount, rowBytes, shuffledRowCount);
   }
 
