@@ -1,0 +1,99 @@
+# Hash tables for aggregations and joins
+
+## Problem
+
+Aggregations and joins took 22% of the workers' samples in the nightly job (20M scans, JFR), and nearly all of that was in
+loops that miss the cache. Keys vary from one small integer to several strings, and no code is generated per query, because
+a stage lasts about a second and generated code would run cold.
+
+## Method
+
+`HashOperatorBenchmark`, nanoseconds per input row, the median of 11 warm runs in one JVM. Three numbers are three JVMs,
+alternated with the other variant. The machine (EPYC, 1 MB L2, one 32 MB L3, nested virtualization) was shared: the load
+average was about 5 for sections 1 and 2, and 20 to 200 afterwards, when the benchmark reported thread CPU time. Other
+processes evict the L3, so identical runs differ by 2x. Only a difference in all three pairs is taken as real.
+
+## 1. Design
+
+Every column is reduced to the bits of its observed range, a string to its dictionary index, and the key is packed into
+words. That leaves one set of loops for all key types. A value outside its range repacks the table, at most once per
+doubling of that range.
+
+The hash of a key of b bits is a permutation of those b bits. A slot is 8 bytes, the hash and the group index, so for keys
+of up to about 44 bits equal slot bits prove equality, and growing the table needs no key.
+
+| Switched off alone | Case | On | Off |
+|---|---|---|---|
+| The direct array | 1,000 dense groups | 4.0, 3.6, 3.3 | 5.0, 3.8, 5.3 |
+| | 100,000 dense groups | 8.5, 6.5, 6.4 | 9.6, 10.8, 7.3 |
+| Equality by slot bits | Three Zipf keys, 862,000 groups | 53, 64, 70 | 77, 76, 85 |
+| One lookup per run of equal keys | Runs of 8, with `COUNT(DISTINCT)` | 24, 32, 19 | 41, 42, 26 |
+| `DISTINCT` by a linear search of the run | The same | 162, 30, 23 | 71, 81, 73 |
+| A bound on the magnitudes instead of an overflow test per row | 1,000 dense groups | 3.7, 4.0, 4.1 | 6.0, 4.3, 4.4 |
+| | 100,000 dense groups | 6.0, 5.8, 6.2 | 6.7, 7.5, 7.0 |
+
+The 162 was measured while the load rose from 36 to 59.
+
+## 2. Wrong guess: a loop without branches overlaps its cache misses
+
+The first probe loop loaded a slot and decoded it with about 15 arithmetic instructions and no branch. It was expected to
+act as its own prefetch. A join on 1M sparse keys took 91 ns, against 25 for handwritten code, with 46% in that loop.
+An isolated test of 4M random loads, in ns per load, one JVM each:
+
+| Table | Sum the loaded values | Load and decode | Load into an array | The same three, without huge pages |
+|---|---|---|---|---|
+| 512 KB | 1.1 | 4.7 | 2.0 | 1.7, 5.1, 2.5 |
+| 8 MB | 1.9 | 10.1 | 2.9 | 5.2, 24.9, 6.6 |
+| 16 MB | 4.0 | 23.2 | 6.5 | 9.4, 41.7, 11.1 |
+| 128 MB | 12.4 | 51.9 | 14.8 | 15.0, 60.3, 15.7 |
+
+The likely cause, not confirmed with counters, is that instructions which wait for a load fill the scheduler long before the
+reorder buffer is full. Every load that may miss now has a loop of its own. Huge pages are worth up to 2.5x at these sizes.
+
+Before and after that change, one JVM each. The last row also includes the two changes for runs.
+
+| Case | Before | After |
+|---|---|---|
+| 100,000 groups of 64-bit keys | 38 | 13 |
+| 9.5M groups of 64-bit keys | 144 | 91 |
+| Three Zipf keys | 70 | 31 |
+| Four 64-bit keys | 156 | 45 |
+| 490,000 string groups | 303 | 177 |
+| Join on 1M 64-bit keys | 91 | 50 |
+| Runs of 8, with `COUNT(DISTINCT)` | 117 | 40 |
+
+## 3. Failure: the first join build needed 152 bytes per row
+
+It kept the input batches, concatenated them and then indexed the copy. At 100M scans the 5.7M-row broadcast of
+`lane_days` did not fit one task's share, so every task spilled it: 8.9 GiB, and 329 of the job's 568 task-seconds.
+
+Now the buffered batches are bit-packed, their value ranges size the table once, the payload columns are packed into
+words like keys, and a shared table is built in the worker's shared memory. The stage took 42 task-seconds and did not spill.
+These changes were not measured separately.
+
+## 4. Dense join keys: rank in a bitmap
+
+The direct array for `lane_days` has 2^25 slots, or 128 MB. A bitmap with a running count per 32 keys takes 8 MB, and orders
+the payload by key. It is used up to 128 possible keys per row, where it is as large as a hash table.
+
+| Join on 1M keys | Bitmap | Before |
+|---|---|---|
+| Every key in the range (before: the direct array) | 6.8, 11.3, 5.2 | 12.0, 7.4, 12.3 |
+| One key in 16 (before: the hash table) | 9.0, 17.6, 7.5 | 19.1, 23.6, 26.2 |
+
+The expected gain from the ordered payload did not appear in the nightly job: loading it was 3.1% of the samples before and
+4.4% after. Each batch allocates about as much as the L2 holds, which probably evicts the hot rows.
+
+## 5. Strings
+
+One commit, measured as a whole. It keeps string extrema in one array instead of one object per group, keys `DISTINCT`
+values by group index instead of by the group's keys, hashes 16 bytes per multiplication instead of 8 per two, and loads
+the ranges of repeated join keys in their own loop.
+
+| Case | After | Before |
+|---|---|---|
+| `COUNT(DISTINCT)` and `MAX` of strings by a string | 403, 260, 368 | 1,265, 965, 721 |
+| 1,000 string groups | 23, 27, 30 | 30, 39, 30 |
+| 490,000 string groups | 169, 147, 184 | 129, 124, 132 |
+| Join on 250,000 strings | 148, 177, 83 | 64, 123, 90 |
+| Join with four matches per key | 96, 97, 98 | 112, 90, 133 |
