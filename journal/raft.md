@@ -32,6 +32,10 @@ no reachable state has two leaders in a term or diverging commits. Each of four 
 reported terms in votes, ignoring the reported logs in votes, accepting all appends, and asking only a majority. The
 model has no message delay inside a call, no second rollback and no membership change.
 
+With the gate switched off, `ReplicatedLogTest` elects the lagging member for a rolled-back and for a torn disk. For an
+empty disk it does not, because Ratis ignores the votes of empty logs. For the same reason two emptied masters of three
+elect nobody; the operator copies the surviving directory.
+
 Two additions are for liveness and are argued, not modelled:
 
 - A reported last entry may exist only in the reporter's memory. If that member then loses power, no log satisfies the
@@ -41,6 +45,10 @@ Two additions are for liveness and are argued, not modelled:
 A wrong guess: refusing votes at a closed gate is harmless. Ratis waits a whole election timeout after a refusal, and the
 first leader came 1.07 s after the gates opened. Delaying the vote instead gave 0.21 s (one run each; the first
 in one JVM, the second in three).
+
+About half of all first elections need a second term. The guess was a split vote, since all gates open together. Spacing
+the first campaigns 250 ms apart did not help: 0.57 to 1.68 s from the last open gate to a leader, against 0.49 to 1.80 s
+(eight starts each, load 57 to 80). It was removed.
 
 A 110 s soak with three submitting clients, snapshots every 50 entries and 23 random faults (kill, wipe, pause, kill all)
 acknowledged 1,189 submissions. All 1,189 jobs existed once and succeeded.

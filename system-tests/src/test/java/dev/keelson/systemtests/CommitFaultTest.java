@@ -130,19 +130,13 @@ class CommitFaultTest {
 
   @Test
   void leaderCrashBeforeTheDecisionKeepsTheFinishedTasks() throws Exception {
-    // The first probe verifies the submission, and the second the commit.
-    Breakpoint submissionProbe =
-        storage.addBreakpoint(keyPrefix + "/b/_delta_log/.keelson-access", Phase.BEFORE_WRITE);
-    Breakpoint commitProbe =
-        storage.addBreakpoint(keyPrefix + "/b/_delta_log/.keelson-access", Phase.BEFORE_WRITE);
-    CompletableFuture<String> jobId = CompletableFuture.supplyAsync(this::submitBatchJob);
-    submissionProbe.forwardRequest();
-    commitProbe.waitUntilReached();
+    Breakpoint commitProbe = runBatchJobUntilVerification();
+    String jobId = client.listJobs().getLast().id();
     List<String> stagedFiles = listDataFiles();
 
     killLeaderAt(commitProbe);
 
-    assertThat(waitForJob(jobId.get()).state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(waitForJob(jobId).state()).isEqualTo(JobState.SUCCEEDED);
     assertThat(listDataFiles()).isNotEmpty().isEqualTo(stagedFiles);
     assertTablesHoldInput();
   }
@@ -229,19 +223,14 @@ class CommitFaultTest {
 
   @Test
   void cancellationThatPrecedesTheDecisionLeavesNoFile() throws Exception {
-    Breakpoint submissionProbe =
-        storage.addBreakpoint(keyPrefix + "/b/_delta_log/.keelson-access", Phase.BEFORE_WRITE);
-    Breakpoint commitProbe =
-        storage.addBreakpoint(keyPrefix + "/b/_delta_log/.keelson-access", Phase.BEFORE_WRITE);
-    CompletableFuture<String> jobId = CompletableFuture.supplyAsync(this::submitBatchJob);
-    submissionProbe.forwardRequest();
-    commitProbe.waitUntilReached();
+    Breakpoint commitProbe = runBatchJobUntilVerification();
+    String jobId = client.listJobs().getLast().id();
 
-    assertThat(client.cancelJob(jobId.get()).state()).isEqualTo(JobState.CANCELLED);
+    assertThat(client.cancelJob(jobId).state()).isEqualTo(JobState.CANCELLED);
     commitProbe.forwardRequest();
 
     waitUntil("the staged files are deleted", () -> listObjects().isEmpty());
-    assertThat(client.getJob(jobId.get()).state()).isEqualTo(JobState.CANCELLED);
+    assertThat(client.getJob(jobId).state()).isEqualTo(JobState.CANCELLED);
   }
 
   @Test
@@ -359,6 +348,18 @@ class CommitFaultTest {
     startStreamJob(secondJobId);
 
     assertTablesHoldInput();
+  }
+
+  /** The first access probe verifies the submission, and the second the commit. */
+  private Breakpoint runBatchJobUntilVerification() throws InterruptedException {
+    String probePrefix = keyPrefix + "/b/_delta_log/.keelson-access";
+    Breakpoint submissionProbe = storage.addBreakpoint(probePrefix, Phase.BEFORE_WRITE);
+    Breakpoint commitProbe = storage.addBreakpoint(probePrefix, Phase.BEFORE_WRITE);
+    CompletableFuture<String> submission = CompletableFuture.supplyAsync(this::submitBatchJob);
+    submissionProbe.forwardRequest();
+    submission.join();
+    commitProbe.waitUntilReached();
+    return commitProbe;
   }
 
   private Breakpoint addCommitBreakpoint(String table, Phase phase) {

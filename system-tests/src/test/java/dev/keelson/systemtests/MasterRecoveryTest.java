@@ -92,9 +92,7 @@ class MasterRecoveryTest {
     assertAcknowledgedJobsSucceed();
   }
 
-  /**
-   * Without the vote gate, the damaged master would elect the lagging one, which lacks the jobs.
-   */
+  /** The damaged master must not elect the lagging one, which lacks the jobs. */
   @ParameterizedTest
   @EnumSource
   void damagedMasterWaitsForTheOnlyOtherCopyOfAcknowledgedJobs(DiskFault fault) throws Exception {

@@ -116,9 +116,7 @@ class ReplicatedLogTest {
     assertConverged();
   }
 
-  /**
-   * Plain Raft elects the lagging member here, with the damaged member's vote, and loses records.
-   */
+  /** Without the gate, a rolled-back or torn member elects the lagging one, which lacks records. */
   @ParameterizedTest
   @EnumSource
   void damagedVoterAndLaggingMemberElectNobodyUntilTheLeaderReturns(DiskFault fault)
