@@ -17,12 +17,6 @@
       <groupId>dev.keelson</groupId>
       <artifactId>keelson-system-tests</artifactId>
     </dependency>
-    <dependency>
-      <groupId>org.rocksdb</groupId>
-      <artifactId>rocksdbjni</artifactId>
-      <version>11.8.1</version>
-      <classifier>linux64</classifier>
-    </dependency>
   </dependencies>
 
   <build>

@@ -27,45 +27,29 @@ import java.util.concurrent.Executors;
 
 /**
  * Times the state of a DISTINCT that outgrows its memory, checkpoints included. The arguments are
- * the backend, {@code increasing} or {@code random} ids, the key count and a new directory.
+ * {@code increasing} or {@code random} ids, the key count and a new directory.
  */
 public final class KeyedStateBenchmark {
-  static final long MEMORY_BYTES = 64 << 20;
+  private static final long MEMORY_BYTES = 64 << 20;
 
   private static final int BATCHES_PER_CHECKPOINT = 50;
   private static final int MAX_DUPLICATE_DISTANCE = 100_000;
 
-  /** A set of keys with incremental checkpoints. */
-  interface Backend extends AutoCloseable {
-    /** Returns the count of keys that were absent. */
-    int addKeys(RowBatch keys) throws Exception;
-
-    /** Returns the size of the checkpoint, once it is durable. */
-    long takeCheckpoint() throws Exception;
-
-    @Override
-    void close();
-  }
-
   private KeyedStateBenchmark() {}
 
   public static void main(String[] arguments) throws Exception {
-    Path directory = Files.createDirectory(Path.of(arguments[3]));
+    Path directory = Files.createDirectory(Path.of(arguments[2]));
     try (ObjectStores objectStore = new ObjectStores();
-        Backend backend =
-            arguments[0].equals("rocksdb")
-                ? new RocksDbBackend(directory, objectStore)
-                : new StoreBackend(directory, objectStore)) {
-      String figures =
-          measureBackend(backend, arguments[1].equals("random"), Long.parseLong(arguments[2]));
-      System.out.println(arguments[0] + ", " + arguments[1] + ": " + figures);
+        CheckpointedKeySet keySet = new CheckpointedKeySet(directory, objectStore)) {
+      System.out.println(
+          measureKeySet(keySet, arguments[0].equals("random"), Long.parseLong(arguments[1])));
     } finally {
       MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
   }
 
-  private static String measureBackend(Backend backend, boolean hasRandomIds, long keyCount)
-      throws Exception {
+  private static String measureKeySet(
+      CheckpointedKeySet keySet, boolean hasRandomIds, long keyCount) {
     SplittableRandom random = new SplittableRandom(1);
     long startNanos = System.nanoTime();
     Duration startCpuTime = ProcessHandle.current().info().totalCpuDuration().orElseThrow();
@@ -87,14 +71,14 @@ public final class KeyedStateBenchmark {
         values[3][rowIndex] = hash >>> 59;
       }
       addedCount +=
-          backend.addKeys(
+          keySet.addKeys(
               new RowBatch(
                   RowBatch.TARGET_ROW_COUNT,
                   Arrays.stream(values)
                       .map(column -> new LongColumn(column.length, column, null))
                       .toArray(Column[]::new)));
       if (batchCount % BATCHES_PER_CHECKPOINT == 0) {
-        stateBytes = backend.takeCheckpoint();
+        stateBytes = keySet.takeCheckpoint();
       }
     }
     if (addedCount != distinctCount) {
@@ -110,13 +94,13 @@ public final class KeyedStateBenchmark {
             stateBytes >> 20);
   }
 
-  private static final class StoreBackend implements Backend {
+  private static final class CheckpointedKeySet implements AutoCloseable {
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final ObjectStore objectStore;
     private final KeyedStateStore store;
     private List<StateFile> checkpoint = List.of();
 
-    StoreBackend(Path directory, ObjectStore objectStore) {
+    CheckpointedKeySet(Path directory, ObjectStore objectStore) {
       this.objectStore = objectStore;
       this.store =
           new KeyedStateStore(
@@ -130,13 +114,13 @@ public final class KeyedStateBenchmark {
               threads);
     }
 
-    @Override
-    public int addKeys(RowBatch keys) {
+    /** Returns the count of keys that were absent. */
+    int addKeys(RowBatch keys) {
       return store.addAbsentKeys(StateKeys.encodeKeys(keys), new int[keys.getRowCount()]);
     }
 
-    @Override
-    public long takeCheckpoint() {
+    /** Returns the size of the checkpoint, once it is durable. */
+    long takeCheckpoint() {
       List<StateFile> files = store.takeSnapshot(KeyExpiry.NEVER).join();
       checkpoint.stream()
           .filter(file -> !files.contains(file))

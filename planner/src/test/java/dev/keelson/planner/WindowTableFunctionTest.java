@@ -38,9 +38,10 @@ final class WindowTableFunctionTest {
         SELECT TIMESTAMPDIFF(SECOND, TIMESTAMP '1970-01-01 00:00:00', window_start),
           TIMESTAMPDIFF(SECOND, TIMESTAMP '1970-01-01 00:00:00', window_end), COUNT(*)
         FROM TABLE(%s) GROUP BY window_start, window_end ORDER BY 1
-        """;
+        """
+            .formatted(call);
 
-    assertThat(LocalJobRunner.runScript(EVENTS + query.formatted(call), directory).getRows())
+    assertThat(LocalJobRunner.runScript(EVENTS + query, directory).getRows())
         .hasToString(expectedCounts);
   }
 }

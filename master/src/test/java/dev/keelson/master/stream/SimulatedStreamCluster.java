@@ -241,10 +241,11 @@ final class SimulatedStreamCluster {
   private void startDecision(StreamAction.DecideCheckpoint decision) {
     assertThat(pendingDecision).as("a second decision in flight").isNull();
     pendingDecision = decision;
+    long decisionEpoch = epoch;
     schedule(
         5 + random.nextInt(30),
         () -> {
-          if (pendingDecision == decision) {
+          if (decision.equals(pendingDecision) && epoch == decisionEpoch) {
             pendingDecision = null;
             applyDecision(decision);
             coordinator.handleDecision(JOB_ID, decision.checkpoint().getCheckpointId());

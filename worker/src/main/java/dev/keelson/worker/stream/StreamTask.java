@@ -91,7 +91,8 @@ final class StreamTask {
             .setTask(id)
             .setBarrierCheckpointId(barrierCheckpointId)
             .setCpuUtilization(
-                Math.max(0.0, cpuNanos - statusCpuNanos) / Math.max(1, nowNanos - statusTimeNanos));
+                (double) Math.max(0, cpuNanos - statusCpuNanos)
+                    / Math.max(1, nowNanos - statusTimeNanos));
     statusTimeNanos = nowNanos;
     statusCpuNanos = cpuNanos;
     input.addToStatus(status);

@@ -46,6 +46,7 @@ final class Entry {
     return offset + 1 + Integer.BYTES;
   }
 
+  @SuppressWarnings("ReferenceEquality")
   void moveTo(byte[] source, int offset) {
     // The comparison avoids the garbage collector's write barrier on most calls.
     if (data != source) {

@@ -62,12 +62,11 @@ record RunLayout(
     return entryCount < 1 << 21 ? 28 : entryCount < 1 << 24 ? 20 : 14;
   }
 
-  static RunLayout decodeHeader(ByteBuffer header, String fileName) {
-    header.order(ByteOrder.LITTLE_ENDIAN);
+  static RunLayout decodeHeader(byte[] bytes, String fileName) {
+    ByteBuffer header = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     int checksumOffset = HEADER_BYTES - Integer.BYTES;
     if (header.getInt() != MAGIC
-        || header.getInt(checksumOffset)
-            != BatchCodec.computeChecksum(header.array(), 0, checksumOffset)) {
+        || header.getInt(checksumOffset) != BatchCodec.computeChecksum(bytes, 0, checksumOffset)) {
       throw createCorruptionError(fileName, "header");
     }
     int version = header.getInt();

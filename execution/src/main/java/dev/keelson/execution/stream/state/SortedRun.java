@@ -54,7 +54,7 @@ final class SortedRun implements AutoCloseable {
       byteCount = channel.size();
       byte[] header = new byte[RunLayout.HEADER_BYTES];
       readFully(0, header, 0, header.length);
-      layout = RunLayout.decodeHeader(ByteBuffer.wrap(header), uri);
+      layout = RunLayout.decodeHeader(header, uri);
     } catch (IOException | RuntimeException e) {
       channel.close();
       throw e;
@@ -162,6 +162,7 @@ final class SortedRun implements AutoCloseable {
     return layout.getDirectoryOffset() + (long) bucketScale.getIndex(hash) * Long.BYTES;
   }
 
+  @SuppressWarnings("MustBeClosedChecker") // The arena is closed with this run.
   private MemorySegment mapIndex() {
     if (arena == null) {
       verifySection(RunLayout.HEADER_BYTES, layout.getDirectoryOffset(), layout.filterChecksum());

@@ -141,7 +141,7 @@ final class KeyedStateStoreTest {
     try (KeyedStateStore store = openStore("local", ALL_KEY_GROUPS, List.of(), Runnable::run)) {
       List<StateFile> files = List.of();
       for (int start = 0; start < 20_000; start += 100) {
-        long horizon = start - 500;
+        long horizon = start - 500L;
         addKeys(store, start, start + 100);
         files =
             store
