@@ -8,3 +8,6 @@ SELECT x, COUNT(*) FROM (SELECT ARRAY_AGG(quantity) AS quantities FROM orders GR
 SELECT * FROM UNNEST(ARRAY[3, NULL, 1]) t(x);
 SELECT id, (SELECT SUM(x) FROM UNNEST(ARRAY[id, quantity]) t(x) WHERE x > 1) FROM orders;
 SELECT COUNT(*) FROM orders GROUP BY ARRAY[quantity, customer_id % 2];
+SELECT id FROM orders ORDER BY ARRAY[ARRAY[status], ARRAY['x', status]] DESC, ARRAY[weight, quantity], id LIMIT 150;
+SELECT id, RANK() OVER (ORDER BY ARRAY_SLICE(ARRAY[quantity, 1, 2], 1, id % 3 + 1)), ARRAY[id % 3, 1] <= ARRAY[1, id % 2] FROM orders;
+SELECT id, (id % 5, id % 3) < (2, 1), (id % 5, id % 3, id) >= (2, 1, 100), (id % 2, id % 3) <> (1, 1) FROM orders;

@@ -1,5 +1,7 @@
 package dev.keelson.execution.expression;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnBuilder;
 import dev.keelson.columnar.ColumnLayout;
@@ -27,6 +29,11 @@ final class BranchMerger {
     this.values = new long[isLong ? rowCount : 0];
     this.builder = isLong ? null : ColumnBuilder.create(type.getLayout(), 0);
     this.builderIndexes = new int[isLong ? 0 : rowCount];
+  }
+
+  /** Sets the result of the rows of no branch. It precedes the branches, and is not for LONG. */
+  void addDefault(Evaluator.Constant result) {
+    requireNonNull(builder).appendRow(result.getValue(), 0);
   }
 
   /** Evaluates {@code result} for the rows {@code rowIndexes[0..count)} of {@code scope}. */

@@ -51,7 +51,12 @@ final class CallEvaluator extends Evaluator {
   @Override
   boolean isSpeculative(Scope scope) {
     if (!kernel.isSpeculative()) {
-      return false;
+      // A lookup of results per dictionary entry cannot fail either.
+      return variableIndex >= 0
+          && operands[variableIndex] instanceof ColumnReference
+          && scope.evaluate(operands[variableIndex]) instanceof BytesColumn column
+          && column.getEntryIndexes() != null
+          && findEntryResults(column) != null;
     }
     for (Evaluator operand : operands) {
       if (!scope.canSpeculate(operand)) {

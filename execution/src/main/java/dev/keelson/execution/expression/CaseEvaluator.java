@@ -5,9 +5,13 @@ import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.LongColumn;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** CASE. A condition or a result cannot fail for a row that does not reach it. */
 final class CaseEvaluator extends Evaluator {
+  /** A lookup, because the JIT compiler may turn a comparison into an unpredictable branch. */
+  private static final boolean[] FLAG_VALUES = {false, true};
+
   private final DataType type;
   private final List<Evaluator> arguments;
 
@@ -28,7 +32,10 @@ final class CaseEvaluator extends Evaluator {
             (LongColumn) scope.evaluate(arguments.get(2)));
       }
     }
-    return mergeBranches(scope);
+    boolean hasOneBranch = arguments.size() == 3 && type.getLayout() != ColumnLayout.LONG;
+    return hasOneBranch && arguments.get(2) instanceof Constant
+        ? copyTrueRows(scope)
+        : mergeBranches(scope);
   }
 
   private Column mergeBranches(Scope scope) {
@@ -67,14 +74,30 @@ final class CaseEvaluator extends Evaluator {
       return new LongColumn(rowCount, values, null);
     }
     boolean[] nulls = new boolean[rowCount];
-    boolean hasNull = false;
-    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      boolean isTrue = flags[rowIndex] != 0;
-      boolean isTrueNull = ifTrue.isNull(rowIndex);
-      boolean isFalseNull = ifFalse.isNull(rowIndex);
-      nulls[rowIndex] = (isTrue & isTrueNull) | (!isTrue & isFalseNull);
-      hasNull |= nulls[rowIndex];
+    addNulls(ifTrue.getNulls(), flags, 0, nulls);
+    addNulls(ifFalse.getNulls(), flags, 1, nulls);
+    return new LongColumn(rowCount, values, nulls);
+  }
+
+  /** Copies the NULL flags of the rows whose condition is not {@code otherFlag}. */
+  private static void addNulls(
+      boolean @Nullable [] source, long[] flags, int otherFlag, boolean[] target) {
+    for (int rowIndex = 0; source != null && rowIndex < target.length; rowIndex++) {
+      target[rowIndex] |= source[rowIndex] & FLAG_VALUES[((int) flags[rowIndex] ^ otherFlag) & 1];
     }
-    return new LongColumn(rowCount, values, hasNull ? nulls : null);
+  }
+
+  /** One branch and a constant default, of 128 bits or bytes: visits only the branch's rows. */
+  private Column copyTrueRows(Scope scope) {
+    int rowCount = scope.getRowCount();
+    Selection selection = new Selection(scope, new int[rowCount]);
+    selection.retainTrueRows(selection.evaluate(arguments.get(0)));
+    if (selection.getCount() == rowCount) {
+      return scope.evaluate(arguments.get(1));
+    }
+    BranchMerger merger = new BranchMerger(type, rowCount);
+    merger.addDefault((Constant) arguments.get(2));
+    merger.addBranch(scope, arguments.get(1), selection.getRowIndexes(), selection.getCount());
+    return merger.buildColumn();
   }
 }

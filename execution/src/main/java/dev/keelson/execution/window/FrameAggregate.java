@@ -1,6 +1,7 @@
 package dev.keelson.execution.window;
 
 import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnBuilder;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
@@ -8,11 +9,14 @@ import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.aggregation.Accumulator;
 import dev.keelson.execution.aggregation.Accumulators;
 import dev.keelson.execution.aggregation.AggregateFunctions;
+import dev.keelson.execution.aggregation.RetractableAccumulator;
 import dev.keelson.execution.hash.GroupTable;
 import dev.keelson.execution.sort.SortedRows;
+import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * with mergeable states reads most of a long frame from a {@link SegmentTree}.
  */
 final class FrameAggregate implements WindowFunction {
+  /** Balances the cost of a lane's first frame against that of a step. */
+  private static final int FRAMES_PER_LANE = 64;
+
   private final FrameArguments arguments;
   private final FrameLocator frames;
   private final SortedRows rows;
@@ -56,10 +63,7 @@ final class FrameAggregate implements WindowFunction {
     }
     int[] groupIndexes = new int[rowCount];
     Frames groups = findDistinctFrames(located, groupIndexes);
-    Column results =
-        AggregateFunctions.isDecomposable(arguments.getCall())
-            ? accumulateFrames(groups)
-            : new OrderedFrameAggregation(arguments, rows, types, context).aggregateFrames(groups);
+    Column results = aggregateFrames(groups);
     lastStart = located.starts()[rowCount - 1];
     lastEnd = located.ends()[rowCount - 1];
     lastResult = results.slice(groupIndexes[rowCount - 1], 1);
@@ -84,24 +88,77 @@ final class FrameAggregate implements WindowFunction {
         Arrays.copyOf(groupStarts, groupIndex + 1), Arrays.copyOf(groupEnds, groupIndex + 1));
   }
 
-  private Column accumulateFrames(Frames groups) {
-    int groupCount = groups.starts().length;
-    Accumulator accumulator = Accumulators.createAccumulator(arguments.getCall());
-    accumulator.ensureCapacity(groupCount);
-    RangeBatcher rowBatcher =
-        new RangeBatcher(
-            rows.getChunkRowCount(),
-            (groupIndexes, rowIndexes, count) -> {
-              context.checkCancellation();
-              RowBatch columns = rows.gatherRows(arguments.getColumnIndexes(), rowIndexes, count);
-              accumulator.addRows(groupIndexes, arguments.selectArguments(columns));
-            });
+  private Column aggregateFrames(Frames frames) {
+    AggregateCall call = arguments.getCall();
+    if (!AggregateFunctions.isDecomposable(call)) {
+      return new OrderedFrameAggregation(arguments, rows, types, context).aggregateFrames(frames);
+    }
+    if (Accumulators.isRetractable(call)) {
+      return slideFrames(frames);
+    }
+    int frameCount = frames.starts().length;
+    Accumulator accumulator = Accumulators.createAccumulator(call);
+    accumulateFrames(frames, accumulator);
+    return accumulator.gatherResults(GroupTable.createSequence(0, frameCount), frameCount);
+  }
+
+  /**
+   * Divides the frames into lanes of consecutive ones, each with one state. A step moves all lanes
+   * to their next frame, by adding and removing rows in batches.
+   */
+  private Column slideFrames(Frames frames) {
+    int[] starts = frames.starts();
+    int[] ends = frames.ends();
+    int laneCount = Math.ceilDiv(starts.length, FRAMES_PER_LANE);
+    int[] lanes = GroupTable.createSequence(0, laneCount);
+    RetractableAccumulator accumulator = Accumulators.createRetractable(arguments.getCall());
+    accumulateFrames(
+        new Frames(
+            Arrays.stream(lanes).map(lane -> starts[lane * FRAMES_PER_LANE]).toArray(),
+            Arrays.stream(lanes).map(lane -> ends[lane * FRAMES_PER_LANE]).toArray()),
+        accumulator);
+    RangeBatcher enteringRows = createRowBatcher(accumulator::addRows);
+    RangeBatcher leavingRows = createRowBatcher(accumulator::removeRows);
+    ColumnBuilder results =
+        ColumnBuilder.create(
+            TypeCodec.decodeType(arguments.getCall().getResultType()).getLayout(), starts.length);
+    int[] resultIndexes = new int[starts.length];
+    for (int step = 0; step < Math.min(FRAMES_PER_LANE, starts.length); step++) {
+      int activeCount = Math.ceilDiv(starts.length - step, FRAMES_PER_LANE);
+      for (int lane = 0; lane < activeCount; lane++) {
+        int frame = lane * FRAMES_PER_LANE + step;
+        resultIndexes[frame] = results.getRowCount() + lane;
+        if (step > 0) {
+          enteringRows.addRange(lane, Math.max(ends[frame - 1], starts[frame]), ends[frame]);
+          leavingRows.addRange(lane, starts[frame - 1], Math.min(starts[frame], ends[frame - 1]));
+        }
+      }
+      enteringRows.flushRanges();
+      leavingRows.flushRanges();
+      results.appendRange(accumulator.gatherResults(lanes, activeCount), 0, activeCount);
+    }
+    return results.build().gather(resultIndexes, 0, starts.length);
+  }
+
+  private RangeBatcher createRowBatcher(BiConsumer<int[], RowBatch> consumer) {
+    return new RangeBatcher(
+        rows.getChunkRowCount(),
+        (groupIndexes, rowIndexes, count) -> {
+          context.checkCancellation();
+          RowBatch columns = rows.gatherRows(arguments.getColumnIndexes(), rowIndexes, count);
+          consumer.accept(groupIndexes, arguments.selectArguments(columns));
+        });
+  }
+
+  /** Adds the rows of frame {@code g} to group {@code g}. */
+  private void accumulateFrames(Frames groups, Accumulator accumulator) {
+    accumulator.ensureCapacity(groups.starts().length);
+    RangeBatcher rowBatcher = createRowBatcher(accumulator::addRows);
     if (tree == null) {
       tree = new SegmentTree(arguments, rows, context);
     }
     tree.addFrames(groups, rowBatcher, accumulator);
     rowBatcher.flushRanges();
-    return accumulator.gatherResults(GroupTable.createSequence(0, groupCount), groupCount);
   }
 
   @Override

@@ -56,10 +56,40 @@ public final class CallTranslator {
 
   /** Returns a comparison whose operands are cast to one type. */
   public static Expression createComparison(SqlKind kind, Expression left, Expression right) {
+    boolean isOrdering = SqlKind.ORDER_COMPARISON.contains(kind);
+    if (kind != SqlKind.IS_DISTINCT_FROM
+        && Expressions.isCall(left, "row")
+        && Expressions.isCall(right, "row")) {
+      return compareFields(kind, Expressions.getArguments(left), Expressions.getArguments(right));
+    }
+    List<Expression> operands = Coercions.castToCommonType(List.of(left, right));
     return createCall(
         COMPARISON_NAMES.getOrDefault(kind, kind.lowerName),
         BOOLEAN,
-        Coercions.castToCommonType(List.of(left, right)));
+        isOrdering ? operands.stream().map(Coercions::toOrderKey).toList() : operands);
+  }
+
+  /** Compares two row constructors. A NULL field makes the result NULL unless others decide it. */
+  private static Expression compareFields(
+      SqlKind kind, List<Expression> left, List<Expression> right) {
+    Expression result = createComparison(kind, left.getLast(), right.getLast());
+    for (int index = left.size() - 2; index >= 0; index--) {
+      Expression isEqual = createComparison(SqlKind.EQUALS, left.get(index), right.get(index));
+      Expression ifEqual = createCall("and", BOOLEAN, isEqual, result);
+      Expression first = createComparison(kind, left.get(index), right.get(index));
+      result =
+          switch (kind) {
+            case EQUALS -> ifEqual;
+            case NOT_EQUALS -> createCall("or", BOOLEAN, first, result);
+            default ->
+                createCall(
+                    "or",
+                    BOOLEAN,
+                    createCall("and", BOOLEAN, first, createCall("not", BOOLEAN, isEqual)),
+                    ifEqual);
+          };
+    }
+    return result;
   }
 
   /** The result of DECIMAL arithmetic may have fewer digits than the type of {@code call}. */

@@ -43,11 +43,19 @@ public final class Coercions {
         || source.kind() == TypeKind.VARCHAR;
   }
 
+  /** Returns an expression whose stored values sort in the SQL order of {@code key}. */
+  public static Expression toOrderKey(Expression key) {
+    return key.getType().getFieldsCount() == 0
+        ? key
+        : Expressions.createCall("order_key", TypeCodec.encodeType(DataType.VARBINARY), key);
+  }
+
   /** Refuses an ARRAY, a MAP or a ROW, whose bytes do not sort in the SQL order. */
   public static Expression checkOrderable(Expression key) {
     if (key.getType().getFieldsCount() > 0) {
       throw new KeelsonException(
-          ErrorCode.UNSUPPORTED, "Ordering by %s is not supported".formatted(getType(key)));
+          ErrorCode.UNSUPPORTED,
+          "An aggregate function cannot order values of type %s".formatted(getType(key)));
     }
     return key;
   }

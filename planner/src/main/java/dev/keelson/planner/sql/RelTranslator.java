@@ -254,11 +254,16 @@ final class RelTranslator {
   }
 
   private LogicalNode translateSort(Sort sort, Domain domain) {
-    LogicalNode input = translateRelation(sort.getInput(), domain);
+    RowScope scope = createScope(sort.getInput(), domain);
+    LogicalNode original = scope.getNode();
     SortNode.Builder operator = SortNode.newBuilder();
-    sort.getCollation()
-        .getFieldCollations()
-        .forEach(key -> operator.addKeys(translateKey(key, input)));
+    for (RelFieldCollation key : sort.getCollation().getFieldCollations()) {
+      Expression column =
+          scope.addColumn(Coercions.toOrderKey(original.getColumn(key.getFieldIndex())));
+      operator.addKeys(
+          createSortKey(column.getColumnIndex(), key.getDirection(), key.nullDirection));
+    }
+    LogicalNode input = scope.getNode();
     if (sort.offset != null) {
       operator.setOffset(getRowCount(sort.offset));
     }
@@ -266,11 +271,12 @@ final class RelTranslator {
       operator.setLimit(getRowCount(sort.fetch));
     }
     if (domain.isEmpty()) {
-      return LogicalNode.create(PlanNode.newBuilder().setSort(operator), input.getTypes(), input);
+      return LogicalNode.create(PlanNode.newBuilder().setSort(operator), input.getTypes(), input)
+          .addProject(original.getColumns());
     }
     LogicalNode numbered =
         WindowTranslator.addRowNumber(
-            input, domain.listColumnIndexes(input), operator.getKeysList());
+            input, domain.listColumnIndexes(original), operator.getKeysList());
     Expression rowNumber = numbered.getColumn(input.getColumnCount());
     long lastRowNumber = operator.hasLimit() ? operator.getLimit() : MAX_ROW_COUNT;
     return numbered.addProject(
@@ -278,7 +284,7 @@ final class RelTranslator {
             Expressions.compareWithInteger(
                 "less_or_equal", rowNumber, operator.getOffset() + lastRowNumber),
             Expressions.compareWithInteger("greater", rowNumber, operator.getOffset())),
-        input.getColumns());
+        original.getColumns());
   }
 
   private static long getRowCount(RexNode count) {

@@ -123,7 +123,7 @@ final class WindowTranslator {
     List<SortKey> order = new ArrayList<>();
     for (RexFieldCollation key : window.orderKeys) {
       int columnIndex =
-          addColumn(Coercions.checkOrderable(scope.translateExpression(key.left))).getColumnIndex();
+          addColumn(Coercions.toOrderKey(scope.translateExpression(key.left))).getColumnIndex();
       order.add(
           RelTranslator.createSortKey(columnIndex, key.getDirection(), key.getNullDirection()));
     }

@@ -47,6 +47,7 @@ final class NestedFunctions {
               (nested, arguments, row, output) ->
                   ((LongColumnBuilder) output)
                       .appendLong(findEntry(nested, arguments[1], row) >= 0 ? 1 : 0));
+      case "order_key" -> new OrderKeyKernel(call.getType(0));
       case "map_keys" -> bindMapField(call, 0);
       case "map_values" -> bindMapField(call, 1);
       case "map_entries" -> bindMapEntries(call);

@@ -1,0 +1,84 @@
+package dev.keelson.execution.expression.function;
+
+import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.BytesColumn;
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.Int128Column;
+import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.NestedValues;
+import dev.keelson.columnar.ValueOrder;
+
+/**
+ * Maps an ARRAY, a MAP or a ROW to bytes whose unsigned order is the SQL order, which that of its
+ * stored bytes is not. Components compare in sequence, NULL is last, and a prefix precedes a longer
+ * value.
+ */
+final class OrderKeyKernel implements Kernel {
+  private static final int END = 0;
+  private static final int VALUE = 1;
+  private static final int NULL = 2;
+
+  private final DataType type;
+
+  OrderKeyKernel(DataType type) {
+    this.type = type;
+  }
+
+  @Override
+  public Column computeColumn(Column[] arguments, int rowCount) {
+    NestedColumn nested = NestedColumn.decodeColumn(type, arguments[0]);
+    Column[] fields = new Column[type.fields().size()];
+    for (int index = 0; index < fields.length; index++) {
+      DataType fieldType = NestedValues.getComponentType(type, index);
+      Column field = nested.getField(index);
+      fields[index] =
+          Types.isNested(fieldType)
+              ? new OrderKeyKernel(fieldType)
+                  .computeColumn(new Column[] {field}, field.getRowCount())
+              : field;
+    }
+    NestedKernels.ComponentWriter writer =
+        (_, row, output) -> {
+          for (int entry = nested.getStart(row); entry < nested.getEnd(row); entry++) {
+            for (int index = 0; index < fields.length; index++) {
+              writeComponent(
+                  NestedValues.getComponentType(type, index), fields[index], entry, output);
+            }
+          }
+          output.writeByte(END);
+        };
+    return RowKernels.writeBytes(NestedKernels.toRowWriter(writer))
+        .computeColumn(arguments, rowCount);
+  }
+
+  private static void writeComponent(DataType type, Column column, int row, ByteWriter output) {
+    output.writeByte(column.isNull(row) ? NULL : VALUE);
+    switch (column) {
+      case LongColumn longs ->
+          writeSigned(
+              ValueOrder.toOrderedLong(longs.getLong(row), ValueOrder.getFlipMask(type)), output);
+      case Int128Column wide -> {
+        writeSigned(wide.getHighWords()[row], output);
+        output.writeLong(Long.reverseBytes(wide.getLowWords()[row]));
+      }
+      case BytesColumn keys when Types.isNested(type) ->
+          output.writeBytes(keys.getData(), keys.getStart(row), keys.getLength(row));
+      case BytesColumn strings -> {
+        // A zero byte becomes 0, 1, and the string ends with 0, 0.
+        for (int position = strings.getStart(row); position < strings.getEnd(row); position++) {
+          output.writeByte(strings.getData()[position]);
+          if (strings.getData()[position] == 0) {
+            output.writeByte(1);
+          }
+        }
+        output.writeByte(0);
+        output.writeByte(0);
+      }
+    }
+  }
+
+  private static void writeSigned(long value, ByteWriter output) {
+    output.writeLong(Long.reverseBytes(value ^ Long.MIN_VALUE));
+  }
+}
