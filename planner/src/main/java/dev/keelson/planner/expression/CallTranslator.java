@@ -57,10 +57,12 @@ public final class CallTranslator {
   /** Returns a comparison whose operands are cast to one type. */
   public static Expression createComparison(SqlKind kind, Expression left, Expression right) {
     boolean isOrdering = SqlKind.ORDER_COMPARISON.contains(kind);
+    List<Expression> leftFields = NestedCalls.listConstructorFields(left);
+    List<Expression> rightFields = NestedCalls.listConstructorFields(right);
     if (kind != SqlKind.IS_DISTINCT_FROM
-        && Expressions.isCall(left, "row")
-        && Expressions.isCall(right, "row")) {
-      return compareFields(kind, Expressions.getArguments(left), Expressions.getArguments(right));
+        && !leftFields.isEmpty()
+        && leftFields.size() == rightFields.size()) {
+      return compareFields(kind, leftFields, rightFields);
     }
     List<Expression> operands = Coercions.castToCommonType(List.of(left, right));
     return createCall(

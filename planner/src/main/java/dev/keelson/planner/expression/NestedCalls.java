@@ -46,6 +46,15 @@ final class NestedCalls {
     };
   }
 
+  /** Returns the fields of a row constructor or of a cast of one, and otherwise none. */
+  static List<Expression> listConstructorFields(Expression value) {
+    if (Expressions.isCall(value, "cast") && Coercions.getType(value).kind() == TypeKind.ROW) {
+      return castComponents(
+          value.getType(), listConstructorFields(value.getCall().getArguments(0)));
+    }
+    return Expressions.isCall(value, "row") ? Expressions.getArguments(value) : List.of();
+  }
+
   private static List<Expression> castComponents(TypeDescriptor type, List<Expression> arguments) {
     List<Expression> components = new ArrayList<>();
     for (Expression argument : arguments) {
