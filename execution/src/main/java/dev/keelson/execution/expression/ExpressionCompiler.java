@@ -9,7 +9,6 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.expression.function.CallSignature;
 import dev.keelson.execution.expression.function.FunctionLibrary;
-import dev.keelson.execution.expression.function.FusedExpression;
 import dev.keelson.execution.expression.function.Kernel;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.Call;
@@ -30,26 +29,17 @@ import org.jspecify.annotations.Nullable;
  * or signature. An error in a constant, such as {@code 1 / 0}, is raised only if a row reaches it.
  */
 public final class ExpressionCompiler {
-  private static final long FUSION_ROW_COUNT = Long.getLong("keelson.fusion.rows", 1 << 20);
 
-  private final long fusionRowCount;
   private final ClassLoader userClassLoader;
   private final Map<Expression, Evaluator> sharedEvaluators = new HashMap<>();
 
-  private final Map<Integer, Evaluator> columnReferences = new HashMap<>();
   private boolean hasBytesCall;
 
   /** The number of nondeterministic calls compiled so far. */
   private int nondeterministicCallCount;
 
   public ExpressionCompiler(ClassLoader userClassLoader) {
-    this(userClassLoader, FUSION_ROW_COUNT);
-  }
-
-  /** Takes the number of rows after which an expression gets a generated loop. */
-  ExpressionCompiler(ClassLoader userClassLoader, long fusionRowCount) {
     this.userClassLoader = userClassLoader;
-    this.fusionRowCount = fusionRowCount;
   }
 
   public Filter compileFilter(Expression condition) {
@@ -100,8 +90,8 @@ public final class ExpressionCompiler {
     DataType type = TypeCodec.decodeType(expression.getType());
     Evaluator evaluator =
         switch (expression.getKindCase()) {
-          case COLUMN_INDEX -> getColumnReference(expression.getColumnIndex());
-          case CALL -> fuseCalls(expression, compileCall(expression.getCall(), type));
+          case COLUMN_INDEX -> new Evaluator.ColumnReference(expression.getColumnIndex());
+          case CALL -> compileCall(expression.getCall(), type);
           case LITERAL, KIND_NOT_SET ->
               new Evaluator.Constant(Literals.createColumn(expression.getLiteral(), type, 1));
         };
@@ -109,24 +99,6 @@ public final class ExpressionCompiler {
       sharedEvaluators.put(expression, evaluator);
     }
     return evaluator;
-  }
-
-  /** The loop of an enclosing expression includes this one, whose own then counts no more rows. */
-  private Evaluator fuseCalls(Expression expression, Evaluator kernels) {
-    FusedExpression fused =
-        kernels instanceof Evaluator.Constant
-            ? null
-            : FusedExpression.findFused(expression).orElse(null);
-    if (fused == null) {
-      return kernels;
-    }
-    Evaluator[] inputs =
-        fused.getColumnIndexes().stream().map(this::getColumnReference).toArray(Evaluator[]::new);
-    return new FusedEvaluator(fused, kernels, inputs, fusionRowCount);
-  }
-
-  private Evaluator getColumnReference(int columnIndex) {
-    return columnReferences.computeIfAbsent(columnIndex, Evaluator.ColumnReference::new);
   }
 
   private Evaluator compileCall(Call call, DataType type) {

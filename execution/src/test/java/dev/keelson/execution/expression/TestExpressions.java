@@ -1,6 +1,5 @@
 package dev.keelson.execution.expression;
 
-import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
@@ -35,26 +34,12 @@ final class TestExpressions {
         .build();
   }
 
-  /** Returns a compiler that generates a loop for every expression that can have one. */
   static ExpressionCompiler createCompiler() {
-    return new ExpressionCompiler(TestExpressions.class.getClassLoader(), 0);
+    return new ExpressionCompiler(TestExpressions.class.getClassLoader());
   }
 
-  /** Checks that kernels and generated loops agree, and returns their results. */
   static List<Object> evaluateRows(Expression expression, RowBatch batch) {
-    List<Object> results = evaluateRows(createCompiler(), expression, batch);
-    assertThat(
-            evaluateRows(
-                new ExpressionCompiler(TestExpressions.class.getClassLoader(), Long.MAX_VALUE),
-                expression,
-                batch))
-        .isEqualTo(results);
-    return results;
-  }
-
-  private static List<Object> evaluateRows(
-      ExpressionCompiler compiler, Expression expression, RowBatch batch) {
-    RowBatch result = compiler.compileProjection(List.of(expression)).projectRows(batch);
+    RowBatch result = createCompiler().compileProjection(List.of(expression)).projectRows(batch);
     return TestOperators.readRows(List.of(TypeCodec.decodeType(expression.getType())), result)
         .stream()
         .map(List::getFirst)

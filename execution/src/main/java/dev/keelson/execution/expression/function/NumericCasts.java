@@ -107,7 +107,7 @@ final class NumericCasts {
   }
 
   /** Returns the bits of a magnitude up to which every double rounds to a value of {@code type}. */
-  static long getLargestSafeBits(DataType type) {
+  private static long getLargestSafeBits(DataType type) {
     return Double.doubleToRawLongBits(Math.nextDown((double) Types.getMaxValue(type)));
   }
 
