@@ -7,3 +7,4 @@ SELECT id, ISNAN(approximate), ISINF(approximate), -approximate, approximate + 1
 SELECT id, -exact, ABS(exact), exact > large, CAST(large AS DECIMAL(38, 5)), CAST(exact AS VARCHAR), CAST(large AS VARCHAR), TRY_CAST(exact AS BIGINT), TRY_CAST(large AS INTEGER) FROM extremes;
 SELECT id, CAST(large AS DECIMAL(19, 0)) * CAST(small AS DECIMAL(10, 0)), exact - small * 0 FROM extremes;
 SELECT id, credit * credit, credit + 0.00001, CAST(credit AS DOUBLE), CAST(credit AS REAL), CAST(credit AS TINYINT) FROM customers WHERE credit < 127;
+SELECT status, STDDEV_SAMP(price), VAR_POP(price), STDDEV(id), VARIANCE(weight), STDDEV_POP(price) FROM orders GROUP BY status;

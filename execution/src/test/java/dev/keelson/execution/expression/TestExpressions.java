@@ -1,6 +1,5 @@
 package dev.keelson.execution.expression;
 
-
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.RowBatch;

@@ -2,10 +2,15 @@ package dev.keelson.planner.expression;
 
 import java.util.Collection;
 import java.util.List;
+import org.apache.calcite.sql.SqlFunctionCategory;
+import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlOperatorTable;
+import org.apache.calcite.sql.fun.SqlBasicAggFunction;
 import org.apache.calcite.sql.fun.SqlLibraryOperators;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.sql.type.OperandTypes;
+import org.apache.calcite.sql.type.ReturnTypes;
 import org.apache.calcite.sql.util.SqlOperatorTables;
 
 /** The functions that the validator knows. The kernels decide which of them are supported. */
@@ -35,7 +40,13 @@ public final class OperatorTable {
           SqlOperatorTables.chain(
               SqlOperatorTables.of(
                   new AdditiveOperator(SqlStdOperatorTable.PLUS),
-                  new AdditiveOperator(SqlStdOperatorTable.MINUS)),
+                  new AdditiveOperator(SqlStdOperatorTable.MINUS),
+                  createVariance("STDDEV"),
+                  createVariance("STDDEV_POP"),
+                  createVariance("STDDEV_SAMP"),
+                  createVariance("VARIANCE"),
+                  createVariance("VAR_POP"),
+                  createVariance("VAR_SAMP")),
               SqlOperatorTables.of(LibraryAggregates.createFunctions())),
           SqlOperatorTables.chain(
               SqlStdOperatorTable.instance(),
@@ -43,6 +54,13 @@ public final class OperatorTable {
               SqlOperatorTables.of(LibraryFunctions.createFunctions())));
 
   private OperatorTable() {}
+
+  /** Calcite gives these the type of AVG, which is a DECIMAL for a DECIMAL argument. */
+  private static SqlOperator createVariance(String name) {
+    return SqlBasicAggFunction.create(
+            name, SqlKind.OTHER_FUNCTION, ReturnTypes.DOUBLE_FORCE_NULLABLE, OperandTypes.NUMERIC)
+        .withFunctionType(SqlFunctionCategory.NUMERIC);
+  }
 
   public static boolean isBuiltIn(String name) {
     return BUILT_IN_OPERATORS.getOperatorList().stream()
