@@ -30,8 +30,7 @@ public final class JobOptions {
 
   private static final Map<String, Rule> RULES =
       Map.ofEntries(
-          Map.entry(
-              "job.name", new Rule("1 to 200 characters", value -> value.matches(".{1,200}"))),
+          
           Map.entry("job.weight", requireInteger(1, 1000)),
           Map.entry(SHUFFLE_PARTITIONS, requireInteger(1, 100_000)),
           Map.entry(SKEW_MIN_ROWS, requireInteger(1, Integer.MAX_VALUE)),
