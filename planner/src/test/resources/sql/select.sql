@@ -40,3 +40,15 @@ SELECT customer_id FROM orders INTERSECT SELECT region_id FROM customers;
 SELECT customer_id FROM orders INTERSECT ALL SELECT region_id FROM customers;
 SELECT customer_id FROM orders EXCEPT SELECT region_id FROM customers EXCEPT SELECT 8;
 SELECT quantity, status FROM orders EXCEPT ALL SELECT quantity, status FROM orders WHERE id < 90;
+-- An outer LIMIT takes the order of its subquery.
+SELECT id FROM (SELECT id, price FROM orders ORDER BY price DESC, id) t WHERE id > 20 LIMIT 3;
+WITH t AS (SELECT id FROM orders ORDER BY -id LIMIT 9) SELECT id + 1 FROM t LIMIT 3 OFFSET 1;
+-- A condition that can fail stays behind the one that guards it.
+SELECT id FROM orders WHERE (quantity > 0 AND 10 / quantity > 3) OR (quantity < 0 AND 10 / quantity > 3);
+WITH t AS (SELECT * FROM orders)
+SELECT id FROM t WHERE quantity > 0 AND 10 / quantity > 3 UNION ALL SELECT id FROM t WHERE quantity < 0 AND 10 / quantity > 3;
+SELECT date, t.timestamp, CAST(time AS DATE) AS date, timestamp::DATE, pi, PI(), count, year
+FROM (SELECT order_date AS date, order_time AS timestamp, order_time AS time, 2 AS pi, 3 AS count, 4 AS year FROM orders) t
+WHERE date > DATE '2027-02-01' AND CAST(CAST(timestamp AS TIMESTAMP) AS DATE) < date;
+SELECT CAST(order_time AS TIMESTAMP(3)), CAST(TIMESTAMP '2027-01-01 00:00:00.9996' AS TIMESTAMP(0)) FROM orders;
+SELECT * EXCLUDE (status) FROM orders WHERE (id, quantity) IN ((1, 1), (2, 3));

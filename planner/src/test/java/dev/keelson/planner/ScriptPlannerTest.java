@@ -44,10 +44,11 @@ class ScriptPlannerTest {
           SELECT /* é */ missing FROM numbers         | INVALID_SQL    | 16 | 'missing' not found
           SELECT 1; SELECT * FROM nowhere             | INVALID_SQL    | 25 | 'nowhere' not found
           SELECT id, COUNT(*) FROM numbers            | INVALID_SQL    | 8  | not being grouped
-          SELECT 1, MODE(id) FROM numbers             | UNSUPPORTED    | 11 | aggregate function mode
+          SELECT 1, COLLECT(id) FROM numbers          | UNSUPPORTED    | 11 | function collect
           WITH RECURSIVE t AS (SELECT 1) SELECT 1     | UNSUPPORTED    | 16 | WITH RECURSIVE
           SELECT 'abc                                 | SYNTAX_ERROR   | 8  | never closed
           SELECT 1 /* abc                             | SYNTAX_ERROR   | 10 | no closing
+          SELECT 1 AS date, x                         | INVALID_SQL    | 19 | 'x' not found
           DELETE FROM numbers                         | SYNTAX_ERROR   | 1  | Found DELETE
           SELECT '${day}'                             | INVALID_OPTION | 8  | pass -D day=VALUE
           SET 'batch.shufle.partitions' = '2'         | INVALID_OPTION | 5  | is unknown
@@ -235,6 +236,17 @@ class ScriptPlannerTest {
             "#2 SINK(#1) CREATE -- t");
     assertThat(job.plan().getSinksList()).isEmpty();
     assertThat(job.results().get(1)).containsExactly(List.of(12L));
+  }
+
+  @Test
+  void runsSparkSemiAndAntiJoins() {
+    String query =
+        NUMBERS + "SELECT a.id FROM numbers a LEFT %s JOIN numbers b ON a.id = b.id * 2 ORDER BY 1";
+
+    assertThat(LocalJobRunner.runScript(query.formatted("SEMI"), directory).getRows())
+        .containsExactly(List.of(0L), List.of(2L));
+    assertThat(LocalJobRunner.runScript(query.formatted("ANTI"), directory).getRows())
+        .containsExactly(List.of(1L), List.of(3L));
   }
 
   @Test

@@ -5,6 +5,8 @@ import static dev.keelson.planner.logical.Expressions.createCall;
 import static dev.keelson.planner.logical.Expressions.createCast;
 
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.protocol.TypeCodec;
@@ -19,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.type.SqlTypeUtil;
 
 /** Maps a Calcite operator to the function names and operand types of {@code expression.proto}. */
@@ -123,8 +126,8 @@ public final class CallTranslator {
       case DIVIDE -> translateArithmetic("divide", type, arguments);
       case MOD -> createCast(translateModulo(arguments), type);
       case MINUS_PREFIX -> createCall("negate", type, Coercions.castAll(arguments, type));
-      case CAST -> truncateString(call, createCast(arguments.getFirst(), type));
-      case SAFE_CAST -> truncateString(call, createCall("try_cast", type, arguments.getFirst()));
+      case CAST -> applyPrecision(call, createCast(arguments.getFirst(), type));
+      case SAFE_CAST -> applyPrecision(call, createCall("try_cast", type, arguments.getFirst()));
       case CASE -> translateCase(type, arguments);
       case COALESCE, NVL -> createCall("coalesce", type, Coercions.castAll(arguments, type));
       case LEAST, LEAST_PG -> createCall("least", type, Coercions.castAll(arguments, type));
@@ -245,6 +248,36 @@ public final class CallTranslator {
       castArguments.add(createCast(arguments.get(index), isCondition ? BOOLEAN : type));
     }
     return createCall("case", type, castArguments);
+  }
+
+  private static Expression applyPrecision(RexCall cast, Expression value) {
+    return cast.getType().getSqlTypeName() == SqlTypeName.TIMESTAMP
+        ? roundTimestamp(cast, value)
+        : truncateString(cast, value);
+  }
+
+  /** A cast to TIMESTAMP(p) rounds to p fractional digits, as in PostgreSQL. */
+  private static Expression roundTimestamp(RexCall cast, Expression value) {
+    int precision = cast.getType().getPrecision();
+    RelDataType source = cast.getOperands().getFirst().getType();
+    if (precision >= SqlTypeSystem.MICROSECOND_PRECISION
+        || (SqlTypeUtil.isDatetime(source) && source.getPrecision() <= precision)) {
+      return value;
+    }
+    if (precision != 0 && precision != 3) {
+      throw new KeelsonException(
+          ErrorCode.UNSUPPORTED,
+          "A cast to TIMESTAMP(%d) is not supported; expected precision 0, 3 or 6"
+              .formatted(precision));
+    }
+    Expression halfUnit =
+        Expressions.createLiteral(
+            precision == 0 ? 500_000 : 500, TypeCodec.encodeType(DataType.INTERVAL_DAY));
+    return createCall(
+        "date_trunc",
+        value.getType(),
+        Expressions.createString(precision == 0 ? "SECOND" : "MILLISECOND"),
+        createCall("add", value.getType(), value, halfUnit));
   }
 
   /** A cast to VARCHAR(n) keeps n characters, as in PostgreSQL. */

@@ -10,6 +10,7 @@ import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.expression.ExpressionCompiler;
 import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.logical.Predicates;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.Literal;
 import java.math.BigDecimal;
@@ -66,8 +67,9 @@ final class Simplifier {
 
   /** Rewrites {@code (a AND b) OR (a AND c)} to {@code a AND (b OR c)}, which exposes join keys. */
   private static Expression factorDisjunction(List<Expression> disjuncts) {
-    List<Expression> common = new ArrayList<>(Expressions.splitConjuncts(disjuncts.getFirst()));
-    disjuncts.forEach(disjunct -> common.retainAll(Expressions.splitConjuncts(disjunct)));
+    List<Expression> common =
+        Predicates.findCommonConjuncts(
+            disjuncts.stream().map(Expressions::splitConjuncts).toList());
     List<Expression> remainders = new ArrayList<>();
     for (Expression disjunct : disjuncts) {
       List<Expression> conjuncts = new ArrayList<>(Expressions.splitConjuncts(disjunct));

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Replaces the Calcite defaults that lose digits, pad strings or overflow. */
 final class SqlTypeSystem extends RelDataTypeSystemImpl {
-  private static final int MICROSECOND_PRECISION = 6;
+  static final int MICROSECOND_PRECISION = 6;
   private static final int MIN_QUOTIENT_SCALE = 6;
   private static final int MAX_PRECISION = DataType.MAX_DECIMAL_PRECISION;
 

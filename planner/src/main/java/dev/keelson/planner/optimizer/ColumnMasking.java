@@ -5,6 +5,7 @@ import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.LogicalPlan.Edge;
 import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.logical.Predicates;
 import dev.keelson.planner.logical.RowEstimator;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.Expression;

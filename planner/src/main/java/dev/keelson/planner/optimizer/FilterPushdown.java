@@ -6,6 +6,7 @@ import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.LogicalPlan.Edge;
 import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.logical.Predicates;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ProjectNode;
@@ -45,8 +46,10 @@ final class FilterPushdown {
   private void visitNode(LogicalNode node) {
     List<Request> nodeRequests = requests.getOrDefault(node, List.of());
     List<Expression> common =
-        new ArrayList<>(nodeRequests.isEmpty() ? List.of() : nodeRequests.getFirst().conjuncts());
-    nodeRequests.forEach(request -> common.retainAll(request.conjuncts()));
+        nodeRequests.isEmpty()
+            ? List.of()
+            : Predicates.findCommonConjuncts(
+                nodeRequests.stream().map(request -> List.copyOf(request.conjuncts())).toList());
     List<Expression> remaining = pushConjuncts(node, common);
     LogicalNode filtered = node.addFilter(remaining);
     for (Request request : nodeRequests) {

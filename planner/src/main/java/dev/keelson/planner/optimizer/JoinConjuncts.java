@@ -3,6 +3,7 @@ package dev.keelson.planner.optimizer;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.Predicates;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
 import java.util.ArrayList;

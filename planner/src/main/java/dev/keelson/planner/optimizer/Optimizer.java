@@ -5,7 +5,6 @@ import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.SortKey;
-import dev.keelson.protocol.plan.SortNode;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -17,7 +16,7 @@ public final class Optimizer {
 
   /** Brings each scan to the columns and the condition with which its splits can be listed. */
   public static void simplifyPlan(LogicalPlan plan) {
-    removeUnobservableSorts(plan);
+    SortRemoval.removeUnobservableSorts(plan);
     FilterPushdown.pushFilters(plan);
     narrowPlan(plan);
     NestingLimits.checkPlanDepth(plan);
@@ -51,22 +50,6 @@ public final class Optimizer {
   private static void narrowPlan(LogicalPlan plan) {
     ColumnPruning.pruneColumns(plan);
     ProjectMerging.mergeProjects(plan);
-  }
-
-  /** Only the client can observe an order, and only through projections. */
-  private static void removeUnobservableSorts(LogicalPlan plan) {
-    Set<LogicalNode> observableNodes = new HashSet<>();
-    for (LogicalNode node : plan.listNodes().reversed()) {
-      PlanNode operator = node.getOperator();
-      boolean isObservable = observableNodes.contains(node);
-      if (operator.hasResult() || (isObservable && operator.hasProject())) {
-        observableNodes.add(node.getInput(0));
-      }
-      SortNode sort = operator.getSort();
-      if (operator.hasSort() && !isObservable && !sort.hasLimit() && sort.getOffset() == 0) {
-        node.replaceWith(node.getInput(0).addProject(List.of(), node.getColumns()));
-      }
-    }
   }
 
   /** Makes each order total, so that no result depends on the order in which rows arrive. */

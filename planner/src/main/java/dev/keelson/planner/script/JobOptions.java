@@ -30,7 +30,6 @@ public final class JobOptions {
 
   private static final Map<String, Rule> RULES =
       Map.ofEntries(
-          
           Map.entry("job.weight", requireInteger(1, 1000)),
           Map.entry(SHUFFLE_PARTITIONS, requireInteger(1, 100_000)),
           Map.entry(SKEW_MIN_ROWS, requireInteger(1, Integer.MAX_VALUE)),

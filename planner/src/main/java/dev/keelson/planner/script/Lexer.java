@@ -120,13 +120,10 @@ final class Lexer {
                     "${%s} has no value; pass -D %s=VALUE".formatted(key, key)));
   }
 
-  /** Blanks a comment, so that the query parser sees neither hints nor other positions. */
+  /** Keeps a line break, because only that may separate the parts of a string literal. */
   private Token consumeTrivia(int end) {
-    char[] text = script.substring(offset, end).toCharArray();
-    for (int index = 0; index < text.length; index++) {
-      text[index] = text[index] == '\n' || text[index] == '\r' ? text[index] : ' ';
-    }
-    return consumeToken(Kind.TRIVIA, "", new String(text), end);
+    boolean hasLineBreak = script.substring(offset, end).contains("\n");
+    return consumeToken(Kind.TRIVIA, "", hasLineBreak ? "\n" : " ", end);
   }
 
   private Token consumeToken(Kind kind, String value, String sqlText, int end) {

@@ -2,19 +2,89 @@ package dev.keelson.planner.script;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.planner.SqlException;
+import dev.keelson.planner.script.Token.Kind;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** A query that starts at {@code line} and {@code column} of its script. */
-public record QueryText(String sql, int line, int column) {
-  /** Returns an error at a position within the query, or at its start if that position is 0. */
+/** A query as text for Calcite's parser, with the way back to the script's positions. */
+public final class QueryText {
+  /** Common column names that Calcite reserves and PostgreSQL does not. */
+  private static final Set<String> RESERVED_NAMES = Set.of("DATE", "TIME", "TIMESTAMP");
+
+  /** After these, such a name is a part of a literal, a call or a type. */
+  private static final Set<String> KEYWORD_SUCCESSORS = Set.of("(", "ZONE", "WITH", "WITHOUT");
+
+  private final List<Token> tokens = new ArrayList<>();
+
+  /** Creates a query from at least one token, each with its trailing white space. */
+  QueryText(List<Token> sourceTokens) {
+    // Per open parenthesis, whether it belongs to a cast; and the depth at which a type is read.
+    Deque<Boolean> isCastStack = new ArrayDeque<>();
+    int typeDepth = Integer.MAX_VALUE;
+    for (int index = 0; index < sourceTokens.size(); index++) {
+      Token token = sourceTokens.get(index);
+      Token previous = sourceTokens.get(Math.max(0, index - 1));
+      Token next = sourceTokens.get(Math.min(sourceTokens.size() - 1, index + 1));
+      if (token.matches("(")) {
+        isCastStack.push(previous.matches("CAST") || previous.matches("TRY_CAST"));
+      } else if (token.matches(")")) {
+        typeDepth = isCastStack.size() <= typeDepth ? Integer.MAX_VALUE : typeDepth;
+        isCastStack.poll();
+      } else if (token.matches("AS") && Boolean.TRUE.equals(isCastStack.peek())) {
+        typeDepth = Math.min(typeDepth, isCastStack.size());
+      }
+      boolean isName =
+          isWordIn(token, RESERVED_NAMES)
+              && isCastStack.size() < typeDepth
+              && !previous.matches(":")
+              && !previous.matches("RETURNING")
+              && next.kind() != Kind.STRING
+              && !isWordIn(next, KEYWORD_SUCCESSORS);
+      // Calcite reserves UUID as a type name, and accepts it as a function name only in quotes.
+      boolean isUuidCall = token.matches("UUID") && next.matches("(");
+      tokens.add(isName || isUuidCall ? quoteWord(token) : token);
+    }
+  }
+
+  private static Token quoteWord(Token word) {
+    return word.withSqlText(
+        '"' + word.value() + '"' + word.sqlText().substring(word.value().length()));
+  }
+
+  private static boolean isWordIn(Token token, Set<String> words) {
+    return (token.kind() == Kind.WORD || token.kind() == Kind.SYMBOL)
+        && words.contains(token.value().toUpperCase(Locale.ROOT));
+  }
+
+  public String getSql() {
+    return tokens.stream().map(Token::sqlText).collect(Collectors.joining());
+  }
+
+  /** Returns an error at a position in {@link #getSql}, or at the query's start if that is 0. */
   public SqlException createError(
       ErrorCode errorCode,
       int queryLine,
       int queryColumn,
       String reason,
       @Nullable Throwable cause) {
-    return queryLine <= 1
-        ? new SqlException(errorCode, line, column + Math.max(0, queryColumn - 1), reason, cause)
-        : new SqlException(errorCode, line + queryLine - 1, queryColumn, reason, cause);
+    Token found = tokens.getFirst();
+    int line = 1;
+    int column = 1;
+    for (Token token : tokens) {
+      if (line > queryLine || (line == queryLine && column > queryColumn)) {
+        break;
+      }
+      found = token;
+      String[] lines = token.sqlText().split("\r\n|\r|\n", -1);
+      line += lines.length - 1;
+      column = (lines.length > 1 ? 1 : column) + lines[lines.length - 1].length();
+    }
+    return new SqlException(errorCode, found.line(), found.column(), reason, cause);
   }
 }

@@ -108,15 +108,15 @@ final class TokenCursor {
     if (isAtStatementEnd()) {
       throw createSyntaxError("a query");
     }
-    Token start = peekToken();
-    StringBuilder text = new StringBuilder();
-    for (; !isAtStatementEnd(); index++) {
-      Token token = peekToken();
-      // Calcite reserves UUID as a type name, and accepts it as a function name only in quotes.
-      boolean isUuidCall = token.matches("UUID") && tokens.get(index + 1).matches("(");
-      text.append(isUuidCall ? "\"uuid\"" : token.sqlText());
+    List<Token> queryTokens = new ArrayList<>();
+    while (!isAtStatementEnd()) {
+      int startIndex = index;
+      Token token = readToken();
+      StringBuilder text = new StringBuilder();
+      tokens.subList(startIndex, index).forEach(part -> text.append(part.sqlText()));
+      queryTokens.add(token.withSqlText(text.toString()));
     }
-    return new QueryText(text.toString().stripTrailing(), start.line(), start.column());
+    return new QueryText(queryTokens);
   }
 
   /** Does not quote a string, which may be a password. */

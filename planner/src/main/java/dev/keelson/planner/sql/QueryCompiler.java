@@ -61,6 +61,12 @@ public final class QueryCompiler {
           return SelectAliasLookup.UNSUPPORTED;
         }
 
+        /** Otherwise a column named pi would read as the constant. */
+        @Override
+        public boolean allowNiladicConstantWithoutParentheses() {
+          return false;
+        }
+
         @Override
         public boolean isNonStrictGroupBy() {
           return false;
@@ -81,6 +87,7 @@ public final class QueryCompiler {
   private static final SqlToRelConverter.Config CONVERTER_CONFIG =
       SqlToRelConverter.config()
           .withExpand(false)
+          .withRemoveSortInSubQuery(false)
           .withDecorrelationEnabled(false)
           .withInSubQueryThreshold(Integer.MAX_VALUE)
           .withRelBuilderConfigTransform(
@@ -107,7 +114,8 @@ public final class QueryCompiler {
         new QueryCompiler(
             query, new RexTranslator(query, submissionTimeMicros, catalog.getUserClassLoader()));
     try {
-      SqlNode parsedQuery = SqlParser.create(query.sql(), PARSER_CONFIG).parseQuery();
+      SqlNode parsedQuery = SqlParser.create(query.getSql(), PARSER_CONFIG).parseQuery();
+      SemiJoinSyntax.rewriteJoins(parsedQuery);
       return compiler.compileWithViews(parsedQuery, name, catalog);
     } catch (SqlParseException | RuntimeException | AssertionError | StackOverflowError e) {
       throw compiler.translateError(e);
