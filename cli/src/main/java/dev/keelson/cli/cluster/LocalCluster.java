@@ -31,6 +31,14 @@ public final class LocalCluster {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
+  /** Where Linux schedules sessions as groups, only the group's nice value counts between nodes. */
+  private static final List<String> LOW_PRIORITY_PREFIX =
+      List.of(
+          "sh",
+          "-c",
+          "{ echo 15 >/proc/self/autogroup; } 2>/dev/null; exec nice -n 15 \"$@\"",
+          "sh");
+
   /**
    * How nodes are launched.
    *
@@ -305,7 +313,7 @@ public final class LocalCluster {
             && settings.workerCount() > Runtime.getRuntime().availableProcessors();
     getProcess(node.id())
         .launch(
-            lowersPriority ? List.of("nice", "-n", "15") : List.of(),
+            lowersPriority ? LOW_PRIORITY_PREFIX : List.of(),
             jvmOptions,
             arguments,
             launchOptions.environment());
