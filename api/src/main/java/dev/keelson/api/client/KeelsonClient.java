@@ -27,8 +27,7 @@ public final class KeelsonClient implements AutoCloseable {
   /** Longer than an election and the 15 s for which a leader may be cut off. */
   public static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(20);
 
-  private static final Duration READ_TIMEOUT = Duration.ofSeconds(4);
-  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration RESPONSE_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration POLL_DURATION = Duration.ofMillis(250);
 
   private final LeaderConnection connection;
@@ -52,7 +51,7 @@ public final class KeelsonClient implements AutoCloseable {
   /** Submits a job and returns its id once the submission is durable. */
   public String submitJob(SubmitJobRequest request) {
     try {
-      return connection.send("/jobs", request, WRITE_TIMEOUT, SubmitJobResponse.class).jobId();
+      return connection.send("/jobs", request, RESPONSE_TIMEOUT, SubmitJobResponse.class).jobId();
     } catch (ClientException e) {
       if (e.getKind() != ClientException.Kind.OUTCOME_UNKNOWN) {
         throw e;
@@ -65,7 +64,7 @@ public final class KeelsonClient implements AutoCloseable {
   }
 
   public List<JobStatus> listJobs() {
-    return connection.send("/jobs", null, READ_TIMEOUT, JobList.class).jobs();
+    return connection.send("/jobs", null, RESPONSE_TIMEOUT, JobList.class).jobs();
   }
 
   public JobStatus getJob(String jobId) {
@@ -77,7 +76,7 @@ public final class KeelsonClient implements AutoCloseable {
     return connection.send(
         getJobPath(jobId) + "?waitMillis=" + maxWait.toMillis(),
         null,
-        READ_TIMEOUT.plus(maxWait),
+        RESPONSE_TIMEOUT.plus(maxWait),
         JobStatus.class);
   }
 
@@ -119,7 +118,9 @@ public final class KeelsonClient implements AutoCloseable {
   }
 
   public List<JobLog.Entry> getJobLog(String jobId) {
-    return connection.send(getJobPath(jobId) + "/logs", null, READ_TIMEOUT, JobLog.class).entries();
+    return connection
+        .send(getJobPath(jobId) + "/logs", null, RESPONSE_TIMEOUT, JobLog.class)
+        .entries();
   }
 
   /** Passes the result of a succeeded query to {@code consumer}, in at least one page. */
@@ -129,14 +130,14 @@ public final class KeelsonClient implements AutoCloseable {
       String query = pageToken == null ? "" : "?pageToken=" + encodeUrlComponent(pageToken);
       ResultPage page =
           connection.send(
-              getJobPath(jobId) + "/result" + query, null, WRITE_TIMEOUT, ResultPage.class);
+              getJobPath(jobId) + "/result" + query, null, RESPONSE_TIMEOUT, ResultPage.class);
       consumer.accept(page);
       pageToken = page.nextPageToken();
     } while (pageToken != null);
   }
 
   public ClusterStatus getCluster() {
-    return connection.send("/cluster", null, READ_TIMEOUT, ClusterStatus.class);
+    return connection.send("/cluster", null, RESPONSE_TIMEOUT, ClusterStatus.class);
   }
 
   /** Starts moving the tasks and shuffle data off a worker. It is {@code DRAINED} when done. */
@@ -144,7 +145,7 @@ public final class KeelsonClient implements AutoCloseable {
     return connection.send(
         "/nodes/" + encodeUrlComponent(nodeId) + "/drain",
         Map.of(),
-        WRITE_TIMEOUT,
+        RESPONSE_TIMEOUT,
         ClusterStatus.class);
   }
 
@@ -152,13 +153,13 @@ public final class KeelsonClient implements AutoCloseable {
     return connection.send(
         "/nodes/" + encodeUrlComponent(nodeId) + "/replace",
         request,
-        WRITE_TIMEOUT,
+        RESPONSE_TIMEOUT,
         ClusterStatus.class);
   }
 
   private JobStatus postJobAction(String jobId, String action) {
     return connection.send(
-        getJobPath(jobId) + "/" + action, Map.of(), WRITE_TIMEOUT, JobStatus.class);
+        getJobPath(jobId) + "/" + action, Map.of(), RESPONSE_TIMEOUT, JobStatus.class);
   }
 
   private static String getJobPath(String jobId) {

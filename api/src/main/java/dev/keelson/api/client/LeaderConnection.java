@@ -8,11 +8,16 @@ import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
@@ -25,14 +30,24 @@ import org.jspecify.annotations.Nullable;
  * of the API is idempotent, so one whose response is lost can be sent again. Thread-safe.
  */
 final class LeaderConnection implements AutoCloseable {
-  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+
+  /**
+   * How often a master that has not yet answered is probed, and how long it has to answer the
+   * probe.
+   */
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(1500);
+
+  /** If no master has ever accepted a connection, the addresses are probably wrong. */
+  private static final Duration FIRST_CONNECTION_TIMEOUT = Duration.ofSeconds(4);
 
   private final List<URI> servers;
   private final String token;
   private final Duration retryTimeout;
   private final HttpClient httpClient;
   private volatile URI lastLeader;
+  private volatile boolean hasConnected;
 
   LeaderConnection(
       List<URI> servers, String token, Duration retryTimeout, @Nullable SSLContext sslContext) {
@@ -59,10 +74,10 @@ final class LeaderConnection implements AutoCloseable {
   /**
    * Sends a GET if {@code body} is null, and otherwise a POST.
    *
-   * @param responseTimeout how long one master may stay silent before the next one is tried
+   * @param responseTimeout how long a live master may take before the next one is tried
    */
   <T> T send(String path, @Nullable Object body, Duration responseTimeout, Class<T> responseType) {
-    long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
+    long startTimeNanos = System.nanoTime();
     Map<URI, String> failures = new LinkedHashMap<>();
     boolean anyMasterAnswered = false;
     boolean mayHaveTakenEffect = false;
@@ -71,9 +86,8 @@ final class LeaderConnection implements AutoCloseable {
       URI nextServer = servers.get((servers.indexOf(server) + 1) % servers.size());
       try {
         HttpResponse<byte[]> response =
-            httpClient.send(
-                buildRequest(server, path, body, responseTimeout),
-                HttpResponse.BodyHandlers.ofByteArray());
+            sendWhileAlive(server, buildRequest(server, path, body, responseTimeout));
+        hasConnected = true;
         int status = response.statusCode();
         if (status / 100 == 2) {
           lastLeader = server;
@@ -105,7 +119,8 @@ final class LeaderConnection implements AutoCloseable {
         throw new ClientException(
             Kind.FAILED,
             "TLS_HANDSHAKE_FAILED",
-            "The TLS handshake with %s failed: %s".formatted(server, e.getMessage()));
+            "The TLS handshake with %s failed; check the host name and the trusted certificate (--ca-file): %s"
+                .formatted(server, e.getMessage()));
       } catch (IOException e) {
         mayHaveTakenEffect = true;
         failures.put(server, "no valid response: " + e.getMessage());
@@ -115,13 +130,53 @@ final class LeaderConnection implements AutoCloseable {
             Kind.OUTCOME_UNKNOWN, "INTERRUPTED", "Interrupted during a request to " + server);
       }
       if (attemptCount >= servers.size()) {
-        if (System.nanoTime() - deadlineNanos >= 0) {
+        long elapsedNanos = System.nanoTime() - startTimeNanos;
+        if (elapsedNanos >= retryTimeout.toNanos()
+            || (!hasConnected
+                && !mayHaveTakenEffect
+                && elapsedNanos >= FIRST_CONNECTION_TIMEOUT.toNanos())) {
           throw createTimeoutException(
               body != null && mayHaveTakenEffect, anyMasterAnswered, failures);
         }
         LockSupport.parkNanos(RETRY_DELAY.toNanos());
       }
       server = nextServer;
+    }
+  }
+
+  /**
+   * Waits for the response as long as {@code server} answers health probes, so a paused master
+   * costs seconds and slow planning is no failure.
+   */
+  private HttpResponse<byte[]> sendWhileAlive(URI server, HttpRequest request)
+      throws IOException, InterruptedException {
+    CompletableFuture<HttpResponse<byte[]>> response =
+        httpClient.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
+    try {
+      while (true) {
+        try {
+          return response.get(PROBE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (TimeoutException e) {
+          if (!isAlive(server) && !response.isDone()) {
+            throw new HttpTimeoutException("the master is silent");
+          }
+        }
+      }
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+    } finally {
+      response.cancel(true);
+    }
+  }
+
+  private boolean isAlive(URI server) throws InterruptedException {
+    try {
+      httpClient.send(
+          HttpRequest.newBuilder(server.resolve("/health")).timeout(PROBE_INTERVAL).build(),
+          HttpResponse.BodyHandlers.discarding());
+      return true;
+    } catch (IOException e) {
+      return false;
     }
   }
 

@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -63,6 +64,18 @@ class KeelsonClientTest {
                 follower,
                 startMaster(200, new SubmitJobResponse("job-1"))))
         .isEqualTo("job-1");
+  }
+
+  @Test
+  void skipsPausedMasterThatAcceptsConnections() throws IOException {
+    try (ServerSocket paused = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+      assertThat(
+              submitJob(
+                  Duration.ofMinutes(1),
+                  URI.create("http://127.0.0.1:" + paused.getLocalPort()),
+                  startMaster(200, new SubmitJobResponse("job-1"))))
+          .isEqualTo("job-1");
+    }
   }
 
   @Test

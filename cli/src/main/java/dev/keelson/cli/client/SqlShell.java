@@ -20,6 +20,7 @@ import org.jline.reader.ParsedLine;
 import org.jline.reader.UserInterruptException;
 import org.jline.reader.impl.DefaultParser;
 import org.jline.reader.impl.history.DefaultHistory;
+import org.jline.terminal.Size;
 import org.jline.terminal.Terminal;
 import org.jline.terminal.TerminalBuilder;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,9 @@ final class SqlShell {
 
   void run() throws IOException {
     try (Terminal terminal = TerminalBuilder.builder().system(true).build()) {
+      if (terminal.getWidth() == 0) {
+        terminal.setSize(new Size(80, 24));
+      }
       terminal.handle(Terminal.Signal.INT, _ -> cancelRunningJob());
       LineReader reader =
           LineReaderBuilder.builder()
