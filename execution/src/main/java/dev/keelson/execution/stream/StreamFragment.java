@@ -7,6 +7,7 @@ import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.OperatorFactory;
 import dev.keelson.execution.OperatorSpecification;
+import dev.keelson.execution.stream.state.Futures;
 import dev.keelson.protocol.control.Barrier;
 import dev.keelson.protocol.control.OperatorSnapshot;
 import dev.keelson.protocol.plan.Fragment;
@@ -99,8 +100,7 @@ public final class StreamFragment implements AutoCloseable {
   public CompletableFuture<List<OperatorSnapshot>> takeSnapshot() {
     List<CompletableFuture<OperatorSnapshot>> snapshots = new ArrayList<>();
     states.forEach(state -> snapshots.addAll(state.takeSnapshots(horizonMicros)));
-    return CompletableFuture.allOf(snapshots.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> snapshots.stream().map(CompletableFuture::join).toList());
+    return Futures.combineResults(snapshots);
   }
 
   @Override

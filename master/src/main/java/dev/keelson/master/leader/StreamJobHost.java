@@ -6,7 +6,7 @@ import dev.keelson.master.commit.CommitPublisher;
 import dev.keelson.master.commit.JobSinks;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.Retrier;
-import dev.keelson.master.state.BlobStore;
+import dev.keelson.master.raft.LeaderLog;
 import dev.keelson.master.stream.CheckpointAssembler;
 import dev.keelson.master.stream.StreamAction;
 import dev.keelson.master.stream.StreamCoordinator;
@@ -33,6 +33,9 @@ import java.util.Optional;
  * blocking part of an action runs in the {@link JobExecutor}.
  */
 final class StreamJobHost {
+  /** Keeps storage, which a batch job may saturate, off the path from a barrier to the sinks. */
+  private static final int MAX_INLINE_CHECKPOINT_BYTES = LeaderLog.MAX_RECORD_BYTES / 4 * 3;
+
   /** The figures that the host keeps beside the coordinator's, which end with its last action. */
   private static final class HostedJob {
     long publicationTimeMillis;
@@ -178,10 +181,7 @@ final class StreamJobHost {
         Retrier.createForOutages(context, jobId)
             .call(
                 "Storing the checkpoint",
-                () ->
-                    context
-                        .blobs()
-                        .writeBlob(jobId, checkpoint, BlobStore.MAX_TRANSIENT_INLINE_BYTES));
+                () -> context.blobs().writeBlob(jobId, checkpoint, MAX_INLINE_CHECKPOINT_BYTES));
     Garbage.Builder garbage =
         Garbage.newBuilder()
             .addAllFileUris(action.garbageFiles())

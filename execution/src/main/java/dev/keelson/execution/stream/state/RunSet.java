@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,12 @@ final class RunSet implements AutoCloseable {
 
   /** More runs than this are merged whatever their sizes. */
   private static final int MAX_MERGE_WIDTH = 32;
+
+  /** A snapshot waits this long for an upload before it includes the file's bytes instead. */
+  private static final long UPLOAD_WAIT_MILLIS = 150;
+
+  /** Bounds the bytes that one snapshot includes, which go into the master log. */
+  private static final long MAX_INLINE_BYTES = 384 << 10;
 
   /** A run that may still be in progress. */
   private static final class Member {
@@ -67,7 +74,14 @@ final class RunSet implements AutoCloseable {
       KeyGroupRange range =
           keyGroups.intersectRange(
               new KeyGroupRange(file.getKeyGroupStart(), file.getKeyGroupEnd()));
-      if (!range.isEmpty()) {
+      if (range.isEmpty()) {
+        continue;
+      }
+      if (!file.getContent().isEmpty()) {
+        members.add(
+            startUpload(
+                CompletableFuture.supplyAsync(() -> files.copyInlineRun(file, range), executor)));
+      } else {
         CompletableFuture<SortedRun> run =
             CompletableFuture.supplyAsync(
                 () -> files.restoreRun(file, range, this::checkOpen), executor);
@@ -107,7 +121,8 @@ final class RunSet implements AutoCloseable {
   }
 
   /**
-   * Returns the current runs once they are durable. The previous snapshot must be decided.
+   * Returns the current runs once each is durable or included. The previous snapshot must be
+   * decided.
    *
    * @param isExpired selects the entries that merges may drop
    */
@@ -116,10 +131,30 @@ final class RunSet implements AutoCloseable {
     replacedRuns.clear();
     List.copyOf(merges).forEach(this::installIfFinished);
     startMerge(isExpired);
-    List<CompletableFuture<SortedRun>> uploads =
-        members.stream().map(member -> member.uploaded).toList();
-    return CompletableFuture.allOf(uploads.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> uploads.stream().map(upload -> upload.join().describeFile()).toList());
+    List<Member> snapshot = List.copyOf(members);
+    return Futures.combineResults(snapshot.stream().map(member -> member.written).toList())
+        .thenCompose(_ -> describeMembers(snapshot));
+  }
+
+  /**
+   * Keeps slow storage out of a checkpoint of small state. The upload goes on, and a later snapshot
+   * refers to its result. Runs on any thread, once all {@code snapshot} runs are written.
+   */
+  private static CompletableFuture<List<StateFile>> describeMembers(List<Member> snapshot) {
+    List<CompletableFuture<StateFile>> descriptions = new ArrayList<>();
+    long inlineBytes = 0;
+    for (Member member : snapshot) {
+      SortedRun run = member.written.join();
+      CompletableFuture<Boolean> isUploaded = member.uploaded.thenApply(_ -> true);
+      if (!isUploaded.isDone() && inlineBytes + run.getByteCount() <= MAX_INLINE_BYTES) {
+        inlineBytes += run.getByteCount();
+        isUploaded = isUploaded.completeOnTimeout(false, UPLOAD_WAIT_MILLIS, TimeUnit.MILLISECONDS);
+      }
+      descriptions.add(
+          isUploaded.thenApply(
+              isDurable -> isDurable ? run.describeFile() : run.describeWithContent()));
+    }
+    return Futures.combineResults(descriptions);
   }
 
   private void installIfFinished(Merge merge) {
@@ -185,9 +220,12 @@ final class RunSet implements AutoCloseable {
   }
 
   private Member startWrite(RunLayout layout, Supplier<EntryCursor> entries) {
-    CompletableFuture<SortedRun> written =
+    return startUpload(
         CompletableFuture.supplyAsync(
-            () -> files.writeRun(layout, entries.get(), this::checkOpen), executor);
+            () -> files.writeRun(layout, entries.get(), this::checkOpen), executor));
+  }
+
+  private Member startUpload(CompletableFuture<SortedRun> written) {
     CompletableFuture<SortedRun> uploaded =
         written.thenApplyAsync(
             run -> {

@@ -1,5 +1,6 @@
 package dev.keelson.execution.stream.state;
 
+import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchCodec;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.KeelsonException;
@@ -78,6 +79,12 @@ final class SortedRun implements AutoCloseable {
 
   KeyRanges getKeyRanges() {
     return layout.keyRanges();
+  }
+
+  StateFile describeWithContent() {
+    byte[] content = new byte[Math.toIntExact(byteCount)];
+    readFully(0, content, 0, content.length);
+    return describeFile().toBuilder().setContent(ByteString.copyFrom(content)).build();
   }
 
   StateFile describeFile() {

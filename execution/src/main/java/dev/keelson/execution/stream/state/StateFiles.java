@@ -13,6 +13,7 @@ import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUpload;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -30,20 +31,36 @@ import java.util.UUID;
 public record StateFiles(Path localDirectory, ObjectStore objectStore, String directoryUri) {
   private static final int DOWNLOAD_CHUNK_BYTES = 4 << 20;
 
+  private interface ContentWriter {
+    void writeContent(FileChannel channel) throws IOException;
+  }
+
   /** Returns the name of the local copy of the file at {@code uri}. */
   public static String getFileName(String uri) {
     return uri.substring(uri.lastIndexOf('/') + 1);
   }
 
   SortedRun writeRun(RunLayout layout, EntryCursor entries, Runnable cancellationCheck) {
+    return createRun(
+        layout.keyGroups(),
+        channel -> new RunWriter(channel, layout, cancellationCheck).writeEntries(entries));
+  }
+
+  /** Makes a new run, which is not yet uploaded, of a file that a checkpoint includes. */
+  SortedRun copyInlineRun(StateFile file, KeyGroupRange keyGroups) {
+    return createRun(
+        keyGroups, channel -> file.getContent().writeTo(Channels.newOutputStream(channel)));
+  }
+
+  private SortedRun createRun(KeyGroupRange keyGroups, ContentWriter writer) {
     String name = UUID.randomUUID() + ".state";
     Path path = localDirectory.resolve(name);
     try {
       try (FileChannel channel = createLocalFile(path)) {
-        new RunWriter(channel, layout, cancellationCheck).writeEntries(entries);
+        writer.writeContent(channel);
       }
       return new SortedRun(
-          directoryUri + "/" + name, path, FileChannel.open(path, READ), layout.keyGroups());
+          directoryUri + "/" + name, path, FileChannel.open(path, READ), keyGroups);
     } catch (IOException e) {
       throw createDiskError(path, e);
     }

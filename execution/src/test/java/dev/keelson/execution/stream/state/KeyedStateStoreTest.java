@@ -137,6 +137,31 @@ final class KeyedStateStoreTest {
   }
 
   @Test
+  void includesSmallFilesWhileTheirUploadsAreStuck() {
+    Deque<Runnable> backgroundSteps = new ArrayDeque<>();
+    List<StateFile> included;
+    try (KeyedStateStore store =
+        openStore("local", ALL_KEY_GROUPS, List.of(), backgroundSteps::addLast)) {
+      addKeys(store, 0, 1000);
+      CompletableFuture<List<StateFile>> small = store.takeSnapshot(KeyExpiry.NEVER);
+      backgroundSteps.removeFirst().run();
+      included = small.join();
+      addKeys(store, 1000, 40_000);
+      CompletableFuture<List<StateFile>> large = store.takeSnapshot(KeyExpiry.NEVER);
+      backgroundSteps.removeLast().run();
+
+      assertThat(directory.resolve("durable")).doesNotExist();
+      assertThat(large).isNotDone();
+    }
+
+    try (KeyedStateStore restored = openStore("other", ALL_KEY_GROUPS, included, Runnable::run)) {
+      List<StateFile> uploaded = restored.takeSnapshot(KeyExpiry.NEVER).join();
+      assertThat(uploaded).singleElement().matches(file -> file.getContent().isEmpty());
+      assertThat(countMissingKeys(uploaded, 1001)).isEqualTo(1);
+    }
+  }
+
+  @Test
   void mergesBoundFileCountAndDropExpiredKeys() throws IOException {
     try (KeyedStateStore store = openStore("local", ALL_KEY_GROUPS, List.of(), Runnable::run)) {
       List<StateFile> files = List.of();
