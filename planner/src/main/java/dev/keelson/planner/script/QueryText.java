@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A query as text for Calcite's parser, with the way back to the script's positions. */
 public final class QueryText {
-  /** Common column names that Calcite reserves and PostgreSQL does not. */
-  private static final Set<String> RESERVED_NAMES = Set.of("DATE", "TIME", "TIMESTAMP");
+  /** Common column names that Calcite reserves or reads as a constant, unlike PostgreSQL. */
+  private static final Set<String> RESERVED_NAMES = Set.of("DATE", "TIME", "TIMESTAMP", "PI");
 
   /** After these, such a name is a part of a literal, a call or a type. */
   private static final Set<String> KEYWORD_SUCCESSORS = Set.of("(", "ZONE", "WITH", "WITHOUT");

@@ -61,12 +61,6 @@ public final class QueryCompiler {
           return SelectAliasLookup.UNSUPPORTED;
         }
 
-        /** Otherwise a column named pi would read as the constant. */
-        @Override
-        public boolean allowNiladicConstantWithoutParentheses() {
-          return false;
-        }
-
         @Override
         public boolean isNonStrictGroupBy() {
           return false;

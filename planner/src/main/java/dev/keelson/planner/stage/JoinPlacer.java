@@ -46,6 +46,7 @@ final class JoinPlacer {
     }
     if (node.getInputs().stream().anyMatch(input -> placer.placeNode(input).isEmpty())) {
       storeSmallInput();
+      shuffleTableEarly();
       return Optional.empty();
     }
     if (isColocated()) {
@@ -112,6 +113,24 @@ final class JoinPlacer {
           && !skipColumnSelection(node.getInput(1 - inputIndex)).getOperator().hasExchangeRead()) {
         placer.requestStorage(node.getInput(inputIndex));
       }
+    }
+  }
+
+  /**
+   * With one key and a fixed partition count, the shuffle of a large table does not depend on the
+   * blocked input. It can then use the slots that earlier stages leave idle.
+   */
+  private void shuffleTableEarly() {
+    int inputIndex = getSmallerInput();
+    LogicalNode input = node.getInput(inputIndex);
+    if (sizing.hasFixedPartitionCount()
+        && getJoin().getProbeKeyColumnsCount() == 1
+        && placer.placeNode(input).filter(found -> found.getGroup().isUnpartitioned()).isPresent()
+        && placer.estimateRetainedFraction(input) == 1
+        && !isMeasured(inputIndex)
+        && !sizing.isLikelyBroadcast(
+            estimateRows(inputIndex), input, estimateRows(1 - inputIndex))) {
+      addExchange(inputIndex, List.of(0), choosePartitionCount());
     }
   }
 

@@ -27,6 +27,10 @@ final class Sizing {
   /** Stored outputs are merged only if they are tiny, because a merged read is not local. */
   private static final double MIN_LOCAL_TASK_ROWS = 4096;
 
+  /** A reducer sends a request to each worker, which takes as long as processing these rows. */
+  private static final double MIN_ROWS_PER_REQUEST = 4096;
+
+  private static final double MERGE_FACTOR = 4;
   private static final int TASKS_PER_SLOT = 2;
 
   /** Beyond this, shuffle blocks are so small that only memory justifies more partitions. */
@@ -79,9 +83,16 @@ final class Sizing {
     return (int) Math.clamp(Math.ceil(count), 2, MAX_PARTITION_COUNT);
   }
 
-  /** Returns the rows per task of a stage that reads hash or range partitions. */
-  double getShuffleTaskRows(double rowCount, double rowBytes) {
-    return getTaskRows(rowCount, Math.min(CACHED_TASK_ROWS, getMemoryRows(rowBytes)));
+  /**
+   * Returns the rows per task of a stage that reads hash or range partitions.
+   *
+   * @param mergesRows whether the rows are partial aggregates, which take less space once merged
+   */
+  double getShuffleTaskRows(double rowCount, double rowBytes, int mapCount, boolean mergesRows) {
+    double maxTaskRows =
+        Math.min(CACHED_TASK_ROWS * (mergesRows ? MERGE_FACTOR : 1), getMemoryRows(rowBytes));
+    double requestRows = MIN_ROWS_PER_REQUEST * Math.min(mapCount, cluster.workerCount());
+    return Math.max(Math.min(requestRows, maxTaskRows), getTaskRows(rowCount, maxTaskRows));
   }
 
   double getScanTaskRows(double rowCount, double byteCount) {

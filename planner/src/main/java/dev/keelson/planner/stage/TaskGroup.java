@@ -113,6 +113,10 @@ final class TaskGroup {
     return !isSingle && partitionCount > 0;
   }
 
+  boolean isUnpartitioned() {
+    return !isSingle && partitionCount == 0;
+  }
+
   int getPartitionCount() {
     return partitionCount;
   }

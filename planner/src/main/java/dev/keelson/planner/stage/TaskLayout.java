@@ -2,6 +2,7 @@ package dev.keelson.planner.stage;
 
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.RowEstimator;
+import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.ExchangeSlice;
 import dev.keelson.protocol.plan.Task;
 import dev.keelson.protocol.planner.ExchangeLayout;
@@ -127,7 +128,12 @@ final class TaskLayout {
       layout.getHotPartitionsList().forEach(hot -> starts.addAll(List.of(hot, hot + 1)));
     }
     double rowCount = Arrays.stream(rangeRows).sum();
-    double taskRows = sizing.getShuffleTaskRows(rowCount, rowBytes);
+    double taskRows =
+        sizing.getShuffleTaskRows(
+            rowCount,
+            rowBytes,
+            leaves.stream().mapToInt(leaf -> plan.getLayout(leaf).getMapCount()).max().orElse(1),
+            leaves.stream().allMatch(this::feedsFinalAggregate));
     boolean keepsTasks = sizing.hasFixedPartitionCount() || 4 * storedRows > rowCount;
     findCuts(rangeRows, keepsTasks ? sizing.getLocalTaskRows() : taskRows)
         .forEach(cut -> starts.add(allowedBoundaries[cut]));
@@ -165,6 +171,14 @@ final class TaskLayout {
             splitRows / Math.max(taskRows, rowCount / rangeRows.length));
       }
     }
+  }
+
+  private boolean feedsFinalAggregate(LogicalNode leaf) {
+    return nodeIndexes.keySet().stream()
+        .anyMatch(
+            node ->
+                node.getOperator().getAggregate().getStep() == AggregateNode.Step.FINAL
+                    && node.getInputs().contains(leaf));
   }
 
   private static int findRange(int[] boundaries, int partition) {
