@@ -97,3 +97,6 @@ the ranges of repeated join keys in their own loop.
 | 490,000 string groups | 169, 147, 184 | 129, 124, 132 |
 | Join on 250,000 strings | 148, 177, 83 | 64, 123, 90 |
 | Join with four matches per key | 96, 97, 98 | 112, 90, 133 |
+
+The third row looked like a worse hash. The hash alone, on against off: 211, 157, 208 against 212, 232, 243 for those groups,
+and 181, 171, 186 against 187, 129, 186 for the join. The difference was noise, and the hash gains little.
