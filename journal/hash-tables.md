@@ -100,3 +100,14 @@ the ranges of repeated join keys in their own loop.
 
 The third row looked like a worse hash. The hash alone, on against off: 211, 157, 208 against 212, 232, 243 for those groups,
 and 181, 171, 186 against 187, 129, 186 for the join. The difference was noise, and the hash gains little.
+
+## 6. Absent keys
+
+In TPC-H at scale factor 10, the loop that resolves collisions was the largest join cost, 2.5% of all samples. Its joins
+are selective, and at a load factor of one half, half of the absent keys reach that loop and mispredict a branch. Small
+tables now get eight times the slots, and a bitmap of up to 512 KB may have 2,048 possible keys per row.
+
+| 4,000 build keys, one match in 500 | After | Before |
+|---|---|---|
+| 21-bit keys (the bitmap) | 6.5, 6.7, 4.3 | 20.8, 20.2, 20.1 |
+| 64-bit keys (the load factor) | 9.1, 24.2, 7.8 | 18.5, 24.2, 25.2 |

@@ -54,6 +54,8 @@ public final class HashOperatorBenchmark {
     cases.put("join-sparse-half", () -> joinByKey(RowHasher::hashLong, 2));
     cases.put("join-40-bit", () -> joinByKey(row -> RowHasher.hashLong(row) >>> 20, 1));
     cases.put("join-four-matches", () -> joinByKey(row -> RowHasher.hashLong(row / 4) >>> 24, 1));
+    cases.put("join-selective-21-bit", () -> joinSelectively(key -> key));
+    cases.put("join-selective-64-bit", () -> joinSelectively(RowHasher::hashLong));
     cases.put("join-string", this::joinByString);
   }
 
@@ -144,6 +146,13 @@ public final class HashOperatorBenchmark {
             10 * BUILD_ROW_COUNT,
             _ -> keyGenerator.applyAsLong(random.nextInt(probeKeyRatio * BUILD_ROW_COUNT))),
         generateLongs(BUILD_ROW_COUNT, keyGenerator));
+  }
+
+  /** One in 500 probe keys is among the 4,000 build keys. */
+  private OperatorWorkload joinSelectively(IntToLongFunction keyGenerator) {
+    return joinColumns(
+        generateLongs(10 * BUILD_ROW_COUNT, _ -> keyGenerator.applyAsLong(random.nextInt(2_000_000))),
+        generateLongs(4000, row -> keyGenerator.applyAsLong(500 * row)));
   }
 
   private OperatorWorkload joinByString() {

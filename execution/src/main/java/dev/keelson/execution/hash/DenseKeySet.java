@@ -16,6 +16,11 @@ public final class DenseKeySet implements KeyLookup {
   /** At this sparseness the bitmap is as large as the slots of a hash table. */
   private static final long MAX_POSSIBLE_KEYS_PER_ROW = 128;
 
+  /** A bitmap of up to 512 KiB may be sparser: it is cached, and absent keys cost it no branch. */
+  private static final int MAX_CACHED_BIT_COUNT = 21;
+
+  private static final long MAX_CACHED_POSSIBLE_KEYS_PER_ROW = 2048;
+
   /** The log of the keys per block. */
   private static final int BLOCK_SHIFT = 5;
 
@@ -39,9 +44,10 @@ public final class DenseKeySet implements KeyLookup {
 
   public static boolean isSuitable(RowBounds bounds) {
     int bitCount = bounds.createLayout().getBitCount();
-    return bitCount > MAX_ARRAY_BIT_COUNT
+    long possibleKeysPerRow = bitCount <= MAX_CACHED_BIT_COUNT ? MAX_CACHED_POSSIBLE_KEYS_PER_ROW : MAX_POSSIBLE_KEYS_PER_ROW;
+return bitCount > MAX_ARRAY_BIT_COUNT
         && bitCount <= MAX_BIT_COUNT
-        && 1L << bitCount <= MAX_POSSIBLE_KEYS_PER_ROW * bounds.getRowCount()
+        && 1L << bitCount <= possibleKeysPerRow * bounds.getRowCount()
         && !bounds.hasByteStrings();
   }
 

@@ -28,6 +28,9 @@ public final class GroupTable implements GroupFinder, KeyLookup {
   /** Below this size a hash table quadruples, which saves rehashing and costs little memory. */
   private static final int FAST_GROWTH_KEY_COUNT = 1 << 16;
 
+  /** The capacity up to which the slots take at most half of a 1 MiB cache. */
+  private static final int SPARSE_KEY_COUNT = 1 << 15;
+
   /** Larger batches are added in passes, so that the slots that a pass loads stay in the cache. */
   private static final int MAX_PASS_ROW_COUNT = 2 * RowBatch.TARGET_ROW_COUNT;
 
@@ -55,11 +58,17 @@ public final class GroupTable implements GroupFinder, KeyLookup {
 
   /** Creates a table that neither grows nor repacks for the keys that {@code bounds} has seen. */
   public GroupTable(RowBounds bounds) {
-    this(bounds.getTypes(), bounds.getTypes().isEmpty() ? 1 : bounds.getRowCount());
+    this(bounds.getTypes(), bounds.getTypes().isEmpty() ? 1 : addSpareCapacity(bounds.getRowCount()));
     changeLayout(bounds.createLayout(), 0);
   }
 
-  static long computeIndexBytes(KeyLayout keyLayout, int keyCount) {
+  /** Lowers the load of a small table, so that most lookups of absent keys end at the first slot. */
+  private static int addSpareCapacity(int keyCount) {
+    return Math.max(keyCount, Math.min(8 * Math.min(keyCount, SPARSE_KEY_COUNT), SPARSE_KEY_COUNT));
+  }
+
+  static long computeIndexBytes(KeyLayout keyLayout, int rowCount) {
+    int keyCount = addSpareCapacity(rowCount);
     return isDense(keyLayout, keyCount)
         ? (long) Integer.BYTES << keyLayout.getBitCount()
         : (long) Long.BYTES * HashSlots.computeSlotCount(keyCount);
