@@ -56,6 +56,8 @@ public final class HashOperatorBenchmark {
     cases.put("join-four-matches", () -> joinByKey(row -> RowHasher.hashLong(row / 4) >>> 24, 1));
     cases.put("join-selective-21-bit", () -> joinSelectively(key -> key));
     cases.put("join-selective-64-bit", () -> joinSelectively(RowHasher::hashLong));
+    cases.put("join-build-dense", () -> buildTable(row -> row * 9_999_991L % (1 << 25)));
+    cases.put("join-build-sparse", () -> buildTable(RowHasher::hashLong));
     cases.put("join-string", this::joinByString);
   }
 
@@ -153,6 +155,10 @@ public final class HashOperatorBenchmark {
     return joinColumns(
         generateLongs(10 * BUILD_ROW_COUNT, _ -> keyGenerator.applyAsLong(random.nextInt(2_000_000))),
         generateLongs(4000, row -> keyGenerator.applyAsLong(500 * row)));
+  }
+
+  private static OperatorWorkload buildTable(IntToLongFunction keyGenerator) {
+    return joinColumns(generateLongs(1, keyGenerator), generateLongs(6 * BUILD_ROW_COUNT, keyGenerator));
   }
 
   private OperatorWorkload joinByString() {
