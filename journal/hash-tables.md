@@ -111,3 +111,16 @@ tables now get eight times the slots, and a bitmap of up to 512 KB may have 2,04
 |---|---|---|
 | 21-bit keys (the bitmap) | 6.5, 6.7, 4.3 | 20.8, 20.2, 20.1 |
 | 64-bit keys (the load factor) | 9.1, 24.2, 7.8 | 18.5, 24.2, 25.2 |
+
+## 7. Build time
+
+While one task builds a shared table, the worker's other slots wait. The first bitmap build took 97 ns per row, 77% of it in
+four passes that miss the cache. Two of them got separate load loops. The other two, inverting the permutation and
+gathering through it, became one scatter. For 6M keys: 36, 29, 43 after and 72, 81, 78 before. A join with four matches per
+key did not change (109, 107, 112 against 108, 103, 110).
+
+## Not tried
+
+- One array for all accumulators of a group. It would save about the 1% of the nightly job that its counts cost.
+- Waiting tasks helping to build a shared table.
+- Radix partitioning inside an operator. The planner's partitions already bound most tables.

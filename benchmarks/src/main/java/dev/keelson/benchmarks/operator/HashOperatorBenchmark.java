@@ -153,12 +153,14 @@ public final class HashOperatorBenchmark {
   /** One in 500 probe keys is among the 4,000 build keys. */
   private OperatorWorkload joinSelectively(IntToLongFunction keyGenerator) {
     return joinColumns(
-        generateLongs(10 * BUILD_ROW_COUNT, _ -> keyGenerator.applyAsLong(random.nextInt(2_000_000))),
+        generateLongs(
+            10 * BUILD_ROW_COUNT, _ -> keyGenerator.applyAsLong(random.nextInt(2_000_000))),
         generateLongs(4000, row -> keyGenerator.applyAsLong(500 * row)));
   }
 
   private static OperatorWorkload buildTable(IntToLongFunction keyGenerator) {
-    return joinColumns(generateLongs(1, keyGenerator), generateLongs(6 * BUILD_ROW_COUNT, keyGenerator));
+    return joinColumns(
+        generateLongs(1, keyGenerator), generateLongs(6 * BUILD_ROW_COUNT, keyGenerator));
   }
 
   private OperatorWorkload joinByString() {

@@ -44,8 +44,11 @@ public final class DenseKeySet implements KeyLookup {
 
   public static boolean isSuitable(RowBounds bounds) {
     int bitCount = bounds.createLayout().getBitCount();
-    long possibleKeysPerRow = bitCount <= MAX_CACHED_BIT_COUNT ? MAX_CACHED_POSSIBLE_KEYS_PER_ROW : MAX_POSSIBLE_KEYS_PER_ROW;
-return bitCount > MAX_ARRAY_BIT_COUNT
+    long possibleKeysPerRow =
+        bitCount <= MAX_CACHED_BIT_COUNT
+            ? MAX_CACHED_POSSIBLE_KEYS_PER_ROW
+            : MAX_POSSIBLE_KEYS_PER_ROW;
+    return bitCount > MAX_ARRAY_BIT_COUNT
         && bitCount <= MAX_BIT_COUNT
         && 1L << bitCount <= possibleKeysPerRow * bounds.getRowCount()
         && !bounds.hasByteStrings();
@@ -59,6 +62,8 @@ return bitCount > MAX_ARRAY_BIT_COUNT
   public void addKeys(RowBatch keys, int[] packedKeys, int offset) {
     keyBatch.packKeys(layout, encoder.encodeKeys(keys, false), keys.getRowCount());
     long[] words = keyBatch.getWords()[0];
+    // Loaded only to bring the blocks into the cache.
+    loadBlocks(blocks, words, keys.getRowCount(), keyBatch.getProbe().getLoadedWords());
     for (int row = 0; row < keys.getRowCount(); row++) {
       int key = (int) words[row];
       packedKeys[offset + row] = key;
@@ -75,8 +80,21 @@ return bitCount > MAX_ARRAY_BIT_COUNT
       keyCount += Long.bitCount(bits);
     }
     groupCount = (int) keyCount;
-    for (int row = 0; row < packedKeys.length; row++) {
-      packedKeys[row] = findRank(blocks[packedKeys[row] >>> BLOCK_SHIFT], packedKeys[row]);
+    long[] keys = new long[Math.min(packedKeys.length, RowBatch.TARGET_ROW_COUNT)];
+    long[] loadedBlocks = new long[keys.length];
+    int[] ranks = new int[keys.length];
+    for (int start = 0; start < packedKeys.length; start += keys.length) {
+      int count = Math.min(keys.length, packedKeys.length - start);
+      widenKeys(packedKeys, start, count, keys);
+      loadBlocks(blocks, keys, count, loadedBlocks);
+      findRanks(loadedBlocks, keys, count, ranks);
+      System.arraycopy(ranks, 0, packedKeys, start, count);
+    }
+  }
+
+  private static void widenKeys(int[] packedKeys, int start, int count, long[] keys) {
+    for (int row = 0; row < count; row++) {
+      keys[row] = packedKeys[start + row];
     }
   }
 

@@ -58,11 +58,15 @@ public final class GroupTable implements GroupFinder, KeyLookup {
 
   /** Creates a table that neither grows nor repacks for the keys that {@code bounds} has seen. */
   public GroupTable(RowBounds bounds) {
-    this(bounds.getTypes(), bounds.getTypes().isEmpty() ? 1 : addSpareCapacity(bounds.getRowCount()));
+    this(
+        bounds.getTypes(),
+        bounds.getTypes().isEmpty() ? 1 : addSpareCapacity(bounds.getRowCount()));
     changeLayout(bounds.createLayout(), 0);
   }
 
-  /** Lowers the load of a small table, so that most lookups of absent keys end at the first slot. */
+  /**
+   * Lowers the load of a small table, so that most lookups of absent keys end at the first slot.
+   */
   private static int addSpareCapacity(int keyCount) {
     return Math.max(keyCount, Math.min(8 * Math.min(keyCount, SPARSE_KEY_COUNT), SPARSE_KEY_COUNT));
   }

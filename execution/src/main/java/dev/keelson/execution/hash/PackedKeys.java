@@ -1,8 +1,5 @@
 package dev.keelson.execution.hash;
 
-import dev.keelson.columnar.RowBatch;
-import java.util.Arrays;
-
 /** The packed key of each group, with the words of one key adjacent. */
 final class PackedKeys {
   private final int wordCount;
@@ -56,15 +53,19 @@ final class PackedKeys {
     return result;
   }
 
-  PackedKeys gatherKeys(int[] groupIndexes) {
-    PackedKeys result = new PackedKeys(wordCount);
-    result.ensureCapacity(groupIndexes.length);
-    for (int start = 0; start < groupIndexes.length; start += RowBatch.TARGET_ROW_COUNT) {
-      int end = Math.min(groupIndexes.length, start + RowBatch.TARGET_ROW_COUNT);
-      result.addKeys(
-          gatherWords(Arrays.copyOfRange(groupIndexes, start, end), end - start), end - start);
+  /** Moves key {@code i} to index {@code targetIndexes[i]}, for each key. */
+  void permuteKeys(int[] targetIndexes) {
+    long[] source = words;
+    long[] target = new long[source.length];
+    // Stores that miss the cache overlap better than the loads of a gather would.
+    for (int index = 0; index < keyCount; index++) {
+      int targetStart = targetIndexes[index] * wordCount;
+      target[targetStart] = source[index * wordCount];
+      for (int wordIndex = 1; wordIndex < wordCount; wordIndex++) {
+        target[targetStart + wordIndex] = source[index * wordCount + wordIndex];
+      }
     }
-    return result;
+    words = target;
   }
 
   boolean isEqual(int groupIndex, long[][] batchWords, int row) {

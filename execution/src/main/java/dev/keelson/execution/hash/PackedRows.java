@@ -11,7 +11,7 @@ public final class PackedRows {
   private final KeySchema schema;
   private final KeyLayout layout;
   private final KeySchema.Encoder encoder;
-  private PackedKeys rows;
+  private final PackedKeys rows;
 
   /** Creates space for the rows that {@code bounds} has seen, and for one more of any value. */
   public PackedRows(RowBounds bounds) {
@@ -31,11 +31,9 @@ public final class PackedRows {
     }
   }
 
-  /** Moves row {@code rowIndexes[i]} to index {@code i}, for each {@code i}. */
-  public void reorderRows(int[] rowIndexes) {
-    if (schema.getComponentCount() > 0) {
-      rows = rows.gatherKeys(rowIndexes);
-    }
+  /** Moves row {@code i} to index {@code targetIndexes[i]}, for each row. */
+  public void permuteRows(int[] targetIndexes) {
+    rows.permuteKeys(targetIndexes);
   }
 
   /** Returns the columns {@code columnIndexes} of the rows {@code rowIndexes[0..count)}. */

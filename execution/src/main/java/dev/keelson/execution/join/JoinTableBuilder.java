@@ -75,40 +75,43 @@ final class JoinTableBuilder {
       set.rankKeys(getOrCreateRowGroups());
     }
     if (rowGroups != null && needsEveryRow()) {
-      groupStarts = keys.getGroupCount() == rowCount ? null : new int[keys.getGroupCount() + 1];
-      int[] rowIndexes =
-          groupStarts == null ? invertPermutation(rowGroups) : sortRows(rowGroups, groupStarts);
-      rowGroups = null;
-      fixedWidthRows.reorderRows(rowIndexes);
-      strings = strings.gather(rowIndexes, 0, rowIndexes.length);
+      if (keys.getGroupCount() < rowCount) {
+        groupStarts = convertGroupsToPositions(rowGroups, keys.getGroupCount());
+      }
+      fixedWidthRows.permuteRows(rowGroups);
+      if (strings.getColumnCount() > 0) {
+        strings = strings.gather(invertPermutation(rowGroups), 0, rowCount + 1);
+      }
     }
     return new JoinTable(
         keys, rowCount, groupStarts, new JoinPayload(rowCount, fixedWidthRows, strings));
   }
 
-  /** Returns the row of each group, then the padding row. */
-  private static int[] invertPermutation(int[] groupIndexes) {
-    int[] rowIndexes = new int[groupIndexes.length + 1];
-    for (int row = 0; row < groupIndexes.length; row++) {
-      rowIndexes[groupIndexes[row]] = row;
+  /** Returns the row at each position, then the padding row. */
+  private static int[] invertPermutation(int[] positions) {
+    int[] rowIndexes = new int[positions.length + 1];
+    for (int row = 0; row < positions.length; row++) {
+      rowIndexes[positions[row]] = row;
     }
-    rowIndexes[groupIndexes.length] = groupIndexes.length;
+    rowIndexes[positions.length] = positions.length;
     return rowIndexes;
   }
 
-  /** Returns the row indexes in group order, then the padding row, and fills {@code starts}. */
-  private static int[] sortRows(int[] groupIndexes, int[] starts) {
-    for (int groupIndex : groupIndexes) {
+  /**
+   * Replaces each row's group by its position in group order. Returns the first position of each
+   * group, followed by the row count.
+   */
+  private static int[] convertGroupsToPositions(int[] rowGroups, int groupCount) {
+    int[] starts = new int[groupCount + 1];
+    for (int groupIndex : rowGroups) {
       starts[groupIndex]++;
     }
     for (int groupIndex = 1; groupIndex < starts.length; groupIndex++) {
       starts[groupIndex] += starts[groupIndex - 1];
     }
-    int[] rowIndexes = new int[groupIndexes.length + 1];
-    rowIndexes[groupIndexes.length] = groupIndexes.length;
-    for (int row = groupIndexes.length - 1; row >= 0; row--) {
-      rowIndexes[--starts[groupIndexes[row]]] = row;
+    for (int row = rowGroups.length - 1; row >= 0; row--) {
+      rowGroups[row] = --starts[rowGroups[row]];
     }
-    return rowIndexes;
+    return starts;
   }
 }
