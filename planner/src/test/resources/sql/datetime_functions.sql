@@ -7,3 +7,4 @@ SELECT id, order_date + 30, order_date - id, order_date - DATE '2026-12-25' FROM
 SELECT id, EXTRACT(HOUR FROM order_time - TIMESTAMP '2027-01-01 00:00:00'), order_time - TIMESTAMP '2027-01-01 00:00:00' > INTERVAL '3' DAY FROM orders;
 SELECT id, LAST_DAY(order_date), DAYNAME(order_date), MONTHNAME(order_time), MAKE_DATE(2000 + id, id % 12 + 1, 28), MAKE_TIMESTAMP(2027, 2, 3, id % 24, 5, 6.25) FROM orders;
 SELECT id, CAST(order_time AS VARCHAR), CAST(CAST(order_time AS VARCHAR) AS TIMESTAMP), CAST(CAST(order_date AS VARCHAR) AS DATE), CAST(CAST(order_time AS TIME) AS VARCHAR), CAST(order_date AS TIMESTAMP) FROM orders;
+SELECT id, order_time + INTERVAL 3 DAY, order_time - INTERVAL '36 hours', order_time + INTERVAL '1000' DAY, order_time + INTERVAL '2 weeks', order_time + INTERVAL '3600' SECOND FROM orders;

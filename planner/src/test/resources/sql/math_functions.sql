@@ -8,3 +8,4 @@ SELECT id, -exact, ABS(exact), exact > large, CAST(large AS DECIMAL(38, 5)), CAS
 SELECT id, CAST(large AS DECIMAL(19, 0)) * CAST(small AS DECIMAL(10, 0)), exact - small * 0 FROM extremes;
 SELECT id, credit * credit, credit + 0.00001, CAST(credit AS DOUBLE), CAST(credit AS REAL), CAST(credit AS TINYINT) FROM customers WHERE credit < 127;
 SELECT status, STDDEV_SAMP(price), VAR_POP(price), STDDEV(id), VARIANCE(weight), STDDEV_POP(price) FROM orders GROUP BY status;
+SELECT ROUND(9.99, 1), ROUND(CAST(9.5 AS DECIMAL(2, 1))), CEIL(CAST(9.5 AS DECIMAL(2, 1))), ROUND(995.5, -1), CAST(TRUE AS INTEGER), CAST(2 AS BOOLEAN);

@@ -54,6 +54,9 @@ final class FrameAggregate implements WindowFunction {
 
   @Override
   public Column computeChunk(Chunk chunk) {
+    if (frames.hasExclusion()) {
+      return aggregateParts(frames.locateFrameParts(chunk));
+    }
     Frames located = frames.locateFrames(chunk);
     int rowCount = chunk.getRowCount();
     if (lastResult != null
@@ -63,7 +66,8 @@ final class FrameAggregate implements WindowFunction {
     }
     int[] groupIndexes = new int[rowCount];
     Frames groups = findDistinctFrames(located, groupIndexes);
-    Column results = aggregateFrames(groups);
+    Column results =
+        isRetractable(arguments.getCall()) ? slideFrames(groups) : aggregateParts(List.of(groups));
     lastStart = located.starts()[rowCount - 1];
     lastEnd = located.ends()[rowCount - 1];
     lastResult = results.slice(groupIndexes[rowCount - 1], 1);
@@ -88,17 +92,25 @@ final class FrameAggregate implements WindowFunction {
         Arrays.copyOf(groupStarts, groupIndex + 1), Arrays.copyOf(groupEnds, groupIndex + 1));
   }
 
-  private Column aggregateFrames(Frames frames) {
-    AggregateCall call = arguments.getCall();
-    if (!AggregateFunctions.isDecomposable(call)) {
-      return new OrderedFrameAggregation(arguments, rows, types, context).aggregateFrames(frames);
+  private static boolean isRetractable(AggregateCall call) {
+    return AggregateFunctions.isDecomposable(call) && Accumulators.isRetractable(call);
+  }
+
+  /** Creates an accumulator whose states are compatible with those of {@link #slideFrames}. */
+  static Accumulator createAccumulator(AggregateCall call) {
+    return isRetractable(call)
+        ? Accumulators.createRetractable(call)
+        : Accumulators.createAccumulator(call);
+  }
+
+  /** Aggregates, for each index, the rows at that index of all {@code parts}. */
+  private Column aggregateParts(List<Frames> parts) {
+    if (!AggregateFunctions.isDecomposable(arguments.getCall())) {
+      return new OrderedFrameAggregation(arguments, rows, types, context).aggregateParts(parts);
     }
-    if (Accumulators.isRetractable(call)) {
-      return slideFrames(frames);
-    }
-    int frameCount = frames.starts().length;
-    Accumulator accumulator = Accumulators.createAccumulator(call);
-    accumulateFrames(frames, accumulator);
+    int frameCount = parts.getFirst().starts().length;
+    Accumulator accumulator = createAccumulator(arguments.getCall());
+    parts.forEach(part -> accumulateFrames(part, accumulator));
     return accumulator.gatherResults(GroupTable.createSequence(0, frameCount), frameCount);
   }
 

@@ -1,10 +1,17 @@
 package dev.keelson.execution.window;
 
+import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.execution.expression.Literals;
+import dev.keelson.execution.hash.GroupTable;
 import dev.keelson.execution.sort.RowSet;
+import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.FrameBound;
 import dev.keelson.protocol.plan.SortKey;
 import dev.keelson.protocol.plan.WindowCall;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Computes the frames of one call. It receives every chunk, in order. */
@@ -57,6 +64,30 @@ final class FrameLocator {
     return new Frames(starts, ends);
   }
 
+  boolean hasExclusion() {
+    return call.getExclusion() != WindowCall.Exclusion.EXCLUDE_NO_OTHER;
+  }
+
+  /** Returns the parts of each row's frame before, within and after the rows that it excludes. */
+  List<Frames> locateFrameParts(Chunk chunk) {
+    Frames frames = locateFrames(chunk);
+    int[] rowStarts = GroupTable.createSequence(chunk.getOffset(), chunk.getRowCount());
+    int[] rowEnds = GroupTable.createSequence(chunk.getOffset() + 1, chunk.getRowCount());
+    boolean excludesPeers = call.getExclusion() != WindowCall.Exclusion.EXCLUDE_CURRENT_ROW;
+    List<Frames> parts = new ArrayList<>();
+    parts.add(
+        new Frames(
+            frames.starts(),
+            frames.clampBounds(excludesPeers ? chunk.getPeerStarts() : rowStarts)));
+    if (call.getExclusion() == WindowCall.Exclusion.EXCLUDE_TIES) {
+      parts.add(new Frames(frames.clampBounds(rowStarts), frames.clampBounds(rowEnds)));
+    }
+    parts.add(
+        new Frames(
+            frames.clampBounds(excludesPeers ? chunk.getPeerEnds() : rowEnds), frames.ends()));
+    return parts;
+  }
+
   private Bound createBound(
       FrameBound bound, boolean isEnd, List<SortKey> order, List<DataType> types) {
     FrameBound.Kind kind = bound.getKind();
@@ -83,12 +114,20 @@ final class FrameLocator {
 
   /** Returns the signed number of rows or groups from the current one. */
   private static long getDistance(FrameBound bound) {
-    long distance = Math.min(Integer.MAX_VALUE, bound.getOffset().getLiteral().getLongValue());
-    return switch (bound.getKind()) {
-      case PRECEDING -> -distance;
-      case FOLLOWING -> distance;
-      default -> 0;
-    };
+    if (bound.getKind() == FrameBound.Kind.CURRENT_ROW) {
+      return 0;
+    }
+    DataType type = TypeCodec.decodeType(bound.getOffset().getType());
+    Object offset =
+        ColumnValues.getObject(
+            type, Literals.createColumn(bound.getOffset().getLiteral(), type, 1), 0);
+    if (!(offset instanceof Number number) || number.doubleValue() < 0) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_ARGUMENT,
+          "A frame offset is %s; expected a number of at least 0".formatted(offset));
+    }
+    long distance = Math.min(Integer.MAX_VALUE, Math.round(number.doubleValue()));
+    return bound.getKind() == FrameBound.Kind.PRECEDING ? -distance : distance;
   }
 
   private static int[] locateRowBounds(Chunk chunk, long shift) {

@@ -1,5 +1,7 @@
 package dev.keelson.execution.window;
 
+import java.util.Arrays;
+
 /**
  * The frames {@code [start, end)} of a chunk's rows.
  *
@@ -7,4 +9,11 @@ package dev.keelson.execution.window;
  * and partitions too.
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
-record Frames(int[] starts, int[] ends) {}
+record Frames(int[] starts, int[] ends) {
+  /** Returns each of {@code bounds}, moved into its row's frame. */
+  int[] clampBounds(int[] bounds) {
+    int[] result = new int[bounds.length];
+    Arrays.setAll(result, index -> Math.clamp(bounds[index], starts[index], ends[index]));
+    return result;
+  }
+}

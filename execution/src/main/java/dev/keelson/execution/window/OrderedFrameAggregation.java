@@ -54,12 +54,12 @@ final class OrderedFrameAggregation {
                 .build();
   }
 
-  Column aggregateFrames(Frames frames) {
+  Column aggregateParts(List<Frames> parts) {
     DataType resultType = TypeCodec.decodeType(call.getResultType());
     ColumnBuilder results = ColumnBuilder.create(resultType.getLayout(), 0);
     // Result 0 is that of an empty frame.
     ColumnValues.appendObject(results, resultType, AggregateFunctions.isCount(call) ? 0L : null);
-    int[] resultIndexes = new int[frames.starts().length];
+    int[] resultIndexes = new int[parts.getFirst().starts().length];
     BatchConsumer collector =
         batch -> {
           for (int index = 0; index < batch.getRowCount(); index++) {
@@ -82,7 +82,7 @@ final class OrderedFrameAggregation {
                     RowBatches.appendColumns(
                         columns, toColumn(frameIndexes, count), toColumn(rowIndexes, count)));
               });
-      batcher.addFrames(frames);
+      parts.forEach(batcher::addFrames);
       batcher.flushRanges();
       operator.finishInput(0);
     }

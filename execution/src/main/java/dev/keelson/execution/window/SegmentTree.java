@@ -5,9 +5,7 @@ import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.aggregation.Accumulator;
-import dev.keelson.execution.aggregation.Accumulators;
 import dev.keelson.execution.sort.SortedRows;
-import dev.keelson.protocol.plan.AggregateCall;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -30,11 +28,7 @@ final class SegmentTree implements AutoCloseable {
   SegmentTree(FrameArguments arguments, SortedRows rows, OperatorContext context) {
     this.chunkRowCount = rows.getChunkRowCount();
     this.reservation = context.createReservation("Window frame states");
-    AggregateCall call = arguments.getCall();
-    this.nodes =
-        Accumulators.isRetractable(call)
-            ? Accumulators.createRetractable(call)
-            : Accumulators.createAccumulator(call);
+    this.nodes = FrameAggregate.createAccumulator(arguments.getCall());
     int nodeCount = rows.getRowCount() / FAN_OUT;
     nodes.ensureCapacity(nodeCount + nodeCount / (FAN_OUT - 1) + 1);
     reservation.resize(nodes.getRetainedBytes());

@@ -97,10 +97,11 @@ public final class WindowOperator implements Operator {
     if (ValueFunction.NAMES.contains(function.getFunctionName())) {
       return new ValueFunction(call, frames, window);
     }
-    if (frames.isWholePartition() && AggregateFunctions.isDecomposable(function)) {
+    boolean hasExclusion = frames.hasExclusion();
+    if (!hasExclusion && frames.isWholePartition() && AggregateFunctions.isDecomposable(function)) {
       return new PartitionAggregate(function, window);
     }
-    return SlidingAggregate.isSupported(function)
+    return !hasExclusion && SlidingAggregate.isSupported(function)
         ? new SlidingAggregate(function, frames, window.getRows())
         : new FrameAggregate(function, frames, window.getRows(), types, context);
   }

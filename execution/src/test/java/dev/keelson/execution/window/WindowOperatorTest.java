@@ -190,8 +190,13 @@ class WindowOperatorTest {
     boolean hasFrame = isAggregate || name.endsWith("_value");
     boolean observesPeerOrder =
         isOrdered || (isAggregate && call.getFrameUnit() == WindowCall.FrameUnit.ROWS);
+    // DuckDB's tie breaker is an ORDER BY key, so under it a row has no peers to exclude.
+    call.setExclusionValue(
+        isAggregate && random.nextInt(4) == 0 ? random.nextInt(observesPeerOrder ? 2 : 4) : 0);
+    String exclusion =
+        call.getExclusionValue() == 0 ? "" : call.getExclusion().name().replace('_', ' ');
     String frame =
-        " %s BETWEEN %s AND %s"
+        (" %s BETWEEN %s AND %s " + exclusion)
             .formatted(
                 call.getFrameUnit(),
                 formatBound(call.getFrameStart()),

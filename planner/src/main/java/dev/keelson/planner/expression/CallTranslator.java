@@ -188,6 +188,8 @@ public final class CallTranslator {
       case "negated posix regex case sensitive", "negated posix regex case insensitive" ->
           createCall(
               "not", type, translateFunction(name.substring("negated ".length()), type, arguments));
+      // The product of INTERVAL n DAY.
+      case "*" -> createCall("multiply", type, arguments);
       case "abs" -> createCall(name, type, Coercions.castAll(arguments, type));
       case "is not json value", "is not json object", "is not json array", "is not json scalar" ->
           createCall("not", type, createCall(name.replace("not ", ""), type, arguments));

@@ -7,10 +7,14 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
+import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.SqlOperator;
+import org.apache.calcite.sql.SqlOperatorBinding;
 import org.apache.calcite.sql.type.ReturnTypes;
 import org.apache.calcite.sql.type.SqlReturnTypeInference;
+import org.apache.calcite.sql.type.SqlTypeUtil;
 
 /** The result types of the built-in functions that Calcite's standard operator table lacks. */
 final class LibraryFunctions {
@@ -74,6 +78,31 @@ final class LibraryFunctions {
     library.addFunctions(2, deriveType(LibraryFunctions::deriveMapType), "map_from_arrays");
     library.addFunctions(1, ReturnTypes.ARG0, "substr left right trunc shiftleft shiftright");
     return library.functions;
+  }
+
+  /** Calcite's ROUND keeps its argument's type, which cannot hold 9.99 rounded to 10.0. */
+  static SqlOperator createRound() {
+    return new LibraryFunction("round", 1, LibraryFunctions::inferRoundedType);
+  }
+
+  private static RelDataType inferRoundedType(SqlOperatorBinding binding) {
+    RelDataType type = binding.getOperandType(0);
+    if (!SqlTypeUtil.isDecimal(type)) {
+      return type;
+    }
+    int scale = binding.getOperandCount() == 1 ? 0 : type.getScale();
+    if (binding.getOperandCount() == 2
+        && binding.isOperandLiteral(1, false)
+        && SqlTypeUtil.isIntType(binding.getOperandType(1))) {
+      scale =
+          Math.clamp(
+              Objects.requireNonNullElse(binding.getOperandLiteralValue(1, Long.class), 0L),
+              0,
+              scale);
+    }
+    int precision =
+        Math.min(type.getPrecision() - type.getScale() + 1 + scale, DataType.MAX_DECIMAL_PRECISION);
+    return TypeMapping.toCalciteType(DataType.ofDecimal(precision, scale));
   }
 
   private static SqlReturnTypeInference deriveType(Function<List<DataType>, DataType> rule) {

@@ -41,6 +41,7 @@ public final class OperatorTable {
               SqlOperatorTables.of(
                   new AdditiveOperator(SqlStdOperatorTable.PLUS),
                   new AdditiveOperator(SqlStdOperatorTable.MINUS),
+                  LibraryFunctions.createRound(),
                   createVariance("STDDEV"),
                   createVariance("STDDEV_POP"),
                   createVariance("STDDEV_SAMP"),

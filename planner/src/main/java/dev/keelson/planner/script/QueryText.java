@@ -9,11 +9,26 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A query as text for Calcite's parser, with the way back to the script's positions. */
 public final class QueryText {
+  /** Calcite cannot parse a GROUPS frame, so it gets a ROWS frame with this last ORDER BY key. */
+  public static final String GROUPS_FRAME_MARKER = "$groups frame";
+
+  private static final Set<String> FRAME_BOUND_WORDS = Set.of("PRECEDING", "FOLLOWING", "CURRENT");
+
+  /** Calcite would truncate these digits. */
+  private static final Pattern SUBMILLISECOND_FRACTION = Pattern.compile("\\.\\d{3}0*[1-9]");
+
+  private static final Pattern INTERVAL_TEXT =
+      Pattern.compile(
+          "\\s*(-?[\\d.]+)\\s*(year|month|week|day|hour|minute|second)s?\\s*",
+          Pattern.CASE_INSENSITIVE);
+
   /** Common column names that Calcite reserves or reads as a constant, unlike PostgreSQL. */
   private static final Set<String> RESERVED_NAMES = Set.of("DATE", "TIME", "TIMESTAMP", "PI");
 
@@ -48,8 +63,34 @@ public final class QueryText {
               && !isWordIn(next, KEYWORD_SUCCESSORS);
       // Calcite reserves UUID as a type name, and accepts it as a function name only in quotes.
       boolean isUuidCall = token.matches("UUID") && next.matches("(");
-      tokens.add(isName || isUuidCall ? quoteWord(token) : token);
+      tokens.add(isName || isUuidCall ? quoteWord(token) : rewriteToken(sourceTokens, index));
     }
+  }
+
+  /** Rewrites a GROUPS frame, and an interval in PostgreSQL's form {@code INTERVAL '5 days'}. */
+  private static Token rewriteToken(List<Token> tokens, int index) {
+    Token token = tokens.get(index);
+    // In a frame, one of the next tokens is a part of its first bound.
+    if (token.matches("GROUPS")
+        && !isWordIn(
+            tokens.get(Math.min(index + 1, tokens.size() - 1)),
+            Set.of("ROWS", "RANGE", "ASC", "DESC", ","))
+        && tokens.subList(index, Math.min(index + 4, tokens.size())).stream()
+            .anyMatch(next -> isWordIn(next, FRAME_BOUND_WORDS))) {
+      return token.withSqlText(", '%s' ROWS ".formatted(GROUPS_FRAME_MARKER));
+    }
+    if (token.kind() == Kind.STRING && index > 0 && tokens.get(index - 1).matches("INTERVAL")) {
+      if (SUBMILLISECOND_FRACTION.matcher(token.value()).find()) {
+        throw token.createError(
+            ErrorCode.UNSUPPORTED,
+            "An INTERVAL literal has at most three fractional digits; use TIMESTAMPADD(MICROSECOND, ...)");
+      }
+      Matcher interval = INTERVAL_TEXT.matcher(token.value());
+      if (interval.matches()) {
+        return token.withSqlText("'%s' %s ".formatted(interval.group(1), interval.group(2)));
+      }
+    }
+    return token;
   }
 
   private static Token quoteWord(Token word) {

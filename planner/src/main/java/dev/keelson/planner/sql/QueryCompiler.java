@@ -61,6 +61,12 @@ public final class QueryCompiler {
           return SelectAliasLookup.UNSUPPORTED;
         }
 
+        /** Allows a cast between BOOLEAN and a number. */
+        @Override
+        public boolean allowLenientCoercion() {
+          return true;
+        }
+
         @Override
         public boolean isNonStrictGroupBy() {
           return false;
@@ -110,6 +116,7 @@ public final class QueryCompiler {
     try {
       SqlNode parsedQuery = SqlParser.create(query.getSql(), PARSER_CONFIG).parseQuery();
       SemiJoinSyntax.rewriteJoins(parsedQuery);
+      WindowFilterSyntax.rewriteFilters(parsedQuery);
       return compiler.compileWithViews(parsedQuery, name, catalog);
     } catch (SqlParseException | RuntimeException | AssertionError | StackOverflowError e) {
       throw compiler.translateError(e);

@@ -6,6 +6,7 @@ import dev.keelson.planner.expression.TypeMapping;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.script.QueryText;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.FrameBound;
@@ -33,12 +34,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes the window calls of one SELECT list, with as few sorts as possible. */
 final class WindowTranslator {
+  private static final Set<SqlKind> FRAME_VALUE_KINDS =
+      Set.of(SqlKind.FIRST_VALUE, SqlKind.LAST_VALUE, SqlKind.NTH_VALUE);
+
+  /** The functions with an argument that counts rows or tiles. */
+  private static final Set<SqlKind> COUNTING_KINDS =
+      Set.of(SqlKind.LAG, SqlKind.LEAD, SqlKind.NTH_VALUE, SqlKind.NTILE);
+
   private record Call(
       RexOver over, List<Integer> partitionColumns, List<SortKey> order, WindowCall call) {
     /** A whole-partition aggregate has the same value in any order, so it can share any sort. */
     boolean canShareSort(Call other) {
       boolean isOrderFree =
           order.isEmpty()
+              && call.getExclusion() == WindowCall.Exclusion.EXCLUDE_NO_OTHER
               && call.getFrameUnit() == WindowCall.FrameUnit.RANGE
               && call.getFrameEnd().getKind() == FrameBound.Kind.UNBOUNDED_FOLLOWING;
       return partitionColumns.equals(other.partitionColumns)
@@ -113,17 +122,23 @@ final class WindowTranslator {
 
   private Call translateCall(RexOver over) {
     RexWindow window = over.getWindow();
-    if (window.getExclude() != RexWindowExclusion.EXCLUDE_NO_OTHER) {
-      throw RelTranslator.createUnsupportedError("EXCLUDE in a window frame");
+    if (window.getExclude() != RexWindowExclusion.EXCLUDE_NO_OTHER && over.isA(FRAME_VALUE_KINDS)) {
+      throw RelTranslator.createUnsupportedError("EXCLUDE in the frame of " + over.getKind());
     }
+    WindowCall.FrameUnit unit =
+        window.isRows() ? WindowCall.FrameUnit.ROWS : WindowCall.FrameUnit.RANGE;
     Set<Integer> partitionColumns = new TreeSet<>();
     window.partitionKeys.forEach(
         key -> partitionColumns.add(addColumn(scope.translateExpression(key)).getColumnIndex()));
     scope.getDomainColumns().forEach(column -> partitionColumns.add(column.getColumnIndex()));
     List<SortKey> order = new ArrayList<>();
     for (RexFieldCollation key : window.orderKeys) {
-      int columnIndex =
-          addColumn(Coercions.toOrderKey(scope.translateExpression(key.left))).getColumnIndex();
+      Expression value = scope.translateExpression(key.left);
+      if (value.equals(Expressions.createString(QueryText.GROUPS_FRAME_MARKER))) {
+        unit = WindowCall.FrameUnit.GROUPS;
+        continue;
+      }
+      int columnIndex = addColumn(Coercions.toOrderKey(value)).getColumnIndex();
       order.add(
           RelTranslator.createSortKey(columnIndex, key.getDirection(), key.getNullDirection()));
     }
@@ -131,6 +146,11 @@ final class WindowTranslator {
     if (over.isA(Set.of(SqlKind.LAG, SqlKind.LEAD)) && arguments.size() == 3) {
       arguments.set(
           2, Expressions.createCast(arguments.getLast(), TypeMapping.toDescriptor(over.getType())));
+    }
+    int countIndex = over.isA(SqlKind.NTILE) ? 0 : 1;
+    if (over.isA(COUNTING_KINDS) && countIndex < arguments.size()) {
+      arguments.set(
+          countIndex, Expressions.createCast(arguments.get(countIndex), Expressions.BIGINT));
     }
     AggregateCall function =
         AggregateCalls.createCall(
@@ -141,7 +161,8 @@ final class WindowTranslator {
     WindowCall call =
         WindowCall.newBuilder()
             .setFunction(function.toBuilder().setIsDistinct(over.isDistinct()))
-            .setFrameUnit(window.isRows() ? WindowCall.FrameUnit.ROWS : WindowCall.FrameUnit.RANGE)
+            .setFrameUnit(unit)
+            .setExclusion(WindowCall.Exclusion.valueOf(window.getExclude().name()))
             .setFrameStart(translateBound(window.getLowerBound()))
             .setFrameEnd(translateBound(window.getUpperBound()))
             .setIgnoresNulls(over.ignoreNulls())
