@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * of the API is idempotent, so one whose response is lost can be sent again. Thread-safe.
  */
 final class LeaderConnection implements AutoCloseable {
-  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
   /**
