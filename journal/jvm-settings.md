@@ -1,0 +1,93 @@
+# JVM settings of the nodes
+
+## Problem
+
+A cold cluster of 8 workers with 2 slots spent 97 to 160 CPU-seconds on `nightly.sql` at 5M scans. One warm worker needs
+about 7. Per-thread CPU times (`/proc/PID/task/*/stat`) of one cold run: compiler threads 64 s, task threads 52 s,
+everything else 26 s. Every worker process loads and compiles the same code.
+
+**Method.** Temurin 25.0.3 on 32 virtual cores that were shared with other work (load average 34 to 60), so wall times are
+noisy and CPU times are inflated. Where variants ran *at the same time*, they saw the same load. All figures are single
+runs unless a row lists several.
+
+## AOT cache
+
+3 masters and 8 workers on 16 cores, 5M scans, first job of a new cluster, alternating. The cache in this table was trained on
+the same job, so it is an upper bound.
+
+| Seconds | No cache | Cache |
+|---|---|---|
+| `cluster start` | 5.8, 5.0, 3.9 | 4.7, 2.9, 2.9 |
+| First job, including the client | 14.7, 11.3, 8.6 | 9.7, 7.1, 6.8 |
+| CPU of the masters | 43, 36, 28 | 26, 19, 20 |
+| CPU of the workers | 160, 123, 97 | 112, 76, 75 |
+
+The shipped cache is trained on an unrelated script (`training-read.sql`), so that no benchmark is a special case. With it, at
+100M scans: start 5.0 s against 6.4 s, first job 25.0 s against 28.0 s, task CPU 165 s against 191 s. One earlier pair at 5M
+scans showed no gain in wall time (17.5 s with the cache, 14.7 s without; worker CPU 131 s against 142 s).
+
+- `--add-modules jdk.incubator.vector` turns off the cache's class linking ("archivedBootLayer not available"). Masters
+  therefore run without the module. Workers keep it; see the next table.
+- The training run takes about 30 s on the loaded machine. It runs after a build, not at the first `cluster start`, so it is
+  never part of a job's time.
+- The client gains least: `sql -c "SELECT 1"` takes 1.3 to 1.6 s without a cache and 0.8 to 1.0 s with it. picocli's classes
+  are not archived. A classic CDS archive with class linking was no better (0.8 to 0.9 s). Not loading the trust
+  store for `http` URLs and waiting for the HTTP client's selector thread, together, took off about 0.2 s.
+
+## Compiler options
+
+A compilation log of one cold worker had 871 C2 compilations with no dominant method (the largest took 4%); 31% of the time
+went to on-stack replacement, and 23% to JDK classes under `jdk.incubator` and `jdk.internal`. A kernel loops over 4,096 rows,
+so it reaches the back-edge threshold long before the invocation threshold, and is compiled once per loop and again on entry.
+
+One worker with 2 slots, 5M scans, CPU-seconds of compiler threads + task threads. Each series ran at the same time.
+
+| Series 1 | First job | Third job |
+|---|---|---|
+| Defaults | 9.6 + 12.8 | 1.8 + 6.0 |
+| Late OSR (`Tier4BackEdgeThreshold=1500000`, `Tier4MinInvocationThreshold=20`, `Tier3MinInvocationThreshold=2`) | 8.8 + 9.5 | 1.6 + 6.2 |
+| Less inlining (`FreqInlineSize=120`, `InlineSmallCode=1000`) | 8.6 + 10.4 | 1.0 + 5.4 |
+| Less loop optimization (`LoopMaxUnroll=4`, `LoopOptsCount=8`, no partial peeling) | 8.9 + 11.7 | 1.6 + 6.2 |
+| Six compiler threads | 16.9 + 9.1 | 1.5 + 5.4 |
+| C1 only | 1.4 + 12.7 | 0.1 + 12.0 |
+| No transparent huge pages | 9.5 + 12.3 | 1.0 + 6.3 |
+
+| Series 2 | First job | Third job |
+|---|---|---|
+| Defaults | 8.7 + 10.0 | 1.2 + 6.3 |
+| Less inlining | 7.1 + 8.7 | 0.9 + 5.8 |
+| **Late OSR and less inlining (chosen)** | 6.2 + 7.4 | 0.9 + 6.3 |
+| No Vector API, so the cache links classes | 6.2 + 7.3 | 0.8 + 6.9 |
+| The same, without the cache's method profiles | 7.3 + 8.2 | 1.3 + 6.8 |
+| No Vector API, late OSR and less inlining | 5.1 + 6.6 | 0.7 + 7.3 |
+
+The chosen options cut a first job's CPU by 27% and cost a warm job nothing. Dropping the Vector API wins the first job and
+loses 10 to 15% afterwards; clusters are long-lived, so it stays. C1 alone halves the warm speed.
+
+Wrong guesses: more compiler threads only compile more methods (+7 s for -4 s); a 64 MiB young generation, meant to stay in
+the cache, raised the collector's CPU from 5.5 s to 19 s; huge pages made no measurable difference at this size.
+
+What is left: at 100M scans the compilers of 8 workers still use 94 CPU-seconds in the first job and 25 in the second. JDK 25's
+cache holds no compiled code. One worker per machine pays this once.
+
+## Making `--memory` bound the process
+
+The heap is 95% of what remains after direct buffers (1/16, at least 16 MiB) and a fixed allowance for the runtime: 160 MiB,
+or 86 MiB below `--memory 320m`, where C2 is off. `MALLOC_ARENA_MAX=2` keeps glibc from holding free memory. The bound is a
+budget that the measurements below confirm, not a limit that the kernel enforces.
+
+| `--memory` | Job | Peak resident size of a worker |
+|---|---|---|
+| 2g | 100M scans, 8 workers | 1,503 MiB |
+| 176m | 5M scans, 6 workers (allowance of 80 MiB, since raised) | 169 MiB |
+| 176m | 5M scans, 600 workers | 158 MiB |
+
+## 600 workers on one machine
+
+- An idle 176m worker had 69 MiB of private memory, because the JVM maps the AOT cache at a random address and rewrites its
+  pointers. `ArchiveRelocationMode=0` shares those pages: 44 MiB. It gives up address randomization of class metadata, so
+  only small workers use it.
+- 600 workers start in 40 s, 32 at a time, each with 17 threads and 132 descriptors (mostly jars).
+- In the first job the load average reached 205 and the leader lost its quorum twice. Workers now run at nice 15 when they
+  outnumber the cores. `nice` alone would do nothing: each node has its own session, and Linux schedules sessions as groups,
+  so the launcher also sets the group's value in `/proc/self/autogroup`.
