@@ -13,6 +13,7 @@ import dev.keelson.protocol.plan.IncrementalNode;
 import dev.keelson.protocol.plan.TimeBound;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,10 +27,8 @@ import org.jspecify.annotations.Nullable;
  * changed keys, evaluates the body before and after the change, and emits the difference.
  */
 final class IncrementalOperator implements Operator {
-  /** Bounds the work that is left to do at a barrier. */
-  private static final int MAX_PENDING_ROW_COUNT = 16_384;
-
-  private static final long MAX_PENDING_BYTES = 8 << 20;
+  /** Keeps the tables of one evaluation in the cache, and little work for the barrier. */
+  private static final int MIN_PENDING_ROW_LIMIT = 16_384;
 
   private static final class Input {
     final IncrementalNode.Input definition;
@@ -37,6 +36,9 @@ final class IncrementalOperator implements Operator {
     List<RowBatch> pendingBatches = new ArrayList<>();
     int pendingRowCount;
     long pendingBytes;
+
+    /** Follows the stored rows that an evaluation reads, so that reading them is amortized. */
+    long pendingRowLimit = MIN_PENDING_ROW_LIMIT;
 
     Input(IncrementalNode.Input definition, StoredInput stored) {
       this.definition = definition;
@@ -91,7 +93,8 @@ final class IncrementalOperator implements Operator {
     input.pendingBatches.add(batch);
     input.pendingRowCount += batch.getRowCount();
     input.pendingBytes += batch.getRetainedBytes();
-    if (input.pendingRowCount >= MAX_PENDING_ROW_COUNT || input.pendingBytes >= MAX_PENDING_BYTES) {
+    if (input.pendingRowCount >= input.pendingRowLimit
+        || !reservation.tryResize(inputs.stream().mapToLong(each -> each.pendingBytes).sum())) {
       applyChanges(input);
     }
   }
@@ -124,17 +127,30 @@ final class IncrementalOperator implements Operator {
       insertions = changes.getRows(Changes.INSERTION);
       deletions = changes.getRows(Changes.DELETION);
     }
-    if (insertions.isEmpty() && deletions.isEmpty()) {
-      return;
+    if (!insertions.isEmpty() || !deletions.isEmpty()) {
+      input.pendingRowLimit =
+          Math.max(MIN_PENDING_ROW_LIMIT, evaluateKeys(input, insertions, deletions));
     }
+  }
+
+  /**
+   * Applies changes, some keys at a time if necessary. Returns the count of stored rows it read.
+   */
+  private long evaluateKeys(Input input, List<RowBatch> insertions, List<RowBatch> deletions) {
     KeySet keys = input.stored.collectKeys(concatenateLists(insertions, deletions));
     List<List<RowBatch>> rows = new ArrayList<>();
     for (Input other : inputs) {
       boolean isUnused = other == input && input.definition.getIsLinear();
-      rows.add(isUnused ? List.of() : other.stored.readRows(keys));
+      Optional<List<RowBatch>> storedRows =
+          isUnused ? Optional.of(List.of()) : other.stored.readRows(keys);
+      if (storedRows.isEmpty()) {
+        return evaluateHalf(input, keys, insertions, deletions, true)
+            + evaluateHalf(input, keys, insertions, deletions, false);
+      }
+      rows.add(storedRows.get());
     }
-    reservation.resize(
-        rows.stream().flatMap(List::stream).mapToLong(RowBatch::getRetainedBytes).sum());
+    List<RowBatch> readBatches = rows.stream().flatMap(List::stream).toList();
+    reservation.resize(readBatches.stream().mapToLong(RowBatch::getRetainedBytes).sum());
     if (input.definition.getIsLinear()) {
       evaluateChange(rows, input, deletions, Changes.DELETION);
       evaluateChange(rows, input, insertions, Changes.INSERTION);
@@ -145,6 +161,19 @@ final class IncrementalOperator implements Operator {
       input.stored.replaceRows(keys, emitDifference(rows, input, newRows));
     }
     reservation.resize(0);
+    return readBatches.stream().mapToLong(RowBatch::getRowCount).sum();
+  }
+
+  private long evaluateHalf(
+      Input input,
+      KeySet keys,
+      List<RowBatch> insertions,
+      List<RowBatch> deletions,
+      boolean isFirstHalf) {
+    return evaluateKeys(
+        input,
+        input.stored.selectHalf(keys, insertions, isFirstHalf),
+        input.stored.selectHalf(keys, deletions, isFirstHalf));
   }
 
   private void evaluateChange(

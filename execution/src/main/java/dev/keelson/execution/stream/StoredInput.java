@@ -11,10 +11,15 @@ import dev.keelson.execution.stream.state.StateKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** The multiset of rows that one input of an {@link IncrementalOperator} holds, by key. */
 final class StoredInput {
+  /** Bounds the memory of one evaluation, except for a single key. */
+  static final int MAX_READ_ROW_COUNT = 1 << 17;
+
   /** A set of distinct keys, in the forms that grouping and the state store need. */
   record KeySet(GroupTable table, RowBatch columns, StateKeys encoded) {}
 
@@ -59,8 +64,30 @@ final class StoredInput {
     return new KeySet(table, columns, StateKeys.encodeKeys(columns));
   }
 
-  List<RowBatch> readRows(KeySet keys) {
-    RowBatch changes = lists.readRows(keys.encoded());
+  /** Returns the rows of {@code keys}, or nothing if they are too many to read at once. */
+  Optional<List<RowBatch>> readRows(KeySet keys) {
+    return lists.readRows(keys.encoded(), MAX_READ_ROW_COUNT).map(this::consolidateChanges);
+  }
+
+  /** Returns the rows whose keys are in the first half of {@code keys}, or those in the second. */
+  List<RowBatch> selectHalf(KeySet keys, List<RowBatch> batches, boolean isFirstHalf) {
+    int middle = keys.encoded().getKeyCount() / 2;
+    List<RowBatch> half = new ArrayList<>();
+    for (RowBatch rows : batches) {
+      int[] keyIndexes = new int[rows.getRowCount()];
+      keys.table().findGroups(selectKeys(rows), keyIndexes);
+      int[] rowIndexes =
+          IntStream.range(0, keyIndexes.length)
+              .filter(row -> (keyIndexes[row] < middle) == isFirstHalf)
+              .toArray();
+      if (rowIndexes.length > 0) {
+        half.add(rows.gather(rowIndexes, 0, rowIndexes.length));
+      }
+    }
+    return half;
+  }
+
+  private List<RowBatch> consolidateChanges(RowBatch changes) {
     if (changes.getRowCount() == 0) {
       return List.of();
     }
@@ -82,11 +109,20 @@ final class StoredInput {
   void appendChanges(KeySet keys, List<RowBatch> insertions, List<RowBatch> deletions) {
     int[] redundantIndexes = writeRows(keys, insertions, deletions, false);
     if (redundantIndexes.length > 0) {
-      KeySet redundantKeys =
-          createKeySet(
-              List.of(keys.columns().gather(redundantIndexes, 0, redundantIndexes.length)));
-      replaceRows(redundantKeys, readRows(redundantKeys));
+      compactRows(keys.columns().gather(redundantIndexes, 0, redundantIndexes.length));
     }
+  }
+
+  private void compactRows(RowBatch distinctKeys) {
+    KeySet keys = createKeySet(List.of(distinctKeys));
+    Optional<List<RowBatch>> rows = readRows(keys);
+    if (rows.isPresent()) {
+      replaceRows(keys, rows.get());
+      return;
+    }
+    int middle = distinctKeys.getRowCount() / 2;
+    compactRows(distinctKeys.slice(0, middle));
+    compactRows(distinctKeys.slice(middle, distinctKeys.getRowCount() - middle));
   }
 
   private int[] writeRows(

@@ -11,6 +11,7 @@ import dev.keelson.columnar.RowBatchBuilder;
 import dev.keelson.columnar.RowHasher;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A list of weighted rows per key. A key's own entry holds a header and the newest rows, and older
@@ -29,10 +30,21 @@ public final class RowListState {
     this.types = types;
   }
 
-  /** Returns the rows in the lists of {@code keys}, which are distinct. */
-  public RowBatch readRows(StateKeys keys) {
+  /**
+   * Returns the rows in the lists of {@code keys}, which are distinct, or nothing if there are
+   * several keys and together they have more than {@code maxRowCount} rows.
+   */
+  public Optional<RowBatch> readRows(StateKeys keys, long maxRowCount) {
     BytesColumn heads = store.readValues(keys);
-    RowBatchBuilder rows = RowBatchBuilder.forTypes(types, keys.getKeyCount());
+    long rowCount = 0;
+    for (int keyIndex = 0; keyIndex < keys.getKeyCount(); keyIndex++) {
+      rowCount +=
+          heads.isNull(keyIndex) ? 0 : Header.readHeader(openValue(heads, keyIndex)).rowCount();
+    }
+    if (rowCount > maxRowCount && keys.getKeyCount() > 1) {
+      return Optional.empty();
+    }
+    RowBatchBuilder rows = RowBatchBuilder.forTypes(types, Math.toIntExact(rowCount));
     ChunkKeys chunkKeys = new ChunkKeys(keys);
     for (int keyIndex = 0; keyIndex < keys.getKeyCount(); keyIndex++) {
       if (!heads.isNull(keyIndex)) {
@@ -48,7 +60,7 @@ public final class RowListState {
     for (int index = 0; index < chunks.getRowCount(); index++) {
       RowCodec.appendRows(openValue(chunks, index), rows);
     }
-    return rows.build();
+    return Optional.of(rows.build());
   }
 
   /**

@@ -65,7 +65,7 @@ final class RowListStateTest {
 
     assertThat(store.takeSnapshot(KeyExpiry.NEVER).join().getLast().getByteCount())
         .isLessThan(1000);
-    assertThat(Set.copyOf(ColumnValues.getRows(TYPES, lists.readRows(KEY))))
+    assertThat(Set.copyOf(ColumnValues.getRows(TYPES, lists.readRows(KEY, 0).orElseThrow())))
         .isEqualTo(Set.copyOf(ColumnValues.getRows(TYPES, createRows(0, 50_001, 1))));
   }
 
