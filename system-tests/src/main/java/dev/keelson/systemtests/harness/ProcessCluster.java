@@ -82,6 +82,11 @@ public final class ProcessCluster implements FaultInjector, AutoCloseable {
     cluster.restartNode(nodeId);
   }
 
+  /** Returns the files of a node that is paused or stopped. */
+  public DiskImage copyDisk(String nodeId) throws IOException {
+    return DiskImage.copyFiles(cluster.getProcess(nodeId).getDataDirectory());
+  }
+
   /** Starts every node that is not running, and returns when all nodes are alive. */
   public void restoreAllNodes() throws IOException {
     for (NodeDefinition node : cluster.getDefinition().nodes()) {

@@ -1,0 +1,88 @@
+package dev.keelson.systemtests.history;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Doubles;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The batch jobs of the workload, and their results computed without Keelson. */
+final class BatchModel {
+  static final List<String> COLUMNS =
+      List.of("batch_number", "group_id", "key_count", "row_count", "id_sum", "quotient_sum");
+
+  private static final int GROUP_COUNT = 5;
+  private static final int KEY_COUNT = 100_003;
+  private static final int[] ROW_COUNTS = {1000, 300_000, 50_000, 2_000_000, 700_000, 12_000_000};
+  private static final Map<Integer, double[][]> RESULTS_BY_ROW_COUNT = new ConcurrentHashMap<>();
+
+  private BatchModel() {}
+
+  /** Returns statements that define the view {@code results}, which takes two shuffles. */
+  static String createViews(long batchNumber) {
+    return """
+    SET 'batch.shuffle.partitions' = '12';
+    CREATE TABLE numbers WITH ('connector' = 'range', 'end' = '%d');
+    CREATE VIEW keyed AS SELECT MOD(id * 7919, %d) AS k, COUNT(*) AS n, SUM(id) AS s FROM numbers GROUP BY 1;
+    CREATE VIEW results AS SELECT CAST(%d AS BIGINT) AS batch_number, CAST(MOD(k, %d) AS BIGINT) AS group_id,
+      COUNT(*) AS key_count, CAST(SUM(n) AS BIGINT) AS row_count, CAST(SUM(s) AS BIGINT) AS id_sum,
+      SUM(CAST(s AS DOUBLE) / CAST(k + 3 AS DOUBLE)) AS quotient_sum FROM keyed GROUP BY 2;
+    """
+        .formatted(getRowCount(batchNumber), KEY_COUNT, batchNumber, GROUP_COUNT);
+  }
+
+  /** Returns a row (batch number, digest of the multiset of its rows) for each batch number. */
+  static List<List<Long>> summarizeRows(List<double[]> rows) {
+    Map<Long, Long> digests = new TreeMap<>();
+    for (double[] row : rows) {
+      Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
+      Arrays.stream(row).forEach(hasher::putDouble);
+      digests.merge((long) row[0], hasher.hash().asLong(), Long::sum);
+    }
+    return digests.entrySet().stream()
+        .map(entry -> List.of(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  /** Returns the job's row in {@link #summarizeRows}. */
+  static List<Long> computeSummary(long batchNumber) {
+    List<double[]> rows = new ArrayList<>();
+    for (double[] totals :
+        RESULTS_BY_ROW_COUNT.computeIfAbsent(getRowCount(batchNumber), BatchModel::computeTotals)) {
+      rows.add(Doubles.concat(new double[] {batchNumber, rows.size()}, totals));
+    }
+    return summarizeRows(rows).getFirst();
+  }
+
+  private static int getRowCount(long batchNumber) {
+    return ROW_COUNTS[Math.floorMod(batchNumber, ROW_COUNTS.length)];
+  }
+
+  /** Every integer here is below 2^53, so a double holds it exactly. */
+  private static double[][] computeTotals(int rowCount) {
+    long[] counts = new long[KEY_COUNT];
+    long[] sums = new long[KEY_COUNT];
+    for (long id = 0; id < rowCount; id++) {
+      int key = (int) (id * 7919 % KEY_COUNT);
+      counts[key]++;
+      sums[key] += id;
+    }
+    double[][] totals = new double[GROUP_COUNT][4];
+    for (int group = 0; group < GROUP_COUNT; group++) {
+      BigDecimal quotientSum = BigDecimal.ZERO;
+      for (int key = group; key < KEY_COUNT; key += GROUP_COUNT) {
+        totals[group][0] += counts[key] > 0 ? 1 : 0;
+        totals[group][1] += (double) counts[key];
+        totals[group][2] += (double) sums[key];
+        quotientSum = quotientSum.add(new BigDecimal((double) sums[key] / (key + 3)));
+      }
+      totals[group][3] = quotientSum.doubleValue();
+    }
+    return totals;
+  }
+}

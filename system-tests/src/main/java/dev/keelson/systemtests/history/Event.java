@@ -1,0 +1,91 @@
+package dev.keelson.systemtests.history;
+
+import dev.keelson.api.client.JobState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One entry of a history. Times are microseconds on the recording process's monotonic clock; an
+ * operation takes effect between its start and its end.
+ */
+sealed interface Event {
+  enum Outcome {
+    ACKNOWLEDGED,
+    /** The client was told that the request had no effect. */
+    REFUSED,
+    UNKNOWN,
+    /** The client was told that the request is invalid. */
+    INVALID
+  }
+
+  /** What a table holds, which determines the rows of its {@link TableRead}s. */
+  enum Content {
+    /** One row (batch number, digest of its rows) per batch job. */
+    BATCH_RESULTS,
+    /** Rows (partition, group, count, sum, distinct count). */
+    STREAM_TOTALS,
+    /** Rows (offset). */
+    DEAD_LETTERS
+  }
+
+  /**
+   * One attempt to submit a job.
+   *
+   * @param batchNumber identifies the rows of a batch job; otherwise {@link #QUERY} or {@link
+   *     #STREAM}
+   * @param detail the job id if acknowledged, and otherwise the error
+   */
+  record Submission(
+      long startMicros,
+      long endMicros,
+      String requestId,
+      long batchNumber,
+      Outcome outcome,
+      String detail)
+      implements Event {
+    static final long QUERY = -1;
+    static final long STREAM = -2;
+  }
+
+  /** A request that is about to be sent, and ends the job as {@code state} if it takes effect. */
+  record EndRequest(long startMicros, String jobId, JobState state) implements Event {}
+
+  /** A response about an acknowledged job. {@code state} is null if the job was not found. */
+  record StatusRead(
+      long startMicros, long endMicros, String jobId, @Nullable JobState state, String error)
+      implements Event {}
+
+  /** Input events that are about to be sent; each partition then has {@code eventCount}. */
+  record Append(long startMicros, long eventCount) implements Event {}
+
+  /**
+   * One state of a table.
+   *
+   * @param queryId the Keelson job that read it, together with other tables; empty for a direct
+   *     read
+   */
+  record TableRead(
+      long startMicros,
+      long endMicros,
+      String table,
+      Content content,
+      String queryId,
+      List<List<Long>> rows)
+      implements Event {}
+
+  /** The epoch that a table stores. The reads of one table are sequential. */
+  record EpochRead(long endMicros, String table, long epoch) implements Event {}
+
+  /** A commit with an epoch below the table's. {@code errorCode} is null if it was applied. */
+  record StaleWrite(long endMicros, String table, long epoch, @Nullable String errorCode)
+      implements Event {}
+
+  record Fault(long startMicros, long endMicros, String kind, List<String> nodeIds)
+      implements Event {}
+
+  /** The faults and the input have ended, and the sinks have had time to catch up. */
+  record Quiescence(long startMicros) implements Event {}
+
+  /** A client could not continue, such as on an unreadable table or after a timeout. */
+  record ClientFailure(long endMicros, String client, String message) implements Event {}
+}

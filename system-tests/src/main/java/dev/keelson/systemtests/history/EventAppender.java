@@ -1,0 +1,66 @@
+package dev.keelson.systemtests.history;
+
+import dev.keelson.systemtests.history.Event.Append;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/** Appends the stream job's input. */
+final class EventAppender implements AutoCloseable {
+  private static final int EVENTS_PER_PARTITION = 25;
+
+  private final History history;
+  private final String topic;
+  private final KafkaProducer<String, String> producer;
+  private volatile long eventCount;
+
+  EventAppender(History history, Workload workload) {
+    this.history = history;
+    topic = workload.getInputTopic();
+    producer =
+        new KafkaProducer<>(
+            Map.of(
+                "bootstrap.servers",
+                workload.getServices().bootstrapServers(),
+                "max.in.flight.requests.per.connection",
+                1,
+                "delivery.timeout.ms",
+                (int) RecordingClient.TIMEOUT.toMillis()),
+            new StringSerializer(),
+            new StringSerializer());
+  }
+
+  /** Returns the number of events in each partition. */
+  long getEventCount() {
+    return eventCount;
+  }
+
+  void appendEvents() throws ExecutionException, InterruptedException {
+    long nextEventCount = eventCount + EVENTS_PER_PARTITION;
+    history.addEvent(new Append(history.getTimeMicros(), nextEventCount));
+    List<Future<RecordMetadata>> acknowledgements = new ArrayList<>();
+    for (int partition = 0; partition < StreamModel.PARTITION_COUNT; partition++) {
+      for (long index = eventCount; index < nextEventCount; index++) {
+        for (String record : StreamModel.createRecords(partition, index)) {
+          acknowledgements.add(producer.send(new ProducerRecord<>(topic, partition, null, record)));
+        }
+      }
+    }
+    for (Future<RecordMetadata> acknowledgement : acknowledgements) {
+      acknowledgement.get();
+    }
+    eventCount = nextEventCount;
+  }
+
+  @Override
+  public void close() {
+    producer.close(Duration.ZERO);
+  }
+}

@@ -1,0 +1,97 @@
+package dev.keelson.systemtests.history;
+
+import dev.keelson.systemtests.history.Event.ClientFailure;
+import dev.keelson.systemtests.history.Event.Content;
+import dev.keelson.systemtests.history.Event.EpochRead;
+import dev.keelson.systemtests.history.Event.StaleWrite;
+import dev.keelson.systemtests.history.Event.TableRead;
+import dev.keelson.systemtests.history.Violation.Promise;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+
+/** Tests a history against the promises. It reads nothing but the history. */
+final class HistoryChecker {
+  private HistoryChecker() {}
+
+  static List<Violation> findViolations(History history) {
+    JobChecker jobs = new JobChecker(history);
+    List<Violation> violations = new ArrayList<>(jobs.findViolations());
+    violations.addAll(new BatchChecker(history, jobs).findViolations());
+    violations.addAll(new StreamChecker(history, jobs).findViolations());
+    checkQueries(history, violations);
+    checkFencing(history, violations);
+    for (ClientFailure failure : history.listEvents(ClientFailure.class)) {
+      violations.add(Violation.create(Promise.COMPLETION, "%s", failure));
+    }
+    return violations;
+  }
+
+  static List<TableRead> listReads(History history, Content content) {
+    return history.listEvents(TableRead.class).stream()
+        .filter(read -> read.content() == content)
+        .toList();
+  }
+
+  /**
+   * Calls {@code consumer} with each read and the earlier reads of its table that ended before it
+   * started. Pairs that follow from others by transitivity are left out.
+   */
+  static void forEachOrderedPair(List<TableRead> reads, BiConsumer<TableRead, TableRead> consumer) {
+    for (List<TableRead> tableReads :
+        reads.stream().collect(Collectors.groupingBy(TableRead::table)).values()) {
+      List<TableRead> byEnd =
+          tableReads.stream().sorted(Comparator.comparingLong(TableRead::endMicros)).toList();
+      for (int index = 0; index < byEnd.size(); index++) {
+        TableRead later = byEnd.get(index);
+        long maxStartMicros = Long.MIN_VALUE;
+        for (TableRead earlier : byEnd.subList(0, index).reversed()) {
+          if (earlier.endMicros() < maxStartMicros) {
+            break;
+          }
+          if (earlier.endMicros() < later.startMicros()) {
+            consumer.accept(earlier, later);
+            maxStartMicros = Math.max(maxStartMicros, earlier.startMicros());
+          }
+        }
+      }
+    }
+  }
+
+  /** The tables that one query reads are written by the same jobs, with the same content. */
+  private static void checkQueries(History history, List<Violation> violations) {
+    Map<String, TableRead> firstReads = new HashMap<>();
+    for (TableRead read : history.listEvents(TableRead.class)) {
+      TableRead first = firstReads.computeIfAbsent(read.queryId(), _ -> read);
+      if (!read.queryId().isEmpty() && !first.rows().equals(read.rows())) {
+        violations.add(
+            Violation.create(
+                Promise.ATOMIC_OUTPUT,
+                "Query %s saw different commits in %s and %s",
+                read.queryId(),
+                first.table(),
+                read.table()));
+      }
+    }
+  }
+
+  private static void checkFencing(History history, List<Violation> violations) {
+    Map<String, Long> epochsByTable = new HashMap<>();
+    for (EpochRead read : history.listEvents(EpochRead.class)) {
+      Long previousEpoch = epochsByTable.put(read.table(), read.epoch());
+      if (previousEpoch != null && read.epoch() < previousEpoch) {
+        violations.add(
+            Violation.create(Promise.FENCING, "%s follows epoch %d", read, previousEpoch));
+      }
+    }
+    for (StaleWrite write : history.listEvents(StaleWrite.class)) {
+      if (write.errorCode() == null) {
+        violations.add(Violation.create(Promise.FENCING, "%s was applied", write));
+      }
+    }
+  }
+}

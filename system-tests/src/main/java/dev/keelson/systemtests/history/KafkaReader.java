@@ -1,0 +1,90 @@
+package dev.keelson.systemtests.history;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.keelson.api.client.ApiJson;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+
+/** Reads the committed records of a topic with one partition, and its epoch. */
+final class KafkaReader extends SinkReader {
+  private final TopicPartition partition;
+  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final Admin admin;
+  private final NavigableMap<Long, double[]> rowsByOffset = new TreeMap<>();
+
+  KafkaReader(History history, SinkTable table, Services services, String clusterId) {
+    super(history, table, services, clusterId);
+    partition = new TopicPartition(table.location(), 0);
+    consumer =
+        new KafkaConsumer<>(
+            Map.of(
+                "bootstrap.servers",
+                services.bootstrapServers(),
+                "isolation.level",
+                "read_committed",
+                "auto.offset.reset",
+                "earliest",
+                "fetch.max.wait.ms",
+                20,
+                "max.poll.records",
+                100_000),
+            new ByteArrayDeserializer(),
+            new ByteArrayDeserializer());
+    consumer.assign(List.of(partition));
+    admin = services.createAdmin();
+  }
+
+  @Override
+  void readTable() throws IOException, InterruptedException {
+    long startMicros = history.getTimeMicros();
+    try {
+      long stableOffset =
+          Objects.requireNonNull(consumer.endOffsets(List.of(partition)).get(partition));
+      while (consumer.position(partition) < stableOffset) {
+        for (ConsumerRecord<byte[], byte[]> record : consumer.poll(Duration.ofMillis(50))) {
+          JsonNode value = ApiJson.decode(record.value(), JsonNode.class);
+          rowsByOffset.put(
+              record.offset(),
+              table.getColumnNames().stream()
+                  .mapToDouble(column -> value.required(column).asDouble())
+                  .toArray());
+        }
+      }
+      recordRows(startMicros, new ArrayList<>(rowsByOffset.headMap(stableOffset).values()));
+      OffsetAndMetadata epoch =
+          admin
+              .listConsumerGroupOffsets(
+                  "keelson-v1-%s-epoch-%s".formatted(table.location(), clusterId))
+              .partitionsToOffsetAndMetadata()
+              .get()
+              .get(partition);
+      recordEpoch(epoch == null ? 0 : epoch.offset());
+    } catch (RetriableException _) {
+      // The broker is unavailable.
+    } catch (ExecutionException e) {
+      if (!(e.getCause() instanceof RetriableException)) {
+        throw new IOException("Cannot read the epoch of " + table.location(), e);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    consumer.close();
+    admin.close(Duration.ZERO);
+  }
+}

@@ -1,0 +1,64 @@
+package dev.keelson.systemtests.history;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a PostgreSQL table and its epoch. */
+final class PostgresReader extends SinkReader {
+  private static final String UNDEFINED_TABLE = "42P01";
+
+  /** The classes "connection exception" and "operator intervention". */
+  private static final Pattern OUTAGE_STATES = Pattern.compile("(08|57)...");
+
+  private @Nullable Connection connection;
+
+  PostgresReader(History history, SinkTable table, Services services, String clusterId) {
+    super(history, table, services, clusterId);
+  }
+
+  @Override
+  void readTable() throws SQLException {
+    long startMicros = history.getTimeMicros();
+    try {
+      if (connection == null) {
+        connection = services.openConnection();
+      }
+      recordRows(startMicros, queryRows(connection, table.location()));
+      readEpoch(connection);
+    } catch (SQLException e) {
+      if (UNDEFINED_TABLE.equals(e.getSQLState())) {
+        recordRows(startMicros, List.of());
+      } else if (OUTAGE_STATES.matcher(String.valueOf(e.getSQLState())).matches()) {
+        close();
+      } else {
+        throw e;
+      }
+    }
+  }
+
+  private void readEpoch(Connection openConnection) throws SQLException {
+    try (PreparedStatement statement =
+        openConnection.prepareStatement(
+            "SELECT max(counter) FROM keelson_commits_v1 WHERE table_id = CAST(? AS regclass) AND kind = 'epoch' AND owner_id = ?")) {
+      statement.setString(1, table.location());
+      statement.setString(2, clusterId);
+      try (ResultSet result = statement.executeQuery()) {
+        result.next();
+        recordEpoch(result.getLong(1));
+      }
+    }
+  }
+
+  @Override
+  public void close() throws SQLException {
+    if (connection != null) {
+      connection.close();
+      connection = null;
+    }
+  }
+}

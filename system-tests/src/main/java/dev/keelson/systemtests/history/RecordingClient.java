@@ -1,0 +1,159 @@
+package dev.keelson.systemtests.history;
+
+import dev.keelson.api.client.ClientException;
+import dev.keelson.api.client.JobState;
+import dev.keelson.api.client.JobStatus;
+import dev.keelson.api.client.KeelsonClient;
+import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.systemtests.history.Event.EndRequest;
+import dev.keelson.systemtests.history.Event.Outcome;
+import dev.keelson.systemtests.history.Event.StatusRead;
+import dev.keelson.systemtests.history.Event.Submission;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Sends requests to the masters and records them with their responses. Thread-safe. */
+final class RecordingClient {
+  static final Duration TIMEOUT = Duration.ofMinutes(5);
+
+  private static final Duration POLL_DURATION = Duration.ofMillis(300);
+
+  private final History history;
+  private final KeelsonClient client;
+
+  RecordingClient(History history, KeelsonClient client) {
+    this.history = history;
+    this.client = client;
+  }
+
+  Submission trySubmit(SubmitJobRequest request, long batchNumber) {
+    long startMicros = history.getTimeMicros();
+    Outcome outcome = Outcome.ACKNOWLEDGED;
+    String detail;
+    try {
+      detail = client.submitJob(request);
+    } catch (ClientException e) {
+      detail = e.getCode() + ": " + e.getMessage();
+      outcome =
+          switch (e.getKind()) {
+            case NO_QUORUM -> Outcome.REFUSED;
+            case INVALID_REQUEST -> Outcome.INVALID;
+            case OUTCOME_UNKNOWN -> Outcome.UNKNOWN;
+            case FAILED ->
+                e.getCode().equals("SERVER_UNREACHABLE") ? Outcome.REFUSED : Outcome.UNKNOWN;
+          };
+    }
+    Submission submission =
+        new Submission(
+            startMicros,
+            history.getTimeMicros(),
+            request.requestId(),
+            batchNumber,
+            outcome,
+            detail);
+    history.addEvent(submission);
+    return submission;
+  }
+
+  /** Repeats the submission until it is acknowledged, and returns the job id. */
+  String submitJob(SubmitJobRequest request, long batchNumber) throws InterruptedException {
+    return retryUntilPresent(
+        "the acknowledgement of request " + request.requestId(),
+        () -> {
+          Submission submission = trySubmit(request, batchNumber);
+          if (submission.outcome() == Outcome.INVALID) {
+            throw new IllegalStateException(submission.detail());
+          }
+          return Optional.of(submission.detail())
+              .filter(_ -> submission.outcome() == Outcome.ACKNOWLEDGED);
+        });
+  }
+
+  /** Repeats a cancellation or a stop until a master answers it. */
+  void endJob(String jobId, JobState state) throws InterruptedException {
+    history.addEvent(new EndRequest(history.getTimeMicros(), jobId, state));
+    retryUntilPresent(
+        "the response to ending job " + jobId,
+        () ->
+            requestStatus(jobId, state == JobState.STOPPED ? client::stopJob : client::cancelJob));
+  }
+
+  /** Returns the job's terminal read, whose state is null if the job does not exist. */
+  StatusRead waitForEnd(String jobId) throws InterruptedException {
+    return retryUntilPresent(
+        "the end of job " + jobId,
+        () -> pollJob(jobId).filter(read -> read.state() == null || read.state().isTerminal()));
+  }
+
+  Optional<StatusRead> pollJob(String jobId) {
+    return requestStatus(jobId, id -> client.pollJob(id, POLL_DURATION));
+  }
+
+  List<double[]> readResult(String jobId) throws InterruptedException {
+    return retryUntilPresent(
+        "the result of job " + jobId,
+        () -> {
+          List<double[]> rows = new ArrayList<>();
+          try {
+            client.readResult(
+                jobId,
+                page ->
+                    page.rows()
+                        .forEach(
+                            row ->
+                                rows.add(
+                                    row.stream()
+                                        .map(String::valueOf)
+                                        .mapToDouble(Double::parseDouble)
+                                        .toArray())));
+            return Optional.of(rows);
+          } catch (ClientException e) {
+            if (e.getKind() == ClientException.Kind.INVALID_REQUEST) {
+              throw e;
+            }
+            return Optional.empty();
+          }
+        });
+  }
+
+  static <T> T retryUntilPresent(String description, Supplier<Optional<T>> attempt)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (System.nanoTime() - deadlineNanos < 0) {
+      Optional<T> result = attempt.get();
+      if (result.isPresent()) {
+        return result.get();
+      }
+      Thread.sleep(20);
+    }
+    throw new IllegalStateException(
+        "Timed out after %d s waiting for %s".formatted(TIMEOUT.toSeconds(), description));
+  }
+
+  private Optional<StatusRead> requestStatus(String jobId, Function<String, JobStatus> request) {
+    long startMicros = history.getTimeMicros();
+    JobState state = null;
+    String error;
+    try {
+      JobStatus status = request.apply(jobId);
+      state = status.state();
+      error =
+          status.error() == null
+              ? String.join("; ", status.waitCauses())
+              : status.error().toString();
+    } catch (ClientException e) {
+      if (e.getKind() != ClientException.Kind.INVALID_REQUEST) {
+        return Optional.empty();
+      }
+      error = e.getMessage();
+    }
+    StatusRead read =
+        new StatusRead(startMicros, history.getTimeMicros(), jobId, state, String.valueOf(error));
+    history.addEvent(read);
+    return Optional.of(read);
+  }
+}

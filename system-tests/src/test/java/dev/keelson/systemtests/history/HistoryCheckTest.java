@@ -1,0 +1,30 @@
+package dev.keelson.systemtests.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the history check on a local cluster. {@code -Dkeelson.test.seed} selects other faults. */
+final class HistoryCheckTest {
+  @Test
+  @Timeout(900)
+  void keepsPromisesUnderRandomFaults(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
+    StringWriter output = new StringWriter();
+
+    int exitStatus =
+        HistoryCheckCommand.execute(
+            new PrintWriter(output, true),
+            "--seconds=120",
+            "--seed=" + Long.getLong("keelson.test.seed", 1),
+            "--directory=" + directory);
+
+    assertThat(exitStatus).as(output.toString()).isZero();
+    assertThat(output.toString()).contains("SUCCEEDED", "through Keelson", "STALE_EPOCH");
+  }
+}
