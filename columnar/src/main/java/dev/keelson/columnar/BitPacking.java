@@ -13,14 +13,7 @@ final class BitPacking {
   /** The bytes after the packed values that {@link #packLongs} may overwrite. */
   static final int PADDING_BYTES = 64;
 
-  /** Small jobs stay below this count, so they never wait for the Vector API to be compiled. */
   private static final int MIN_VECTOR_COUNT = 64;
-
-  // Without the optimizing compiler the Vector API is far slower than scalar code.
-  private static final boolean HAS_VECTORS =
-      ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent()
-          && !System.getProperty("java.vm.info", "").matches(".*(emulated-client|interpreted).*")
-          && VectorBitPacking.isSupported();
 
   private BitPacking() {}
 
@@ -92,7 +85,7 @@ final class BitPacking {
 
   /** Returns {@code flags[offset..offset + count)}, at most 64, as the low bits of a word. */
   static long packFlags(boolean[] flags, int offset, int count) {
-    if (count == Long.SIZE && HAS_VECTORS) {
+    if (usesVectors(count)) {
       return VectorBitPacking.packFlags(flags, offset);
     }
     long word = 0;
@@ -103,7 +96,7 @@ final class BitPacking {
   }
 
   static void unpackFlags(long word, boolean[] flags, int offset, int count) {
-    if (count == Long.SIZE && HAS_VECTORS) {
+    if (usesVectors(count)) {
       VectorBitPacking.unpackFlags(word, flags, offset);
       return;
     }
@@ -113,7 +106,7 @@ final class BitPacking {
   }
 
   private static boolean usesVectors(int count) {
-    return count >= MIN_VECTOR_COUNT && HAS_VECTORS;
+    return count >= MIN_VECTOR_COUNT && VectorWarmUp.isReady();
   }
 
   private static void packScalars(

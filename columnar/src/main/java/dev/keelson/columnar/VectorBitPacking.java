@@ -1,6 +1,5 @@
 package dev.keelson.columnar;
 
-import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
@@ -23,13 +22,14 @@ final class VectorBitPacking {
   private static final long[] BIT_POSITIONS = new long[TABLE_ROW_COUNT * LANE_COUNT];
   // For each byte of the lanes, its index in the packed group.
   private static final byte[] UNPACK_INDEXES = new byte[TABLE_ROW_COUNT * VECTOR_BYTES];
-  // For each byte of the group, its index in the even or odd lane that overlaps it, or -1.
+  // For each byte of the group, its index in the even or odd lane that overlaps it.
   private static final byte[] EVEN_INDEXES = new byte[TABLE_ROW_COUNT * VECTOR_BYTES];
   private static final byte[] ODD_INDEXES = new byte[TABLE_ROW_COUNT * VECTOR_BYTES];
+  // For each byte of the group, all ones if there is such a lane.
+  private static final byte[] EVEN_MASKS = new byte[TABLE_ROW_COUNT * VECTOR_BYTES];
+  private static final byte[] ODD_MASKS = new byte[TABLE_ROW_COUNT * VECTOR_BYTES];
 
   static {
-    Arrays.fill(EVEN_INDEXES, (byte) -1);
-    Arrays.fill(ODD_INDEXES, (byte) -1);
     for (int width = 1; width < TABLE_ROW_COUNT; width++) {
       for (int lane = 0; lane < LANE_COUNT; lane++) {
         BIT_POSITIONS[width * LANE_COUNT + lane] = (long) lane * width;
@@ -40,6 +40,8 @@ final class VectorBitPacking {
           if (groupByte * Byte.SIZE < (lane + 1) * width) {
             byte[] indexes = lane % 2 == 0 ? EVEN_INDEXES : ODD_INDEXES;
             indexes[width * VECTOR_BYTES + groupByte] = (byte) vectorByte;
+            byte[] masks = lane % 2 == 0 ? EVEN_MASKS : ODD_MASKS;
+            masks[width * VECTOR_BYTES + groupByte] = -1;
           }
         }
       }
@@ -97,8 +99,8 @@ final class VectorBitPacking {
     LongVector shifts = LongVector.fromArray(LONGS, BIT_POSITIONS, width * LANE_COUNT).and(7);
     ByteVector evenIndexes = ByteVector.fromArray(BYTES, EVEN_INDEXES, width * VECTOR_BYTES);
     ByteVector oddIndexes = ByteVector.fromArray(BYTES, ODD_INDEXES, width * VECTOR_BYTES);
-    ByteVector evenMask = evenIndexes.not().lanewise(VectorOperators.ASHR, 7);
-    ByteVector oddMask = oddIndexes.not().lanewise(VectorOperators.ASHR, 7);
+    ByteVector evenMask = ByteVector.fromArray(BYTES, EVEN_MASKS, width * VECTOR_BYTES);
+    ByteVector oddMask = ByteVector.fromArray(BYTES, ODD_MASKS, width * VECTOR_BYTES);
     for (int group = 0; group < groupCount; group++) {
       ByteVector lanes =
           LongVector.fromArray(LONGS, values, offset + group * LANE_COUNT)
