@@ -173,20 +173,29 @@ public final class BytesColumnBuilder extends ColumnBuilder {
     int index = 0;
     if (source.getEntryCount() <= BytesDictionary.MAX_ENTRY_COUNT && canUseDictionary()) {
       int[] mapping = getEntryMapping(source);
-      for (; index < count; index++) {
+      while ((index += mapEntries(mapping, entries, offset + index, count - index)) < count) {
         int entry = entries[offset + index];
+        mapping[entry] = internEntry(sourceData, offsets[entry], offsets[entry + 1]) + 1;
         if (mapping[entry] == 0) {
-          mapping[entry] = internEntry(sourceData, offsets[entry], offsets[entry + 1]) + 1;
-          if (mapping[entry] == 0) {
-            break;
-          }
+          break;
         }
-        indexes[rowCount++] = mapping[entry] - 1;
       }
     }
     if (index < count) {
       copyEntries(sourceData, offsets, entries, offset + index, count - index);
     }
+  }
+
+  /** Appends entries up to the first that {@code mapping} lacks, and returns their count. */
+  private int mapEntries(int[] mapping, int[] entries, int offset, int count) {
+    int[] target = indexes;
+    int start = rowCount;
+    int index = 0;
+    for (; index < count && mapping[entries[offset + index]] != 0; index++) {
+      target[start + index] = mapping[entries[offset + index]] - 1;
+    }
+    rowCount += index;
+    return index;
   }
 
   private void copyEntries(byte[] source, int[] offsets, int[] entries, int offset, int count) {

@@ -4,6 +4,7 @@ import dev.keelson.protocol.control.Assignment;
 import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.AttemptStatus;
 import dev.keelson.worker.shuffle.ExchangeInput;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,8 @@ final class Attempt {
 
   final Map<Integer, ExchangeInput> ownedInputs = new HashMap<>();
   final Map<Integer, ExchangeInput> broadcastInputs = new HashMap<>();
+  private final Map<ExchangeInput.State, ExchangeInput> inputStates =
+      new EnumMap<>(ExchangeInput.State.class);
   boolean hasOpenedInputs;
 
   /** The bytes to fetch from other workers: 0 if there are none, and -1 if unknown. */
@@ -28,6 +31,9 @@ final class Attempt {
 
   /** How often this attempt has been run. It is run again after finding its input invalid. */
   int runCount;
+
+  /** Whether its run may exceed the slot count; see {@link SlotPool}. */
+  boolean isTiny;
 
   TaskThreads.@Nullable Run run;
   AttemptStatus reportedStatus;
@@ -52,31 +58,21 @@ final class Attempt {
     return inputs;
   }
 
+  /** Recomputes the summary of the inputs' states, after a change to them. */
+  void updateInputStates() {
+    inputStates.clear();
+    ownedInputs.values().forEach(input -> inputStates.put(input.getState(), input));
+    broadcastInputs.values().forEach(input -> inputStates.put(input.getState(), input));
+  }
+
+  /** Returns an input that had {@code state} at the last {@link #updateInputStates}. */
   @Nullable ExchangeInput findInput(ExchangeInput.State state) {
-    for (Map<Integer, ExchangeInput> inputs : List.of(ownedInputs, broadcastInputs)) {
-      for (ExchangeInput input : inputs.values()) {
-        if (input.getState() == state) {
-          return input;
-        }
-      }
-    }
-    return null;
+    return inputStates.get(state);
   }
 
   /** Returns whether the attempt waits only for a slot. */
   boolean isReady() {
-    return hasOpenedInputs
-        && run == null
-        && areComplete(ownedInputs)
-        && areComplete(broadcastInputs);
-  }
-
-  private static boolean areComplete(Map<Integer, ExchangeInput> inputs) {
-    for (ExchangeInput input : inputs.values()) {
-      if (input.getState() != ExchangeInput.State.COMPLETE) {
-        return false;
-      }
-    }
-    return true;
+    int completeCount = inputStates.containsKey(ExchangeInput.State.COMPLETE) ? 1 : 0;
+    return hasOpenedInputs && run == null && inputStates.size() == completeCount;
   }
 }

@@ -7,8 +7,10 @@ import dev.keelson.protocol.control.AttemptStatus;
 import dev.keelson.protocol.control.BatchReport;
 import dev.keelson.protocol.control.PartitionHistogram;
 import dev.keelson.protocol.plan.Failure;
+import dev.keelson.worker.runtime.EventLoop;
 import dev.keelson.worker.runtime.WorkerDirectory;
 import dev.keelson.worker.shuffle.ExchangeInput;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -17,15 +19,20 @@ import java.util.function.Consumer;
 
 /** Collects what the leader must learn, and sends it as one report. Belongs to the event loop. */
 final class BatchReporter {
+  private static final Duration MAX_REPORT_DELAY = Duration.ofMillis(5);
+
   private final WorkerDirectory workers;
+  private final EventLoop eventLoop;
   private final Consumer<BatchReport> sender;
   private final BatchReport.Builder pendingReport = BatchReport.newBuilder();
 
   // A new leader needs these even after the task's exchanges are deleted.
   private final Map<AttemptId, AttemptResult> sinkResults = new HashMap<>();
+  private boolean isReportScheduled;
 
-  BatchReporter(WorkerDirectory workers, Consumer<BatchReport> sender) {
+  BatchReporter(WorkerDirectory workers, EventLoop eventLoop, Consumer<BatchReport> sender) {
     this.workers = workers;
+    this.eventLoop = eventLoop;
     this.sender = sender;
   }
 
@@ -69,6 +76,22 @@ final class BatchReporter {
     if (!status.build().equals(attempt.reportedStatus)) {
       attempt.reportedStatus = status.build();
       pendingReport.addStatuses(attempt.reportedStatus);
+    }
+  }
+
+  int getPendingResultCount() {
+    return pendingReport.getResultsCount();
+  }
+
+  void sendReportSoon() {
+    if (!isReportScheduled) {
+      isReportScheduled = true;
+      eventLoop.scheduleOnce(
+          MAX_REPORT_DELAY,
+          () -> {
+            isReportScheduled = false;
+            sendReport();
+          });
     }
   }
 

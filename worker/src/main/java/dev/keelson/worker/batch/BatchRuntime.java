@@ -63,6 +63,7 @@ public final class BatchRuntime implements AutoCloseable {
   private final Map<StageKey, StageRuntime> stages = new HashMap<>();
   private final Map<AttemptId, Attempt> attempts = new LinkedHashMap<>();
   private boolean isDispatchScheduled;
+  private boolean haveInputsChanged;
 
   /**
    * Recovers the outputs in the worker's directory. {@code reportSender} runs on the event loop.
@@ -74,7 +75,7 @@ public final class BatchRuntime implements AutoCloseable {
       Consumer<BatchReport> reportSender)
       throws IOException {
     this.services = services;
-    reporter = new BatchReporter(services.workers(), reportSender);
+    reporter = new BatchReporter(services.workers(), services.eventLoop(), reportSender);
     outputs =
         new OutputStore(
             services.directory().resolve("shuffle"),
@@ -84,7 +85,7 @@ public final class BatchRuntime implements AutoCloseable {
             attempt -> services.eventLoop().execute(() -> handleLostOutput(attempt)));
     outputs.listResults().forEach(reporter::retainSinkResult);
     copier = new OutputCopier(outputs, services.connectorContext());
-    fetcher = new ShuffleFetcher(services, outputs, fetchMemoryBytes, this::scheduleDispatch);
+    fetcher = new ShuffleFetcher(services, outputs, fetchMemoryBytes, this::handleInputChange);
     broadcasts = new BroadcastCache(services, fetcher);
     server = new ShuffleServer(outputs, broadcasts);
     prefetcher = new InputPrefetcher(fetcher, broadcasts, slotCount);
@@ -247,6 +248,11 @@ public final class BatchRuntime implements AutoCloseable {
     removeAttempt(attempt);
   }
 
+  private void handleInputChange() {
+    haveInputsChanged = true;
+    scheduleDispatch();
+  }
+
   private void scheduleDispatch() {
     if (!isDispatchScheduled) {
       isDispatchScheduled = true;
@@ -262,20 +268,30 @@ public final class BatchRuntime implements AutoCloseable {
 
   /** Starts every fetch and run that can start, and sends what there is to report. */
   private void dispatchAttempts() {
-    List.copyOf(attempts.values()).forEach(this::checkInputs);
+    if (haveInputsChanged) {
+      haveInputsChanged = false;
+      List.copyOf(attempts.values()).forEach(this::checkInputs);
+    }
     List<Attempt> queue = new ArrayList<>(attempts.values());
     queue.sort(Comparator.comparingInt(attempt -> attempt.assignment.getPriority()));
     startRuns(queue);
     prefetcher.startFetching(queue);
     startRuns(queue);
     queue.forEach(reporter::updateStatus);
-    reporter.sendReport();
+    // With a long queue of tiny tasks nothing waits for a result, so several share a report.
+    if (reporter.getPendingResultCount() * 2
+        < queue.stream().filter(attempt -> attempt.isTiny && attempt.isReady()).count()) {
+      reporter.sendReportSoon();
+    } else {
+      reporter.sendReport();
+    }
   }
 
   private void checkInputs(Attempt attempt) {
     if (attempt.run != null || !attempt.hasOpenedInputs) {
       return;
     }
+    attempt.updateInputStates();
     ExchangeInput failedInput = attempt.findInput(ExchangeInput.State.FAILED);
     if (failedInput != null) {
       fetcher.closeInput(failedInput);
@@ -299,7 +315,10 @@ public final class BatchRuntime implements AutoCloseable {
       if (!attempt.isReady() || (awaitsIsolation && attempt.stage != null)) {
         continue;
       }
-      if (slots.canStart(attempt.assignment)) {
+      attempt.isTiny =
+          attempt.assignment.getPriority() == 0
+              || (attempt.stage != null && attempt.stage.hasTinyTasks());
+      if (slots.canStart(attempt)) {
         startRun(attempt);
       } else {
         awaitsIsolation |= attempt.assignment.getIsIsolated();
@@ -308,7 +327,7 @@ public final class BatchRuntime implements AutoCloseable {
   }
 
   private void startRun(Attempt attempt) {
-    slots.acquireSlot(attempt.assignment);
+    slots.acquireSlot(attempt);
     StageRuntime stage = attempt.stage;
     AttemptBody body = stage == null ? createCopyBody(attempt) : createTaskBody(attempt, stage);
     attempt.runCount++;
@@ -352,7 +371,7 @@ public final class BatchRuntime implements AutoCloseable {
 
   private void finishRun(Attempt attempt, AttemptOutcome outcome) {
     attempt.run = null;
-    slots.releaseSlot(attempt.assignment);
+    slots.releaseSlot(attempt);
     if (attempt.stage != null) {
       attempt.stage.releaseSharedBuilds();
     }
@@ -376,6 +395,7 @@ public final class BatchRuntime implements AutoCloseable {
       outputs.addOutput(success.output());
     }
     if (attempt.stage != null) {
+      attempt.stage.recordRunTime(success.result().getRunTimeMicros());
       attempt.stage.addHistograms(success.histograms());
     }
     reporter.reportResult(success.result());

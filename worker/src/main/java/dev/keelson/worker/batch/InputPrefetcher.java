@@ -124,6 +124,7 @@ final class InputPrefetcher {
     } else if (attempt.assignment.getKind() == Assignment.Kind.REPLICATE) {
       openOwnedInput(attempt, 0, OutputCopier.createFileRead(attempt.getId()));
     }
+    attempt.updateInputStates();
   }
 
   private void openOwnedInput(Attempt attempt, int nodeIndex, SliceRead read) {
@@ -148,6 +149,7 @@ final class InputPrefetcher {
                   attempt.broadcastInputs.put(
                       nodeIndex,
                       broadcasts.getInput(requestVerification(attempt, read), readerCount)));
+      attempt.updateInputStates();
     }
   }
 

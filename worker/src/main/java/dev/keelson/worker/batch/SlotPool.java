@@ -20,36 +20,32 @@ final class SlotPool {
     return taskCount;
   }
 
-  boolean canStart(Assignment assignment) {
-    if (assignment.getKind() != Assignment.Kind.COMPUTE) {
+  boolean canStart(Attempt attempt) {
+    if (attempt.assignment.getKind() != Assignment.Kind.COMPUTE) {
       return copyCount < MAX_COPY_COUNT;
     }
-    if (isIsolated || assignment.getIsIsolated()) {
+    if (isIsolated || attempt.assignment.getIsIsolated()) {
       return taskCount == 0;
     }
     // A tiny task may take one of as many extra slots as there are regular ones.
-    return taskCount < slotCount || (isTiny(assignment) && tinyTaskCount < slotCount);
+    return taskCount < slotCount || (attempt.isTiny && tinyTaskCount < slotCount);
   }
 
-  void acquireSlot(Assignment assignment) {
-    changeCounts(assignment, 1);
+  void acquireSlot(Attempt attempt) {
+    changeCounts(attempt, 1);
   }
 
-  void releaseSlot(Assignment assignment) {
-    changeCounts(assignment, -1);
+  void releaseSlot(Attempt attempt) {
+    changeCounts(attempt, -1);
   }
 
-  private void changeCounts(Assignment assignment, int change) {
-    if (assignment.getKind() != Assignment.Kind.COMPUTE) {
+  private void changeCounts(Attempt attempt, int change) {
+    if (attempt.assignment.getKind() != Assignment.Kind.COMPUTE) {
       copyCount += change;
       return;
     }
     taskCount += change;
-    tinyTaskCount += isTiny(assignment) ? change : 0;
-    isIsolated = assignment.getIsIsolated() && change > 0;
-  }
-
-  private static boolean isTiny(Assignment assignment) {
-    return assignment.getPriority() == 0;
+    tinyTaskCount += attempt.isTiny ? change : 0;
+    isIsolated = attempt.assignment.getIsIsolated() && change > 0;
   }
 }

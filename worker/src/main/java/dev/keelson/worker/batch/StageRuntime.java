@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What the tasks of one stage share on this worker. Belongs to the event loop. */
 final class StageRuntime {
+  /** Below this run time, the handover between two tasks leaves a slot idle for a large share. */
+  private static final long TINY_TASK_MICROS = 2_000;
+
   private final StageDefinition definition;
   private final MemoryManager memoryManager;
   private final Map<Integer, long[]> histograms = new HashMap<>();
@@ -28,6 +31,9 @@ final class StageRuntime {
   /** The input size of the last task that started, to estimate that of the next. */
   long lastInputBytes;
 
+  /** A moving average of the run time of its tasks, which starts high. */
+  private long meanRunMicros = 2 * TINY_TASK_MICROS;
+
   StageRuntime(StageDefinition definition, MemoryManager memoryManager) {
     this.definition = definition;
     this.memoryManager = memoryManager;
@@ -35,6 +41,14 @@ final class StageRuntime {
 
   StageDefinition getDefinition() {
     return definition;
+  }
+
+  void recordRunTime(long runMicros) {
+    meanRunMicros += (runMicros - meanRunMicros) / 4;
+  }
+
+  boolean hasTinyTasks() {
+    return meanRunMicros < TINY_TASK_MICROS;
   }
 
   /** Returns the shared join tables, which the caller uses until {@link #releaseSharedBuilds}. */

@@ -8,6 +8,7 @@ import dev.keelson.columnar.RowBatch;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** A range of partitions of many grouped segments, with each partition's rows in large blocks. */
@@ -17,6 +18,7 @@ final class MergedWindow {
 
   private final int firstPartition;
   private final SliceData[] partitions;
+  private final AtomicInteger unreadPartitionCount;
   private long memoryBytes;
 
   /**
@@ -27,10 +29,11 @@ final class MergedWindow {
   MergedWindow(List<Segment> segments, int firstPartition, int width) {
     this.firstPartition = firstPartition;
     this.partitions = new SliceData[width];
+    this.unreadPartitionCount = new AtomicInteger(width);
     Arrays.setAll(partitions, _ -> new SliceData());
     SliceData mixedBlocks = new SliceData();
     for (Segment segment : segments) {
-      int endPartition = Math.min(firstPartition + width, segment.getPartitionCount());
+      int endPartition = firstPartition + width;
       int entry = segment.findEntry(firstPartition);
       for (int start; (start = segment.getPartitionStart(entry)) < endPartition; entry++) {
         boolean isMixed = segment.getPartitionStart(entry + 1) - start > 1;
@@ -56,7 +59,13 @@ final class MergedWindow {
     for (int index = Math.max(0, start - firstPartition); index < endIndex; index++) {
       partitions[index].getChunks().forEach(target::addChunk);
       target.addRows(partitions[index].getRowCount());
+      unreadPartitionCount.decrementAndGet();
     }
+  }
+
+  /** Returns whether as many partitions have been read as this window has. */
+  boolean isConsumed() {
+    return unreadPartitionCount.get() <= 0;
   }
 
   /** Sorts rows by their partition column and encodes them without it. */

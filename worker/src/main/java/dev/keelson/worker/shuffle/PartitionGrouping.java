@@ -82,9 +82,8 @@ final class PartitionGrouping {
     long[] partitions = new long[rows.getRowCount()];
     int row = 0;
     for (int partition = 0; partition < partitionEnds.length; partition++) {
-      for (; row < partitionEnds[partition]; row++) {
-        partitions[row] = partition;
-      }
+      Arrays.fill(partitions, row, partitionEnds[partition], partition);
+      row = partitionEnds[partition];
     }
     Column[] columns =
         Arrays.copyOf(rows.getColumns().toArray(Column[]::new), rows.getColumnCount() + 1);

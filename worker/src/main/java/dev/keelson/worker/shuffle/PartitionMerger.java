@@ -62,15 +62,21 @@ final class PartitionMerger {
   void appendPartitions(SegmentSet set, int start, int end, SliceData target) {
     int boundedEnd = Math.min(end, set.partitionCount);
     for (int first = start & -set.windowWidth; first < boundedEnd; first += set.windowWidth) {
-      getWindow(set, first).appendPartitions(start, boundedEnd, target);
+      WindowKey key = new WindowKey(set, first);
+      MergedWindow window = getWindow(key);
+      window.appendPartitions(start, boundedEnd, target);
+      if (window.isConsumed()) {
+        // Otherwise the collector would copy a full cache of windows that nobody reads again.
+        windows.invalidate(key);
+      }
     }
   }
 
-  private MergedWindow getWindow(SegmentSet set, int firstPartition) {
+  private MergedWindow getWindow(WindowKey key) {
+    SegmentSet set = key.set();
+    int width = Math.min(set.windowWidth, set.partitionCount - key.firstPartition());
     try {
-      return windows.get(
-          new WindowKey(set, firstPartition),
-          () -> new MergedWindow(set.segments, firstPartition, set.windowWidth));
+      return windows.get(key, () -> new MergedWindow(set.segments, key.firstPartition(), width));
     } catch (ExecutionException | UncheckedExecutionException e) {
       Throwable cause = e.getCause() == null ? e : e.getCause();
       Throwables.throwIfUnchecked(cause);
