@@ -1,0 +1,93 @@
+# The cost of a shuffled row
+
+All figures are from one virtual machine (AMD Zen 5, 32 cores, ext4 without a journal) that other builds loaded throughout:
+the load average was 15 to 80, and equal runs differed by up to 30%. CPU times are therefore more reliable than wall
+times, and differences under 20% are ties. Nightly runs use 100M scans, 8 workers with 2 slots and 4 GB on 16 cores, and
+async-profiler at 2 ms. Each is a single run. "Benchmark" is `ShuffleBenchmark` in `worker`'s tests: thread CPU time,
+median of 51 iterations of 1M rows with 8 columns.
+
+## The first profile
+
+The first version spent about 100 of 465 CPU-seconds in the shuffle and wrote 12 GiB. I had expected the codec to be the
+limit. The kernel cost as much:
+
+| Part | CPU-seconds |
+|---|---|
+| Writing files; 10.1 s of it is zeroing new page-cache pages | 14.2 |
+| Socket threads: send, receive, two copies | 12.5 |
+| Packing | about 15 |
+| Unpacking | about 12 |
+| Allocating decoded columns | 8.9 |
+| Scattering | 5.4 |
+
+A byte cost about 2.3 ns in the kernel and in copies, and a value had 2 to 3 bytes. So fewer bytes came before faster
+packing, and byte-aligned widths, which the JIT compiler could vectorize by itself, were not tried.
+
+## Fewer bytes
+
+A block now stores only the values that are not NULL, and divides differences by 1,000 or 1,000,000 when that is exact,
+which removes 10 or 20 bits from timestamps. The test is one multiplication by a modular inverse per value. A general
+GCD was not built, because its fixed cost would fall on every small block.
+
+| Benchmark, scalar code | Bytes per row | Write, ns | Read, ns |
+|---|---|---|---|
+| 1 partition, before | 25.4 | 35.5 | 26.4 |
+| 1 partition, after | 14.9 | 27.1 | 19.1 |
+| 250 partitions, before | 23.4 | 63.0 | 31.9 |
+| 250 partitions, after | 15.0 | 63.8 | 22.6 |
+
+The nightly job's first stage fell from 5.3 to 1.8 GiB. That includes a planner change that sets unread columns to NULL;
+the two were not measured apart. The decoder also allocates a whole number of blocks per batch instead of 4,096 rows.
+
+## Vector packing, and its warm-up
+
+Eight values of w bits take exactly w bytes, so a 512-bit byte permutation converts them and the format stays the same.
+
+| Benchmark | Scalar write / read, ns | Vector write / read, ns |
+|---|---|---|
+| 1 partition | 27.1 / 19.1 | 14.0 / 10.8 |
+| 16 partitions | 45.3 / 18.7 | 33.0 / 11.6 |
+| 250 partitions | 63.8 / 22.6 | 46.8 / 11.9 |
+| 2,000 partitions | 64.0 / 19.2 | 75.0 / 18.7 |
+
+On a cold cluster it lost: packing took 22.4 CPU-seconds with vectors and 18.1 without, and the C2 compiler 81 against 67.
+Until C2 has compiled it, the Vector API allocates an object per operation, and the compile queue is seconds long during
+a first job. Now a background thread calls the loops on 16 values until they stop allocating, and only then does the codec
+use them. In a second job, 9.5 CPU-seconds were in the vector loops and 0.4 in scalar packing, so the switch does happen.
+
+## Run size
+
+The writer sorts a run of rows by partition, one column at a time. A small run stays in the cache, but a block costs about
+500 ns to write and as much to read whatever its size.
+
+| Rows per run | 64 partitions, write / read | 250 | 2,000 |
+|---|---|---|---|
+| 16K | 39 / 14 | 64 / 30 | 126 / 80 |
+| 32K | 39 / 13 | 39 / 16 | 108 / 62 |
+| 64K | 40 / 12 | 50 / 15 | 95 / 41 |
+| 128K | 41 / 12 | 40 / 12 | 64 / 26 |
+| 128K, without first clearing the target array | 45 / 11 | 48 / 13 | 73 / 24 |
+
+A run has 512 rows per partition, within 32K and 512K. Clearing the target, which loads it into the cache in order, won in
+8 of 12 cells by 10 to 25%, which is near the noise.
+
+## Reading files on the same host
+
+Spark reads the shuffle files of executors on its own host directly, and now so does Keelson. The request still goes
+through the socket, so a paused or partitioned worker still does not answer; the answer holds file ranges. The socket
+threads fell from 12.5 to 2.0 CPU-seconds and garbage collection from 20.6 to 7.9, in a run that also had the smaller
+blocks. The price: a queued task whose source dies with its disk has not kept those bytes, and fetches again.
+
+## What remains
+
+After these changes the shuffle took about 32 of 167 CPU-seconds. The largest parts are scattering (4.8), allocating
+decoded columns (2.6), writing files (2.6) and reading the sorted columns back from outside the L2 cache (2.2). Encoding
+one column of all partitions at a time, through one shared array, should save about 3 of them. It was not built.
+
+## Pull against push
+
+Only pull was built, so this is an argument and not a measurement. The planner chooses a reducer's partitions and task
+count from the finished maps' sizes, so no destination is known while a map runs. Pushing to fixed mergers would write
+each byte twice, at the 1.2 ns measured above, and a lost merger would hold a part of every map. What push is for,
+few large reads instead of maps times reducers, came instead from merging on the serving worker; see
+[small-shuffle-blocks.md](small-shuffle-blocks.md).

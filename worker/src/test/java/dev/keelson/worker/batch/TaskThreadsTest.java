@@ -1,0 +1,67 @@
+package dev.keelson.worker.batch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.protocol.control.AttemptResult;
+import dev.keelson.worker.runtime.EventLoop;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class TaskThreadsTest {
+  private static final AttemptOutcome.Succeeded SUCCESS =
+      new AttemptOutcome.Succeeded(AttemptResult.getDefaultInstance(), null, Map.of());
+
+  private final EventLoop loop = new EventLoop("test");
+  private final CompletableFuture<AttemptOutcome> outcome = new CompletableFuture<>();
+  private final CompletableFuture<AttemptOutcome> lateOutcome = new CompletableFuture<>();
+
+  @Test
+  void abandonsRunThatIgnoresInterruptsAndPassesOnItsLateOutcome() throws Exception {
+    Semaphore permit = new Semaphore(0);
+    try (TaskThreads threads = new TaskThreads(loop, () -> false);
+        loop) {
+      startRun(
+          threads,
+          () -> {
+            permit.acquireUninterruptibly();
+            return SUCCESS;
+          });
+
+      AttemptOutcome.Failed failed = (AttemptOutcome.Failed) outcome.get();
+      assertThat(failed.failure().getCode()).isEqualTo("TASK_TIMEOUT");
+      assertThat(failed.failure().getStackTrace()).contains("acquireUninterruptibly");
+      assertThat(threads.getAbandonedCount()).isEqualTo(1);
+
+      permit.release();
+      assertThat(lateOutcome.get()).isEqualTo(SUCCESS);
+      assertThat(threads.getAbandonedCount()).isZero();
+    }
+  }
+
+  @Test
+  void reportsErrorsAsFailures() throws Exception {
+    try (TaskThreads threads = new TaskThreads(loop, () -> false);
+        loop) {
+      startRun(
+          threads,
+          () -> {
+            throw new OutOfMemoryError("Java heap space");
+          });
+
+      assertThat(((AttemptOutcome.Failed) outcome.get()).failure().getCode())
+          .isEqualTo("OUT_OF_MEMORY");
+    }
+  }
+
+  private void startRun(TaskThreads threads, AttemptBody body) {
+    loop.execute(
+        () ->
+            threads.startRun(
+                body, Duration.ofMillis(300), outcome::complete, lateOutcome::complete));
+  }
+}
