@@ -51,7 +51,7 @@ the first campaigns 250 ms apart did not help: 0.57 to 1.68 s from the last open
 (eight starts each, load 57 to 80). It was removed.
 
 A 110 s soak with three submitting clients, snapshots every 50 entries and 23 random faults (kill, wipe, pause, kill all)
-acknowledged 1,189 submissions. All 1,189 jobs existed once and succeeded.
+acknowledged 1,189 submissions. All 1,189 jobs existed once and succeeded, as did all 2,454 of a second soak of 200 s.
 
 ## Failover
 
@@ -62,11 +62,17 @@ Three masters, four workers, a file-to-Delta stream at a 200 ms interval; second
 |---|---|---|---|
 | `SIGKILL` | 0.25-0.37 | 0.50-0.70 | 0.79-1.16 |
 | `SIGSTOP` | 1.24-2.42 | 1.50-2.55 | 1.69-2.66 |
+| `SIGSTOP`, with the silence check below (eight trials, load about 50) | 1.40-1.70 | 1.48-2.29 | 1.56-3.10 |
 
-The second row is the election timeout alone. The first is `EarlyElection`: a refused connection proves that the process
-has ended, so nobody waits for a timeout. A silent leader misses the 2 s goal in some trials, because a Ratis follower
-sleeps for a whole timeout between checks. A timeout shorter than 0.9 to 1.3 s was not tried. With this one, three
-masters that shared two cores with 16 busy loops for 45 s had no election and ran 406 small jobs, the slowest in 0.49 s.
+The first row is `EarlyElection`: a refused connection proves that the process has ended, so nobody waits for a timeout.
+The second is Ratis's election timeout of 0.9 to 1.3 s alone. Its tail is long because a follower sleeps for a whole
+timeout between checks. For the third, each master checks the same 1.3 s every 50 ms: a follower campaigns if a majority
+reports silence too, and a leader without a majority resigns. A master that was itself paused skips the check. That
+removes the tail of the election without a lower threshold; under that load two trials of eight still needed more than
+2 s to finish a job. A shorter timeout was not tried.
+
+Three masters that shared two cores with 16 busy loops for 45 s had no election, before the silence check (406 small jobs,
+the slowest 0.49 s) and with it (305 jobs, 0.62 s).
 
 ## Append latency
 

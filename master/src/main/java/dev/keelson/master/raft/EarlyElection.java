@@ -14,9 +14,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces a leader whose process has ended without waiting for the election timeout. A refused
- * connection proves that the process has ended, so a slow leader is never replaced this way. Only
- * the member with the most recent log campaigns, which avoids a split vote.
+ * Replaces a lost leader sooner than Ratis, whose followers check only once per election timeout. A
+ * refused connection proves that the leader's process has ended; silence counts only if a majority
+ * reports it. Only the member with the most recent log campaigns, which avoids a split vote.
  */
 final class EarlyElection {
   private static final Logger logger = LoggerFactory.getLogger(EarlyElection.class);
@@ -45,12 +45,24 @@ final class EarlyElection {
                         && member.getLeaderId().equals(Optional.of(peerId)))
             .findFirst();
     try {
-      if (leader.isPresent() && refusesConnections(leader.get()) && hasMostRecentLog()) {
+      if (leader.isPresent() && refusesConnections(leader.get()) && shouldCampaign(peerId, 0)) {
         logger.info("The leader {} refuses connections; starting an election", peerId);
         member.startElection(peerId);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    } catch (IOException e) {
+      logger.debug("Cannot start an election before the timeout", e);
+    }
+  }
+
+  /** Handles that {@code leaderId} has been silent for the longest election timeout. Blocks. */
+  void handleSilence(String leaderId) {
+    try {
+      if (shouldCampaign(leaderId, RatisSettings.MIN_ELECTION_TIMEOUT_MILLIS)) {
+        logger.info("The leader {} is silent; starting an election", leaderId);
+        member.startElection(leaderId);
+      }
     } catch (IOException e) {
       logger.debug("Cannot start an election before the timeout", e);
     }
@@ -70,11 +82,14 @@ final class EarlyElection {
     return false;
   }
 
-  /** Returns whether a majority answers and this member precedes it by last entry, then by id. */
-  private boolean hasMostRecentLog() {
+  /**
+   * Returns whether a majority has not heard from the leader for {@code minSilenceMillis}, and this
+   * member precedes the rest of it by last entry, then by id.
+   */
+  private boolean shouldCampaign(String leaderId, long minSilenceMillis) {
     Map<String, CompletableFuture<Optional<PositionReport>>> requests = new HashMap<>();
     for (RaftMember other : member.getMembers()) {
-      if (!other.nodeId().equals(nodeId)) {
+      if (!other.nodeId().equals(nodeId) && !other.nodeId().equals(leaderId)) {
         requests.put(
             other.nodeId(),
             peers
@@ -86,9 +101,13 @@ final class EarlyElection {
     }
     Map<String, PositionReport> reports = new HashMap<>();
     requests.forEach(
-        (otherId, request) -> request.join().ifPresent(report -> reports.put(otherId, report)));
+        (otherId, request) ->
+            request
+                .join()
+                .filter(report -> report.getLeaderSilenceMillis() >= minSilenceMillis)
+                .ifPresent(report -> reports.put(otherId, report)));
     LogPosition ownLastEntry = VoteGate.getLastEntry(member.createPositionReport());
-    return 2 * (reports.size() + 1) > requests.size() + 1
+    return 2 * (reports.size() + 1) > member.getMembers().size()
         && reports.entrySet().stream()
             .allMatch(
                 entry -> {

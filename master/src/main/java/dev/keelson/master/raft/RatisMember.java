@@ -121,7 +121,13 @@ final class RatisMember implements AutoCloseable {
         PositionReport.newBuilder()
             .setLastEntryTerm(lastEntry.getTerm())
             .setLastEntryIndex(lastEntry.getIndex())
-            .setTerm(getInfo().getCurrentTerm());
+            .setTerm(getInfo().getCurrentTerm())
+            .setLeaderSilenceMillis(
+                getInfo()
+                    .getRoleInfoProto()
+                    .getFollowerInfo()
+                    .getLeaderInfo()
+                    .getLastRpcElapsedTimeMs());
     getMembers()
         .forEach(member -> report.putMemberAddresses(member.nodeId(), member.address().toString()));
     return report.build();

@@ -14,6 +14,9 @@ import org.apache.ratis.util.TimeDuration;
 
 /** The Ratis settings that differ from its defaults. */
 final class RatisSettings {
+  static final long MIN_ELECTION_TIMEOUT_MILLIS = 900;
+  static final long MAX_ELECTION_TIMEOUT_MILLIS = 1300;
+
   private RatisSettings() {}
 
   static RaftProperties createProperties(RaftConfiguration configuration) {
@@ -21,10 +24,10 @@ final class RatisSettings {
     RaftConfigKeys.Rpc.setType(properties, new RatisRpcType());
     RaftServerConfigKeys.setStorageDir(properties, List.of(configuration.directory().toFile()));
 
-    // A follower detects a silent leader after one to two timeouts. A dead leader is detected at
-    // once; see EarlyElection. Pre-votes make the short timeout after a start harmless.
-    Rpc.setTimeoutMin(properties, createMillis(900));
-    Rpc.setTimeoutMax(properties, createMillis(1300));
+    // Ratis detects a silent leader after one to two timeouts; EarlyElection is usually first.
+    // Pre-votes make the short timeout after a start harmless.
+    Rpc.setTimeoutMin(properties, createMillis(MIN_ELECTION_TIMEOUT_MILLIS));
+    Rpc.setTimeoutMax(properties, createMillis(MAX_ELECTION_TIMEOUT_MILLIS));
     Rpc.setFirstElectionTimeoutMin(properties, createMillis(30));
     Rpc.setFirstElectionTimeoutMax(properties, createMillis(150));
     Rpc.setSleepTime(properties, createMillis(50));

@@ -1,5 +1,6 @@
 package dev.keelson.master.raft;
 
+import dev.keelson.protocol.raft.PositionReport;
 import dev.keelson.protocol.transport.FrameHandler;
 import dev.keelson.protocol.transport.Transport;
 import java.io.IOException;
@@ -18,10 +19,13 @@ import org.slf4j.LoggerFactory;
 public final class ReplicatedLog implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(ReplicatedLog.class);
   private static final long POLL_INTERVAL_MILLIS = 50;
+  // A longer gap between two polls means that this process did not run.
+  private static final long MIN_PAUSE_MILLIS = 400;
 
   private final RaftPeers peers;
   private final VoteGateDriver gate;
   private final RatisMember member;
+  private final EarlyElection earlyElection;
   private final RaftCallHandler callHandler;
   private final ExecutorService callExecutor =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("raft-call-", 0).daemon().factory());
@@ -33,6 +37,8 @@ public final class ReplicatedLog implements AutoCloseable {
   // Only the monitor thread accesses these.
   private @Nullable LeaderLog leaderLog;
   private long lastOwnEpoch;
+  private long lastPollNanos = System.nanoTime();
+  private long lastPauseEndNanos = lastPollNanos;
 
   /**
    * Loads the log and restores {@code application} from its latest snapshot. The caller serves
@@ -50,7 +56,7 @@ public final class ReplicatedLog implements AutoCloseable {
     RatisStateMachine stateMachine =
         new RatisStateMachine(application, roleChanges::release, cause -> failure = cause);
     member = new RatisMember(configuration, stateMachine, new RatisRpc(peers, gate));
-    EarlyElection earlyElection = new EarlyElection(configuration.nodeId(), member, peers);
+    earlyElection = new EarlyElection(configuration.nodeId(), member, peers);
     callHandler =
         new RaftCallHandler(
             member,
@@ -124,7 +130,9 @@ public final class ReplicatedLog implements AutoCloseable {
           throw new IOException(
               "the Raft server has stopped; this master was removed from the group or its disk failed");
         }
-        gate.collectReports(member.createPositionReport(), member.getLeaderId().isPresent());
+        PositionReport report = member.createPositionReport();
+        gate.collectReports(report, member.getLeaderId().isPresent());
+        detectSilence(report);
         updateLeadership(listener);
         var _ = roleChanges.tryAcquire(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
       }
@@ -135,6 +143,25 @@ public final class ReplicatedLog implements AutoCloseable {
     Throwable cause = failure;
     if (!closed && cause != null) {
       listener.handleLogFailure(cause);
+    }
+  }
+
+  /** Applies Ratis's longest timeout at every poll, unless this process was paused within it. */
+  private void detectSilence(PositionReport report) {
+    long timeoutMillis = RatisSettings.MAX_ELECTION_TIMEOUT_MILLIS;
+    long nowNanos = System.nanoTime();
+    if (TimeUnit.NANOSECONDS.toMillis(nowNanos - lastPollNanos) > MIN_PAUSE_MILLIS) {
+      lastPauseEndNanos = nowNanos;
+    }
+    lastPollNanos = nowNanos;
+    if (TimeUnit.NANOSECONDS.toMillis(nowNanos - lastPauseEndNanos) < timeoutMillis) {
+      return;
+    }
+    if (leaderLog != null
+        && 2 * (getResponsiveFollowerIds(timeoutMillis).size() + 1) <= getMembers().size()) {
+      leaderLog.close();
+    } else if (report.getLeaderSilenceMillis() >= timeoutMillis) {
+      member.getLeaderId().ifPresent(earlyElection::handleSilence);
     }
   }
 
