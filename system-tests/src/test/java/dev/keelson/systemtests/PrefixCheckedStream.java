@@ -12,7 +12,9 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -120,6 +122,19 @@ final class PrefixCheckedStream implements AutoCloseable {
     return IntStream.range(0, PARTITION_COUNT).mapToLong(visibleCounts::get).sum();
   }
 
+  /** Returns the table's rows in the order of their keys, formatted like a list of lists. */
+  String describeTotals() throws SQLException {
+    long[][][] totals = readTotals();
+    List<List<Long>> rows = new ArrayList<>();
+    for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+      for (int group = 0; group < GROUP_COUNT; group++) {
+        long[] values = totals[partition][group];
+        rows.add(List.of((long) partition, (long) group, values[0], values[1], values[2]));
+      }
+    }
+    return rows.toString();
+  }
+
   /** Returns when the table shows every event that has been appended so far. */
   void waitUntilCaughtUp() throws InterruptedException {
     long[] counts = IntStream.range(0, PARTITION_COUNT).mapToLong(appendedCounts::get).toArray();
@@ -164,7 +179,7 @@ final class PrefixCheckedStream implements AutoCloseable {
     }
   }
 
-  private void readTable() {
+  private long[][][] readTotals() throws SQLException {
     long[][][] totals = new long[PARTITION_COUNT][GROUP_COUNT][3];
     try (Connection connection = postgres.openConnection();
         Statement statement = connection.createStatement();
@@ -173,12 +188,15 @@ final class PrefixCheckedStream implements AutoCloseable {
         totals[rows.getInt(1)][rows.getInt(2)] =
             new long[] {rows.getLong(3), rows.getLong(4), rows.getLong(5)};
       }
+    }
+    return totals;
+  }
+
+  private void readTable() {
+    try {
+      checkPrefixes(readTotals());
     } catch (SQLException _) {
       // A test has stopped the server. A table that stays unreadable makes the test time out.
-      return;
-    }
-    try {
-      checkPrefixes(totals);
     } catch (AssertionError e) {
       throw new IllegalStateException(e.getMessage(), e);
     }

@@ -308,6 +308,39 @@ final class StreamFaultTest {
   }
 
   @Test
+  void copiesEachEventToKafkaOnceThroughWorkerAndLeaderKills() throws Exception {
+    String topic = stream.getName() + "_copy";
+    kafka.createTopic(topic, 2);
+    String table =
+        "CREATE TABLE copies (p INT, id BIGINT) WITH ('connector' = 'kafka', 'topic' = '%s', 'properties.bootstrap.servers' = '%s', 'format' = 'json'%s);";
+    startJob(
+        stream.createRequest(
+            table.formatted(topic, kafka.getBootstrapServers(), "")
+                + "INSERT INTO copies SELECT * FROM events; INSERT INTO totals "
+                + PrefixCheckedStream.TOTALS_QUERY.formatted("events")));
+
+    cluster.destroyNodes(List.of(getStatus().workerIds().getFirst()));
+    stream.waitUntilCaughtUp();
+    cluster.killNodes(List.of(cluster.getLeaderId()));
+    stream.waitUntilCaughtUp();
+    stopJob();
+
+    String boundedTable =
+        table.formatted(
+            topic,
+            kafka.getBootstrapServers(),
+            ", 'scan.startup.mode' = 'earliest-offset', 'scan.bounded.mode' = 'latest-offset'");
+    List<List<String>> totals =
+        cluster
+            .getRunner()
+            .runQuery(
+                boundedTable
+                    + PrefixCheckedStream.TOTALS_QUERY.formatted("copies")
+                    + " ORDER BY 1, 2");
+    assertThat(totals.toString()).isEqualTo(stream.describeTotals());
+  }
+
+  @Test
   void appendsEachClosedWindowOnceThroughWorkerKill() throws Exception {
     Path events = Files.createDirectories(directory.resolve("timed-events"));
     String table =
