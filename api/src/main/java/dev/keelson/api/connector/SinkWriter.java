@@ -15,6 +15,11 @@ public interface SinkWriter extends BatchConsumer, AutoCloseable {
    */
   List<ByteString> prepareCommit();
 
+  /** Returns the URIs of the files of {@code pendingWrites} that are garbage once published. */
+  default List<String> listTemporaryFiles(List<ByteString> pendingWrites) {
+    return List.of();
+  }
+
   @Override
   void close();
 }

@@ -92,6 +92,14 @@ public final class RowStagingWriter implements SinkWriter {
   }
 
   @Override
+  public List<String> listTemporaryFiles(List<ByteString> writes) {
+    return Messages.parseMessages(StagedRows.parser(), writes).stream()
+        .filter(StagedRows::hasUri)
+        .map(StagedRows::getUri)
+        .toList();
+  }
+
+  @Override
   public void close() {
     buffer.reset();
   }

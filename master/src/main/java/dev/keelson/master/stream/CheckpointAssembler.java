@@ -12,7 +12,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Combines task snapshots into a checkpoint, and determines what that makes garbage. */
 public final class CheckpointAssembler {
@@ -41,9 +43,29 @@ public final class CheckpointAssembler {
   }
 
   DecideCheckpoint assembleCheckpoint(
-      StreamCheckpoint previous, Execution execution, List<TaskSnapshot> snapshots) {
+      StreamCheckpoint previous,
+      long publishedCheckpointId,
+      Execution execution,
+      List<TaskSnapshot> snapshots) {
     StreamCheckpoint.Builder builder = StreamCheckpoint.newBuilder();
     Horizons.advanceHorizons(previous, snapshots, builder);
+    Set<String> garbageFiles = new TreeSet<>(listStateFiles(previous).keySet());
+    // The log may not yet record the latest publication, which a new leader would then repeat.
+    previous
+        .getTemporaryFilesMap()
+        .forEach(
+            (uri, checkpointId) -> {
+              if (checkpointId < publishedCheckpointId) {
+                garbageFiles.add(uri);
+              } else {
+                builder.putTemporaryFiles(uri, checkpointId);
+              }
+            });
+    for (TaskSnapshot snapshot : snapshots) {
+      snapshot
+          .getTemporaryUrisList()
+          .forEach(uri -> builder.putTemporaryFiles(uri, snapshot.getCheckpointId()));
+    }
     StreamCheckpoint checkpoint =
         builder
             .setCheckpointId(previous.getCheckpointId() + 1)
@@ -60,12 +82,11 @@ public final class CheckpointAssembler {
                 previous.getDeadLetterCount()
                     + snapshots.stream().mapToLong(TaskSnapshot::getDeadLetterCount).sum())
             .build();
-    Map<String, Long> garbageFiles = listStateFiles(previous);
-    garbageFiles.keySet().removeAll(listStateFiles(checkpoint).keySet());
+    garbageFiles.removeAll(listStateFiles(checkpoint).keySet());
     return new DecideCheckpoint(
         job.jobId(),
         checkpoint,
-        List.copyOf(garbageFiles.keySet()),
+        List.copyOf(garbageFiles),
         listEndedDirectories(previous.getExecution(), execution.getId()));
   }
 

@@ -14,7 +14,7 @@ public sealed interface StreamAction {
    * Appends the checkpoint to the log and calls {@link StreamCoordinator#handleDecision}; then
    * publishes each sink that has a commit and calls {@link StreamCoordinator#handlePublication}.
    *
-   * @param garbageFiles state files that only earlier checkpoints refer to
+   * @param garbageFiles state files that only earlier checkpoints refer to, and published rows
    * @param garbageDirectories the state directories of ended executions. They are garbage except
    *     for the files that {@code checkpoint} refers to.
    */

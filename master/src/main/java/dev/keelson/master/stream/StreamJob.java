@@ -335,7 +335,10 @@ final class StreamJob {
     if (isBarrierInFlight && pendingDecision == null) {
       current
           .getSnapshots(nextCheckpointId)
-          .map(snapshots -> assembler.assembleCheckpoint(checkpoint, current, snapshots))
+          .map(
+              snapshots ->
+                  assembler.assembleCheckpoint(
+                      checkpoint, publishedCheckpointId, current, snapshots))
           .ifPresent(decision -> requestDecision(current, decision, nowMillis));
     }
   }

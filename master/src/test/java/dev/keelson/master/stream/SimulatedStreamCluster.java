@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.Set;
@@ -52,6 +53,7 @@ final class SimulatedStreamCluster {
   final Random random;
   final List<SimulatedStreamWorker> workers = new ArrayList<>();
   final Set<String> storedFiles = new TreeSet<>();
+  final Set<String> stagedFiles = new TreeSet<>();
   final Set<ExecutionId> executionIds = new HashSet<>();
   StreamCoordinator coordinator;
   StreamAction endAction;
@@ -260,6 +262,7 @@ final class SimulatedStreamCluster {
     Runnable sweep =
         () -> {
           decision.garbageFiles().forEach(storedFiles::remove);
+          decision.garbageFiles().forEach(stagedFiles::remove);
           for (String directory : decision.garbageDirectories()) {
             storedFiles.removeIf(
                 uri -> uri.startsWith(directory + "/") && !retainedFiles.contains(uri));
@@ -279,6 +282,12 @@ final class SimulatedStreamCluster {
       return;
     }
     SinkWrites sink = log.get(++publishedCheckpointId).getSinks(0);
+    assertThat(stagedFiles)
+        .containsAll(
+            log.get(publishedCheckpointId).getTemporaryFilesMap().entrySet().stream()
+                .filter(file -> file.getValue() == publishedCheckpointId)
+                .map(Map.Entry::getKey)
+                .toList());
     assertThat(sink.getSequenceNumber()).isEqualTo(publishedCheckpointId);
     for (ByteString write : sink.getPendingWritesList()) {
       long[] fields =

@@ -83,6 +83,8 @@ final class SimulatedStreamWorker {
       }
       String uri = "%s/%d-%d".formatted(deployment.getStateDirectory(), taskIndex, barrierId);
       cluster.storedFiles.add(uri);
+      snapshot.addTemporaryUris("rows/" + uri);
+      cluster.stagedFiles.add("rows/" + uri);
       List<StateFile> taskFiles = files.get(taskIndex);
       taskFiles.add(StateFile.newBuilder().setUri(uri).build());
       if (taskFiles.size() > RETAINED_FILE_COUNT) {

@@ -72,6 +72,13 @@ final class StreamCoordinatorTest {
   }
 
   @Test
+  void deletesStagedRowsOfPublishedCheckpoints() {
+    cluster.runFor(60_000);
+
+    assertThat(cluster.stagedFiles).hasSizeBetween(1, 3 * cluster.getStatus().parallelism());
+  }
+
+  @Test
   void adoptsRunningExecutionAfterLeaderChange() {
     for (int changeCount = 0; changeCount < 50; changeCount++) {
       cluster.replaceLeader();

@@ -176,10 +176,8 @@ final class StreamTask {
     barrierCheckpointId = barrier.getCheckpointId();
     var durableState = fragment.takeSnapshot();
     TaskSnapshot.Builder snapshot =
-        TaskSnapshot.newBuilder()
-            .setTask(id)
-            .setCheckpointId(barrier.getCheckpointId())
-            .addAllSinks(outputs.prepareCommits());
+        TaskSnapshot.newBuilder().setTask(id).setCheckpointId(barrier.getCheckpointId());
+    outputs.prepareCommits(snapshot);
     input.addToSnapshot(snapshot);
     var _ =
         durableState.whenComplete(

@@ -1,5 +1,6 @@
 package dev.keelson.worker.stream;
 
+import com.google.protobuf.ByteString;
 import dev.keelson.api.connector.SinkWriter;
 import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.execution.Operator;
@@ -8,8 +9,8 @@ import dev.keelson.execution.OperatorSpecification;
 import dev.keelson.execution.stream.PartitionOperator;
 import dev.keelson.protocol.control.Barrier;
 import dev.keelson.protocol.control.ExecutionId;
-import dev.keelson.protocol.control.SinkWrites;
 import dev.keelson.protocol.control.StreamTaskId;
+import dev.keelson.protocol.control.TaskSnapshot;
 import dev.keelson.protocol.plan.SinkNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,15 +63,12 @@ final class TaskOutputs implements OperatorFactory, AutoCloseable {
     channels.forEach(channel -> channel.addBarrier(barrier));
   }
 
-  List<SinkWrites> prepareCommits() {
-    return sinks.stream()
-        .map(
-            sink ->
-                SinkWrites.newBuilder()
-                    .setSinkIndex(sink.sinkIndex())
-                    .addAllPendingWrites(sink.writer().prepareCommit())
-                    .build())
-        .toList();
+  void prepareCommits(TaskSnapshot.Builder snapshot) {
+    for (Sink sink : sinks) {
+      List<ByteString> writes = sink.writer().prepareCommit();
+      snapshot.addSinksBuilder().setSinkIndex(sink.sinkIndex()).addAllPendingWrites(writes);
+      snapshot.addAllTemporaryUris(sink.writer().listTemporaryFiles(writes));
+    }
   }
 
   @Override
