@@ -34,7 +34,7 @@ they start. The job plan is 188 KB, and the state that each step logs at most 40
 ## What the differential tests found
 
 The handwritten SQL files and 500 random queries, in five plan configurations each, found no wrong row. A list of 85
-queries written to imitate what people type found the real faults, none of which a generator of tidy SQL reaches:
+queries written to imitate what people type found the real faults, and a test of long expressions the last one:
 
 | Query | Fault | Fix |
 |---|---|---|

@@ -30,8 +30,8 @@ the machine's load was 57 to 90 on 32 cores, so only the stage counts and bytes,
 | | No merging of equal nodes | 39 | 2,098 | 43.2, 43.9, 35.3 | 4.5, 4.6, 3.8 |
 
 - **Column masking** sets a column to NULL before a window's shuffle in the rows whose readers will filter it out. In the
-  nightly job, barcodes and coordinates are read for 0.7% of the scans. It first saved little, because the encoder packed
-  a value for every NULL. It removes a third of all exchange bytes, and no time that is measurable on loopback; it is for
+  nightly job, barcodes and coordinates are read for 0.7% of the scans. At 100M scans the first shuffle stayed at 3.5 GiB
+  until the encoder stopped packing a value for every NULL, and is now 1.8 GiB. It removes a third of all exchange bytes, and no time that is measurable on loopback; it is for
   networks, where a byte costs 12 ns.
 - **LEFT join bypass** lets `lane_days` skip the join with `device_bias`, whose columns it does not read. That saves storing
   and reading all scans once. Its effect on time was within the noise here too.

@@ -95,9 +95,7 @@ final class DuckDbOracle implements AutoCloseable {
       LocalJobRunner.JobResult job =
           LocalJobRunner.runScript(
               declarations + query,
-              configuration.getOptions(),
-              directory,
-              configuration.getCluster(),
+              directory, configuration,
               query.hashCode());
       assertThat(normalizeRows(job.getRows(), isOrdered))
           .as(() -> "%s%n%s%n%s".formatted(query, configuration, job.describeStages()))

@@ -1,4 +1,5 @@
 package dev.keelson.planner;
+import java.util.function.UnaryOperator;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
@@ -120,10 +121,21 @@ final class LocalJobRunner {
       ClusterShape cluster,
       long seed) {
     return new LocalJobRunner(directory, cluster, seed)
-        .runJob(planScript(script, definitions, directory, cluster));
+        .runJob(planScript(script, definitions, directory, cluster), UnaryOperator.identity());
   }
 
-  private JobResult runJob(JobPlan plan) {
+  static JobResult runScript(String script, Path directory, PlanConfiguration configuration, long seed) {
+    LocalJobRunner runner = new LocalJobRunner(directory, configuration.getCluster(), seed);
+    JobPlan plan = planScript(script, configuration.getOptions(), directory, runner.cluster);
+    if (!configuration.distortsSizes()) {
+      return runner.runJob(plan, UnaryOperator.identity());
+    }
+    SizeDistortion distortion = new SizeDistortion(seed);
+    ByteString state = distortion.distortSplits(plan.getBatchPlannerState());
+    return runner.runJob(plan.toBuilder().setBatchPlannerState(state).build(), distortion::distortStatistics);
+  }
+
+  private JobResult runJob(JobPlan plan, UnaryOperator<ExchangeStatistics> reportStatistics) {
     List<Stage> stages = new ArrayList<>();
     List<Stage> pendingStages = new ArrayList<>();
     List<ExchangeStatistics> statistics = new ArrayList<>();
@@ -149,7 +161,7 @@ final class LocalJobRunner {
       List<Stage> readyStages = pendingStages.stream().filter(this::hasInputs).toList();
       Stage stage = readyStages.get(random.nextInt(readyStages.size()));
       pendingStages.remove(stage);
-      statistics.addAll(runStage(stage));
+      runStage(stage).stream().map(reportStatistics).forEach(statistics::add);
     }
   }
 

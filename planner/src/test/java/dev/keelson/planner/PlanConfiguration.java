@@ -16,6 +16,8 @@ enum PlanConfiguration {
           "batch.join.broadcast.max-rows", "5",
           "batch.skew.min-rows", "1"),
       256 << 20),
+  /** Gives the adaptive planner random sizes, as if the tables were large and skewed. */
+  DISTORTED_SIZES(Map.of(), 256 << 20),
   LOW_MEMORY(Map.of("batch.join.broadcast.max-rows", "20"), 1 << 20);
 
   static final List<PlanConfiguration> ALL = List.of(values());
@@ -30,6 +32,10 @@ enum PlanConfiguration {
 
   Map<String, String> getOptions() {
     return options;
+  }
+
+  boolean distortsSizes() {
+    return this == DISTORTED_SIZES;
   }
 
   ClusterShape getCluster() {

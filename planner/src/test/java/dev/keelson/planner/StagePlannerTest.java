@@ -230,7 +230,7 @@ class StagePlannerTest {
     for (PlanConfiguration configuration : PlanConfiguration.ALL) {
       JobResult job =
           LocalJobRunner.runScript(
-              TABLES + query, configuration.getOptions(), directory, configuration.getCluster(), 7);
+              TABLES + query, directory, configuration, 7);
 
       assertThat(job.getRows()).containsExactlyInAnyOrderElementsOf(expectedRows);
     }

@@ -1,0 +1,55 @@
+package dev.keelson.planner;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.keelson.protocol.plan.ExchangeStatistics;
+import dev.keelson.protocol.planner.NodeState;
+import dev.keelson.protocol.planner.PlannerState;
+import java.util.List;
+import java.util.Random;
+
+/** Replaces the sizes that the stage planner sees by random ones. No result may depend on them. */
+final class SizeDistortion {
+  private final Random random;
+
+  SizeDistortion(long seed) {
+    random = new Random(seed);
+  }
+
+  ByteString distortSplits(ByteString plannerState) {
+    try {
+      PlannerState.Builder state = PlannerState.parseFrom(plannerState).toBuilder();
+      for (NodeState.Builder node : state.getNodesBuilderList()) {
+        long rowCount = drawRowCount();
+        node.getSplitsBuilderList().forEach(split -> split.setRowCount(rowCount));
+      }
+      return state.build().toByteString();
+    } catch (InvalidProtocolBufferException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  ExchangeStatistics distortStatistics(ExchangeStatistics statistics) {
+    long rowCount = drawRowCount();
+    List<Long> partitionRows = divideRows(rowCount, statistics.getPartitionRowCountsCount());
+    return statistics.toBuilder()
+        .setRowCount(partitionRows.stream().mapToLong(Long::longValue).sum())
+        .clearPartitionRowCounts()
+        .addAllPartitionRowCounts(partitionRows)
+        .clearMapRowCounts()
+        .addAllMapRowCounts(divideRows(rowCount, statistics.getMapRowCountsCount()))
+        .build();
+  }
+
+  private long drawRowCount() {
+    return (long) Math.pow(10, 3.5 + 4 * random.nextDouble());
+  }
+
+  /** About one part in ten is as large as all others together. */
+  private List<Long> divideRows(long rowCount, int partCount) {
+    return random
+        .ints(partCount, 0, 10)
+        .mapToObj(draw -> draw == 0 ? rowCount : rowCount * draw / 5 / partCount)
+        .toList();
+  }
+}
