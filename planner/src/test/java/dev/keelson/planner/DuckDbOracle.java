@@ -94,9 +94,7 @@ final class DuckDbOracle implements AutoCloseable {
     for (PlanConfiguration configuration : configurations) {
       LocalJobRunner.JobResult job =
           LocalJobRunner.runScript(
-              declarations + query,
-              directory, configuration,
-              query.hashCode());
+              declarations + query, directory, configuration, query.hashCode());
       assertThat(normalizeRows(job.getRows(), isOrdered))
           .as(() -> "%s%n%s%n%s".formatted(query, configuration, job.describeStages()))
           .usingElementComparator(DuckDbOracle::compareRows)

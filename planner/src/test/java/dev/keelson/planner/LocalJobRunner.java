@@ -1,5 +1,4 @@
 package dev.keelson.planner;
-import java.util.function.UnaryOperator;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
@@ -37,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -124,7 +124,8 @@ final class LocalJobRunner {
         .runJob(planScript(script, definitions, directory, cluster), UnaryOperator.identity());
   }
 
-  static JobResult runScript(String script, Path directory, PlanConfiguration configuration, long seed) {
+  static JobResult runScript(
+      String script, Path directory, PlanConfiguration configuration, long seed) {
     LocalJobRunner runner = new LocalJobRunner(directory, configuration.getCluster(), seed);
     JobPlan plan = planScript(script, configuration.getOptions(), directory, runner.cluster);
     if (!configuration.distortsSizes()) {
@@ -132,7 +133,8 @@ final class LocalJobRunner {
     }
     SizeDistortion distortion = new SizeDistortion(seed);
     ByteString state = distortion.distortSplits(plan.getBatchPlannerState());
-    return runner.runJob(plan.toBuilder().setBatchPlannerState(state).build(), distortion::distortStatistics);
+    return runner.runJob(
+        plan.toBuilder().setBatchPlannerState(state).build(), distortion::distortStatistics);
   }
 
   private JobResult runJob(JobPlan plan, UnaryOperator<ExchangeStatistics> reportStatistics) {

@@ -228,9 +228,7 @@ class StagePlannerTest {
     List<List<Object>> expectedRows = runScript(query).getRows();
 
     for (PlanConfiguration configuration : PlanConfiguration.ALL) {
-      JobResult job =
-          LocalJobRunner.runScript(
-              TABLES + query, directory, configuration, 7);
+      JobResult job = LocalJobRunner.runScript(TABLES + query, directory, configuration, 7);
 
       assertThat(job.getRows()).containsExactlyInAnyOrderElementsOf(expectedRows);
     }

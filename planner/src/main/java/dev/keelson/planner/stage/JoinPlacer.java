@@ -215,8 +215,8 @@ final class JoinPlacer {
     if (!hasKnownSize(input)
         && isPartitionedOnKeys(inputIndex)
         && inputIndex == getSmallerInput()) {
-      // Storing this input keeps its partitioning, so a wrong guess costs no shuffle.
-      rowCount /= ESTIMATE_ERROR;
+      // No estimate bounds an aggregate, and storing it keeps its partitioning, so measure it.
+      rowCount = isPartitionedOnKeys(1 - inputIndex) ? rowCount / ESTIMATE_ERROR : 0;
     }
     double rowBytes = RowEstimator.estimateRowBytes(input);
     if (isMeasured(inputIndex)) {
