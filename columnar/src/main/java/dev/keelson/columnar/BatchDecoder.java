@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * must be discarded. Not thread-safe.
  */
 public final class BatchDecoder {
+  /** Blocks of large values are not combined beyond this size. */
+  private static final int MAX_PENDING_BYTES = 8 << 20;
+
   private final int expectedRowCount;
   private final IntegerCodec integerCodec = new IntegerCodec();
   private final NullBitmap nulls = new NullBitmap();
@@ -57,7 +60,8 @@ public final class BatchDecoder {
   public int readBlock(ByteReader input, BatchConsumer consumer) {
     ByteReader payload = readPayload(input);
     int rowCount = payload.readCount(BatchCodec.MAX_BLOCK_ROW_COUNT);
-    if (getRowCount() + rowCount > capacityRowCount) {
+    if (getRowCount() + rowCount > capacityRowCount
+        || (builder != null && builder.getRetainedBytes() > MAX_PENDING_BYTES)) {
       flush(consumer);
     }
     readColumns(payload, rowCount);
