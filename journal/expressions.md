@@ -64,7 +64,7 @@ look for jobs that run for minutes per worker and are dominated by long arithmet
 
 ## Wrong results that Calcite's types caused
 
-Each was found by trying SQL by hand or against DuckDB, after the kernels had passed their own tests.
+Each was found by running SQL through the planner, after the kernels had passed their own tests.
 
 | Query | Result | Cause |
 |---|---|---|
