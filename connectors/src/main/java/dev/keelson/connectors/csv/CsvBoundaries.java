@@ -1,6 +1,6 @@
 package dev.keelson.connectors.csv;
 
-import dev.keelson.connectors.text.ByteSearch;
+import dev.keelson.columnar.text.ByteSearch;
 import dev.keelson.connectors.text.TextInput;
 import java.util.ArrayList;
 import java.util.EnumSet;

@@ -5,9 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LittleEndian;
+import dev.keelson.columnar.text.ByteSearch;
 import dev.keelson.connectors.io.BufferPool;
 import dev.keelson.connectors.io.Utf8Validator;
-import dev.keelson.connectors.text.ByteSearch;
 import dev.keelson.connectors.text.TextValues;
 
 /**

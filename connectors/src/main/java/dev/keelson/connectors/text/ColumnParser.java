@@ -1,7 +1,9 @@
 package dev.keelson.connectors.text;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.io.NumberInput;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
@@ -14,6 +16,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.TypeKind;
+import dev.keelson.columnar.text.FastValueParser;
 import dev.keelson.connectors.IntegerTypes;
 import dev.keelson.connectors.io.Utf8Validator;
 import java.util.Arrays;
@@ -120,15 +123,25 @@ public final class ColumnParser {
       long value = FastValueParser.parseInteger(bytes, start, end);
       return IntegerTypes.fitsBitWidth(value, integerBitWidth) ? value : FastValueParser.FAILED;
     }
-    return switch (type.kind()) {
-      case TIMESTAMP, TIMESTAMP_TZ -> FastValueParser.parseTimestamp(bytes, start, end);
-      case DATE -> FastValueParser.parseDate(bytes, start, end);
-      case DOUBLE -> FastValueParser.parseDouble(bytes, start, end);
-      case DECIMAL ->
-          FastValueParser.parseDecimal(bytes, start, end, type.precision(), type.scale());
-      case BOOLEAN -> FastValueParser.parseBoolean(bytes, start, end);
-      default -> FastValueParser.FAILED;
-    };
+    long value = FastValueParser.parseValue(type, bytes, start, end);
+    return value == FastValueParser.FAILED && type.kind() == TypeKind.DOUBLE
+        ? parseLongDouble(bytes, start, end)
+        : value;
+  }
+
+  /** Parses plain or scientific notation with any digit count. This allocates a string. */
+  private static long parseLongDouble(byte[] bytes, int start, int end) {
+    for (int offset = start; offset < end; offset++) {
+      if ((bytes[offset] < '+' || bytes[offset] > '9') && (bytes[offset] | 0x20) != 'e') {
+        return FastValueParser.FAILED;
+      }
+    }
+    try {
+      double value = NumberInput.parseDouble(new String(bytes, start, end - start, US_ASCII), true);
+      return Double.isInfinite(value) ? FastValueParser.FAILED : LongColumn.encodeDouble(value);
+    } catch (NumberFormatException e) {
+      return FastValueParser.FAILED;
+    }
   }
 
   private void setParsedText(int rowIndex, String text) {

@@ -2,6 +2,7 @@ package dev.keelson.connectors.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.keelson.columnar.text.ByteSearch;
 import dev.keelson.connectors.io.BufferPool;
 import io.airlift.compress.v3.MalformedInputException;
 import java.io.IOException;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.text.FastValueParser;
 import dev.keelson.connectors.io.BufferPool;
 import java.util.Random;
 import java.util.stream.Stream;

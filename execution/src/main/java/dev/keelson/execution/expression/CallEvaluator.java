@@ -6,6 +6,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.expression.function.Kernel;
+import dev.keelson.execution.memory.BatchSizes;
 import java.time.DateTimeException;
 import java.util.Arrays;
 import java.util.List;
@@ -28,6 +29,7 @@ final class CallEvaluator extends Evaluator {
 
   private @Nullable BytesColumn dictionary;
   private long dictionaryRowCount;
+  private int resultBytesPerRow;
 
   /** One row per entry of {@code dictionary}, then the result for NULL. */
   private @Nullable Column entryResults;
@@ -84,7 +86,9 @@ final class CallEvaluator extends Evaluator {
     }
     Column result = applyKernel(arguments, scope.getRowCount());
     if (result instanceof BytesColumn bytes) {
-      scope.addComputedBytes(bytes.getOffsets()[bytes.getEntryCount()] - bytes.getOffsets()[0]);
+      int byteCount = bytes.getOffsets()[bytes.getEntryCount()] - bytes.getOffsets()[0];
+      scope.addComputedBytes(byteCount);
+      resultBytesPerRow = byteCount / Math.max(1, bytes.getRowCount());
     }
     return result;
   }
@@ -118,7 +122,8 @@ final class CallEvaluator extends Evaluator {
     dictionaryRowCount += column.getRowCount();
     if (entryResults == null
         && dictionaryRowCount > column.getEntryCount()
-        && column.getEntryCount() <= MAX_DICTIONARY_ENTRY_COUNT) {
+        && column.getEntryCount()
+            <= BatchSizes.limitRowCount(MAX_DICTIONARY_ENTRY_COUNT, resultBytesPerRow)) {
       try {
         entryResults = computeEntryResults(column);
       } catch (KeelsonException _) {

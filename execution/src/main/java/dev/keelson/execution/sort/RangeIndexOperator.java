@@ -59,10 +59,7 @@ public final class RangeIndexOperator implements Operator {
       earlyRows.addBatch(batch);
     } else {
       RowBatch keys = batch.selectColumns(keyColumns);
-      long[] rangeIndexes = new long[batch.getRowCount()];
-      for (int rowIndex = 0; rowIndex < rangeIndexes.length; rowIndex++) {
-        rangeIndexes[rowIndex] = keyOrder.findUpperBound(boundaries, 0, keys, rowIndex);
-      }
+      long[] rangeIndexes = keyOrder.findUpperBounds(boundaries, keys);
       output.addBatch(
           RowBatches.appendColumns(batch, new LongColumn(rangeIndexes.length, rangeIndexes, null)));
     }

@@ -7,8 +7,8 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.ValueOrder;
 import dev.keelson.protocol.plan.SortKey;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A list of sort keys, resolved against the types of the rows. Immutable. */
 public final class SortOrder {
@@ -87,25 +87,66 @@ public final class SortOrder {
    * count. It excludes only what a quick test of the first key can.
    */
   int selectByFirstKey(RowBatch batch, RowBatch bound, int[] rowIndexes) {
-    if (keys.length == 0
-        || !(batch.getColumn(keys[0].columnIndex()) instanceof LongColumn column)
-        || bound.getColumn(keys[0].columnIndex()).isNull(0)) {
-      Arrays.setAll(rowIndexes, index -> index);
-      return rowIndexes.length;
-    }
-    long flipMask = keys[0].flipMask();
-    long inversion = keys[0].isDescending() ? -1 : 0;
-    long limit =
-        ValueOrder.toOrderedLong(bound.getLongColumn(keys[0].columnIndex()).getLong(0), flipMask)
-            ^ inversion;
+    long[] firstKeys = findFirstKeys(batch);
+    long[] boundKeys = findFirstKeys(bound);
     int count = 0;
     for (int rowIndex = 0; rowIndex < rowIndexes.length; rowIndex++) {
-      if ((ValueOrder.toOrderedLong(column.getLong(rowIndex), flipMask) ^ inversion) <= limit
-          || column.isNull(rowIndex)) {
+      if (firstKeys == null || boundKeys == null || firstKeys[rowIndex] <= boundKeys[0]) {
         rowIndexes[count++] = rowIndex;
       }
     }
     return count;
+  }
+
+  /**
+   * Returns for each row of {@code bounds} the number of rows of {@code sorted} that do not follow
+   * it.
+   */
+  long[] findUpperBounds(RowBatch sorted, RowBatch bounds) {
+    long[] results = new long[bounds.getRowCount()];
+    long[] sortedKeys = findFirstKeys(sorted);
+    long[] boundKeys = findFirstKeys(bounds);
+    for (int row = 0; row < results.length; row++) {
+      if (sortedKeys == null || boundKeys == null) {
+        results[row] = findUpperBound(sorted, 0, bounds, row);
+      } else {
+        int start = countSmallerKeys(sortedKeys, boundKeys[row]);
+        boolean isTied = start < sortedKeys.length && sortedKeys[start] == boundKeys[row];
+        results[row] = isTied ? findUpperBound(sorted, start, bounds, row) : start;
+      }
+    }
+    return results;
+  }
+
+  /**
+   * Returns longs that never decrease in the order of a 64-bit first key, or null for another key.
+   */
+  private long @Nullable [] findFirstKeys(RowBatch batch) {
+    if (keys.length == 0
+        || !(batch.getColumn(keys[0].columnIndex()) instanceof LongColumn column)) {
+      return null;
+    }
+    Key key = keys[0];
+    long inversion = key.isDescending() ? -1 : 0;
+    long nullKey = key.nullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE;
+    long[] result = new long[batch.getRowCount()];
+    for (int row = 0; row < result.length; row++) {
+      result[row] =
+          column.isNull(row)
+              ? nullKey
+              : ValueOrder.toOrderedLong(column.getLong(row), key.flipMask()) ^ inversion;
+    }
+    return result;
+  }
+
+  /** A binary search without an unpredictable branch. */
+  private static int countSmallerKeys(long[] sortedKeys, long key) {
+    int base = 0;
+    for (int length = sortedKeys.length; length > 1; length -= length >>> 1) {
+      int middle = base + (length >>> 1);
+      base = sortedKeys[middle - 1] < key ? middle : base;
+    }
+    return base < sortedKeys.length && sortedKeys[base] < key ? base + 1 : base;
   }
 
   /** Returns the index of the first row of {@code sorted}, from {@code start}, after the bound. */

@@ -10,10 +10,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.RowBatches;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.execution.RandomTable;
 import dev.keelson.protocol.plan.Expression;
@@ -271,6 +274,21 @@ class ExpressionCompilerTest {
                     createConstant(DataType.VARCHAR, "!")),
                 batch))
         .containsExactly("7!", "!", "7!", "7!", "7!");
+  }
+
+  @Test
+  void readsAFieldOfADictionaryOfRowsWithNull() {
+    DataType rowType =
+        new DataType(TypeKind.ROW, 0, 0, List.of(new Field("name", DataType.VARCHAR)));
+    Column nullOnly = RowBatches.createNullColumn(ColumnLayout.BYTES, 3);
+    Expression field =
+        createCall(
+            "field",
+            DataType.VARCHAR,
+            createColumn(0, rowType),
+            createConstant(DataType.INTEGER, 0));
+
+    assertThat(evaluateRows(field, new RowBatch(3, nullOnly))).containsExactly(null, null, null);
   }
 
   @Test

@@ -167,6 +167,32 @@ class SortOperatorsTest {
     }
   }
 
+  @Property(tries = 30, seed = "4", shrinking = ShrinkingMode.OFF)
+  void countsTheBoundariesThatDoNotFollowARow(@ForAll long seed) {
+    Random random = new Random(seed);
+    RandomTable table = generateTable(random, 2);
+    List<SortKey> keys = createKeys(0, 2, random);
+    Comparator<List<Object>> order = createComparator(keys);
+    List<List<Object>> boundaries =
+        table.rows().stream().limit(random.nextInt(20)).sorted(order).toList();
+
+    long[] counts =
+        new SortOrder(keys, table.types())
+            .findUpperBounds(
+                ColumnValues.createBatch(table.types(), boundaries),
+                ColumnValues.createBatch(table.types(), table.rows()));
+
+    assertThat(counts)
+        .isEqualTo(
+            table.rows().stream()
+                .mapToLong(
+                    row ->
+                        boundaries.stream()
+                            .filter(boundary -> order.compare(boundary, row) <= 0)
+                            .count())
+                .toArray());
+  }
+
   @Test
   void assignsOrderedRangesOfEqualSizeWhenTheSampleArrivesLast() {
     List<DataType> types = List.of(DataType.BIGINT);

@@ -22,14 +22,7 @@ final class NestedFunctions {
               NestedKernels.toRowWriter(NestedFunctions::writeArguments));
       case "map" ->
           RowKernels.writeBytesWithNulls(NestedKernels.toRowWriter(NestedFunctions::writeMap));
-      case "field" ->
-          NestedKernels.readNested(
-              call,
-              "Ri",
-              (nested, arguments, row, output) ->
-                  output.appendRow(
-                      nested.getField((int) RowKernels.getLong(arguments[1], row)),
-                      nested.getStart(row)));
+      case "field" -> NestedKernels.readNested(call, "Ri", NestedFunctions::writeField);
       case "item", "element_at" ->
           call.getKind(0) == TypeKind.MAP
               ? NestedKernels.readNested(call, "Ma", NestedFunctions::writeMapValue)
@@ -79,6 +72,17 @@ final class NestedFunctions {
       entries.addEntry(arguments[index], row, arguments[index + 1], row);
     }
     entries.writeMap(output);
+  }
+
+  private static void writeField(
+      NestedColumn nested, Column[] arguments, int row, ColumnBuilder output) {
+    // In a dictionary, the entry that NULL rows refer to has no fields.
+    if (nested.getLength(row) == 0) {
+      output.appendNull();
+    } else {
+      output.appendRow(
+          nested.getField((int) RowKernels.getLong(arguments[1], row)), nested.getStart(row));
+    }
   }
 
   /** Indexes start at 1, and a negative one counts from the end. */

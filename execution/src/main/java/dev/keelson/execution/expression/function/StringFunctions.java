@@ -1,6 +1,7 @@
 package dev.keelson.execution.expression.function;
 
 import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.BytesColumnBuilder;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ErrorCode;
@@ -20,19 +21,17 @@ final class StringFunctions {
   static @Nullable Kernel bindFunction(CallSignature call) {
     StringFunctions functions = new StringFunctions();
     return switch (call.functionName()) {
-      case "||" -> castToText(call, RowKernels.writeBytes(functions::writeConcatenation));
+      case "||" ->
+          castToText(
+              call,
+              (arguments, rowCount) ->
+                  concatenateColumns(arguments, rowCount, Nulls.mergeNulls(arguments, rowCount)));
       case "concat" ->
-          castToText(call, RowKernels.writeBytesWithNulls(functions::writeConcatenation));
+          castToText(call, (arguments, rowCount) -> concatenateColumns(arguments, rowCount, null));
       case "concat_ws" ->
           castToText(call, RowKernels.writeBytesWithNulls(functions::writeSeparated));
-      case "upper" ->
-          call.bindBytes(
-              "s",
-              (arguments, row, output) -> functions.writeCase(arguments[0], row, true, output));
-      case "lower" ->
-          call.bindBytes(
-              "s",
-              (arguments, row, output) -> functions.writeCase(arguments[0], row, false, output));
+      case "upper" -> bindCase(call, true);
+      case "lower" -> bindCase(call, false);
       case "lpad" ->
           call.bindBytes(
               "si[s",
@@ -68,12 +67,29 @@ final class StringFunctions {
             output.appendString(function.apply(RowKernels.getString(arguments[0], row))));
   }
 
-  private void writeConcatenation(Column[] arguments, int row, BytesColumnBuilder output) {
-    buffer.setSize(0);
-    for (Column argument : arguments) {
-      text.readRow(argument, row).writeTo(buffer);
+  /** Measures the rows first, so that each byte is copied once. */
+  private static BytesColumn concatenateColumns(
+      Column[] arguments, int rowCount, boolean @Nullable [] nulls) {
+    int[] offsets = new int[rowCount + 1];
+    for (int row = 0; row < rowCount; row++) {
+      long length = 0;
+      for (int index = 0; index < arguments.length && !Nulls.isNull(nulls, row); index++) {
+        length += ((BytesColumn) arguments[index]).getLength(row);
+      }
+      Slice.checkResultLength(length);
+      offsets[row + 1] = Math.addExact(offsets[row], (int) length);
     }
-    Slice.flushBuffer(buffer, output);
+    byte[] data = new byte[offsets[rowCount]];
+    int position = 0;
+    for (int row = 0; row < rowCount; row++) {
+      for (int index = 0; position < offsets[row + 1]; index++) {
+        BytesColumn column = (BytesColumn) arguments[index];
+        int length = column.getLength(row);
+        System.arraycopy(column.getData(), column.getStart(row), data, position, length);
+        position += length;
+      }
+    }
+    return new BytesColumn(rowCount, data, offsets, nulls);
   }
 
   private void writeSeparated(Column[] arguments, int row, BytesColumnBuilder output) {
@@ -106,21 +122,36 @@ final class StringFunctions {
     return result.toString();
   }
 
-  private void writeCase(Column column, int row, boolean isUpper, BytesColumnBuilder output) {
-    text.readRow(column, row);
-    if (!Utf8.isAscii(text.data, text.start, text.end)) {
-      output.appendString(changeCase(RowKernels.getString(column, row), isUpper));
-      return;
+  /** Converts the ASCII letters of the whole column at once, then any row with other characters. */
+  private static Kernel bindCase(CallSignature call, boolean isUpper) {
+    Slice text = new Slice();
+    Kernel unicodeKernel =
+        call.bindBytes(
+            "s",
+            (arguments, row, output) -> {
+              text.readRow(arguments[0], row);
+              if (Utf8.isAscii(text.data, text.start, text.end)) {
+                output.appendBytes(text.data, text.start, text.end);
+              } else {
+                output.appendString(changeCase(RowKernels.getString(arguments[0], row), isUpper));
+              }
+            });
+    return (arguments, rowCount) -> {
+      BytesColumn copy = concatenateColumns(arguments, rowCount, arguments[0].getNulls());
+      byte[] data = copy.getData();
+      changeAsciiCase(data, isUpper ? 'a' : 'A');
+      return Utf8.isAscii(data, 0, data.length)
+          ? copy
+          : unicodeKernel.computeColumn(new Column[] {copy}, rowCount);
+    };
+  }
+
+  private static void changeAsciiCase(byte[] data, int firstLetter) {
+    for (int index = 0; index < data.length; index++) {
+      int value = data[index];
+      int letterMask = ~((value - firstLetter) | (firstLetter + 'z' - 'a' - value)) >> 31;
+      data[index] = (byte) (value ^ (letterMask & ('a' - 'A')));
     }
-    buffer.setSize(0);
-    byte[] result = buffer.reserve(text.getLength());
-    int firstLetter = isUpper ? 'a' : 'A';
-    for (int index = 0; index < text.getLength(); index++) {
-      int value = text.data[text.start + index];
-      int letterMask = ~((value - firstLetter) | (firstLetter + 25 - value)) >> 31;
-      result[index] = (byte) (value ^ (letterMask & 0x20));
-    }
-    output.appendBytes(result, 0, text.getLength());
   }
 
   private void writePadded(Column[] arguments, int row, boolean isLeft, BytesColumnBuilder output) {

@@ -2,20 +2,27 @@ package dev.keelson.execution.expression.function;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.BytesColumn;
-import dev.keelson.columnar.BytesColumnBuilder;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Int128ColumnBuilder;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.LongColumnBuilder;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.columnar.ValueText;
+import dev.keelson.columnar.text.FastValueParser;
+import dev.keelson.columnar.text.FastValueWriter;
 import java.util.Arrays;
 
-/** Casts to and from VARCHAR. Integers have their own loops; the rest use {@link ValueText}. */
+/**
+ * Casts to and from VARCHAR. Any type or spelling without a fast path goes through {@link
+ * ValueText}.
+ */
 final class TextCasts {
-  private static final int MAX_INTEGER_LENGTH = 20;
+  private static final int MAX_FAST_LENGTH = 32;
 
   private TextCasts() {}
 
@@ -23,34 +30,46 @@ final class TextCasts {
     if (target.kind() == TypeKind.VARBINARY) {
       return Kernel.IDENTITY;
     }
-    boolean isInteger = Types.isInteger(target);
+    // The fast parser reads whole words beyond the end of its text.
+    byte[] padded = new byte[2 * MAX_FAST_LENGTH];
+    long maxMagnitude = Types.isInteger(target) ? Types.getMaxValue(target) : Long.MAX_VALUE;
     return RowKernels.writeRows(
         target,
         (arguments, rowIndex, output) -> {
           BytesColumn column = (BytesColumn) arguments[0];
-          if (!isInteger
-              || !tryParseInteger(column, rowIndex, target, (LongColumnBuilder) output)) {
+          int length = column.getLength(rowIndex);
+          long value = FastValueParser.FAILED;
+          if (length > 0 && length <= MAX_FAST_LENGTH) {
+            System.arraycopy(column.getData(), column.getStart(rowIndex), padded, 0, length);
+            value = FastValueParser.parseValue(target, padded, 0, length);
+          }
+          if (value == FastValueParser.FAILED || Math.abs(value) > maxMagnitude) {
             ColumnValues.appendObject(output, target, column.getString(rowIndex));
+          } else if (output instanceof Int128ColumnBuilder wide) {
+            wide.appendInt128(value >> 63, value);
+          } else {
+            ((LongColumnBuilder) output).appendLong(value);
           }
         });
   }
 
   static Kernel bindFormatter(DataType source) {
-    if (Types.isInteger(source)) {
-      byte[] buffer = new byte[MAX_INTEGER_LENGTH];
-      return RowKernels.writeBytes(
-          (arguments, rowIndex, output) ->
-              formatInteger(RowKernels.getLong(arguments[0], rowIndex), buffer, output));
-    }
     if (source.kind() == TypeKind.VARBINARY) {
       return RowKernels.writeBytes(
           (arguments, rowIndex, output) ->
               output.appendBytes(checkUtf8((BytesColumn) arguments[0], rowIndex)));
     }
+    ByteWriter buffer = new ByteWriter(MAX_FAST_LENGTH);
     return RowKernels.writeBytes(
-        (arguments, rowIndex, output) ->
+        (arguments, rowIndex, output) -> {
+          if (arguments[0] instanceof LongColumn longs
+              && FastValueWriter.tryWriteLong(source, longs.getLong(rowIndex), buffer)) {
+            Slice.flushBuffer(buffer, output);
+          } else {
             output.appendString(
-                ValueText.formatValue(ColumnValues.getObject(source, arguments[0], rowIndex))));
+                ValueText.formatValue(ColumnValues.getObject(source, arguments[0], rowIndex)));
+          }
+        });
   }
 
   private static byte[] checkUtf8(BytesColumn column, int rowIndex) {
@@ -61,45 +80,5 @@ final class TextCasts {
           "A VARBINARY of %d bytes is not valid UTF-8".formatted(bytes.length));
     }
     return bytes;
-  }
-
-  /** Appends a plain integer of at most 18 digits, and returns false for any other text. */
-  private static boolean tryParseInteger(
-      BytesColumn column, int rowIndex, DataType type, LongColumnBuilder output) {
-    byte[] data = column.getData();
-    int start = column.getStart(rowIndex);
-    int end = column.getEnd(rowIndex);
-    boolean isNegative = start < end && data[start] == '-';
-    int position = isNegative ? start + 1 : start;
-    if (position == end || end - position > DataType.MAX_LONG_DECIMAL_PRECISION) {
-      return false;
-    }
-    long magnitude = 0;
-    for (; position < end; position++) {
-      int digit = data[position] - '0';
-      if (digit < 0 || digit > 9) {
-        return false;
-      }
-      magnitude = magnitude * 10 + digit;
-    }
-    if (magnitude > Types.getMaxValue(type)) {
-      return false;
-    }
-    output.appendLong(isNegative ? -magnitude : magnitude);
-    return true;
-  }
-
-  private static void formatInteger(long value, byte[] buffer, BytesColumnBuilder output) {
-    int position = buffer.length;
-    // Negative, because MIN_VALUE has no positive counterpart.
-    long remainder = value < 0 ? value : -value;
-    do {
-      buffer[--position] = (byte) ('0' - remainder % 10);
-      remainder /= 10;
-    } while (remainder != 0);
-    if (value < 0) {
-      buffer[--position] = '-';
-    }
-    output.appendBytes(buffer, position, buffer.length);
   }
 }

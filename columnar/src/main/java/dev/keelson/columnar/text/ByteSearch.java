@@ -1,8 +1,8 @@
-package dev.keelson.connectors.text;
+package dev.keelson.columnar.text;
 
 import dev.keelson.columnar.LittleEndian;
 
-/** Finds bytes eight at a time. Arrays have the padding of {@link BufferPool}. */
+/** Finds bytes eight at a time. Arrays have the padding of a pooled buffer. */
 public final class ByteSearch {
   private static final long LOW_BITS = 0x0101010101010101L;
   private static final long HIGH_BITS = 0x8080808080808080L;

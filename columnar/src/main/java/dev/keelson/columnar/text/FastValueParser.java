@@ -1,9 +1,9 @@
-package dev.keelson.connectors.text;
+package dev.keelson.columnar.text;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.io.NumberInput;
+import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.LittleEndian;
 import dev.keelson.columnar.LongColumn;
 import java.time.LocalDate;
@@ -15,8 +15,8 @@ import java.util.stream.LongStream;
  * Parses the usual spellings of numbers and timestamps from padded arrays, a word at a time. Every
  * method returns {@link #FAILED} for any other text, which the general parser then decides.
  */
-final class FastValueParser {
-  static final long FAILED = Long.MIN_VALUE;
+public final class FastValueParser {
+  public static final long FAILED = Long.MIN_VALUE;
 
   private static final int MAX_DIGIT_COUNT = 18;
   private static final long MAX_EXACT_DOUBLE = 1L << 53;
@@ -39,14 +39,29 @@ final class FastValueParser {
 
   private FastValueParser() {}
 
-  static long parseInteger(byte[] bytes, int start, int end) {
+  /**
+   * Returns the stored value, or for a DECIMAL its low word. The range of an integer is unchecked.
+   */
+  public static long parseValue(DataType type, byte[] bytes, int start, int end) {
+    return switch (type.kind()) {
+      case TINYINT, SMALLINT, INTEGER, BIGINT -> parseInteger(bytes, start, end);
+      case TIMESTAMP, TIMESTAMP_TZ -> parseTimestamp(bytes, start, end);
+      case DATE -> parseDate(bytes, start, end);
+      case DOUBLE -> parseDouble(bytes, start, end);
+      case DECIMAL -> parseDecimal(bytes, start, end, type.precision(), type.scale());
+      case BOOLEAN -> parseBoolean(bytes, start, end);
+      default -> FAILED;
+    };
+  }
+
+  public static long parseInteger(byte[] bytes, int start, int end) {
     boolean isNegative = bytes[start] == '-';
     long magnitude = parseDigits(bytes, isNegative ? start + 1 : start, end);
     return isNegative ? -magnitude : magnitude; // FAILED is its own negation.
   }
 
   /** Returns the unscaled value, if the text has at most {@code scale} fractional digits. */
-  static long parseDecimal(byte[] bytes, int start, int end, int precision, int scale) {
+  public static long parseDecimal(byte[] bytes, int start, int end, int precision, int scale) {
     int point = ByteSearch.findByte(bytes, start, end, (byte) '.');
     boolean isNegative = bytes[start] == '-';
     int fractionLength = Math.max(0, end - point - 1);
@@ -65,23 +80,23 @@ final class FastValueParser {
   }
 
   /** Returns the canonical bits. The quotient of two exact doubles is correctly rounded. */
-  static long parseDouble(byte[] bytes, int start, int end) {
+  public static long parseDouble(byte[] bytes, int start, int end) {
     int scale = Math.max(0, end - ByteSearch.findByte(bytes, start, end, (byte) '.') - 1);
     long unscaled = parseDecimal(bytes, start, end, MAX_DIGIT_COUNT, scale);
     if (unscaled < -MAX_EXACT_DOUBLE || unscaled > MAX_EXACT_DOUBLE) {
-      return parseLongDouble(bytes, start, end);
+      return FAILED;
     }
     return LongColumn.encodeDouble((double) unscaled / POWERS_OF_TEN[scale]);
   }
 
-  static long parseBoolean(byte[] bytes, int start, int end) {
+  public static long parseBoolean(byte[] bytes, int start, int end) {
     if (Arrays.equals(bytes, start, end, TRUE_TEXT, 0, TRUE_TEXT.length)) {
       return 1;
     }
     return Arrays.equals(bytes, start, end, FALSE_TEXT, 0, FALSE_TEXT.length) ? 0 : FAILED;
   }
 
-  static long parseDate(byte[] bytes, int start, int end) {
+  public static long parseDate(byte[] bytes, int start, int end) {
     return end - start == DATE_LENGTH
         ? toEpochDay(
             parsePairs(LittleEndian.getLong(bytes, start), YEAR_MONTH),
@@ -89,7 +104,7 @@ final class FastValueParser {
         : FAILED;
   }
 
-  static long parseTimestamp(byte[] bytes, int start, int end) {
+  public static long parseTimestamp(byte[] bytes, int start, int end) {
     if (end - start < TIMESTAMP_LENGTH
         || (bytes[start + DATE_LENGTH] != ' ' && bytes[start + DATE_LENGTH] != 'T')) {
       return FAILED;
@@ -105,21 +120,6 @@ final class FastValueParser {
       return FAILED;
     }
     return day * MICROS_PER_DAY + (3600 * hour + 60 * minute + second) * MICROS_PER_SECOND + micros;
-  }
-
-  /** Parses plain or scientific notation with any digit count. This allocates a string. */
-  private static long parseLongDouble(byte[] bytes, int start, int end) {
-    for (int offset = start; offset < end; offset++) {
-      if ((bytes[offset] < '+' || bytes[offset] > '9') && (bytes[offset] | 0x20) != 'e') {
-        return FAILED;
-      }
-    }
-    try {
-      double value = NumberInput.parseDouble(new String(bytes, start, end - start, US_ASCII), true);
-      return Double.isInfinite(value) ? FAILED : LongColumn.encodeDouble(value);
-    } catch (NumberFormatException e) {
-      return FAILED;
-    }
   }
 
   /**

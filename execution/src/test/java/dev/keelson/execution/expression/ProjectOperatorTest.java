@@ -1,0 +1,72 @@
+package dev.keelson.execution.expression;
+
+import static dev.keelson.execution.expression.TestExpressions.createCall;
+import static dev.keelson.execution.expression.TestExpressions.createColumn;
+import static dev.keelson.execution.expression.TestExpressions.createConstant;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.TaskContext;
+import dev.keelson.execution.TestPlans;
+import dev.keelson.execution.memory.BatchSizes;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.ProjectNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ProjectOperatorTest {
+  private static List<RowBatch> projectRows(ProjectNode.Builder node, RowBatch batch) {
+    List<RowBatch> outputs = new ArrayList<>();
+    try (TaskContext context = TestPlans.createContext(TestPlans.UNLIMITED_BYTES)) {
+      new ProjectOperator(node.build(), context, outputs::add).addBatch(0, batch);
+    }
+    return outputs;
+  }
+
+  @Test
+  void evaluatesProjectionsOnlyForRowsThatPassTheFilter() {
+    Expression column = createColumn(0, DataType.BIGINT);
+    ProjectNode.Builder node =
+        ProjectNode.newBuilder()
+            .setCondition(
+                createCall(
+                    "not_equal", DataType.BOOLEAN, column, createConstant(DataType.BIGINT, 0)))
+            .addProjections(
+                createCall("divide", DataType.BIGINT, createConstant(DataType.BIGINT, 12), column));
+
+    List<RowBatch> outputs =
+        projectRows(node, new RowBatch(3, new LongColumn(3, new long[] {4, 0, -6}, null)));
+
+    assertThat(ColumnValues.getRows(List.of(DataType.BIGINT), outputs.getFirst()))
+        .containsExactly(List.of(3L), List.of(-2L));
+  }
+
+  @Test
+  void dividesABatchWhoseResultsAreLarge() {
+    Column text =
+        ColumnValues.createColumn(
+            DataType.VARCHAR, IntStream.range(100, 400).mapToObj(String::valueOf).toList());
+    int[] rowIndexes = IntStream.range(0, 600).map(index -> index % 300).toArray();
+    Expression repeated =
+        createCall(
+            "repeat",
+            DataType.VARCHAR,
+            createColumn(0, DataType.VARCHAR),
+            createConstant(DataType.INTEGER, 50_000));
+
+    List<RowBatch> outputs =
+        projectRows(
+            ProjectNode.newBuilder().addProjections(repeated),
+            new RowBatch(600, text.gather(rowIndexes, 0, 600)));
+
+    assertThat(outputs.stream().mapToInt(RowBatch::getRowCount).sum()).isEqualTo(600);
+    assertThat(outputs)
+        .allMatch(batch -> batch.getRetainedBytes() <= 2L * BatchSizes.MAX_BATCH_BYTES);
+  }
+}
