@@ -11,6 +11,7 @@ import dev.keelson.api.connector.SinkCommit;
 import dev.keelson.api.connector.SinkCommitter;
 import dev.keelson.api.connector.SinkWriter;
 import dev.keelson.api.connector.Split;
+import dev.keelson.api.connector.TablePins;
 import dev.keelson.api.connector.TableSink;
 import dev.keelson.api.connector.TableSource;
 import dev.keelson.columnar.ColumnValues;
@@ -47,9 +48,14 @@ public final class TestTables {
   }
 
   public TestTables(ObjectStore store, String storageUri) {
+    this(store, storageUri, TablePins.NONE);
+  }
+
+  public TestTables(ObjectStore store, String storageUri, TablePins pins) {
     registry =
         new ConnectorRegistry(
-            new ConnectorContext(store, storageUri, Map.of("PASSWORD", PostgresServer.PASSWORD)));
+            new ConnectorContext(
+                store, storageUri, Map.of("PASSWORD", PostgresServer.PASSWORD), pins));
   }
 
   /** Returns a table with {@code options}, which alternate keys and values. */

@@ -11,7 +11,16 @@ import java.util.Map;
  * @param environment the variables that the operator allows {@code ${env:NAME}} to read
  */
 public record ConnectorContext(
-    ObjectStore objectStore, String storageUri, Map<String, String> environment) {
+    ObjectStore objectStore, String storageUri, Map<String, String> environment, TablePins pins) {
+  public ConnectorContext(
+      ObjectStore objectStore, String storageUri, Map<String, String> environment) {
+    this(objectStore, storageUri, environment, TablePins.NONE);
+  }
+
+  public ConnectorContext withPins(TablePins newPins) {
+    return new ConnectorContext(objectStore, storageUri, environment, newPins);
+  }
+
   /** Returns the directory for a job's data, which is deleted once nothing needs the job. */
   public String getJobDirectory(String jobId) {
     return storageUri + "/jobs/" + jobId;

@@ -26,6 +26,12 @@ public interface SinkCommitter extends AutoCloseable {
   void publishCommit(SinkCommit commit);
 
   /**
+   * Keeps the table's record of {@code lastCommit} from expiring. The leader calls it for each
+   * checkpoint that has nothing for this table; {@code lastCommit} has no pending writes.
+   */
+  default void renewMarker(SinkCommit lastCommit) {}
+
+  /**
    * Deletes what the writers of an ended job staged, except what has been or is to be published.
    */
   void deleteStagedData(String jobId, List<ByteString> decidedWrites);

@@ -32,6 +32,7 @@ public final class DeltaConnector implements Connector {
   @Override
   public TableSource createSource(TableDefinition table, ConnectorContext context) {
     Options options = parseOptions(table, context);
+    context.pins().pinTable(options.tableUri);
     ObjectStore store = context.objectStore();
     List<Field> columns = TypeCodec.decodeFields(table.getColumnsList());
     return new FileTableSource(

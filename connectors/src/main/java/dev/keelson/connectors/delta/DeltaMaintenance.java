@@ -5,6 +5,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.file.PartitionedWriter;
 import dev.keelson.connectors.io.ParallelRequests;
 import dev.keelson.connectors.proto.PartitionValue;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,9 @@ final class DeltaMaintenance {
   private static final int COMPACTION_FILE_COUNT = 16;
   private static final long MAX_COMPACTED_INPUT_BYTES = 1 << 20;
   private static final long SMALLEST_TIER_BYTES = 64 * 1024;
+
+  /** A file's deletion time precedes its commit, and may come from another master's clock. */
+  private static final Duration PIN_MARGIN = Duration.ofHours(1);
 
   private final DeltaSink sink;
   private final DeltaLog log;
@@ -94,7 +98,11 @@ final class DeltaMaintenance {
     Map<String, JsonNode> tombstones = snapshot.getTombstones();
     List<String> expiredUris;
     if (sink.vacuumRetention().isPresent()) {
-      long cutoffMillis = System.currentTimeMillis() - sink.vacuumRetention().get().toMillis();
+      long cutoffMillis =
+          Math.min(
+              System.currentTimeMillis() - sink.vacuumRetention().get().toMillis(),
+              sink.context().pins().findOldestPinMillis(sink.tableUri()).orElse(Long.MAX_VALUE)
+                  - PIN_MARGIN.toMillis());
       expiredUris =
           tombstones.entrySet().stream()
               .filter(

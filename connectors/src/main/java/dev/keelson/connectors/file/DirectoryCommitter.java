@@ -23,26 +23,30 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 
-/**
- * Links the decided files into a new directory and renames it to the output path.
- *
- * <p>It keeps no epoch: the rename succeeds once, and only a commit that the master log has decided
- * is ever published, so a former leader can at most finish that same commit.
- */
+/** Links the decided files into a new directory and renames it to the output path. */
 final class DirectoryCommitter implements SinkCommitter {
   /** Holds the id of the job that wrote the directory. */
   private static final String MARKER_NAME = "_SUCCESS";
 
   private final DirectorySink sink;
   private final ObjectStore store;
+  private final DirectoryFence fence;
 
-  DirectoryCommitter(DirectorySink sink) {
+  DirectoryCommitter(DirectorySink sink, DirectoryFence fence) {
+    this.fence = fence;
     this.sink = sink;
     this.store = sink.store();
   }
 
   @Override
-  public void fenceTable() {}
+  public void fenceTable() {
+    try {
+      fence.fenceEarlierEpochs();
+    } catch (IOException e) {
+      throw new KeelsonException(
+          ErrorCode.SERVICE_UNAVAILABLE, "Cannot fence %s: %s".formatted(sink.uri(), e), e);
+    }
+  }
 
   @Override
   public void verifyCommit(SinkCommit commit) {
@@ -67,7 +71,10 @@ final class DirectoryCommitter implements SinkCommitter {
     checkOutputIsAbsent();
     Path output = ObjectUris.toPath(sink.uri());
     try {
-      Files.move(assembleDirectory(commit), output, StandardCopyOption.ATOMIC_MOVE);
+      fence.fenceEarlierEpochs();
+      Path assembled = assembleDirectory(commit);
+      fence.checkEpoch();
+      Files.move(assembled, output, StandardCopyOption.ATOMIC_MOVE);
       LocalFiles.syncDirectory(requireNonNull(output.getParent()));
     } catch (IOException e) {
       // The next call finds out whether this commit, or another one, is in place.
@@ -78,7 +85,12 @@ final class DirectoryCommitter implements SinkCommitter {
 
   @Override
   public void deleteStagedData(String jobId, List<ByteString> decidedWrites) {
-    if (decidedWrites.isEmpty() || isPublished(jobId)) {
+    boolean isPublished = isPublished(jobId);
+    if (isPublished) {
+      // The output directory itself now makes every rename fail.
+      store.deleteDirectory(sink.getEpochsUri(), Set.of());
+    }
+    if (decidedWrites.isEmpty() || isPublished) {
       store.deleteDirectory(sink.getStagingUri(jobId), Set.of());
     }
   }
@@ -103,7 +115,8 @@ final class DirectoryCommitter implements SinkCommitter {
   }
 
   private Path assembleDirectory(SinkCommit commit) throws IOException {
-    String directoryUri = sink.getStagingUri(commit.ownerId()) + "/output-" + UUID.randomUUID();
+    String directoryUri =
+        ObjectUris.toUri(fence.getEpochDirectory().resolve("output-" + UUID.randomUUID()));
     int prefixLength = sink.getAttemptsUri(commit.ownerId()).length();
     store.writeObject(directoryUri + "/" + MARKER_NAME, commit.ownerId().getBytes(UTF_8));
     Set<Path> directories = new HashSet<>();

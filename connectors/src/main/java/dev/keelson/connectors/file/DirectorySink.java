@@ -25,16 +25,24 @@ record DirectorySink(ObjectStore store, String uri, FileFormat format, TableLayo
 
   @Override
   public SinkCommitter createCommitter(FencingToken token) {
-    return new DirectoryCommitter(this);
+    return new DirectoryCommitter(this, new DirectoryFence(this, token));
   }
 
   /** Returns a hidden sibling of the output directory, which is on the same file system. */
   String getStagingUri(String jobId) {
-    return "%s/.%s.job-%s"
-        .formatted(ObjectUris.getParentUri(uri), ObjectUris.getFileName(uri), jobId);
+    return getSiblingUri("job-" + jobId);
+  }
+
+  /** Returns the directory of the {@link DirectoryFence}. */
+  String getEpochsUri() {
+    return getSiblingUri("epochs-v1");
   }
 
   String getAttemptsUri(String jobId) {
     return getStagingUri(jobId) + "/attempts";
+  }
+
+  private String getSiblingUri(String suffix) {
+    return "%s/.%s.%s".formatted(ObjectUris.getParentUri(uri), ObjectUris.getFileName(uri), suffix);
   }
 }

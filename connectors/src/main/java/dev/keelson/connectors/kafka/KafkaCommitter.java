@@ -45,6 +45,9 @@ final class KafkaCommitter implements SinkCommitter {
 
   private static final OffsetAndMetadata NO_OFFSET = new OffsetAndMetadata(0, "");
 
+  /** The broker deletes an offset after {@code offsets.retention.minutes}, by default 7 days. */
+  private static final Duration RENEWAL_INTERVAL = Duration.ofMinutes(10);
+
   private final ObjectStore store;
   private final KafkaTable table;
   private final FencingToken token;
@@ -52,6 +55,7 @@ final class KafkaCommitter implements SinkCommitter {
   private final String epochGroup;
   private @Nullable Admin admin;
   private @Nullable KafkaProducer<byte[], byte[]> producer;
+  private long nextRenewalNanos = System.nanoTime();
 
   KafkaCommitter(ObjectStore store, KafkaTable table, FencingToken token) {
     this.store = store;
@@ -89,6 +93,25 @@ final class KafkaCommitter implements SinkCommitter {
                 sender,
                 getMarkerGroup(commit),
                 new OffsetAndMetadata(commit.sequenceNumber(), metadata));
+            nextRenewalNanos = System.nanoTime() + RENEWAL_INTERVAL.toNanos();
+          }
+        });
+  }
+
+  /**
+   * A failure postpones the renewal, so that an idle topic does not block the job's other sinks.
+   */
+  @Override
+  public void renewMarker(SinkCommit lastCommit) {
+    if (System.nanoTime() - nextRenewalNanos < 0) {
+      return;
+    }
+    nextRenewalNanos = System.nanoTime() + RENEWAL_INTERVAL.toNanos();
+    runTransaction(
+        sender -> {
+          OffsetAndMetadata marker = readState(getMarkerGroup(lastCommit), true);
+          if (marker.offset() > 0) {
+            writeState(sender, getMarkerGroup(lastCommit), marker);
           }
         });
   }

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.keelson.api.connector.FencingToken;
 import dev.keelson.api.connector.SinkCommit;
 import dev.keelson.api.connector.SinkCommitter;
 import dev.keelson.api.connector.StreamReader;
@@ -66,6 +67,46 @@ class DirectoryTest {
         .containsExactly(createRow(2L, 20L));
     assertThat(((TableSource.Bounded) tables.createSource(inferred)).estimateDistinctCount(0))
         .hasValue(4);
+  }
+
+  @Test
+  void rejectsStaleEpoch() {
+    TableDefinition table = defineFiles(COLUMNS, path, "csv");
+    SinkCommit commit =
+        new SinkCommit(
+            "job",
+            1,
+            false,
+            tables.stageRows(table, Mode.APPEND, "job", List.of(createRow(1L, 2L))));
+    SinkCommitter successor =
+        tables.createSink(table, Mode.APPEND).createCommitter(new FencingToken("cluster", 2));
+    SinkCommitter staleCommitter =
+        tables.createSink(table, Mode.APPEND).createCommitter(TestTables.TOKEN);
+    staleCommitter.fenceTable();
+
+    successor.fenceTable();
+
+    assertFailure(ErrorCode.STALE_EPOCH, () -> staleCommitter.publishCommit(commit), "epoch 2");
+    assertThat(path).doesNotExist();
+    successor.publishCommit(commit);
+    successor.deleteStagedData("job", commit.pendingWrites());
+    assertThat(tables.readRows(table)).containsExactly(createRow(1L, 2L));
+    assertThat(directory.toFile().list()).containsExactly("table");
+  }
+
+  @Test
+  void successorRemovesTheSourceOfAPendingRename() throws IOException {
+    DirectorySink sink =
+        (DirectorySink) tables.createSink(defineFiles(COLUMNS, path, "csv"), Mode.APPEND);
+    DirectoryFence staleFence = new DirectoryFence(sink, TestTables.TOKEN);
+    staleFence.fenceEarlierEpochs();
+    Path assembled = Files.createDirectory(staleFence.getEpochDirectory().resolve("output"));
+    staleFence.checkEpoch();
+
+    new DirectoryFence(sink, new FencingToken("other", 9)).fenceEarlierEpochs();
+    assertThat(assembled).exists();
+    new DirectoryFence(sink, new FencingToken("cluster", 2)).fenceEarlierEpochs();
+    assertThat(assembled).doesNotExist();
   }
 
   @Test

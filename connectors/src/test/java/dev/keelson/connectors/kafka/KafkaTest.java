@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
+import dev.keelson.api.connector.SinkCommit;
+import dev.keelson.api.connector.SinkCommitter;
 import dev.keelson.api.connector.StreamReader;
 import dev.keelson.api.connector.TableSource;
 import dev.keelson.columnar.ColumnValues;
@@ -34,6 +36,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -84,6 +87,47 @@ class KafkaTest extends SinkContract {
         "json",
         "scan.topic-partition-discovery.interval",
         "50 ms");
+  }
+
+  @Test
+  void rewritesTheMarkerOfAnIdleJobOncePerInterval() throws Exception {
+    createCommitter(SinkDefinition.Mode.APPEND, TestTables.TOKEN)
+        .publishCommit(stageAppend("job", 1, 1));
+    SinkCommitter committer = createCommitter(SinkDefinition.Mode.APPEND, NEXT_TOKEN);
+    SinkCommit lastCommit = new SinkCommit("job", 1, true, List.of());
+
+    committer.renewMarker(lastCommit);
+    committer.renewMarker(lastCommit);
+
+    assertThat(countOffsetCommits("keelson-v1-" + topic + "-stream")).isEqualTo(2);
+    committer.publishCommit(stageAppend("job", 2, 2));
+    assertThat(readCommittedRows()).hasSize(2);
+  }
+
+  /** The broker's retention of an offset starts again with each commit. */
+  private static long countOffsetCommits(String group) {
+    try (KafkaConsumer<String, String> consumer =
+        new KafkaConsumer<>(
+            Map.of(
+                "bootstrap.servers", server.getBootstrapServers(), "auto.offset.reset", "earliest"),
+            new StringDeserializer(),
+            new StringDeserializer())) {
+      List<TopicPartition> partitions =
+          consumer.partitionsFor("__consumer_offsets").stream()
+              .map(partition -> new TopicPartition(partition.topic(), partition.partition()))
+              .toList();
+      consumer.assign(partitions);
+      Map<TopicPartition, Long> endOffsets = consumer.endOffsets(partitions);
+      long commitCount = 0;
+      while (partitions.stream()
+          .anyMatch(partition -> consumer.position(partition) < endOffsets.get(partition))) {
+        for (ConsumerRecord<String, String> record : consumer.poll(Duration.ofMillis(50))) {
+          // The key of an offset commit is the group followed by the topic.
+          commitCount += record.key().contains(group) && !record.key().endsWith(group) ? 1 : 0;
+        }
+      }
+      return commitCount;
+    }
   }
 
   /** Uses a plain consumer, and keeps the last value of each key as compaction would. */

@@ -1,5 +1,6 @@
 package dev.keelson.master.commit;
 
+import dev.keelson.api.connector.SinkCommit;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.protocol.control.SinkWrites;
@@ -93,15 +94,16 @@ public final class CommitPublisher {
           job, () -> wait.setCause("Another job is pinning one of the tables as its input"));
     }
     for (SinkWrites writes : content.sinks()) {
+      SinkCommit sinkCommit =
+          JobSinks.createCommit(content.ownerId(), JobRecords.isStream(job), writes);
       if (writes.getHasCommit()) {
         retrier.run(
             "Publishing to table " + sinks.getTableName(writes.getSinkIndex()),
-            () ->
-                sinks
-                    .getFencedCommitter(writes.getSinkIndex())
-                    .publishCommit(
-                        JobSinks.createCommit(
-                            content.ownerId(), JobRecords.isStream(job), writes)));
+            () -> sinks.getFencedCommitter(writes.getSinkIndex()).publishCommit(sinkCommit));
+      } else {
+        retrier.run(
+            "Renewing the marker of table " + sinks.getTableName(writes.getSinkIndex()),
+            () -> sinks.getCommitter(writes.getSinkIndex()).renewMarker(sinkCommit));
       }
     }
   }

@@ -17,4 +17,5 @@ public record LeaderContext(
     BlobStore blobs,
     ConnectorContext connectorContext,
     Function<SinkDefinition, TableSink> sinkFactory,
+    PinnedTables pinnedTables,
     WaitCauses waitCauses) {}

@@ -7,10 +7,12 @@ import dev.keelson.api.client.ApiJson;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.api.connector.ConnectorContext;
 import dev.keelson.api.connector.SinkCommit;
+import dev.keelson.api.connector.TablePins;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.master.commit.JobSinks;
 import dev.keelson.master.commit.LeaderContext;
+import dev.keelson.master.commit.PinnedTables;
 import dev.keelson.master.commit.ReadIsolation;
 import dev.keelson.master.leader.RequestRefusedException.Reason;
 import dev.keelson.master.raft.LeadershipLostException;
@@ -98,7 +100,9 @@ public final class JobSubmitter {
     }
     try {
       if (context.state().findJobByRequestId(request.requestId()).isEmpty()) {
-        createJob(request);
+        try (PinnedTables.Session pins = context.pinnedTables().openSession()) {
+          createJob(request, pins);
+        }
       }
       return getSubmittedJobId(request);
     } finally {
@@ -134,7 +138,7 @@ public final class JobSubmitter {
     return Hashing.sha256().hashString(text, UTF_8).asLong();
   }
 
-  private void createJob(SubmitJobRequest request) {
+  private void createJob(SubmitJobRequest request, PinnedTables.Session pins) {
     int unfinishedJobCount =
         context.state().listUnfinishedJobs().size() + submissionsByRequestId.size() - 1;
     if (unfinishedJobCount >= maxUnfinishedJobCount) {
@@ -148,7 +152,7 @@ public final class JobSubmitter {
     // The loop runs only after recovery, so this call also waits until `readIsolation` knows the
     // inherited publications.
     Optional<ClusterShape> shape = loop.call(workers::findClusterShape);
-    JobPlan plan = planJob(request, now, shape.orElse(UNKNOWN_SHAPE));
+    JobPlan plan = planJob(request, now, shape.orElse(UNKNOWN_SHAPE), pins);
     List<PlanStep> steps =
         shape
             .filter(_ -> !plan.hasStream())
@@ -161,6 +165,7 @@ public final class JobSubmitter {
             .setRequestId(request.requestId())
             .setRequestDigest(computeDigest(request))
             .setIsStream(plan.hasStream())
+            .putAllPinMillis(pins.getPinMillisByTable())
             .addAllSinks(plan.getSinksList())
             .addAllResults(plan.getResultsList());
     plan.getSinksList()
@@ -200,7 +205,8 @@ public final class JobSubmitter {
     loop.execute(() -> jobs.startJob(jobId, plan, steps, checkpoint));
   }
 
-  private JobPlan planJob(SubmitJobRequest request, Instant now, ClusterShape shape) {
+  private JobPlan planJob(
+      SubmitJobRequest request, Instant now, ClusterShape shape, TablePins pins) {
     ConnectorContext shared = context.connectorContext();
     ScriptRequest script =
         new ScriptRequest(
@@ -213,7 +219,9 @@ public final class JobSubmitter {
     try (ReadIsolation.ReadSession session = readIsolation.openSession()) {
       ObservedObjectStore store = new ObservedObjectStore(shared.objectStore(), session::beginRead);
       return ScriptPlanner.planScript(
-          script, new ConnectorContext(store, shared.storageUri(), shared.environment()), shape);
+          script,
+          new ConnectorContext(store, shared.storageUri(), shared.environment(), pins),
+          shape);
     } finally {
       planPermits.release();
     }

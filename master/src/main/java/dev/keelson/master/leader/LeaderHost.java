@@ -4,6 +4,7 @@ import dev.keelson.api.connector.ConnectorContext;
 import dev.keelson.api.connector.FencingToken;
 import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.master.commit.LeaderContext;
+import dev.keelson.master.commit.PinnedTables;
 import dev.keelson.master.commit.WaitCauses;
 import dev.keelson.master.raft.LeaderLog;
 import dev.keelson.master.raft.LeadershipListener;
@@ -67,6 +68,7 @@ public final class LeaderHost implements LeadershipListener {
   @Override
   public void handleLeadershipGained(LeaderLog leaderLog) {
     DecisionLog log = new DecisionLog(leaderLog::append, InstantSource.system());
+    PinnedTables pinnedTables = new PinnedTables(state, InstantSource.system());
     LeaderContext context =
         new LeaderContext(
             new FencingToken(clusterId, leaderLog.getEpoch()),
@@ -74,7 +76,9 @@ public final class LeaderHost implements LeadershipListener {
             log,
             new BlobStore(connectorContext.objectStore(), connectorContext.storageUri()),
             connectorContext,
-            new ConnectorRegistry(connectorContext)::createSink,
+            new ConnectorRegistry(connectorContext.withPins(pinnedTables.openSession()))
+                ::createSink,
+            pinnedTables,
             new WaitCauses());
     log.startAppend(
         LogRecord.newBuilder().setLeader(descriptor.toBuilder().setEpoch(leaderLog.getEpoch())));

@@ -114,6 +114,7 @@ final class CommitFixture {
             blobs,
             connectorContext,
             sink -> new FakeSink(sink.getTable().getName()),
+            new PinnedTables(state, InstantSource.system()),
             new WaitCauses());
     readIsolation = new ReadIsolation(Duration.ofMillis(50));
     publisher = new CommitPublisher(context, readIsolation);

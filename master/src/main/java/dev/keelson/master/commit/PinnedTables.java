@@ -1,0 +1,64 @@
+package dev.keelson.master.commit;
+
+import dev.keelson.api.connector.TablePins;
+import dev.keelson.master.state.ReplicatedState;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The tables that jobs have pinned, from their planning until they finish. Thread-safe. */
+public final class PinnedTables {
+  private final ReplicatedState state;
+  private final InstantSource clock;
+  private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
+
+  public PinnedTables(ReplicatedState state, InstantSource clock) {
+    this.state = state;
+    this.clock = clock;
+  }
+
+  /** Holds the pins of one job until its submission, which takes them over, is in the log. */
+  public final class Session implements TablePins, AutoCloseable {
+    private final Map<String, Long> pinMillisByTable = new ConcurrentHashMap<>();
+
+    private Session() {}
+
+    @Override
+    public void pinTable(String tableIdentity) {
+      pinMillisByTable.putIfAbsent(tableIdentity, clock.millis());
+    }
+
+    @Override
+    public OptionalLong findOldestPinMillis(String tableIdentity) {
+      // Pins move from a session to the log, so reading in this order misses none.
+      List<Map<String, Long>> pins = new ArrayList<>();
+      sessions.forEach(session -> pins.add(session.pinMillisByTable));
+      state.listUnfinishedJobs().forEach(job -> pins.add(job.getSubmission().getPinMillisMap()));
+      return pins.stream()
+          .map(jobPins -> jobPins.get(tableIdentity))
+          .filter(Objects::nonNull)
+          .mapToLong(Long::longValue)
+          .min();
+    }
+
+    public Map<String, Long> getPinMillisByTable() {
+      return Map.copyOf(pinMillisByTable);
+    }
+
+    @Override
+    public void close() {
+      sessions.remove(this);
+    }
+  }
+
+  public Session openSession() {
+    Session session = new Session();
+    sessions.add(session);
+    return session;
+  }
+}
