@@ -92,6 +92,13 @@ public final class StorageProxy implements AutoCloseable {
     return breakpoint;
   }
 
+  /** Drops the requests that breakpoints have stopped, and stops no further ones. */
+  public void removeBreakpoints() {
+    List<Breakpoint> removed = List.copyOf(breakpoints);
+    breakpoints.clear();
+    removed.forEach(Breakpoint::dropConnection);
+  }
+
   private final class ConnectionFilter implements TcpProxy.ChunkFilter {
     private volatile @Nullable Breakpoint claimedBreakpoint;
 
@@ -130,7 +137,7 @@ public final class StorageProxy implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    breakpoints.forEach(Breakpoint::dropConnection);
+    removeBreakpoints();
     proxy.close();
   }
 }

@@ -110,6 +110,8 @@ public final class HistoryCheckCommand implements Callable<Integer> {
   @Mixin private ConnectionOptions connection = new ConnectionOptions();
 
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+  private @Nullable KafkaServer kafka;
+  private @Nullable PostgresServer postgres;
 
   public static void main(String[] arguments) {
     System.exit(execute(new PrintWriter(System.out, true, UTF_8), arguments));
@@ -160,7 +162,9 @@ public final class HistoryCheckCommand implements Callable<Integer> {
           new HistoryRound(client, workload, seeds.nextLong())
               .recordHistory(
                   Duration.ofSeconds(totalSeconds).dividedBy(roundCount),
-                  skipFaults ? null : cluster,
+                  skipFaults || cluster == null
+                      ? null
+                      : new Nemesis.Targets(cluster, kafka, postgres),
                   directory);
       Path historyFile = directory.resolve("history.jsonl");
       history.writeFile(historyFile);
@@ -215,19 +219,25 @@ public final class HistoryCheckCommand implements Callable<Integer> {
   }
 
   private Services startServices() throws IOException {
+    if (bootstrapServers == null) {
+      kafka = register(KafkaServer.start());
+      bootstrapServers = kafka.getBootstrapServers();
+    }
+    String password = System.getenv().getOrDefault(KafkaBillingEndpoints.PASSWORD_VARIABLE, "");
+    if (jdbcUrl == null) {
+      postgres = register(PostgresServer.start());
+      jdbcUrl = postgres.getJdbcUrl();
+      password = PostgresServer.PASSWORD;
+    }
     return new Services(
         register(new ObjectStores()),
         data == null
             ? ObjectUris.toUri(directory.toAbsolutePath().resolve("data"))
             : ObjectUris.resolveUri(data, Path.of("").toAbsolutePath()),
-        bootstrapServers == null
-            ? register(KafkaServer.start()).getBootstrapServers()
-            : bootstrapServers,
-        jdbcUrl == null ? register(PostgresServer.start()).getJdbcUrl() : jdbcUrl,
+        bootstrapServers,
+        jdbcUrl,
         databaseUser,
-        jdbcUrl == null
-            ? PostgresServer.PASSWORD
-            : System.getenv().getOrDefault(KafkaBillingEndpoints.PASSWORD_VARIABLE, ""));
+        password);
   }
 
   private ProcessCluster startCluster(Services services) throws IOException {

@@ -5,7 +5,6 @@ import dev.keelson.api.client.ClientException;
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.examples.nightrun.PeriodicTask;
-import dev.keelson.systemtests.harness.ProcessCluster;
 import dev.keelson.systemtests.history.Event.ClientFailure;
 import dev.keelson.systemtests.history.Event.Content;
 import dev.keelson.systemtests.history.Event.Quiescence;
@@ -46,8 +45,8 @@ final class HistoryRound {
     seeds = new Random(seed);
   }
 
-  /** Injects faults into {@code cluster} unless it is null. */
-  History recordHistory(Duration duration, @Nullable ProcessCluster cluster, Path directory)
+  /** Injects faults into {@code targets} unless it is null. */
+  History recordHistory(Duration duration, Nemesis.@Nullable Targets targets, Path directory)
       throws Exception {
     workload.createTopics();
     String clusterId = RecordingClient.retryUntilPresent("a leader", this::findClusterId);
@@ -58,7 +57,7 @@ final class HistoryRound {
         readers.add(reader);
         observers.startClient("reader of " + table.name(), READ_INTERVAL, _ -> reader.readTable());
       }
-      runStep("round", _ -> runLoad(duration, cluster, appender));
+      runStep("round", _ -> runLoad(duration, targets, appender));
       runStep("batch retries", _ -> jobs.retryAllJobs());
       if (history.listEvents(ClientFailure.class).isEmpty()) {
         runStep("catch-up", _ -> waitUntilCaughtUp(appender.getEventCount()));
@@ -76,7 +75,7 @@ final class HistoryRound {
     return history;
   }
 
-  private void runLoad(Duration duration, @Nullable ProcessCluster cluster, EventAppender appender)
+  private void runLoad(Duration duration, Nemesis.@Nullable Targets targets, EventAppender appender)
       throws InterruptedException {
     try (ClientGroup users = new ClientGroup()) {
       users.startClient("appender", Duration.ofMillis(100), _ -> appender.appendEvents());
@@ -102,10 +101,11 @@ final class HistoryRound {
               "stale writer", Duration.ofSeconds(5), _ -> StaleWriter.publishStaleCommit(reader));
         }
       }
-      if (cluster != null) {
-        Nemesis nemesis = new Nemesis(cluster, history);
+      if (targets != null) {
+        Nemesis nemesis = new Nemesis(targets, history);
         users.startClient("master nemesis", Duration.ZERO, nemesis::injectMasterFault);
         users.startClient("worker nemesis", Duration.ZERO, nemesis::injectWorkerFault);
+        users.startClient("server nemesis", Duration.ZERO, nemesis::injectServerFault);
       }
       Thread.sleep(duration);
     }

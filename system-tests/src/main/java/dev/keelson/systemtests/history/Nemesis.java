@@ -9,6 +9,8 @@ import dev.keelson.systemtests.harness.ProxyNetwork;
 import dev.keelson.systemtests.history.Event.Fault;
 import dev.keelson.systemtests.history.Event.Outcome;
 import dev.keelson.systemtests.history.Event.Submission;
+import dev.keelson.testservices.KafkaServer;
+import dev.keelson.testservices.PostgresServer;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,12 +21,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Injects faults into a local cluster in a seeded order. Each fault ends with its repair. */
 final class Nemesis {
   enum MasterFault {
     PAUSE_LEADER,
     ISOLATE_LEADER,
+    BLOCK_LINKS_FROM_LEADER,
+    BLOCK_LINKS_TO_LEADER,
     KILL_LEADER,
     KILL_ALL_MASTERS,
     EMPTY_MASTER_DISK,
@@ -40,6 +45,13 @@ final class Nemesis {
     BLOCK_DATA_PORT
   }
 
+  /**
+   * What the check has started itself. A server that is null is not its own, and gets no faults.
+   */
+  record Targets(
+      ProcessCluster cluster, @Nullable KafkaServer kafka, @Nullable PostgresServer postgres) {}
+
+  private final Targets targets;
   private final ProcessCluster cluster;
   private final History history;
   private final List<String> masterIds;
@@ -47,8 +59,9 @@ final class Nemesis {
   private final Deque<MasterFault> masterFaults = new ArrayDeque<>();
   private final Deque<WorkerFault> workerFaults = new ArrayDeque<>();
 
-  Nemesis(ProcessCluster cluster, History history) {
-    this.cluster = cluster;
+  Nemesis(Targets targets, History history) {
+    this.targets = targets;
+    this.cluster = targets.cluster();
     this.history = history;
     ClusterDefinition definition = cluster.getLocalCluster().getDefinition();
     masterIds = definition.listMasters().stream().map(NodeDefinition::id).toList();
@@ -67,6 +80,10 @@ final class Nemesis {
         Thread.sleep(random.nextInt(1000, 15_000));
         cluster.reconnectMaster(leaderId);
       }
+      case BLOCK_LINKS_FROM_LEADER ->
+          blockLinks(link -> link.sourceId().equals(leaderId), random.nextInt(1000, 8000));
+      case BLOCK_LINKS_TO_LEADER ->
+          blockLinks(link -> link.targetId().equals(leaderId), random.nextInt(1000, 8000));
       case KILL_LEADER -> restartNodes(List.of(leaderId), random.nextInt(5000));
       case KILL_ALL_MASTERS -> restartNodes(masterIds, random.nextInt(2000));
       case EMPTY_MASTER_DISK -> loseAcknowledgedEntries(leaderId, false, random);
@@ -104,6 +121,22 @@ final class Nemesis {
     }
     history.addEvent(
         new Fault(startMicros, history.getTimeMicros(), fault.name(), List.of(workerId)));
+  }
+
+  /** Outages of the servers stop all commits, so most calls inject none. */
+  void injectServerFault(Random random) throws IOException, InterruptedException {
+    Thread.sleep(random.nextInt(4000, 8000));
+    int choice = random.nextInt(12);
+    long startMicros = history.getTimeMicros();
+    if (choice == 0 && targets.kafka() != null) {
+      targets.kafka().kill();
+      targets.kafka().restart();
+      history.addEvent(new Fault(startMicros, history.getTimeMicros(), "KILL_KAFKA", List.of()));
+    } else if (choice >= 10 && targets.postgres() != null) {
+      targets.postgres().kill();
+      targets.postgres().restart();
+      history.addEvent(new Fault(startMicros, history.getTimeMicros(), "KILL_POSTGRES", List.of()));
+    }
   }
 
   /**

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs the history check on a local cluster. {@code -Dkeelson.test.seed} selects other faults. */
 final class HistoryCheckTest {
   @Test
-  @Timeout(900)
+  @Timeout(1800)
   void keepsPromisesUnderRandomFaults(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
     StringWriter output = new StringWriter();
 
