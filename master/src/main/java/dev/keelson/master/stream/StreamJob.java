@@ -124,7 +124,7 @@ final class StreamJob {
             .findFirst()
             .orElse(null);
     if (report != null && canAdopt && continuesCheckpoint(report)) {
-      setExecution(report.getExecution(), report.getPlacement());
+      adoptExecution(workerId, report, nowMillis);
     }
     Execution current = execution;
     if (report != null && current != null && report.getExecution().equals(current.getId())) {
@@ -146,6 +146,19 @@ final class StreamJob {
         restartExecution("worker %s does not have its tasks".formatted(workerId), nowMillis);
       }
     }
+  }
+
+  private void adoptExecution(String workerId, StreamReport report, long nowMillis) {
+    setExecution(report.getExecution(), report.getPlacement());
+    // A worker that registered earlier with this execution would have caused the adoption.
+    report.getPlacement().getSlotsList().stream()
+        .filter(slot -> !slot.getWorkerId().equals(workerId))
+        .filter(slot -> workers.getHealth(slot) != Health.UNREGISTERED)
+        .findFirst()
+        .ifPresent(
+            slot ->
+                restartExecution(
+                    "worker %s does not have its tasks".formatted(slot.getWorkerId()), nowMillis));
   }
 
   private boolean continuesCheckpoint(StreamReport report) {

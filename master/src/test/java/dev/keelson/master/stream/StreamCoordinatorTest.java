@@ -24,7 +24,11 @@ final class StreamCoordinatorTest {
   }
 
   static LongStream generateSeeds() {
-    return LongStream.range(0, Long.getLong("keelson.test.seed-count", 100));
+    // With the listed seeds, a new leader meets a worker that missed its deployment before the
+    // others.
+    return LongStream.concat(
+        LongStream.of(171, 296, 323),
+        LongStream.range(0, Long.getLong("keelson.test.seed-count", 100)));
   }
 
   @ParameterizedTest
