@@ -70,6 +70,20 @@ the cache, raised the collector's CPU from 5.5 s to 19 s; huge pages made no mea
 What is left: at 100M scans the compilers of 8 workers still use 94 CPU-seconds in the first job and 25 in the second. JDK 25's
 cache holds no compiled code. One worker per machine pays this once.
 
+## Collector
+
+100M scans, 8 workers with 2 slots. The two clusters of each pair ran at the same time on the same 24 cores.
+
+| `--memory`, job | Collector | Wall time, s | Task CPU, s | Collector CPU, s | Peak resident size, MiB |
+|---|---|---|---|---|---|
+| 2g, second job | Parallel | 19.8 | 131 | 7.2 | 1,513 |
+| | G1 | 19.0 | 129 | 3.3 | 1,863 |
+| 512m, first job | Parallel | 48.7 | 217 | 69 | 440 |
+| | G1 | 47.7 | 231 | 69 | 452 |
+
+A tie. Runs one after the other had suggested that G1 is 14% faster (14.4 s against 16.8 s), which was the machine's load.
+Parallel stays, for its smaller resident size. With 512m either collector uses a sixth of the CPU; that was not investigated.
+
 ## Making `--memory` bound the process
 
 The heap is 95% of what remains after direct buffers (1/16, at least 16 MiB) and a fixed allowance for the runtime: 160 MiB,
@@ -79,6 +93,7 @@ budget that the measurements below confirm, not a limit that the kernel enforces
 | `--memory` | Job | Peak resident size of a worker |
 |---|---|---|
 | 2g | 100M scans, 8 workers | 1,503 MiB |
+| 512m | 100M scans, 8 workers | 446 MiB |
 | 176m | 5M scans, 6 workers (allowance of 80 MiB, since raised) | 169 MiB |
 | 176m | 5M scans, 600 workers | 158 MiB |
 
@@ -91,3 +106,10 @@ budget that the measurements below confirm, not a limit that the kernel enforces
 - In the first job the load average reached 205 and the leader lost its quorum twice. Workers now run at nice 15 when they
   outnumber the cores. `nice` alone would do nothing: each node has its own session, and Linux schedules sessions as groups,
   so the launcher also sets the group's value in `/proc/self/autogroup`.
+
+The night run at 100M scans with 2,000 partitions **did not complete** there. It was stopped 232 s into the failure-free batch,
+at 39% of its progress, because other work on the machine left 13 GB free. Up to then no worker had crashed, three sampled
+workers had peaked at 153 to 158 MiB, and the host held 720,000 sockets. With 19 busy workers per core (load average 1,800),
+timeouts treat starvation as failure: 857 `SUSPECT` transitions, backup attempts for 594 of 600 scan tasks, two healthy workers
+excluded for failed fetches, three failures of the stream job's connections, and one election despite the masters' priority. In one
+worker, the event loop had used 2.0 CPU-seconds, the data connections 2.7, the compiler 1.6 and the live task threads 1.5.
