@@ -213,6 +213,7 @@ public final class BytesColumnBuilder extends ColumnBuilder {
     }
   }
 
+  @SuppressWarnings("ReferenceEquality") // The array's identity stands for its entries.
   private int[] getEntryMapping(BytesColumn source) {
     int entryCount = source.getEntryCount();
     if (entryMapping.length <= entryCount) {

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 /** How one run of an attempt ended. */
 sealed interface AttemptOutcome {
   /**
+   * The run has a result.
+   *
    * @param output the file of the task's exchanges, if it has any
    * @param histograms the rows per partition, by the node index of each partitioned exchange
    */
@@ -21,6 +23,8 @@ sealed interface AttemptOutcome {
   }
 
   /**
+   * The run ended with an error.
+   *
    * @param hasInvalidInput whether the cause is shuffle data that can be fetched again
    */
   record Failed(Failure failure, boolean hasInvalidInput) implements AttemptOutcome {}

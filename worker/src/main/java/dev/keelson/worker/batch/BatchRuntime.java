@@ -279,7 +279,7 @@ public final class BatchRuntime implements AutoCloseable {
     startRuns(queue);
     queue.forEach(reporter::updateStatus);
     // With a long queue of tiny tasks nothing waits for a result, so several share a report.
-    if (reporter.getPendingResultCount() * 2
+    if (reporter.getPendingResultCount() * 2L
         < queue.stream().filter(attempt -> attempt.isTiny && attempt.isReady()).count()) {
       reporter.sendReportSoon();
     } else {

@@ -53,6 +53,8 @@ final class TaskExecution implements AttemptBody {
   private volatile boolean isCancelled;
 
   /**
+   * Prepares a run, on the event loop.
+   *
    * @param inputs by the index of their exchange-read node
    * @param runNumber distinguishes the files of repeated runs of one attempt
    */

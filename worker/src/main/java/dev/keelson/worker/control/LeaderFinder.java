@@ -114,11 +114,12 @@ final class LeaderFinder implements AutoCloseable {
               (opened, failure) -> handleConnectResult(newAttempt, opened, failure), loop);
     }
 
+    @SuppressWarnings("ReferenceEquality") // A future is its own attempt's identity.
     private void handleConnectResult(
         CompletableFuture<Connection> finishedAttempt,
         @Nullable Connection opened,
         @Nullable Throwable failure) {
-      if (!finishedAttempt.equals(attempt)) {
+      if (finishedAttempt != attempt) {
         if (opened != null) {
           opened.close();
         }

@@ -51,6 +51,8 @@ public final class ExchangeWriter implements Operator {
   private int segmentRowCount;
 
   /**
+   * Creates a writer that appends its segments to {@code file}.
+   *
    * @param allowsGrouping whether a worker runs enough tasks of the stage to gain by merging them
    */
   public ExchangeWriter(

@@ -35,6 +35,8 @@ final class FetchPlan {
   private long backoffNanos;
 
   /**
+   * Creates a plan that has had no round.
+   *
    * @param hintedSources the workers to ask first, or empty for all sources
    * @param relayParent the worker that relays a broadcast to this one, if any
    */

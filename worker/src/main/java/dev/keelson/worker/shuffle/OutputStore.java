@@ -84,6 +84,8 @@ public final class OutputStore implements AutoCloseable {
   }
 
   /**
+   * Starts the output of {@code attempt}, which {@link #addOutput} makes readable later.
+   *
    * @param allowsPacking whether this worker runs enough tasks of the stage to gain from a pack
    *     file
    */
