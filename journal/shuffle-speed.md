@@ -53,7 +53,8 @@ Eight values of w bits take exactly w bytes, so a 512-bit byte permutation conve
 On a cold cluster it lost: packing took 22.4 CPU-seconds with vectors and 18.1 without, and the C2 compiler 81 against 67.
 Until C2 has compiled it, the Vector API allocates an object per operation, and the compile queue is seconds long during
 a first job. Now a background thread calls the loops on 16 values until they stop allocating, and only then does the codec
-use them. In a second job, 9.5 CPU-seconds were in the vector loops and 0.4 in scalar packing, so the switch does happen.
+use them. In a second job, 9.5 CPU-seconds were in the vector loops and 0.4 in scalar packing, so the switch does happen. The
+warm-up itself took 0.9 CPU-seconds per worker, 6% of a cold job at 5M scans, so it starts only after 250M values.
 
 ## Run size
 
@@ -69,7 +70,7 @@ The writer sorts a run of rows by partition, one column at a time. A small run s
 | 128K, without first clearing the target array | 45 / 11 | 48 / 13 | 73 / 24 |
 
 A run has 512 rows per partition, within 32K and 512K. Clearing the target, which loads it into the cache in order, won in
-8 of 12 cells by 10 to 25%, which is near the noise.
+8 of 12 cells, by 4 to 25%, which is near the noise.
 
 ## Reading files on the same host
 

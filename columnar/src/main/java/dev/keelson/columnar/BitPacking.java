@@ -106,7 +106,7 @@ final class BitPacking {
   }
 
   private static boolean usesVectors(int count) {
-    return count >= MIN_VECTOR_COUNT && VectorWarmUp.isReady();
+    return count >= MIN_VECTOR_COUNT && VectorWarmUp.isReady(count);
   }
 
   private static void packScalars(

@@ -19,14 +19,22 @@ final class VectorWarmUp {
   /** The compiler drops a queued method that has not run for 50 ms. */
   private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
 
+  /** The warm-up costs about a CPU-second, which a process with only small jobs never gets back. */
+  private static final long MIN_SCALAR_VALUE_COUNT = 250_000_000;
+
   private static final AtomicBoolean hasStarted = new AtomicBoolean();
   private static volatile boolean isCompiled;
 
+  // Not synchronized, since a lost update only delays the warm-up.
+  private static long scalarValueCount;
+
   private VectorWarmUp() {}
 
-  /** Returns whether the vector loops are compiled. The first call starts the warm-up. */
-  static boolean isReady() {
-    if (!hasStarted.get() && !hasStarted.getAndSet(true)) {
+  /** Returns whether the vector loops are compiled, and counts the values that wait for that. */
+  static boolean isReady(int valueCount) {
+    if (!hasStarted.get()
+        && (scalarValueCount += valueCount) > MIN_SCALAR_VALUE_COUNT
+        && !hasStarted.getAndSet(true)) {
       Thread.ofPlatform().daemon().name("vector-warm-up").start(VectorWarmUp::runRounds);
     }
     return isCompiled;

@@ -11,6 +11,7 @@ import dev.keelson.cli.cluster.NodeDefinition;
 import dev.keelson.cli.node.MemorySize;
 import dev.keelson.systemtests.harness.ProcessCluster;
 import dev.keelson.systemtests.harness.ProxyNetwork;
+import dev.keelson.testservices.MinioServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,6 +59,7 @@ class ShuffleFaultTest {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   static Path directory;
 
+  private static MinioServer minio;
   private static ProcessCluster cluster;
   private static String declarations;
   private static List<String> workerIds;
@@ -68,12 +70,13 @@ class ShuffleFaultTest {
 
   @BeforeAll
   static void startClusterAndRunWithoutFaults() throws IOException {
+    minio = MinioServer.start();
     cluster =
         new ProcessCluster(
             directory.resolve("cluster"),
             ClusterSettings.create(1, WORKER_COUNT).withWorkerSize(1, MemorySize.parse("512m")),
             ProxyNetwork.Scope.ALL_LINKS,
-            Map.of());
+            minio.getClientEnvironment());
     workerIds =
         cluster.getLocalCluster().getDefinition().nodes().stream()
             .filter(node -> !node.hasMasterRole())
@@ -87,7 +90,9 @@ class ShuffleFaultTest {
 
   @AfterAll
   static void stopCluster() throws IOException {
-    cluster.close();
+    try (MinioServer _ = minio) {
+      cluster.close();
+    }
   }
 
   @BeforeEach
@@ -195,18 +200,7 @@ class ShuffleFaultTest {
   @Test
   void failsWhenAnInputFileIsReplacedBeforeItsRecomputation() throws Exception {
     Path input = barrier.resolve("input");
-    String table =
-        "CREATE TABLE input_rows WITH ('connector' = 'filesystem', 'format' = 'parquet', 'path' = '%s')"
-            .formatted(input);
-    cluster
-        .getRunner()
-        .runJob(SubmitJobRequest.forScript(NUMBERS + table + " AS SELECT id FROM numbers"));
-    startBlockedJob(
-        table
-            + """
-            ; SELECT SUM(barrier(n, '${barrier}'))
-            FROM (SELECT id % 400000, COUNT(*) AS n FROM input_rows GROUP BY 1) t
-            """);
+    startBlockedScanJob(input.toString());
     for (Path file : listFiles(input)) {
       Path replacement = Files.copy(file, barrier.resolve("replacement"));
       Files.move(replacement, file, StandardCopyOption.REPLACE_EXISTING);
@@ -218,6 +212,38 @@ class ShuffleFaultTest {
     assertThat(job.state()).isEqualTo(JobState.FAILED);
     assertThat(job.error().code()).isEqualTo("INPUT_CHANGED");
     assertThat(job.error().message()).contains(input.toString());
+  }
+
+  @Test
+  void recomputationWaitsThroughAStorageOutage() throws Exception {
+    startBlockedScanJob("s3://%s/input".formatted(MinioServer.BUCKET));
+    minio.kill();
+    cluster.destroyNodes(List.of(findWorkerWithOutputs()));
+    Files.createFile(barrier.resolve("open"));
+
+    waitUntil(
+        "more attempts have failed than a task error allows",
+        () -> cluster.getClient().getJob(jobId).tasks().failedAttemptCount() > 2 * WORKER_COUNT);
+    minio.restart();
+
+    assertThat(cluster.getClient().waitForJob(jobId, _ -> {}).error()).isNull();
+    assertThat(readRows()).containsExactly(List.of("8000000"));
+  }
+
+  /** Writes Parquet files to {@code inputUri}, and blocks the reducers of a job that reads them. */
+  private void startBlockedScanJob(String inputUri) throws InterruptedException {
+    String table =
+        "CREATE TABLE input_rows WITH ('connector' = 'filesystem', 'format' = 'parquet', 'path' = '%s')"
+            .formatted(inputUri);
+    cluster
+        .getRunner()
+        .runJob(SubmitJobRequest.forScript(NUMBERS + table + " AS SELECT id FROM numbers"));
+    startBlockedJob(
+        table
+            + """
+            ; SELECT SUM(barrier(n, '${barrier}'))
+            FROM (SELECT id % 400000, COUNT(*) AS n FROM input_rows GROUP BY 1) t
+            """);
   }
 
   private static SubmitJobRequest createRequest(String script, Path barrierDirectory) {

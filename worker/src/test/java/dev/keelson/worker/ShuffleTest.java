@@ -300,6 +300,24 @@ class ShuffleTest {
   }
 
   @Test
+  void keepsLargeBroadcastUntilItsReadersComplete() throws Exception {
+    TestStages job = new TestStages(1, 500_000, 1, true);
+    try (TestWorkers workers = new TestWorkers(directory, 2)) {
+      workers.runMap(0, job, 0);
+      workers.sendSources(1, 0);
+      assertHasAllRows(workers, List.of(workers.assignReducer(1, job)), job);
+      long broadcastBytes = workers.getMetric(1, "keelson_shuffle_fetched_bytes_total");
+
+      assertHasAllRows(workers, List.of(workers.assignReducer(1, job)), job);
+      workers.sendCommand(1, BatchCommand.newBuilder().addCompletions(TestStages.REDUCE_STAGE));
+      assertHasAllRows(workers, List.of(workers.assignReducer(1, job)), job);
+
+      assertThat(workers.getMetric(1, "keelson_shuffle_fetched_bytes_total"))
+          .isEqualTo(2 * broadcastBytes);
+    }
+  }
+
+  @Test
   void fetchesBroadcastFromSourcesWhenRelaysAreDown() throws Exception {
     TestStages job = new TestStages(1, 1000, 1, true);
     try (TestWorkers workers = new TestWorkers(directory, 26)) {

@@ -13,6 +13,7 @@ import dev.keelson.protocol.control.StageDefinition;
 import dev.keelson.protocol.control.StageKey;
 import dev.keelson.protocol.http.MetricsPage;
 import dev.keelson.protocol.plan.Failure;
+import dev.keelson.protocol.shuffle.SliceRead;
 import dev.keelson.protocol.transport.ConnectionAcceptor;
 import dev.keelson.worker.runtime.EventLoop;
 import dev.keelson.worker.runtime.WorkerServices;
@@ -27,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -158,7 +160,7 @@ public final class BatchRuntime implements AutoCloseable {
     command.getCompletionsList().stream()
         .map(stages::get)
         .filter(Objects::nonNull)
-        .forEach(StageRuntime::markFinished);
+        .forEach(this::finishStage);
     dispatchAttempts();
   }
 
@@ -174,6 +176,18 @@ public final class BatchRuntime implements AutoCloseable {
     fetcher.removeSources(hasEnded);
     reporter.removeJobs(jobIds);
     dispatchAttempts();
+  }
+
+  /** Frees what the stage's tasks shared. Lineage may keep the stage's inputs for much longer. */
+  private void finishStage(StageRuntime stage) {
+    stage.markFinished();
+    Set<SliceRead> unusedReads = new HashSet<>(stage.createBroadcastReads().values());
+    attempts.values().stream()
+        .map(attempt -> attempt.stage)
+        .filter(Objects::nonNull)
+        .distinct()
+        .forEach(other -> other.createBroadcastReads().values().forEach(unusedReads::remove));
+    broadcasts.removeLargeBroadcasts(unusedReads);
   }
 
   private void deleteStageData(Predicate<StageKey> condition) {

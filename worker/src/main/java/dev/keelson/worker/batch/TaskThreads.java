@@ -9,11 +9,13 @@ import dev.keelson.worker.shuffle.InvalidInputException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,7 @@ final class TaskThreads implements AutoCloseable {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
   private static final int TERMINATE_TICKS = 4;
   private static final int ABANDON_TICKS = 12;
+  private static final long OUT_OF_MEMORY_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 2;
 
   private final EventLoop eventLoop;
@@ -131,21 +134,37 @@ final class TaskThreads implements AutoCloseable {
     private void executeBody() {
       TaskThread currentThread = (TaskThread) Thread.currentThread();
       setThread(currentThread);
-      AttemptOutcome outcome = computeOutcome();
+      AttemptOutcome outcome = null;
+      Throwable failure = null;
+      try {
+        outcome = body.runBody();
+      } catch (Throwable e) {
+        failure = e;
+      }
       setThread(null);
       currentThread.resetFlags();
-      eventLoop.execute(() -> finishRun(outcome));
+      while (!tryPostOutcome(outcome, failure)) {
+        LockSupport.parkNanos(OUT_OF_MEMORY_RETRY_NANOS);
+      }
     }
 
-    private AttemptOutcome computeOutcome() {
+    /** Returns false while another task exhausts the heap; a lost outcome would keep the slot. */
+    private boolean tryPostOutcome(@Nullable AttemptOutcome success, @Nullable Throwable error) {
       try {
-        return body.runBody();
-      } catch (Throwable e) {
-        Failure failure = FailureCodec.encodeFailure(e);
-        return new AttemptOutcome.Failed(
-            failure.toBuilder().setMessage(failure.getMessage() + body.describePosition()).build(),
-            e instanceof InvalidInputException);
+        AttemptOutcome outcome =
+            error == null ? Objects.requireNonNull(success) : describeFailure(error);
+        eventLoop.execute(() -> finishRun(outcome));
+        return true;
+      } catch (OutOfMemoryError _) {
+        return false;
       }
+    }
+
+    private AttemptOutcome describeFailure(Throwable error) {
+      Failure failure = FailureCodec.encodeFailure(error);
+      return new AttemptOutcome.Failed(
+          failure.toBuilder().setMessage(failure.getMessage() + body.describePosition()).build(),
+          error instanceof InvalidInputException);
     }
 
     private synchronized void setThread(@Nullable TaskThread newThread) {

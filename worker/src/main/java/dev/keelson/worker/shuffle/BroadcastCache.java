@@ -4,11 +4,14 @@ import dev.keelson.protocol.control.StageKey;
 import dev.keelson.protocol.shuffle.SliceRead;
 import dev.keelson.worker.runtime.WorkerServices;
 import dev.keelson.worker.shuffle.ExchangeInput.State;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +24,13 @@ public final class BroadcastCache {
 
   private static final int RELAY_FAN_OUT = 12;
 
-  private record Key(StageKey stage, int nodeIndex) {}
+  private static final int LARGE_BROADCAST_DIVISOR = 8;
+
+  private record Key(StageKey stage, int nodeIndex) {
+    Key(SliceRead read) {
+      this(read.getStage(), read.getNodeIndex());
+    }
+  }
 
   private final WorkerServices services;
   private final ShuffleFetcher fetcher;
@@ -38,7 +47,7 @@ public final class BroadcastCache {
    * @param readerCount the number of tasks, on all workers, that read it
    */
   public ExchangeInput getInput(SliceRead slice, int readerCount) {
-    Key key = new Key(slice.getStage(), slice.getNodeIndex());
+    Key key = new Key(slice);
     ExchangeInput input = inputs.get(key);
     if (input == null || input.getState() == State.CLOSED) {
       boolean usesRelay = readerCount >= MIN_RELAY_READER_COUNT && !slice.getVerifiesChecksums();
@@ -50,10 +59,18 @@ public final class BroadcastCache {
   }
 
   public void removeStages(Predicate<StageKey> condition) {
-    inputs.values().stream()
-        .filter(input -> condition.test(input.getStage()))
-        .toList()
-        .forEach(fetcher::closeInput);
+    removeInputs(input -> condition.test(input.getStage()));
+  }
+
+  /** Frees the memory of the broadcasts among {@code reads} that take a notable share of it. */
+  public void removeLargeBroadcasts(Collection<SliceRead> reads) {
+    long minBytes = fetcher.getMemoryBudgetBytes() / LARGE_BROADCAST_DIVISOR;
+    Set<Key> keys = reads.stream().map(Key::new).collect(Collectors.toSet());
+    removeInputs(input -> input.getByteCount() >= minBytes && keys.contains(new Key(input.slice)));
+  }
+
+  private void removeInputs(Predicate<ExchangeInput> condition) {
+    inputs.values().stream().filter(condition).toList().forEach(fetcher::closeInput);
     inputs.values().removeIf(input -> input.getState() == State.CLOSED);
   }
 
