@@ -32,3 +32,19 @@ SELECT o.id FROM customers c, orders o WHERE o.customer_id = c.id AND o.price = 
 SELECT SUM((SELECT COUNT(*) FROM regions r WHERE r.id = c.region_id)) FROM customers c;
 SELECT id FROM (SELECT credit, id FROM customers) c WHERE EXISTS (SELECT 1 FROM orders o WHERE o.customer_id = c.id);
 SELECT id, (SELECT MAX(n) FROM (SELECT ROW_NUMBER() OVER (ORDER BY o.id) AS n FROM orders o WHERE o.customer_id = c.id) t) FROM customers c;
+SELECT c.id, r.id FROM customers c LEFT JOIN regions r ON r.id = c.region_id AND r.id IN (SELECT quantity FROM orders);
+SELECT c.id, r.id FROM customers c LEFT JOIN regions r ON r.id = (SELECT MIN(quantity) + 1 FROM orders o WHERE o.customer_id = c.id)
+-- DuckDB:
+SELECT c.id, r.id FROM (SELECT id, (SELECT MIN(quantity) + 1 FROM orders o WHERE o.customer_id = c.id) AS k FROM customers c) c
+LEFT JOIN regions r ON r.id = c.k;
+SELECT c.id, r.id FROM customers c LEFT JOIN regions r
+  ON c.region_id = (SELECT COUNT(*) % 5 FROM orders o WHERE o.quantity = r.id) AND c.id > (SELECT MIN(id) FROM orders)
+-- DuckDB:
+SELECT c.id, r.id FROM customers c
+LEFT JOIN (SELECT id, (SELECT COUNT(*) % 5 FROM orders o WHERE o.quantity = r.id) AS k FROM regions r) r ON c.region_id = r.k AND c.id > 1;
+SELECT c.id, r.id FROM customers c LEFT SEMI JOIN orders o ON o.customer_id = c.id AND o.price > 200 LEFT JOIN regions r ON r.id = c.region_id
+-- DuckDB:
+SELECT c.id, r.id FROM customers c SEMI JOIN orders o ON o.customer_id = c.id AND o.price > 200 LEFT JOIN regions r ON r.id = c.region_id;
+SELECT c.id, r.name FROM regions r RIGHT JOIN customers c ON r.id = c.region_id AND c.id NOT IN (SELECT id * 2 FROM orders)
+-- DuckDB:
+SELECT c.id, r.name FROM regions r RIGHT JOIN customers c ON r.id = c.region_id AND (c.id % 2 = 1 OR c.id = 0);

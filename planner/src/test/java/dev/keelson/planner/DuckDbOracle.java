@@ -87,9 +87,14 @@ final class DuckDbOracle implements AutoCloseable {
     }
   }
 
-  /** Asserts that {@code query} gives DuckDB's rows in each of {@code configurations}. */
-  void assertSameRows(String query, List<PlanConfiguration> configurations) throws SQLException {
-    List<List<Object>> expectedRows = queryRows(query);
+  /**
+   * Asserts that a query gives DuckDB's rows in each of {@code configurations}. If DuckDB cannot
+   * run it, {@code text} continues with the line {@code -- DuckDB:} and an equivalent query.
+   */
+  void assertSameRows(String text, List<PlanConfiguration> configurations) throws SQLException {
+    List<String> variants = List.of(text.split("\n-- DuckDB:\n", 2));
+    String query = variants.getFirst();
+    List<List<Object>> expectedRows = queryRows(variants.getLast());
     boolean isOrdered = OUTERMOST_ORDER_BY.matcher(query).find();
     for (PlanConfiguration configuration : configurations) {
       LocalJobRunner.JobResult job =

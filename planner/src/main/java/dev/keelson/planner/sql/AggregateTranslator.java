@@ -48,7 +48,7 @@ final class AggregateTranslator {
   }
 
   /** An empty grouping set is a separate aggregation, because it has a row for empty input. */
-  LogicalNode translate() {
+  LogicalNode translateAggregate() {
     if (aggregate.getGroupSets().size() > MAX_GROUPING_SET_COUNT) {
       throw new KeelsonException(
           ErrorCode.LIMIT_EXCEEDED,

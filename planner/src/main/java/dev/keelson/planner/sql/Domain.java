@@ -22,9 +22,10 @@ import org.apache.calcite.rex.RexSubQuery;
  * @param node has one column per entry of {@code columns}, and no duplicate rows
  */
 record Domain(List<OuterColumn> columns, LogicalNode node) {
-  /** The domain of an uncorrelated query: one row without columns. */
-  static final Domain EMPTY =
-      new Domain(List.of(), Nodes.createValues(List.of(), List.of(List.of())));
+  /** Returns the domain of an uncorrelated query: one row without columns. */
+  static Domain createEmpty() {
+    return new Domain(List.of(), Nodes.createValues(List.of(), List.of(List.of())));
+  }
 
   /** A field of the current row of an enclosing query. */
   record OuterColumn(CorrelationId correlationId, int fieldIndex) {

@@ -180,7 +180,7 @@ public final class QueryCompiler {
             .convertQuery(validatedNode, false, true);
 
     RelTranslator translator = new RelTranslator(catalog, expressions);
-    LogicalNode output = translator.translateRelation(root.rel, Domain.EMPTY);
+    LogicalNode output = translator.translateRelation(root.rel, Domain.createEmpty());
     List<Field> fields = TypeMapping.toFields(root.rel.getRowType());
     List<Field> columns = new ArrayList<>();
     root.fields.forEach((index, label) -> columns.add(new Field(label, fields.get(index).type())));

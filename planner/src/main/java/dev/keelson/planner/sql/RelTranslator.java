@@ -71,7 +71,10 @@ final class RelTranslator {
   LogicalNode translateRelation(RelNode relation, Domain domain) {
     if (!domain.isEmpty() && !Domain.isCorrelated(relation)) {
       return Joins.createJoin(
-          JoinNode.Type.INNER, translateRelation(relation, Domain.EMPTY), domain.node(), List.of());
+          JoinNode.Type.INNER,
+          translateRelation(relation, Domain.createEmpty()),
+          domain.node(),
+          List.of());
     }
     return switch (relation) {
       case TableScan scan -> {
@@ -102,8 +105,9 @@ final class RelTranslator {
         applyConjuncts(scope, RelOptUtil.conjunctions(filter.getCondition()));
         yield scope.getNode().addProject(columns);
       }
-      case Aggregate aggregate -> new AggregateTranslator(this, aggregate, domain).translate();
-      case Join join -> translateJoin(join, domain);
+      case Aggregate aggregate ->
+          new AggregateTranslator(this, aggregate, domain).translateAggregate();
+      case Join join -> new JoinTranslator(this, join, domain).translateJoin();
       case Correlate correlate -> translateLateralJoin(correlate, domain);
       case SetOp operation -> translateSetOperation(operation, domain);
       case Sort sort -> translateSort(sort, domain);
@@ -151,48 +155,6 @@ final class RelTranslator {
     return scope.projectRow(scope.translateExpressions(project.getProjects()));
   }
 
-  private LogicalNode translateJoin(Join join, Domain domain) {
-    JoinNode.Type type = translateJoinType(join.getJoinType());
-    Domain rightDomain =
-        Joins.emitsUnmatchedRows(type, 1) || Domain.isCorrelated(join.getRight())
-            ? domain
-            : Domain.EMPTY;
-    LogicalNode left = translateRelation(join.getLeft(), domain);
-    LogicalNode right = translateRelation(join.getRight(), rightDomain);
-    List<Expression> columns = Joins.listInputColumns(left, right);
-    List<Expression> leftColumns = columns.subList(0, left.getColumnCount());
-    List<Expression> leftDomainColumns = domain.getDomainColumns(leftColumns);
-    List<Expression> rightDomainColumns = rightDomain.getDomainColumns(columns);
-    List<Expression> fields = new ArrayList<>(columns);
-    fields.removeAll(Nodes.concatenate(leftDomainColumns, rightDomainColumns));
-    List<Expression> conjuncts =
-        new ArrayList<>(Joins.createNullSafeEqualities(rightDomainColumns, leftDomainColumns));
-
-    LogicalNode innerJoin = Joins.createJoin(JoinNode.Type.INNER, left, right, conjuncts);
-    RowScope scope = new RowScope(this, innerJoin, domain, fields, leftDomainColumns);
-    if (type == JoinNode.Type.INNER) {
-      applyConjuncts(scope, RelOptUtil.conjunctions(join.getCondition()));
-      return scope.projectRow(fields);
-    }
-    if (hasSubquery(join.getCondition())) {
-      throw createUnsupportedError("A subquery in the condition of an outer join");
-    }
-    conjuncts.add(scope.translateExpression(join.getCondition()));
-    LogicalNode node = Joins.createJoin(type, left, right, conjuncts);
-    if (Joins.isFiltering(type)) {
-      return node;
-    }
-    for (int index = 0; index < leftDomainColumns.size(); index++) {
-      Expression column = leftDomainColumns.get(index);
-      fields.add(
-          rightDomain.isEmpty()
-              ? column
-              : Expressions.createCall(
-                  "coalesce", column.getType(), column, rightDomainColumns.get(index)));
-    }
-    return node.addProject(fields);
-  }
-
   private LogicalNode translateLateralJoin(Correlate correlate, Domain domain) {
     RowScope scope = createScope(correlate.getLeft(), domain);
     int leftFieldCount = correlate.getLeft().getRowType().getFieldCount();
@@ -202,15 +164,9 @@ final class RelTranslator {
             ? UnnestTranslator.expandRow(
                 scope, correlate.getRight(), correlate.getJoinType() == JoinRelType.LEFT)
             : new SubqueryTranslator(this, scope)
-                .joinRelation(translateJoinType(correlate.getJoinType()), correlate.getRight());
+                .joinRelation(
+                    JoinTranslator.translateType(correlate.getJoinType()), correlate.getRight());
     return scope.projectRow(Nodes.concatenate(fields, rightFields));
-  }
-
-  private static JoinNode.Type translateJoinType(JoinRelType type) {
-    return switch (type) {
-      case INNER, LEFT, RIGHT, FULL, SEMI, ANTI -> JoinNode.Type.valueOf(type.name());
-      default -> throw createUnsupportedError(type + " JOIN");
-    };
   }
 
   private LogicalNode translateSetOperation(SetOp operation, Domain domain) {

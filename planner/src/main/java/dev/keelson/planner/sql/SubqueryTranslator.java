@@ -111,7 +111,7 @@ final class SubqueryTranslator {
       List<RexNode> outputs,
       List<OuterColumn> outerColumns) {
     List<RexNode> conjuncts = RelOptUtil.conjunctions(filter.getCondition());
-    RowScope innerScope = translator.createScope(filter.getInput(), Domain.EMPTY);
+    RowScope innerScope = translator.createScope(filter.getInput(), Domain.createEmpty());
     translator.applyConjuncts(
         innerScope, conjuncts.stream().filter(term -> !isCorrelated(term)).toList());
     LogicalNode probe = scope.getNode();
@@ -274,7 +274,7 @@ final class SubqueryTranslator {
     List<Expression> outerValues = outerColumns.stream().map(scope::resolveOuterColumn).toList();
     Domain domain =
         outerColumns.isEmpty()
-            ? Domain.EMPTY
+            ? Domain.createEmpty()
             : new Domain(
                 outerColumns, Nodes.createDistinct(scope.getNode().addProject(outerValues)));
     return new Subquery(translator.translateRelation(relation, domain), outerValues);
