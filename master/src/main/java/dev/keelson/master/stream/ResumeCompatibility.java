@@ -3,6 +3,7 @@ package dev.keelson.master.stream;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.protocol.plan.SourcePositions;
 import dev.keelson.protocol.plan.Stage;
 import dev.keelson.protocol.plan.StreamPlan;
@@ -42,6 +43,12 @@ public final class ResumeCompatibility {
     }
     for (Stage stage : plan.getStagesList()) {
       for (PlanNode node : stage.getFragment().getNodesList()) {
+        SourceNode source = node.getStream().getSource();
+        if (checkpoint.containsHorizonsBySource(source.getSourceId()) && !source.hasTimeColumn()) {
+          return Optional.of(
+              "the checkpoint's state has expired by the event time of table %s, so the script must keep its WATERMARK and retention"
+                  .formatted(source.getSourceId()));
+        }
         String id = node.getStream().getOperatorId();
         if (!id.isEmpty()
             && checkpoint.getOperatorsList().stream()
