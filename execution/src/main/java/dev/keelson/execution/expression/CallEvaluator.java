@@ -60,12 +60,7 @@ final class CallEvaluator extends Evaluator {
           && column.getEntryIndexes() != null
           && findEntryResults(column) != null;
     }
-    for (Evaluator operand : operands) {
-      if (!scope.canSpeculate(operand)) {
-        return false;
-      }
-    }
-    return true;
+    return Arrays.stream(operands).allMatch(scope::canSpeculate);
   }
 
   @Override

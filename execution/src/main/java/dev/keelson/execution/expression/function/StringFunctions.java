@@ -125,6 +125,7 @@ final class StringFunctions {
   /** Converts the ASCII letters of the whole column at once, then any row with other characters. */
   private static Kernel bindCase(CallSignature call, boolean isUpper) {
     Slice text = new Slice();
+    byte[] caseTable = createCaseTable(isUpper);
     Kernel unicodeKernel =
         call.bindBytes(
             "s",
@@ -139,18 +140,25 @@ final class StringFunctions {
     return (arguments, rowCount) -> {
       BytesColumn copy = concatenateColumns(arguments, rowCount, arguments[0].getNulls());
       byte[] data = copy.getData();
-      changeAsciiCase(data, isUpper ? 'a' : 'A');
+      translateBytes(data, caseTable);
       return Utf8.isAscii(data, 0, data.length)
           ? copy
           : unicodeKernel.computeColumn(new Column[] {copy}, rowCount);
     };
   }
 
-  private static void changeAsciiCase(byte[] data, int firstLetter) {
+  private static byte[] createCaseTable(boolean isUpper) {
+    byte[] table = new byte[1 << Byte.SIZE];
+    for (int value = 0; value < table.length; value++) {
+      int converted = isUpper ? Character.toUpperCase(value) : Character.toLowerCase(value);
+      table[value] = (byte) (value <= Byte.MAX_VALUE ? converted : value);
+    }
+    return table;
+  }
+
+  private static void translateBytes(byte[] data, byte[] table) {
     for (int index = 0; index < data.length; index++) {
-      int value = data[index];
-      int letterMask = ~((value - firstLetter) | (firstLetter + 'z' - 'a' - value)) >> 31;
-      data[index] = (byte) (value ^ (letterMask & ('a' - 'A')));
+      data[index] = table[data[index] & 0xFF];
     }
   }
 
