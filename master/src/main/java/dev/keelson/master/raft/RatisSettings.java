@@ -32,6 +32,9 @@ final class RatisSettings {
     Rpc.setFirstElectionTimeoutMax(properties, createMillis(150));
     Rpc.setSleepTime(properties, createMillis(50));
     LeaderElection.setLeaderStepDownWaitTime(properties, createMillis(1500));
+    // The time that a joining member may take to answer. The default is the election timeout, by
+    // which Ratis also backdates the member's last response, so the first check could fail it.
+    RaftServerConfigKeys.setStagingTimeout(properties, createMillis(20_000));
     // By default Ratis shuts down after a pause of a minute.
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(365, TimeUnit.DAYS));
 

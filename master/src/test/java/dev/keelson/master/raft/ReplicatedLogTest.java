@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -199,6 +200,27 @@ class ReplicatedLogTest {
 
     assertConverged();
     assertThat(waitForLeader().log.getMembers()).containsExactlyInAnyOrderElementsOf(newGroup);
+  }
+
+  @Test
+  void memberJoinsIfItFirstAnswersAfterTheElectionTimeout() throws Exception {
+    appendRecords(5);
+    TestMember leader = waitForLeader();
+    List<RaftMember> newGroup = new ArrayList<>(running.keySet());
+    newGroup.add(createMember("d"));
+    FutureTask<Void> change =
+        new FutureTask<>(
+            () -> {
+              leader.log.setMembers(newGroup);
+              return null;
+            });
+    Thread.startVirtualThread(change);
+
+    Thread.sleep(2 * RatisSettings.MAX_ELECTION_TIMEOUT_MILLIS);
+    startMember(newGroup.getLast(), newGroup, false);
+
+    change.get();
+    assertConverged();
   }
 
   private void damageDisk(RaftMember member, DiskFault fault, Path backup) throws IOException {
