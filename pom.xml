@@ -40,6 +40,8 @@
     <ratis.version>3.3.0</ratis.version>
     <errorprone.options>-XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/generated-sources/.* -XepOpt:NullAway:AnnotatedPackages=dev.keelson -XepOpt:NullAway:JSpecifyMode=true</errorprone.options>
     <test.heap>2g</test.heap>
+    <!-- One test JVM per 8 cores, and at least one: a system test starts up to 8 more processes. -->
+    <test.forks>0.125C</test.forks>
   </properties>
 
   <dependencyManagement>
@@ -310,13 +312,14 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>-Xmx${test.heap} --add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <forkCount>${test.forks}</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <environmentVariables>
             <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
           </environmentVariables>
           <systemPropertyVariables>
             <logback.configurationFile>${maven.multiModuleProjectDirectory}/.mvn/logback-test.xml</logback.configurationFile>
-            <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
+            <jqwik.database>${project.build.directory}/jqwik-database-${surefire.forkNumber}</jqwik.database>
             <jqwik.reporting.onlyFailures>true</jqwik.reporting.onlyFailures>
           </systemPropertyVariables>
         </configuration>

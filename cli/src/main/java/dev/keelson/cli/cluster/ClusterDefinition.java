@@ -6,6 +6,7 @@ import dev.keelson.cli.CommandException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The content of a local cluster's {@code cluster.json}. */
 public record ClusterDefinition(
@@ -30,13 +32,17 @@ public record ClusterDefinition(
   private static final int MIN_PORT = 10_000;
   private static final int MAX_PORT = 32_000;
 
+  // The UDP ports with the numbers of the chosen TCP ports. They keep a concurrently created
+  // cluster from choosing a port that a master has not bound yet.
+  private static final List<DatagramSocket> portReservations = new CopyOnWriteArrayList<>();
+
   /** Creates a definition with free ports for the masters. */
   static ClusterDefinition create(ClusterSettings settings) {
     Iterator<Integer> ports =
         new SplittableRandom()
             .ints(MIN_PORT, MAX_PORT)
             .distinct()
-            .filter(ClusterDefinition::isPortFree)
+            .filter(ClusterDefinition::reservePort)
             .limit(2L * settings.masterCount())
             .iterator();
     List<NodeDefinition> masters = new ArrayList<>();
@@ -116,8 +122,10 @@ public record ClusterDefinition(
     return new ClusterDefinition(FORMAT_VERSION, settings, nodes);
   }
 
-  private static boolean isPortFree(int port) {
-    try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+  private static boolean reservePort(int port) {
+    try {
+      portReservations.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+      new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
       return true;
     } catch (BindException e) {
       return false;
