@@ -70,3 +70,25 @@ partitioning for later operators, so it starts at 4M rows, which is an estimate 
 Most scans have no duplicate, so deduplication could first find the duplicated ids from one column, and let all other
 rows skip the shuffle by `scan_id`. That reads the table twice, wastes a pass when duplicates are common, and at 6 billion
 scans the 60M duplicated ids are too many to broadcast.
+
+## A simulated plan at 6 billion scans
+
+Replaying the planner with the splits of 100M scans repeated 60 times, 600 slots and estimated sizes showed a fault that
+no local run could. With 2,000 maps, the partial aggregates of `device_bias` are so many that its 100,000 rows looked too
+large to broadcast, and every scan was shuffled by device to meet them. A join input that is already partitioned on the
+keys is now always measured before the other one is shuffled. In that replay the first step took 591 ms and was 9.5 MB,
+and the later ones took 5 to 225 ms.
+
+## TPC-H at scale factor 10
+
+4 workers of 4 slots on 16 cores; geometric mean of the 22 queries in seconds, all results equal to DuckDB's. The load
+differs between the rows, so only each row's ratio means anything, and a higher load slowed DuckDB more than Keelson.
+
+| Planner | Runs per query | Load | Keelson | DuckDB |
+|---|---|---|---|---|
+| Join ordering from row counts and integer ranges | 2 | 43 | 0.65 | 0.29 |
+| With key filters, filter selectivity through joins, and the stage cost of a shuffle | 3 | 134 | 0.92 | 0.81 |
+
+The stages that scan `lineitem` take most of the task time of most queries. String equalities are all assumed to keep a
+tenth of the rows, which made query 21 join `orders` before the far more selective `supplier` until the order also
+counted build rows. Equalities are not inferred transitively, so query 5 probes 2.3M orders before it applies the region.

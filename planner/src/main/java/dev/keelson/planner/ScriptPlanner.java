@@ -15,8 +15,7 @@ public final class ScriptPlanner {
    * @throws SqlException if a statement is invalid
    * @throws KeelsonException if a definition is invalid or an input is unreadable
    */
-  public static JobPlan planScript(
-      ScriptRequest request, ConnectorContext context, ClusterShape cluster) {
-    return new JobCompiler(request, context, cluster).compileJob();
+  public static JobPlan planScript(ScriptRequest request, ConnectorContext context) {
+    return new JobCompiler(request, context).compileJob();
   }
 }

@@ -102,12 +102,9 @@ final class LocalJobRunner {
         new ObjectStores(), ObjectUris.toUri(directory.resolve("storage")), Map.of());
   }
 
-  static JobPlan planScript(
-      String script, Map<String, String> definitions, Path directory, ClusterShape cluster) {
+  static JobPlan planScript(String script, Map<String, String> definitions, Path directory) {
     return ScriptPlanner.planScript(
-        new ScriptRequest(script, definitions, directory.toString(), 0),
-        createContext(directory),
-        cluster);
+        new ScriptRequest(script, definitions, directory.toString(), 0), createContext(directory));
   }
 
   static JobResult runScript(String script, Path directory) {
@@ -121,13 +118,13 @@ final class LocalJobRunner {
       ClusterShape cluster,
       long seed) {
     return new LocalJobRunner(directory, cluster, seed)
-        .runJob(planScript(script, definitions, directory, cluster), UnaryOperator.identity());
+        .runJob(planScript(script, definitions, directory), UnaryOperator.identity());
   }
 
   static JobResult runScript(
       String script, Path directory, PlanConfiguration configuration, long seed) {
     LocalJobRunner runner = new LocalJobRunner(directory, configuration.getCluster(), seed);
-    JobPlan plan = planScript(script, configuration.getOptions(), directory, runner.cluster);
+    JobPlan plan = planScript(script, configuration.getOptions(), directory);
     if (!configuration.distortsSizes()) {
       return runner.runJob(plan, UnaryOperator.identity());
     }

@@ -30,8 +30,7 @@ class ScriptPlannerTest {
   @TempDir Path directory;
 
   private JobPlan planScript(String script, Map<String, String> definitions) {
-    return LocalJobRunner.planScript(
-        script, definitions, directory, LocalJobRunner.DEFAULT_CLUSTER);
+    return LocalJobRunner.planScript(script, definitions, directory);
   }
 
   @ParameterizedTest

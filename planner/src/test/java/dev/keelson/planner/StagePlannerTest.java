@@ -265,10 +265,7 @@ class StagePlannerTest {
   void waitsForRunningStageAndRepeatsItsChoiceFromSameState() {
     ByteString state =
         LocalJobRunner.planScript(
-                TABLES + "SELECT digit, COUNT(*) FROM events GROUP BY digit",
-                Map.of(),
-                directory,
-                CLUSTER)
+                TABLES + "SELECT digit, COUNT(*) FROM events GROUP BY digit", Map.of(), directory)
             .getBatchPlannerState();
 
     PlanStep step = StagePlanner.planNextStep(state, List.of(), CLUSTER).orElseThrow();

@@ -34,10 +34,7 @@ final class StreamLargeStateTest {
             .formatted(joinType);
     JobPlan plan =
         LocalJobRunner.planScript(
-            new EventTables(directory, random).defineTables(true) + script,
-            Map.of(),
-            directory,
-            LocalJobRunner.DEFAULT_CLUSTER);
+            new EventTables(directory, random).defineTables(true) + script, Map.of(), directory);
     try (LocalStreamRunner runner = new LocalStreamRunner(plan, directory, random)) {
       for (int start = 0; start < ROW_COUNT; start += RowBatch.TARGET_ROW_COUNT) {
         runner.addRows("a", createRows(start, RowBatch.TARGET_ROW_COUNT));

@@ -209,10 +209,6 @@ final class StreamPlanTest {
   }
 
   private JobPlan planScript(String statements) {
-    return LocalJobRunner.planScript(
-        tables.defineTables(true) + statements,
-        Map.of(),
-        directory,
-        LocalJobRunner.DEFAULT_CLUSTER);
+    return LocalJobRunner.planScript(tables.defineTables(true) + statements, Map.of(), directory);
   }
 }

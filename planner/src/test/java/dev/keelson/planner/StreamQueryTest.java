@@ -90,11 +90,7 @@ final class StreamQueryTest {
 
   private JobPlan planStream(EventTables tables, String primaryKey, String query) {
     String columns =
-        LocalJobRunner.planScript(
-                tables.defineTables(false) + query,
-                Map.of(),
-                directory,
-                LocalJobRunner.DEFAULT_CLUSTER)
+        LocalJobRunner.planScript(tables.defineTables(false) + query, Map.of(), directory)
             .getResults(0)
             .getColumnsList()
             .stream()
@@ -115,8 +111,7 @@ final class StreamQueryTest {
         tables.defineTables(true)
             + (readsTime ? script : script.substring(script.indexOf("CREATE"))),
         Map.of(),
-        directory,
-        LocalJobRunner.DEFAULT_CLUSTER);
+        directory);
   }
 
   private List<List<Object>> runBatch(EventTables tables, String query) {

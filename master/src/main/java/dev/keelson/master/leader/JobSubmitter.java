@@ -55,7 +55,6 @@ public final class JobSubmitter {
       DateTimeFormatter.ofPattern("yyyyMMdd-HHmmss").withZone(ZoneOffset.UTC);
   // Bounds the memory and the CPU that planning takes from the rest of the leader.
   private static final int MAX_CONCURRENT_PLAN_COUNT = 8;
-  private static final ClusterShape UNKNOWN_SHAPE = new ClusterShape(1, 1, 256 << 20);
   private static final SecureRandom random = new SecureRandom();
 
   private final LeaderContext context;
@@ -152,7 +151,7 @@ public final class JobSubmitter {
     // The loop runs only after recovery, so this call also waits until `readIsolation` knows the
     // inherited publications.
     Optional<ClusterShape> shape = loop.call(workers::findClusterShape);
-    JobPlan plan = planJob(request, now, shape.orElse(UNKNOWN_SHAPE), pins);
+    JobPlan plan = planJob(request, now, pins);
     List<PlanStep> steps =
         shape
             .filter(_ -> !plan.hasStream())
@@ -205,8 +204,7 @@ public final class JobSubmitter {
     loop.execute(() -> jobs.startJob(jobId, plan, steps, checkpoint));
   }
 
-  private JobPlan planJob(
-      SubmitJobRequest request, Instant now, ClusterShape shape, TablePins pins) {
+  private JobPlan planJob(SubmitJobRequest request, Instant now, TablePins pins) {
     ConnectorContext shared = context.connectorContext();
     ScriptRequest script =
         new ScriptRequest(
@@ -219,9 +217,7 @@ public final class JobSubmitter {
     try (ReadIsolation.ReadSession session = readIsolation.openSession()) {
       ObservedObjectStore store = new ObservedObjectStore(shared.objectStore(), session::beginRead);
       return ScriptPlanner.planScript(
-          script,
-          new ConnectorContext(store, shared.storageUri(), shared.environment(), pins),
-          shape);
+          script, new ConnectorContext(store, shared.storageUri(), shared.environment(), pins));
     } finally {
       planPermits.release();
     }

@@ -29,9 +29,7 @@ public final class TypeMapping {
           return StandardCharsets.UTF_8;
         }
 
-        /**
-         * UNNEST of several arrays pads the shorter ones, so no element is known not to be NULL.
-         */
+        // UNNEST of several arrays pads the shorter ones, so no element is known not to be NULL.
         @Override
         public RelDataType createArrayType(RelDataType elementType, long maxCardinality) {
           return super.createArrayType(

@@ -8,7 +8,6 @@ import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.execution.stream.SourceFilter;
-import dev.keelson.planner.ClusterShape;
 import dev.keelson.planner.ScriptRequest;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
@@ -46,7 +45,7 @@ import java.util.TreeMap;
 /** Applies the statements of one script in order, and plans the job that they define. */
 public final class JobCompiler {
   private final ScriptRequest request;
-  private final ClusterShape cluster;
+
   private final ConnectorRegistry connectors;
   private final Catalog catalog = new Catalog();
   private final List<Table> tables = new ArrayList<>();
@@ -55,10 +54,10 @@ public final class JobCompiler {
   private final JobOutputs outputs;
   private final UserJars jars;
 
-  public JobCompiler(ScriptRequest request, ConnectorContext context, ClusterShape cluster) {
+  public JobCompiler(ScriptRequest request, ConnectorContext context) {
     this.request = request;
     this.jars = new UserJars(context);
-    this.cluster = cluster;
+
     this.connectors = new ConnectorRegistry(context);
     this.outputs = new JobOutputs(connectors);
   }

@@ -61,7 +61,7 @@ public final class QueryCompiler {
           return SelectAliasLookup.UNSUPPORTED;
         }
 
-        /** Allows a cast between BOOLEAN and a number. */
+        // Allows a cast between BOOLEAN and a number.
         @Override
         public boolean allowLenientCoercion() {
           return true;

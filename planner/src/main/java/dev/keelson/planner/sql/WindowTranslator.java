@@ -88,7 +88,7 @@ final class WindowTranslator {
     // A window on fewer partition columns leaves the rows partitioned for the next one.
     calls.sort(
         Comparator.comparing((Call call) -> call.partitionColumns().isEmpty())
-            .thenComparing(call -> call.partitionColumns().size())
+            .thenComparingInt(call -> call.partitionColumns().size())
             .thenComparing(call -> call.partitionColumns().toString())
             .thenComparing(call -> call.order().isEmpty()));
     while (!calls.isEmpty()) {

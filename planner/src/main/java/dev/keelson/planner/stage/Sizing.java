@@ -140,7 +140,7 @@ final class Sizing {
 
   /** Splitting a join's partition only repeats its build rows, so a mild skew justifies it. */
   List<Integer> findHotJoinPartitions(double[] partitionRows) {
-    return findHotPartitions(partitionRows, 0.5, options.getMinHotRowCount());
+    return findHotPartitions(partitionRows, 0.5, (double) options.getMinHotRowCount());
   }
 
   List<Integer> findHotWindowPartitions(double[] partitionRows) {
