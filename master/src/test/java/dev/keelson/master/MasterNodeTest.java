@@ -19,6 +19,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -192,6 +193,12 @@ class MasterNodeTest {
 
     assertThatThrownBy(() -> node.getTermination().get())
         .hasMessageContaining("format-version does not contain 1");
+  }
+
+  @Test
+  void onlyTheOwnerCanOpenTheLogDirectory() throws IOException {
+    assertThat(Files.getPosixFilePermissions(directory.resolve("node/raft")))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
   }
 
   @Test

@@ -89,6 +89,16 @@ class ScriptPlannerTest {
   }
 
   @Test
+  void doesNotQuoteWronglyQuotedOptionValue() {
+    for (String value : List.of("\"hunter2\"", "hunter2", "'a'hunter2'b'")) {
+      assertThatThrownBy(
+              () -> planScript("CREATE TABLE t WITH ('password' = %s)".formatted(value), Map.of()))
+          .hasMessageContaining("; expected ")
+          .hasMessageNotContaining("hunter2");
+    }
+  }
+
+  @Test
   void refusesDeepNestingAndLongScripts() {
     for (String script :
         List.of(

@@ -7,6 +7,7 @@ import dev.keelson.protocol.raft.RecordBatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -50,6 +51,10 @@ final class RatisMember implements AutoCloseable {
       throws IOException {
     groupId =
         RaftGroupId.valueOf(UUID.nameUUIDFromBytes(configuration.clusterId().getBytes(UTF_8)));
+    // The log holds the options of tables, which can contain passwords.
+    Files.setPosixFilePermissions(
+        Files.createDirectories(configuration.directory()),
+        PosixFilePermissions.fromString("rwx------"));
     checkDirectory(configuration, groupId);
     server =
         RaftServer.newBuilder()
@@ -78,7 +83,7 @@ final class RatisMember implements AutoCloseable {
   /** Ratis would load the log of another cluster as a second group, into the same state machine. */
   private static void checkDirectory(RaftConfiguration configuration, RaftGroupId groupId)
       throws IOException {
-    try (Stream<Path> entries = Files.list(Files.createDirectories(configuration.directory()))) {
+    try (Stream<Path> entries = Files.list(configuration.directory())) {
       Optional<Path> otherLog =
           entries
               .filter(Files::isDirectory)

@@ -47,15 +47,19 @@ final class TableParser {
     }
     watermarkColumn.ifPresent(column -> table.setWatermarkColumn(resolveColumn(column)));
     cursor.expect("WITH", "(");
-    do {
-      parseOption();
-    } while (cursor.accept(","));
-    cursor.expect(")");
+    cursor.parseConfidentially(this::parseOptions);
     return table
         .setName(name.value())
         .addAllColumns(TypeCodec.encodeFields(columns))
         .addAllPrimaryKey(resolveColumns(primaryKey))
         .build();
+  }
+
+  private void parseOptions() {
+    do {
+      parseOption();
+    } while (cursor.accept(","));
+    cursor.expect(")");
   }
 
   private void parseOption() {

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 final class TokenCursor {
   private final List<Token> tokens;
   private int index;
+  private boolean hidesTokenText;
 
   TokenCursor(List<Token> tokens) {
     this.tokens = tokens;
@@ -103,6 +104,16 @@ final class TokenCursor {
     return elements;
   }
 
+  /** Runs {@code parser} on tokens that may be a wrongly quoted password, so errors omit them. */
+  void parseConfidentially(Runnable parser) {
+    hidesTokenText = true;
+    try {
+      parser.run();
+    } finally {
+      hidesTokenText = false;
+    }
+  }
+
   /** Consumes the rest of the statement as a query. */
   QueryText readQuery() {
     if (isAtStatementEnd()) {
@@ -126,6 +137,8 @@ final class TokenCursor {
         switch (token.kind()) {
           case END -> "the end of the script";
           case STRING -> "a string";
+          case WORD -> hidesTokenText ? "an unquoted word" : token.sqlText();
+          case QUOTED_IDENTIFIER -> hidesTokenText ? "a quoted identifier" : token.sqlText();
           default -> token.sqlText();
         };
     return token.createError(
