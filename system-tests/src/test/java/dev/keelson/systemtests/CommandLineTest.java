@@ -81,6 +81,25 @@ class CommandLineTest {
   }
 
   @Test
+  void failedStartNamesCauseAndKeepsNoSettings() {
+    Result result =
+        execute(
+            "cluster",
+            "start",
+            "--cluster",
+            directory.toString(),
+            "--masters",
+            "1",
+            "--workers",
+            "1",
+            "-D",
+            "no.such.option=1");
+
+    assertFailure(result, "'no.such.option' is unknown");
+    assertThat(directory.resolve("cluster.json")).doesNotExist();
+  }
+
+  @Test
   void sqlPrintsRows() {
     assertThat(
             executeOnCluster(

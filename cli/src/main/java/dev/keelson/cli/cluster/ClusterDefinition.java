@@ -25,7 +25,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 public record ClusterDefinition(
     int formatVersion, ClusterSettings settings, List<NodeDefinition> nodes) {
   private static final int FORMAT_VERSION = 1;
-  private static final String FILE_NAME = "cluster.json";
+  static final String FILE_NAME = "cluster.json";
 
   // Below the ephemeral range, so that no outgoing connection takes the port of a restarting
   // master.

@@ -1,5 +1,7 @@
 package dev.keelson.cli.cluster;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import dev.keelson.api.client.ClientException;
 import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.api.client.NodeStatus;
@@ -11,6 +13,7 @@ import dev.keelson.protocol.transport.TlsFiles;
 import dev.keelson.storage.ObjectUris;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -110,12 +113,20 @@ public final class LocalCluster {
     if (settings.useTls() && cluster.credentials.findTlsFiles().isEmpty()) {
       TlsCertificates.createCertificates(cluster.credentials.path(), List.of());
     }
+    boolean isNew =
+        existing.isEmpty() && Files.notExists(directory.resolve(NodeProcess.DATA_DIRECTORY_NAME));
     definition.write(directory);
     try {
       cluster.startNodes(stoppedNodes);
       cluster.waitUntilAlive(definition.nodes());
     } catch (IOException | RuntimeException e) {
       NodeProcess.killAll(cluster.getProcesses(stoppedNodes));
+      // Settings that failed must not become the defaults of the next start. The logs stay.
+      if (existing.isPresent()) {
+        existing.get().definition.write(directory);
+      } else if (isNew) {
+        cluster.deleteDefinitionAndData();
+      }
       throw e;
     }
     return cluster;
@@ -217,6 +228,14 @@ public final class LocalCluster {
         }
         waitBeforeRetry(deadlineNanos, cause);
       }
+    }
+  }
+
+  private void deleteDefinitionAndData() throws IOException {
+    Files.delete(directory.resolve(ClusterDefinition.FILE_NAME));
+    Path dataDirectory = directory.resolve(NodeProcess.DATA_DIRECTORY_NAME);
+    if (Files.exists(dataDirectory)) {
+      MoreFiles.deleteRecursively(dataDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
   }
 

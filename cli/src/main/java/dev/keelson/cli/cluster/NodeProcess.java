@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 
 /** The operating-system process of one node of a local cluster, tracked through a pid file. */
 public final class NodeProcess {
+  static final String DATA_DIRECTORY_NAME = "nodes";
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration EXIT_POLL_INTERVAL = Duration.ofMillis(5);
   private static final int LOG_TAIL_LINE_COUNT = 15;
@@ -35,7 +36,7 @@ public final class NodeProcess {
 
   NodeProcess(Path clusterDirectory, String nodeId) {
     this.nodeId = nodeId;
-    this.dataDirectory = clusterDirectory.resolve("nodes").resolve(nodeId);
+    this.dataDirectory = clusterDirectory.resolve(DATA_DIRECTORY_NAME).resolve(nodeId);
     this.logFile = clusterDirectory.resolve("logs").resolve(nodeId + ".log");
     this.pidFile = clusterDirectory.resolve("run").resolve(nodeId + ".pid");
     this.readyFile = clusterDirectory.resolve("run").resolve(nodeId + ".ready");
