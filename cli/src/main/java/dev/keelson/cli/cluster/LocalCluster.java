@@ -84,7 +84,8 @@ public final class LocalCluster {
   }
 
   /**
-   * Creates a cluster, or starts a stopped one with its data, and returns when all nodes are alive.
+   * Creates a cluster, or starts a stopped one with its data, and returns when the started nodes
+   * are alive.
    */
   public static LocalCluster start(
       Path directory, ClusterSettings settings, LaunchOptions launchOptions) throws IOException {
@@ -118,7 +119,7 @@ public final class LocalCluster {
     definition.write(directory);
     try {
       cluster.startNodes(stoppedNodes);
-      cluster.waitUntilAlive(definition.nodes());
+      cluster.waitUntilAlive(stoppedNodes);
     } catch (IOException | RuntimeException e) {
       NodeProcess.killAll(cluster.getProcesses(stoppedNodes));
       // Settings that failed must not become the defaults of the next start. The logs stay.

@@ -26,6 +26,7 @@ public final class NodeProcess {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration EXIT_POLL_INTERVAL = Duration.ofMillis(5);
   private static final int LOG_TAIL_LINE_COUNT = 15;
+  private static final String ERROR_PREFIX = "error: ";
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
   private final String nodeId;
@@ -112,6 +113,11 @@ public final class NodeProcess {
               .lines()
               .filter(line -> !line.startsWith("\t"))
               .toList();
+      if (!lines.isEmpty() && lines.getLast().startsWith(ERROR_PREFIX)) {
+        throw CommandException.createFailure(
+            "%s exited: %s (see %s)"
+                .formatted(nodeId, lines.getLast().substring(ERROR_PREFIX.length()), logFile));
+      }
       throw CommandException.createFailure(
           "%s exited. The end of %s:%n%s"
               .formatted(
