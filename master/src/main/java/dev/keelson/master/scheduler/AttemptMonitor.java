@@ -13,6 +13,12 @@ final class AttemptMonitor {
   // How long an attempt may stay blocked although the scheduler sees all its inputs. It exceeds the
   // suspect timeout, so that a paused source is recognized as such first.
   private static final long STUCK_TIMEOUT_MILLIS = 8_000;
+  // A fetch takes one request per worker, and opening their connections takes longer still.
+  private static final long STUCK_TIMEOUT_MILLIS_PER_WORKER = 30;
+  // A reader that cannot reach a larger share of the workers is itself at fault.
+  private static final double MAX_BLAMED_SOURCE_SHARE = 0.1;
+  // The share of the workers that must fail to reach a source before it is at fault.
+  private static final double MIN_BLAMING_SHARE = 0.04;
   private static final double MIN_STRAGGLER_SECONDS = 3;
   private static final double STRAGGLER_FACTOR = 4;
 
@@ -53,6 +59,8 @@ final class AttemptMonitor {
   }
 
   void resolveStuckAttempts(long nowMillis) {
+    long timeoutMillis =
+        STUCK_TIMEOUT_MILLIS + STUCK_TIMEOUT_MILLIS_PER_WORKER * workers.getWorkers().size();
     for (Attempt attempt : attempts.listBlockedAttempts()) {
       AttemptStatus status = attempt.blockedStatus;
       if (status == null || !attempt.worker.attempts.containsKey(attempt.id)) {
@@ -64,7 +72,7 @@ final class AttemptMonitor {
         attempt.isBlockExplained = true;
       } else if (attempt.stuckSinceMillis == Attempt.NEVER) {
         attempt.stuckSinceMillis = nowMillis;
-      } else if (nowMillis - attempt.stuckSinceMillis > STUCK_TIMEOUT_MILLIS) {
+      } else if (nowMillis - attempt.stuckSinceMillis > timeoutMillis) {
         attempts.cancelAttempt(attempt);
         failurePolicy.recordLoss(attempt);
         if (attempt.isProducer() && !attempt.isBlockExplained) {
@@ -106,17 +114,17 @@ final class AttemptMonitor {
 
   /** Removes one side of a broken path or, if all sources answered, the copies that they lack. */
   private void actOnEvidence(Attempt attempt, AttemptStatus status, long nowMillis) {
-    ScheduledWorker reader = attempt.worker;
-    boolean hasBrokenPath = false;
-    for (int sourceIndex : status.getUnreachableWorkerIndexesList()) {
-      ScheduledWorker source = workers.findWorker(sourceIndex);
-      if (source != null && source.canServeOutputs()) {
-        hasBrokenPath = true;
-        separateWorkers(reader, source, nowMillis);
-      }
+    List<ScheduledWorker> sources =
+        status.getUnreachableWorkerIndexesList().stream()
+            .map(workers::findWorker)
+            .filter(Objects::nonNull)
+            .filter(ScheduledWorker::canServeOutputs)
+            .toList();
+    if (!sources.isEmpty()) {
+      separateWorkers(attempt.worker, sources, nowMillis);
     }
     ScheduledStage producer = attempt.task.stage.job.findStage(status.getMissingStage());
-    if (hasBrokenPath || producer == null || status.getUnreachableWorkerIndexesCount() > 0) {
+    if (producer == null || status.getUnreachableWorkerIndexesCount() > 0) {
       return;
     }
     for (int mapIndex : status.getMissingMapIndexesList()) {
@@ -127,15 +135,28 @@ final class AttemptMonitor {
     }
   }
 
-  /** Excludes the reader, which loses no output, unless the source fails several readers. */
-  private void separateWorkers(ScheduledWorker reader, ScheduledWorker source, long nowMillis) {
-    source.disconnectedReaders.set(reader.index);
-    String readerId = reader.member.getWorkerId();
-    if (source.disconnectedReaders.cardinality() == 1
-        && workers.tryExcludeWorker(
-            reader, "it cannot fetch from worker " + source.member.getWorkerId(), nowMillis)) {
+  /**
+   * Excludes the reader, which loses no output. A source is excluded instead, and its outputs are
+   * recomputed, only if several readers that reach most other workers cannot reach it.
+   */
+  private void separateWorkers(
+      ScheduledWorker reader, List<ScheduledWorker> sources, long nowMillis) {
+    int workerCount = workers.getWorkers().size();
+    String reason = "it cannot fetch from worker " + sources.getFirst().member.getWorkerId();
+    boolean isReaderExcluded = workers.tryExcludeWorker(reader, reason, nowMillis);
+    if (sources.size() > Math.max(2, MAX_BLAMED_SOURCE_SHARE * workerCount)) {
       return;
     }
+    for (ScheduledWorker source : sources) {
+      source.disconnectedReaders.set(reader.index);
+      int readerCount = source.disconnectedReaders.cardinality();
+      if (readerCount >= Math.max(isReaderExcluded ? 2 : 1, MIN_BLAMING_SHARE * workerCount)) {
+        excludeSource(source, nowMillis);
+      }
+    }
+  }
+
+  private void excludeSource(ScheduledWorker source, long nowMillis) {
     // The readers that were excluded because of this source were not at fault.
     source.disconnectedReaders.stream()
         .mapToObj(workers::findWorker)
@@ -143,6 +164,6 @@ final class AttemptMonitor {
         .filter(other -> !other.isUnreachable)
         .forEach(workers::readmitWorker);
     source.isUnreachable =
-        workers.tryExcludeWorker(source, "worker " + readerId + " cannot fetch from it", nowMillis);
+        workers.tryExcludeWorker(source, "other workers cannot fetch from it", nowMillis);
   }
 }

@@ -63,7 +63,9 @@ final class ProgressReporter {
     for (ScheduledWorker worker : workers.getWorkers()) {
       if (worker.member.state() == WorkerState.SUSPECT && hasDataOn(job, worker)) {
         suspectIds.add(worker.member.getWorkerId());
-      } else if (worker.isAlive() && worker.exclusionReason != null) {
+      } else if (worker.isAlive()
+          && worker.exclusionReason != null
+          && causes.size() < MAX_LISTED_WORKER_COUNT) {
         causes.add(
             "Worker %s is excluded: %s"
                 .formatted(worker.member.getWorkerId(), worker.exclusionReason));

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 /** All workers of the epoch, with the indexes that dispatching needs. */
 final class WorkerPool {
   private static final long EXCLUSION_MILLIS = 60_000;
+  // More exclusions than this indicate overload, which excluding workers would worsen.
+  private static final int MAX_EXCLUDED_PERCENT = 10;
+  private static final int MAX_EXCLUDED_COUNT_IN_SMALL_CLUSTER = 10;
 
   private final Map<Integer, ScheduledWorker> workers = new LinkedHashMap<>();
   private final List<ScheduledWorker> usableWorkers = new ArrayList<>();
@@ -82,10 +85,14 @@ final class WorkerPool {
     return null;
   }
 
-  /** Stops giving tasks to {@code worker} for a while, unless that would idle half the cluster. */
+  /** Stops giving tasks to {@code worker} for a while, unless too many get none already. */
   boolean tryExcludeWorker(ScheduledWorker worker, String reason, long nowMillis) {
     long aliveCount = workers.values().stream().filter(ScheduledWorker::isAlive).count();
-    if (worker.canRunTasks() && 2L * (getUsableWorkers().size() - 1) < aliveCount) {
+    long maxExcludedCount =
+        Math.min(
+            aliveCount / 2,
+            Math.max(MAX_EXCLUDED_COUNT_IN_SMALL_CLUSTER, aliveCount * MAX_EXCLUDED_PERCENT / 100));
+    if (worker.canRunTasks() && aliveCount - getUsableWorkers().size() >= maxExcludedCount) {
       return false;
     }
     worker.exclusionReason = reason;

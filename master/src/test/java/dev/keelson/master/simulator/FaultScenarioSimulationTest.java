@@ -202,6 +202,17 @@ class FaultScenarioSimulationTest {
   }
 
   @Test
+  void blamesNoSourceForReadersThatReachNobody() {
+    NightRun run = new NightRun(SEED);
+    List<SimulatedHost> readers = run.cluster.hosts.subList(0, 3);
+
+    run.cluster.hosts.forEach(host -> host.blockedReaders.addAll(readers));
+
+    run.finishJob();
+    assertThat(run.getRerunShare()).isLessThan(0.01);
+  }
+
+  @Test
   void drainsWorkerWithoutRecomputation() {
     NightRun run = new NightRun(SEED);
     SimulatedHost host = run.cluster.hosts.get(5);
