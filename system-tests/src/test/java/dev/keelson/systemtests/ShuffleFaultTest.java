@@ -200,7 +200,8 @@ class ShuffleFaultTest {
   @Test
   void failsWhenAnInputFileIsReplacedBeforeItsRecomputation() throws Exception {
     Path input = barrier.resolve("input");
-    startBlockedScanJob(input.toString());
+    startBlockedScanJob(
+        "'connector' = 'filesystem', 'format' = 'parquet', 'path' = '%s'".formatted(input));
     for (Path file : listFiles(input)) {
       Path replacement = Files.copy(file, barrier.resolve("replacement"));
       Files.move(replacement, file, StandardCopyOption.REPLACE_EXISTING);
@@ -216,7 +217,8 @@ class ShuffleFaultTest {
 
   @Test
   void recomputationWaitsThroughAStorageOutage() throws Exception {
-    startBlockedScanJob("s3://%s/input".formatted(MinioServer.BUCKET));
+    startBlockedScanJob(
+        "'connector' = 'delta', 'path' = 's3://%s/input'".formatted(MinioServer.BUCKET));
     minio.kill();
     cluster.destroyNodes(List.of(findWorkerWithOutputs()));
     Files.createFile(barrier.resolve("open"));
@@ -230,11 +232,9 @@ class ShuffleFaultTest {
     assertThat(readRows()).containsExactly(List.of("8000000"));
   }
 
-  /** Writes Parquet files to {@code inputUri}, and blocks the reducers of a job that reads them. */
-  private void startBlockedScanJob(String inputUri) throws InterruptedException {
-    String table =
-        "CREATE TABLE input_rows WITH ('connector' = 'filesystem', 'format' = 'parquet', 'path' = '%s')"
-            .formatted(inputUri);
+  /** Fills a table, and blocks the reducers of a job that reads it. */
+  private void startBlockedScanJob(String tableOptions) throws InterruptedException {
+    String table = "CREATE TABLE input_rows WITH (%s)".formatted(tableOptions);
     cluster
         .getRunner()
         .runJob(SubmitJobRequest.forScript(NUMBERS + table + " AS SELECT id FROM numbers"));

@@ -31,7 +31,8 @@ final class LeaderFinder implements AutoCloseable {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(125);
   private static final int HEARTBEAT_TICKS = 4;
   private static final int SILENT_LEADER_TICKS = 10;
-  private static final int RECONNECT_TICKS = 24;
+  private static final int MIN_RECONNECT_TICKS = 24;
+  private static final int MAX_RECONNECT_TICKS = 96;
   private static final int FAST_SEARCH_TICKS = 80;
 
   /** Receives each heartbeat reply, on the heartbeat thread. */
@@ -69,7 +70,9 @@ final class LeaderFinder implements AutoCloseable {
     boolean isSearching =
         silentTicks > SILENT_LEADER_TICKS && (silentTicks < FAST_SEARCH_TICKS || isHeartbeatDue);
     for (MasterLink link : links) {
-      if (link.attempt != null && tickCount - link.lastActivityTick > RECONNECT_TICKS) {
+      if (link.attempt != null && tickCount - link.lastActivityTick > link.reconnectTicks) {
+        // With a fixed timeout, an overloaded master might never finish a handshake.
+        link.reconnectTicks = Math.min(2 * link.reconnectTicks, MAX_RECONNECT_TICKS);
         link.disconnect();
       }
       if (link.attempt == null && isSearching) {
@@ -97,6 +100,7 @@ final class LeaderFinder implements AutoCloseable {
     private @Nullable CompletableFuture<Connection> attempt;
     private @Nullable Connection connection;
     private long lastActivityTick;
+    private int reconnectTicks = MIN_RECONNECT_TICKS;
     private boolean isLeader;
     private boolean hasLoggedRefusal;
 
@@ -170,6 +174,7 @@ final class LeaderFinder implements AutoCloseable {
     }
 
     private void handleReply(MasterMessage message) {
+      reconnectTicks = MIN_RECONNECT_TICKS;
       if (!message.hasHeartbeat()) {
         // This master does not lead. It sends a heartbeat on this connection if it is elected.
         lastActivityTick = tickCount;

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class LeaderSession implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(LeaderSession.class);
-  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(12);
 
   /** The worker's side of the control protocol. Called on the event loop. */
   public interface Handler {
