@@ -130,7 +130,7 @@ public final class ColumnParser {
   }
 
   /** Parses plain or scientific notation with any digit count. This allocates a string. */
-  private static long parseLongDouble(byte[] bytes, int start, int end) {
+  static long parseLongDouble(byte[] bytes, int start, int end) {
     for (int offset = start; offset < end; offset++) {
       if ((bytes[offset] < '+' || bytes[offset] > '9') && (bytes[offset] | 0x20) != 'e') {
         return FastValueParser.FAILED;
