@@ -48,14 +48,6 @@ public final class RowBatchBuilder {
     return builders[columnIndex];
   }
 
-  public LongColumnBuilder getLongBuilder(int columnIndex) {
-    return (LongColumnBuilder) builders[columnIndex];
-  }
-
-  public BytesColumnBuilder getBytesBuilder(int columnIndex) {
-    return (BytesColumnBuilder) builders[columnIndex];
-  }
-
   /** Counts a row whose values were appended to the column builders. */
   public void finishRow() {
     rowCount++;

@@ -8,22 +8,9 @@ import org.jspecify.annotations.Nullable;
 public final class SqlException extends KeelsonException {
   private static final long serialVersionUID = 1;
 
-  private final int line;
-  private final int column;
-
   /** Creates an error at {@code line} and {@code column}, which both start at 1. */
   public SqlException(
       ErrorCode errorCode, int line, int column, String reason, @Nullable Throwable cause) {
     super(errorCode, "line %d, column %d: %s".formatted(line, column, reason), cause);
-    this.line = line;
-    this.column = column;
-  }
-
-  public int getLine() {
-    return line;
-  }
-
-  public int getColumn() {
-    return column;
   }
 }

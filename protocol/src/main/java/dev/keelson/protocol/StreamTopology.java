@@ -1,20 +1,13 @@
 package dev.keelson.protocol;
 
-import dev.keelson.protocol.control.ExecutionId;
 import dev.keelson.protocol.control.StreamPlacement;
 import dev.keelson.protocol.control.StreamTaskId;
 import dev.keelson.protocol.plan.StreamPlan;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 
 /** The tasks of a stream execution and their workers, which leader and workers derive alike. */
 public record StreamTopology(StreamPlan plan, StreamPlacement placement) {
-  /** Orders the executions of one job from the oldest to the newest. */
-  public static final Comparator<ExecutionId> EXECUTION_ORDER =
-      Comparator.comparingLong(ExecutionId::getEpoch)
-          .thenComparingLong(ExecutionId::getSequenceNumber);
-
   public static StreamTaskId createTaskId(int stageId, int taskIndex) {
     return StreamTaskId.newBuilder().setStageId(stageId).setTaskIndex(taskIndex).build();
   }
