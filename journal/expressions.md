@@ -74,3 +74,9 @@ Each was found by running SQL through the planner, after the kernels had passed 
 | `LAG(x, 1.0)` | The row 10 back | The offset was not cast to an integer. |
 | `(1, NULL) < (1, 0)` | false | A cast hid the row constructors. |
 | `INTERVAL '1 02:03:04.567891' DAY TO SECOND` | Cut to milliseconds | Now refused. |
+
+## A branch-free loop that was slow
+
+`UPPER` first converted ASCII with an arithmetic mask. Over one column of hexadecimal text that took about 7 ns per byte, which
+suggests that C2 compiled the mask to a branch; the assembly was not inspected. `UPPER(s) || '-x'` on 20-byte strings cost 73 ns
+per row with a loop per row, 206 to 247 ns with the mask over the whole column, and 59 ns with a 256-byte table.
