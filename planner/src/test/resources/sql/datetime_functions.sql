@@ -8,3 +8,5 @@ SELECT id, EXTRACT(HOUR FROM order_time - TIMESTAMP '2027-01-01 00:00:00'), orde
 SELECT id, LAST_DAY(order_date), DAYNAME(order_date), MONTHNAME(order_time), MAKE_DATE(2000 + id, id % 12 + 1, 28), MAKE_TIMESTAMP(2027, 2, 3, id % 24, 5, 6.25) FROM orders;
 SELECT id, CAST(order_time AS VARCHAR), CAST(CAST(order_time AS VARCHAR) AS TIMESTAMP), CAST(CAST(order_date AS VARCHAR) AS DATE), CAST(CAST(order_time AS TIME) AS VARCHAR), CAST(order_date AS TIMESTAMP) FROM orders;
 SELECT id, order_time + INTERVAL 3 DAY, order_time - INTERVAL '36 hours', order_time + INTERVAL '1000' DAY, order_time + INTERVAL '2 weeks', order_time + INTERVAL '3600' SECOND FROM orders;
+-- Timestamps before 1970 are negative.
+SELECT id, DATE_TRUNC('week', t), DATE_TRUNC('minute', t), DATE_TRUNC('decade', t), EXTRACT(DOW FROM t), HOUR(t), t + INTERVAL '13' MONTH, CAST(CAST(t AS VARCHAR) AS TIMESTAMP) FROM (SELECT id, order_time - id * INTERVAL '999' DAY AS t FROM orders);

@@ -41,7 +41,7 @@ public final class Convertlets implements SqlRexConvertletTable {
     boolean isKept =
         switch (call.getKind()) {
           case COALESCE, NULLIF, NVL, LEAST, LEAST_PG, GREATEST, GREATEST_PG -> true;
-          case IS_DISTINCT_FROM, IS_NOT_DISTINCT_FROM, TIMESTAMP_ADD, TIMESTAMP_DIFF -> true;
+          case IS_DISTINCT_FROM, IS_NOT_DISTINCT_FROM, TIMESTAMP_ADD, TIMESTAMP_DIFF, MOD -> true;
           default -> operator.isAggregator() || operator.equals(SqlStdOperatorTable.SQRT);
         };
     if (isKept && !operator.equals(SqlStdOperatorTable.COUNT)) {

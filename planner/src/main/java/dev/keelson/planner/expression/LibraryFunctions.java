@@ -54,10 +54,10 @@ final class LibraryFunctions {
     library.addFunctions(DataType.ofArray(DataType.VARCHAR), "split string_to_array");
     library.addFunctions(DataType.ofArray(DataType.BIGINT), "sequence");
     library.addFunctions(
-        1,
-        ReturnTypes.ARG0,
-        "array_slice array_reverse array_distinct array_sort array_concat array_append");
-    library.addFunctions(2, ReturnTypes.ARG1, "array_prepend");
+        1, ReturnTypes.ARG0, "array_slice array_reverse array_distinct array_sort");
+    library.addFunctions(1, binding -> inferConcatenatedType(binding, -1), "array_concat");
+    library.addFunctions(2, binding -> inferConcatenatedType(binding, 1), "array_append");
+    library.addFunctions(2, binding -> inferConcatenatedType(binding, 0), "array_prepend");
     library.addFunctions(
         1,
         deriveType(types -> getFields(types, 0).getLast().type()),
@@ -103,6 +103,25 @@ final class LibraryFunctions {
     int precision =
         Math.min(type.getPrecision() - type.getScale() + 1 + scale, DataType.MAX_DECIMAL_PRECISION);
     return TypeMapping.toCalciteType(DataType.ofDecimal(precision, scale));
+  }
+
+  /**
+   * Returns an array type that holds the operands: arrays, and one element at {@code elementIndex}.
+   */
+  private static RelDataType inferConcatenatedType(SqlOperatorBinding binding, int elementIndex) {
+    List<RelDataType> elementTypes = new ArrayList<>();
+    for (RelDataType type : binding.collectOperandTypes()) {
+      RelDataType componentType = type.getComponentType();
+      elementTypes.add(
+          elementTypes.size() == elementIndex || componentType == null ? type : componentType);
+    }
+    RelDataType commonType = TypeMapping.TYPE_FACTORY.leastRestrictive(elementTypes);
+    if (commonType == null) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_SQL,
+          "The element types %s have no common type".formatted(elementTypes));
+    }
+    return TypeMapping.TYPE_FACTORY.createArrayType(commonType, -1);
   }
 
   private static SqlReturnTypeInference deriveType(Function<List<DataType>, DataType> rule) {

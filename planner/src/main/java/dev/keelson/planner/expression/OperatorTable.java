@@ -2,16 +2,22 @@ package dev.keelson.planner.expression;
 
 import java.util.Collection;
 import java.util.List;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.sql.SqlBinaryOperator;
+import org.apache.calcite.sql.SqlFunction;
 import org.apache.calcite.sql.SqlFunctionCategory;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlOperator;
+import org.apache.calcite.sql.SqlOperatorBinding;
 import org.apache.calcite.sql.SqlOperatorTable;
 import org.apache.calcite.sql.fun.SqlBasicAggFunction;
 import org.apache.calcite.sql.fun.SqlLibraryOperators;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.type.OperandTypes;
 import org.apache.calcite.sql.type.ReturnTypes;
+import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.apache.calcite.sql.util.SqlOperatorTables;
+import org.jspecify.annotations.Nullable;
 
 /** The functions that the validator knows. The kernels decide which of them are supported. */
 public final class OperatorTable {
@@ -41,6 +47,21 @@ public final class OperatorTable {
               SqlOperatorTables.of(
                   new AdditiveOperator(SqlStdOperatorTable.PLUS),
                   new AdditiveOperator(SqlStdOperatorTable.MINUS),
+                  new SqlBinaryOperator(
+                      "%",
+                      SqlKind.MOD,
+                      SqlStdOperatorTable.PERCENT_REMAINDER.getLeftPrec(),
+                      true,
+                      OperatorTable::inferRemainderType,
+                      null,
+                      OperandTypes.NUMERIC_NUMERIC),
+                  new SqlFunction(
+                      "MOD",
+                      SqlKind.MOD,
+                      OperatorTable::inferRemainderType,
+                      null,
+                      OperandTypes.NUMERIC_NUMERIC,
+                      SqlFunctionCategory.NUMERIC),
                   LibraryFunctions.createRound(),
                   createVariance("STDDEV"),
                   createVariance("STDDEV_POP"),
@@ -55,6 +76,14 @@ public final class OperatorTable {
               SqlOperatorTables.of(LibraryFunctions.createFunctions())));
 
   private OperatorTable() {}
+
+  /** Calcite's remainder casts a DOUBLE to a DECIMAL, which has 15 fractional digits. */
+  private static @Nullable RelDataType inferRemainderType(SqlOperatorBinding binding) {
+    boolean isApproximate =
+        binding.collectOperandTypes().stream().anyMatch(SqlTypeUtil::isApproximateNumeric);
+    return (isApproximate ? ReturnTypes.DOUBLE_NULLABLE : ReturnTypes.NULLABLE_MOD)
+        .inferReturnType(binding);
+  }
 
   /** Calcite gives these the type of AVG, which is a DECIMAL for a DECIMAL argument. */
   private static SqlOperator createVariance(String name) {

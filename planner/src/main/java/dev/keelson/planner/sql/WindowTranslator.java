@@ -11,6 +11,7 @@ import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.FrameBound;
 import dev.keelson.protocol.plan.SortKey;
+import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.protocol.plan.WindowCall;
 import dev.keelson.protocol.plan.WindowNode;
 import java.util.ArrayList;
@@ -144,8 +145,9 @@ final class WindowTranslator {
     }
     List<Expression> arguments = new ArrayList<>(scope.translateExpressions(over.getOperands()));
     if (over.isA(Set.of(SqlKind.LAG, SqlKind.LEAD)) && arguments.size() == 3) {
-      arguments.set(
-          2, Expressions.createCast(arguments.getLast(), TypeMapping.toDescriptor(over.getType())));
+      TypeDescriptor type = TypeMapping.toDescriptor(over.getType());
+      arguments.set(0, Expressions.createCast(arguments.getFirst(), type));
+      arguments.set(2, Expressions.createCast(arguments.getLast(), type));
     }
     int countIndex = over.isA(SqlKind.NTILE) ? 0 : 1;
     if (over.isA(COUNTING_KINDS) && countIndex < arguments.size()) {

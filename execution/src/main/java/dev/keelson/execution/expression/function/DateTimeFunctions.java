@@ -140,6 +140,9 @@ final class DateTimeFunctions {
     TimeUnit unit = TimeUnit.parseUnit(call.getConstantString(0));
     long scale = DateTimeArithmetic.getMicroScale(call.getType(2));
     TypeKind resultKind = call.resultType().kind();
+    if (resultKind == TypeKind.DATE && unit.compareTo(TimeUnit.DAY) < 0) {
+      throw call.createUnsupportedError();
+    }
     return RowKernels.mapLongPairs(
         (count, value) ->
             DateTimeArithmetic.fromMicros(
