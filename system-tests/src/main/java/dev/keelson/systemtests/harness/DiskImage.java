@@ -5,21 +5,28 @@ import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
 /** A copy of the files in a node's directory. */
-public record DiskImage(Path directory, Map<Path, byte[]> contents) {
+public record DiskImage(Path directory, List<Path> directories, Map<Path, byte[]> contents) {
   /** The node must be paused or stopped. */
   static DiskImage copyFiles(Path directory) throws IOException {
     Map<Path, byte[]> contents = new LinkedHashMap<>();
+    List<Path> directories = new ArrayList<>();
     try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path file : paths.filter(Files::isRegularFile).toList()) {
-        contents.put(file, Files.readAllBytes(file));
+      for (Path path : paths.toList()) {
+        if (Files.isDirectory(path)) {
+          directories.add(path);
+        } else {
+          contents.put(path, Files.readAllBytes(path));
+        }
       }
     }
-    return new DiskImage(directory, contents);
+    return new DiskImage(directory, directories, contents);
   }
 
   /** Replaces the directory's content with the copy. The node must be stopped. */
@@ -27,8 +34,10 @@ public record DiskImage(Path directory, Map<Path, byte[]> contents) {
     if (Files.exists(directory)) {
       MoreFiles.deleteDirectoryContents(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
+    for (Path path : directories) {
+      Files.createDirectories(path);
+    }
     for (Map.Entry<Path, byte[]> file : contents.entrySet()) {
-      MoreFiles.createParentDirectories(file.getKey());
       Files.write(file.getKey(), file.getValue());
     }
   }

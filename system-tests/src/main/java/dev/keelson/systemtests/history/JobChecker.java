@@ -84,12 +84,13 @@ final class JobChecker {
     if (terminal.state() != JobState.SUCCEEDED && !isRequested(terminal)) {
       violations.add(Violation.create(Promise.COMPLETION, "No client requested %s", terminal));
     }
-    for (StatusRead read : listReads(jobId)) {
-      if (read.state() != null && contradicts(read, terminal, submission)) {
-        violations.add(
-            Violation.create(Promise.ATOMIC_OUTPUT, "%s contradicts %s", read, terminal));
-      }
-    }
+    listReads(jobId).stream()
+        .filter(read -> read.state() != null && contradicts(read, terminal, submission))
+        .findFirst()
+        .ifPresent(
+            read ->
+                violations.add(
+                    Violation.create(Promise.ATOMIC_OUTPUT, "%s contradicts %s", read, terminal)));
   }
 
   private static boolean contradicts(StatusRead read, StatusRead terminal, Submission submission) {
