@@ -82,7 +82,7 @@ and the later ones took 5 to 225 ms.
 ## TPC-H at scale factor 10
 
 4 workers of 4 slots on 16 cores; geometric mean of the 22 queries in seconds, all results equal to DuckDB's. The load
-differs between the rows, so only each row's ratio means anything, and a higher load slowed DuckDB more than Keelson.
+differs between the rows, and it moves the ratio too, so the table does not show what the changes gained.
 
 | Planner | Runs per query | Load | Keelson | DuckDB |
 |---|---|---|---|---|
