@@ -272,10 +272,7 @@ public final class StreamBenchmark implements Callable<Integer> {
         lag.max(),
         fault == FaultKind.NONE
             ? String.format(Locale.ROOT, "%.2f worker cores", coreCount)
-            : String.format(
-                Locale.ROOT,
-                "later events visible after %.2f s",
-                stream.measureLag(startNanos, startNanos + 50_000_000).max()),
+            : "cores not measured",
         describeState(cluster.getClient(), stream.getJobId()));
   }
 

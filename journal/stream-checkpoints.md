@@ -1,0 +1,68 @@
+# Stream checkpoints, lag and recovery
+
+## Problem
+
+An event must be visible within one checkpoint interval, and the committed view must advance within seconds of the loss of a worker or
+the leader. Flink's lag is 1.07 to 1.13 intervals, and by default it restarts a job when its leader changes.
+
+Unless stated, figures are from `benchmarks/stream-run`: Kafka with 16 lz4 partitions to PostgreSQL, 8,000 groups, 1 s checkpoints, workers
+with two slots pinned to 4 cores and everything else to 4 others. The machine was shared, with a load average of 20 to 70.
+
+## A checkpoint is never abandoned
+
+Flink aborts a slow checkpoint and tries the next. Here an execution finishes checkpoint n or ends, and n + 1 starts only when n is in the
+log. A task's latest snapshot is then all that a leader can be missing, so workers keep it and send it with their registration, and a new
+leader adopts the running tasks. Restarting instead would have been simpler, but costs a restore that grows with the state. It was not built.
+
+The simulation's default 100 seeds passed, but 3,000 found 10 hangs: a worker that had missed its deployment registered with the new leader
+before the others did, and the adopted execution waited for it forever. Such an execution is now restarted; 5,000 seeds pass.
+
+## When barriers start
+
+Lag is at most the barrier period plus the next checkpoint's duration, which was about 110 ms here. At 300,000 events/s, 25 s per cell:
+
+| Period, with d the longest of 30 recent durations | Lag p50, s | Lag p99, s |
+|---|---|---|
+| 0.9 intervals - 1.5 d | 0.46; 0.41 | **1.02**; 0.74 |
+| The same with 2 d, and at most 0.6 intervals | 0.34; 0.42 | 0.74; 0.72 |
+
+History does not predict the first slow commit, so the second rule keeps a fixed reserve. It costs up to a quarter more checkpoints.
+
+Beside a batch on one-core machines with S3, at a 2 s interval, p99 was 2.06 s on 20 machines and 2.9 to 3.0 s on 60, where the scan
+saturated the store. Two changes followed: batch threads of a one-slot worker with stream tasks run at nice 10, and a small state file whose
+upload takes over 150 ms goes into the log entry. Their separate effects were not measured.
+
+## Faults
+
+Three workers, a target of 300,000 events/s; the loaded producer reached 232,000 to 358,000 per interval. The figure is the greatest lag
+of any append in the 22 to 25 s after the fault, which bounds how long the view stood still. The totals were correct. Flink's figures are
+those recorded with its runner on a similar machine, and were not repeated.
+
+| Fault | Greatest lag, s, four runs | Flink: the view advances after, s |
+|---|---|---|
+| A worker with tasks is killed | 0.98; 0.68; 0.67; 0.73 | 19 to 25; 4.7 tuned |
+| The leader is killed | 1.47; 1.80; 1.98; 1.50 | |
+| A worker with tasks pauses for 20 s | 4.77; 5.39; 5.51; 6.38 | 20 |
+
+A pause costs the time until the worker is `SUSPECT`, plus a delay that starts at 0.5 s and doubles; the last three pauses were in one job.
+The benchmark first reported the lag of the appends in the 50 ms after a fault, and printed 0 whenever the producer had none there.
+
+## Throughput beside Flink 2.2.1
+
+Both engines read the same topic on the same cores, in alternating order; every run's totals were verified. Flink ran its tuned settings,
+twice per fresh cluster, and Keelson four times on one cluster, timed from the submission. Thousands of events per worker CPU-second:
+
+| View, events | Engine | Cold | Warm | Keelson's warm median over this one |
+|---|---|---|---|---|
+| Totals, 30M | Keelson | 690 | 1,591; 1,893; 1,958 | |
+| | Flink SQL | 173; 180; 194 | 234; 230 | 8.2 |
+| | Flink DataStream | 331; 301; 312 | 521; 484; 468 | 3.9 |
+| Deduplicated, 15M | Keelson | 300 | 728; 729; 806 | |
+| | Flink SQL | 64; 67; 70 | 84; 78 | 9.0 |
+| | Flink DataStream | 114; 138; 128 | 181; 179; 197 | 4.0 |
+
+One warm SQL run of each view is missing, because a 300 s limit on the invocation ended it while the load average was in the hundreds.
+Keelson's warm runs had more warm-up than Flink's. Cold against cold, its one run is 3.8 and 4.5 times SQL, so the deduplicated view misses
+its target of 6 when cold. Compilation is the likely reason: it was still 14% of a third run's CPU time, and these runs had no AOT cache.
+
+The totals view ran at 772, 1,153 and 1,305 before the connector fetched record batches without `KafkaConsumer`.
