@@ -28,6 +28,9 @@ Lag is at most the barrier period plus the next checkpoint's duration, which was
 
 History does not predict the first slow commit, so the second rule keeps a fixed reserve. It costs up to a quarter more checkpoints.
 
+A 200 ms interval is missed: p99 was 0.44 and 0.29 s, at 223,000 and 277,000 events/s. One checkpoint takes about 115 ms from the barrier
+to the commit, and lag is at least twice that. The parts of those 115 ms were not measured.
+
 Beside a batch on one-core machines with S3, at a 2 s interval, p99 was 2.06 s on 20 machines and 2.9 to 3.0 s on 60, where the scan
 saturated the store. Two changes followed: batch threads of a one-slot worker with stream tasks run at nice 10, and a small state file whose
 upload takes over 150 ms goes into the log entry. Their separate effects were not measured.
@@ -45,6 +48,8 @@ those recorded with its runner on a similar machine, and were not repeated.
 | A worker with tasks pauses for 20 s | 4.77; 5.39; 5.51; 6.38 | 20 |
 
 A pause costs the time until the worker is `SUSPECT`, plus a delay that starts at 0.5 s and doubles; the last three pauses were in one job.
+With the deduplicated view, a kill cost 0.96 s and, in the next interval, 3.64 s; the state was 449 and 841 MiB at the end of those intervals.
+A new worker downloads its part first, so this time grows with the state.
 The benchmark first reported the lag of the appends in the 50 ms after a fault, and printed 0 whenever the producer had none there.
 
 ## Throughput beside Flink 2.2.1
