@@ -7,19 +7,25 @@ import dev.keelson.protocol.control.AttemptStatus;
 import dev.keelson.protocol.control.BatchReport;
 import dev.keelson.protocol.control.PartitionHistogram;
 import dev.keelson.protocol.plan.Failure;
+import dev.keelson.protocol.transport.Transport;
 import dev.keelson.worker.runtime.EventLoop;
 import dev.keelson.worker.runtime.WorkerDirectory;
 import dev.keelson.worker.shuffle.ExchangeInput;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Collects what the leader must learn, and sends it as one report. Belongs to the event loop. */
 final class BatchReporter {
   private static final Duration MAX_REPORT_DELAY = Duration.ofMillis(5);
+  private static final int MAX_RESULT_BYTES = Transport.MAX_FRAME_BYTES / 8;
 
   private final WorkerDirectory workers;
   private final EventLoop eventLoop;
@@ -103,7 +109,10 @@ final class BatchReporter {
     }
   }
 
-  /** Returns the complete state, which replaces the pending report. */
+  /**
+   * Returns the state for a registration, which replaces the pending report. If the results do not
+   * fit one frame, the largest follow in reports after the current event.
+   */
   BatchReport createState(Collection<Attempt> attempts, List<AttemptResult> storedOutputs) {
     pendingReport.clear();
     BatchReport.Builder state = BatchReport.newBuilder();
@@ -114,7 +123,24 @@ final class BatchReporter {
     }
     Map<AttemptId, AttemptResult> results = new HashMap<>(sinkResults);
     storedOutputs.forEach(result -> results.put(result.getAttempt(), result));
-    return state.addAllResults(results.values()).build();
+    Deque<AttemptResult> unsentResults =
+        results.values().stream()
+            .sorted(Comparator.comparingInt(AttemptResult::getSerializedSize))
+            .collect(Collectors.toCollection(ArrayDeque::new));
+    moveResults(unsentResults, state);
+    while (!unsentResults.isEmpty()) {
+      BatchReport.Builder report = BatchReport.newBuilder();
+      moveResults(unsentResults, report);
+      eventLoop.execute(() -> sender.accept(report.build()));
+    }
+    return state.build();
+  }
+
+  private static void moveResults(Deque<AttemptResult> results, BatchReport.Builder report) {
+    for (long byteCount = 0; byteCount < MAX_RESULT_BYTES && !results.isEmpty(); ) {
+      byteCount += results.getFirst().getSerializedSize();
+      report.addResults(results.removeFirst());
+    }
   }
 
   void removeJobs(Collection<String> jobIds) {
