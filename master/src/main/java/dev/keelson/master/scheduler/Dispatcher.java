@@ -140,7 +140,7 @@ final class Dispatcher {
     // An attempt that overtook the queue has probably started.
     return attempt.priority >= NORMAL_PRIORITY
         && waitSeconds >= MIN_MOVED_QUEUE_SECONDS
-        && task.getCrashCount() < ISOLATION_CRASH_COUNT
+        && task.countPossibleCrashes() < ISOLATION_CRASH_COUNT
         && task.isOutstanding()
         && (task.canDownload() || task.findUnavailableInput() == null);
   }
@@ -231,7 +231,7 @@ final class Dispatcher {
       return false;
     }
     ScheduledWorker target = isSuitable(worker, task) ? worker : findSuitableWorker(task, worker);
-    if (task.getCrashCount() >= ISOLATION_CRASH_COUNT) {
+    if (task.countPossibleCrashes() >= ISOLATION_CRASH_COUNT) {
       reserveWorker(task, target);
     } else if (task.attempts.stream()
         .noneMatch(other -> other.isProducer() && other.worker.equals(target))) {

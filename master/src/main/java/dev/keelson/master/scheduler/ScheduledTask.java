@@ -47,8 +47,15 @@ final class ScheduledTask {
     return failures;
   }
 
-  int getCrashCount() {
-    return failures == null ? 0 : failures.crashCount;
+  /** Includes attempts on suspect workers, because a crash first appears as a disconnection. */
+  int countPossibleCrashes() {
+    int crashCount = failures == null ? 0 : failures.crashCount;
+    for (Attempt attempt : attempts) {
+      if (attempt.kind == Assignment.Kind.COMPUTE && !attempt.worker.isAlive()) {
+        crashCount++;
+      }
+    }
+    return crashCount;
   }
 
   boolean hasFailedOn(ScheduledWorker worker) {

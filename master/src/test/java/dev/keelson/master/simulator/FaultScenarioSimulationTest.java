@@ -151,6 +151,19 @@ class FaultScenarioSimulationTest {
     assertThat(run.cluster.metrics.crashCount).isLessThanOrEqualTo(3);
   }
 
+  /** With idle slots, the next attempt starts before the previous crash is confirmed. */
+  @Test
+  void limitsCrashesOnIdleCluster() {
+    SimulatedCluster cluster = new SimulatedCluster(SEED, 2, 10, 2);
+    SimulatedJob poisoned = cluster.submitJob(JobShape.createChain(1, 4, 300));
+    poisoned.poisonedTasks.put(new SimulatedJob.TaskKey(0, 1), ErrorCode.WORKER_CRASHED);
+
+    cluster.waitUntil(poisoned::hasEnded);
+
+    assertThat(poisoned.failure.getCode()).isEqualTo("WORKER_CRASHED");
+    assertThat(cluster.metrics.crashCount).isEqualTo(3);
+  }
+
   @Test
   void keepsSmallJobsQuickDuringRecovery() {
     assertThat(measureSmallJobLatency(true)).isLessThan(2 * measureSmallJobLatency(false));

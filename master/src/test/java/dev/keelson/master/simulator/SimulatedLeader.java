@@ -21,6 +21,8 @@ import java.util.Optional;
 
 /** Hosts the real failure detector and scheduler for one epoch, on a skewed clock. */
 final class SimulatedLeader extends SimulatedProcess {
+  // The leader schedules between a disconnection and the probe that shows it to be a crash.
+  private static final long EXIT_PROBE_MILLIS = 50;
   private static final long LOG_COMMIT_MILLIS = 5;
 
   final long epoch;
@@ -112,16 +114,19 @@ final class SimulatedLeader extends SimulatedProcess {
     String workerId = connection.worker.host.workerId;
     long incarnation = membership.findMember(workerId).orElseThrow().descriptor().getIncarnation();
     handleEvent(
-        () -> {
-          membership
-              .recordDisconnection(workerId, incarnation, readClock())
-              .ifPresent(this::updateWorker);
-          if (connection.worker.isKilled()) {
+        () ->
             membership
-                .recordRefusedConnection(workerId, incarnation, readClock())
-                .ifPresent(this::updateWorker);
-          }
-        });
+                .recordDisconnection(workerId, incarnation, readClock())
+                .ifPresent(this::updateWorker));
+    if (connection.worker.isKilled()) {
+      postAction(EXIT_PROBE_MILLIS, () -> handleEvent(() -> recordExit(workerId, incarnation)));
+    }
+  }
+
+  private void recordExit(String workerId, long incarnation) {
+    membership
+        .recordRefusedConnection(workerId, incarnation, readClock())
+        .ifPresent(this::updateWorker);
   }
 
   private void updateWorker(Member member) {
