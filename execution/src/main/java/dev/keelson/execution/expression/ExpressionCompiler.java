@@ -6,7 +6,6 @@ import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
-import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.expression.function.CallSignature;
 import dev.keelson.execution.expression.function.FunctionLibrary;
 import dev.keelson.execution.expression.function.Kernel;
@@ -124,7 +123,6 @@ public final class ExpressionCompiler {
           case "and", "or" -> compileLogical(name.equals("and"), operands);
           case "case" -> new CaseEvaluator(type, operands);
           case "coalesce" -> compileCoalesce(type, operands);
-          case "nullif" -> compileNullIf(type, operands, types);
           case "in" -> compileIn(operands, types);
           default -> bindCall(name, type, operands, types);
         };
@@ -143,14 +141,6 @@ public final class ExpressionCompiler {
       result = new CoalesceEvaluator(type, operands.get(index), result);
     }
     return result;
-  }
-
-  private static Evaluator compileNullIf(
-      DataType type, List<Evaluator> operands, List<DataType> types) {
-    Evaluator isEqual = bindCall("equal", DataType.BOOLEAN, operands, types);
-    Evaluator nullValue = new Evaluator.Constant(RowBatches.createNullColumn(type.getLayout(), 1));
-    Evaluator value = bindCall("cast", type, operands.subList(0, 1), types.subList(0, 1));
-    return new CaseEvaluator(type, List.of(isEqual, nullValue, value));
   }
 
   private static Evaluator compileIn(List<Evaluator> operands, List<DataType> types) {

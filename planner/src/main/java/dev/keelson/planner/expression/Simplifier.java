@@ -1,24 +1,14 @@
 package dev.keelson.planner.expression;
 
-import com.google.protobuf.ByteString;
-import dev.keelson.columnar.BytesColumn;
-import dev.keelson.columnar.Column;
-import dev.keelson.columnar.ColumnValues;
-import dev.keelson.columnar.Int128Column;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.columnar.LongColumn;
-import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.expression.ExpressionCompiler;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Predicates;
 import dev.keelson.protocol.plan.Expression;
-import dev.keelson.protocol.plan.Literal;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /** Folds constants with the kernels themselves, and normalizes disjunctions. */
 final class Simplifier {
@@ -37,32 +27,17 @@ final class Simplifier {
         : expression;
   }
 
+  /** Keeps a call that fails, because its error must occur only if a row reaches it. */
   private static Expression foldConstant(Expression expression) {
-    Column column;
     try {
-      column =
-          new ExpressionCompiler(Simplifier.class.getClassLoader())
-              .compileProjection(List.of(expression))
-              .projectRows(new RowBatch(1))
-              .getColumn(0);
-    } catch (KeelsonException e) {
-      // An error such as division by zero must occur only if a row reaches the expression.
+      return new ExpressionCompiler(Simplifier.class.getClassLoader())
+          .evaluateConstant(expression)
+          .map(value -> Expressions.createLiteral(value, expression.getType()))
+          .orElse(expression);
+    } catch (KeelsonException _) {
+      // Validation reports an unsupported call, with its position.
       return expression;
     }
-    if (column.isNull(0)) {
-      return Expressions.createNull(expression.getType());
-    }
-    Literal.Builder literal = Literal.newBuilder();
-    switch (column) {
-      case LongColumn longs -> literal.setLongValue(longs.getValues()[0]);
-      case BytesColumn bytes -> literal.setBytesValue(ByteString.copyFrom(bytes.getBytes(0)));
-      case Int128Column _ -> {
-        Object value = ColumnValues.getObject(Coercions.getType(expression), column, 0);
-        BigDecimal decimal = (BigDecimal) Objects.requireNonNull(value);
-        literal.setBytesValue(ByteString.copyFrom(decimal.unscaledValue().toByteArray()));
-      }
-    }
-    return Expressions.createLiteral(literal.build(), expression.getType());
   }
 
   /** Rewrites {@code (a AND b) OR (a AND c)} to {@code a AND (b OR c)}, which exposes join keys. */

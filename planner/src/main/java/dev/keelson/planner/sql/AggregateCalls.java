@@ -1,6 +1,7 @@
 package dev.keelson.planner.sql;
 
 import dev.keelson.execution.aggregation.AggregateFunctions;
+import dev.keelson.execution.window.WindowOperator;
 import dev.keelson.planner.expression.Coercions;
 import dev.keelson.planner.expression.TypeMapping;
 import dev.keelson.planner.expression.UserOperators;
@@ -12,7 +13,6 @@ import dev.keelson.protocol.plan.Expression;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.SqlAggFunction;
 
@@ -36,19 +36,6 @@ final class AggregateCalls {
           "stddev_samp",
           "variance",
           "var_samp");
-  private static final Set<String> WINDOW_FUNCTIONS =
-      Set.of(
-          "row_number",
-          "rank",
-          "dense_rank",
-          "percent_rank",
-          "cume_dist",
-          "ntile",
-          "lag",
-          "lead",
-          "first_value",
-          "last_value",
-          "nth_value");
 
   private AggregateCalls() {}
 
@@ -71,7 +58,7 @@ final class AggregateCalls {
       argumentColumns.forEach(Coercions::checkOrderable);
     }
     var argumentTypes = TypeCodec.decodeTypes(Expressions.getTypes(argumentColumns));
-    if (!(isOverWindow && WINDOW_FUNCTIONS.contains(name))
+    if (!(isOverWindow && WindowOperator.isWindowFunction(name))
         && !AggregateFunctions.isSupported(name, argumentTypes)) {
       throw RelTranslator.createUnsupportedError(
           "The aggregate function %s of %s".formatted(sqlName, argumentTypes));
