@@ -65,6 +65,7 @@ import picocli.CommandLine.Spec;
       "Starts a local cluster, Kafka and PostgreSQL, except those that options name."
     })
 public final class NightRunBenchmark implements Callable<Integer> {
+  private static final double MIN_RATE_FRACTION = 0.95;
   private static final long SAMPLE_SHIPMENT_COUNT = 100_000;
 
   @Spec
@@ -284,6 +285,13 @@ public final class NightRunBenchmark implements Callable<Integer> {
                 seed)
             .execute(client, output::println, job -> JobReport.printDetails(job, output));
     report.print(output);
+    if (report.measurements().stream()
+        .anyMatch(run -> run.eventsPerSecond() < MIN_RATE_FRACTION * eventsPerSecond)) {
+      output.printf(
+          Locale.ROOT,
+          "Warning: the producer did not reach %,d events/s, so the stream's figures are for a lower load.%n",
+          eventsPerSecond);
+    }
     verifyBatch(
         new JobRunner(client),
         inputUri,
