@@ -92,11 +92,19 @@ class TransportTest {
         connect(CREDENTIALS, startServer(CREDENTIALS), ConnectionKind.SHUFFLE).get();
     serverHandler.opened.get().setReadingEnabled(false);
 
+    // Netty briefly counts no bytes while it moves a frame from the I/O thread's task queue to
+    // the socket's queue, so the test observes the states before and after that.
+    CompletableFuture<Void> ioThreadRelease = new CompletableFuture<>();
+    client.getExecutor().execute(ioThreadRelease::join);
     client.send(StringValue.of("large"), Unpooled.wrappedBuffer(new byte[48 << 20]));
-    assertThat(client.isWritable()).isFalse();
+    boolean isWritableWhileQueued = client.isWritable();
+    ioThreadRelease.complete(null);
+    assertThat(isWritableWhileQueued).isFalse();
+    assertThat(client.getExecutor().submit(client::isWritable).get()).isFalse();
+    client.getExecutor().submit(clientHandler.writableEvents::clear).get();
     serverHandler.opened.get().setReadingEnabled(true);
 
-    assertThat(clientHandler.writable.get().isWritable()).isTrue();
+    assertThat(clientHandler.writableEvents.take().isWritable()).isTrue();
     assertThat(serverHandler.payloads.take()).hasSize(48 << 20);
   }
 
@@ -175,7 +183,7 @@ class TransportTest {
 
   private static final class RecordingHandler implements FrameHandler<StringValue> {
     final CompletableFuture<Connection> opened = new CompletableFuture<>();
-    final CompletableFuture<Connection> writable = new CompletableFuture<>();
+    final BlockingQueue<Connection> writableEvents = new LinkedBlockingQueue<>();
     final CompletableFuture<String> closeCause = new CompletableFuture<>();
     final BlockingQueue<String> headers = new LinkedBlockingQueue<>();
     final BlockingQueue<byte[]> payloads = new LinkedBlockingQueue<>();
@@ -198,7 +206,7 @@ class TransportTest {
 
     @Override
     public void handleWritable(Connection connection) {
-      writable.complete(connection);
+      writableEvents.add(connection);
     }
 
     @Override
