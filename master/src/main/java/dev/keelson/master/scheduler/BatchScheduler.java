@@ -250,7 +250,7 @@ public final class BatchScheduler {
       return;
     }
     if (job.isLineageStale) {
-      lineage.analyzeJob(job);
+      lineage.analyzeJob(job, workers.getUsableWorkers().size());
     }
     if (job.needsPlanning && job.canPlan() && workers.getSlotCount() > 0) {
       requestPlanStep(job);

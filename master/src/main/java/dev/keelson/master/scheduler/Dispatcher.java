@@ -170,6 +170,14 @@ final class Dispatcher {
   /** Returns how many of the queue's tasks one slot should have waiting. */
   private int computeQueueDepth(TaskQueue queue) {
     double evenShare = (double) (queue.getSize() + 1) / workers.getSlotCount();
+    if (queue.stage.workerLimit.isLimited()) {
+      // Rounding up spares a second round of requests for the remainder.
+      evenShare =
+          Math.ceil(
+              evenShare
+                  * workers.getUsableWorkers().size()
+                  / queue.stage.workerLimit.getMaxWorkerCount());
+    }
     double timeLimit = MAX_QUEUED_SECONDS / Math.max(1e-3, queue.stage.getMeanTaskSeconds());
     return (int) Math.clamp(Math.min(evenShare, timeLimit), 1, MAX_QUEUED_TASK_COUNT);
   }
@@ -264,6 +272,7 @@ final class Dispatcher {
     if (urgency == Urgency.BACKUP) {
       task.stage.job.backupAttemptCount++;
     }
+    task.stage.workerLimit.addWorker(worker.index);
     attempts.startAttempt(task, worker, urgency, assignment, nowMillis);
   }
 

@@ -22,7 +22,7 @@ final class Lineage {
     this.outbox = outbox;
   }
 
-  void analyzeJob(ScheduledJob job) {
+  void analyzeJob(ScheduledJob job, int workerCount) {
     job.readyTasks.clear();
     Demand[] demands = new Demand[job.stages.size()];
     Arrays.setAll(demands, _ -> new Demand());
@@ -31,6 +31,7 @@ final class Lineage {
     }
     for (ScheduledStage stage : job.stages) {
       if (stage.outstandingTaskCount > 0) {
+        stage.workerLimit.resetLimit(stage, workerCount);
         for (ScheduledTask task : stage.tasks) {
           job.readyTasks.addTask(task);
         }

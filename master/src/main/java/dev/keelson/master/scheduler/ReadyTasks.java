@@ -54,7 +54,7 @@ final class ReadyTasks {
         .computeIfAbsent(new TaskQueue(task.stage, task.getUrgency()), queue -> queue)
         .addTask(
             task,
-            isDownload ? null : findInputHolder(task),
+            isDownload || task.stage.workerLimit.isLimited() ? null : findInputHolder(task),
             task.stage.getRelativeSize(task) > LARGE_TASK_FACTOR);
   }
 

@@ -26,6 +26,7 @@ final class ScheduledStage {
   final ScheduledTask[] tasks;
   final boolean hasSinks;
   final StageStatistics statistics;
+  final WorkerLimit workerLimit = new WorkerLimit();
   final List<Integer> producerIds;
   private final long estimatedRowCount;
   final List<ScheduledStage> broadcastProducers = new ArrayList<>();

@@ -69,7 +69,9 @@ final class ScheduledWorker {
    * collect all of the stage's remaining tasks.
    */
   boolean acceptsTasksOf(ScheduledStage stage) {
-    return acceptsTasks() && blockedCounts.getOrDefault(stage, 0) < getSlotCount();
+    return acceptsTasks()
+        && stage.workerLimit.admitsWorker(index)
+        && blockedCounts.getOrDefault(stage, 0) < getSlotCount();
   }
 
   boolean hasIdleSlot() {

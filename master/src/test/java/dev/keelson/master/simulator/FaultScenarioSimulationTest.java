@@ -226,6 +226,22 @@ class FaultScenarioSimulationTest {
   }
 
   @Test
+  void confinesCheapShufflesAndSurvivesTheLossOfTheirWorkers() {
+    SimulatedCluster cluster = new SimulatedCluster(SEED, 15, 40, 1);
+    SimulatedJob job = cluster.submitJob(JobShape.createChain(4, 2_000, 10));
+    cluster.waitForProgress(job, 0.55);
+    List<SimulatedHost> holders =
+        cluster.hosts.stream()
+            .filter(host -> host.outputs.keySet().stream().anyMatch(key -> key.getStageId() == 1))
+            .toList();
+
+    holders.forEach(host -> cluster.destroyWorker(host, true));
+
+    assertThat(holders).hasSizeBetween(64, 200);
+    cluster.waitForSuccess(job);
+  }
+
+  @Test
   void drainsWorkerWithoutRecomputation() {
     NightRun run = new NightRun(SEED);
     SimulatedHost host = run.cluster.hosts.get(5);

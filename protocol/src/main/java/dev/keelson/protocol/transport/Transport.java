@@ -14,6 +14,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.ClientAuth;
@@ -31,6 +32,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +47,8 @@ public final class Transport implements AutoCloseable {
   public static final int MAX_FRAME_BYTES = 64 << 20;
 
   // Longer than the 30 s pause that a node must survive without a failure.
+  // Tunnels and address translators forget an idle path, and the next shuffle then starts slowly.
+  private static final int KEEPALIVE_IDLE_SECONDS = 15;
   private static final int CONNECT_TIMEOUT_MILLIS = 45_000;
   private static final int ACCEPT_BACKLOG = 4096;
   private static final WriteBufferWaterMark WATER_MARK =
@@ -174,6 +178,10 @@ public final class Transport implements AutoCloseable {
       protected void initChannel(Channel channel) {
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+        channel
+            .config()
+            .setOption(
+                NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), KEEPALIVE_IDLE_SECONDS);
         channel
             .config()
             .setWriteBufferWaterMark(WATER_MARK)
