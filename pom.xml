@@ -313,6 +313,8 @@
         <configuration>
           <argLine>-Xmx${test.heap} --add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <forkCount>${test.forks}</forkCount>
+          <!-- The same order in every checkout. It starts the longest system tests first. -->
+          <runOrder>reversealphabetical</runOrder>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <environmentVariables>
             <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
