@@ -18,7 +18,6 @@ import dev.keelson.execution.TaskContext;
 import dev.keelson.execution.TestPlans;
 import dev.keelson.execution.memory.BatchSizes;
 import dev.keelson.protocol.plan.JoinNode;
-import dev.keelson.protocol.plan.JoinNode.Type;
 import dev.keelson.protocol.plan.PlanNode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -63,7 +62,8 @@ class JoinOperatorTest {
       if (random.nextBoolean()) {
         node.setResidualCondition(TestPlans.createLessThan(keyCount, types.size() + keyCount));
       }
-      boolean isFilter = node.getType() == Type.SEMI || node.getType() == Type.ANTI;
+      boolean isFilter =
+          node.getType() == JoinNode.Type.SEMI || node.getType() == JoinNode.Type.ANTI;
       for (int count = random.nextInt(6); count > 0; count--) {
         node.addOutputColumns(random.nextInt(types.size() * (isFilter ? 1 : 2)));
       }
@@ -98,7 +98,7 @@ class JoinOperatorTest {
     }
 
     List<List<Object>> joinWithNestedLoops() {
-      Type type = node.getType();
+      JoinNode.Type type = node.getType();
       List<Object> nulls = Collections.nCopies(probe.types().size(), null);
       List<List<Object>> rows = new ArrayList<>();
       BitSet matchedBuildRows = new BitSet();
@@ -106,19 +106,25 @@ class JoinOperatorTest {
         int[] matches =
             IntStream.range(0, build.rows().size())
                 .filter(index -> isMatch(probeRow, build.rows().get(index)))
-                .limit(type == Type.SEMI ? 1 : Long.MAX_VALUE)
+                .limit(type == JoinNode.Type.SEMI ? 1 : Long.MAX_VALUE)
                 .toArray();
-        for (int index = 0; type != Type.ANTI && index < matches.length; index++) {
+        for (int index = 0; type != JoinNode.Type.ANTI && index < matches.length; index++) {
           matchedBuildRows.set(matches[index]);
           rows.add(selectOutput(probeRow, build.rows().get(matches[index])));
         }
         if (matches.length == 0
-            && List.of(Type.LEFT, Type.FULL, Type.SINGLE, Type.ANTI).contains(type)) {
+            && List.of(
+                    JoinNode.Type.LEFT,
+                    JoinNode.Type.FULL,
+                    JoinNode.Type.SINGLE,
+                    JoinNode.Type.ANTI)
+                .contains(type)) {
           rows.add(selectOutput(probeRow, nulls));
         }
       }
       for (int index = 0; index < build.rows().size(); index++) {
-        if (!matchedBuildRows.get(index) && (type == Type.RIGHT || type == Type.FULL)) {
+        if (!matchedBuildRows.get(index)
+            && (type == JoinNode.Type.RIGHT || type == JoinNode.Type.FULL)) {
           rows.add(selectOutput(nulls, build.rows().get(index)));
         }
       }
@@ -145,7 +151,7 @@ class JoinOperatorTest {
           Integer input = chooseElement(random, openInputs);
           if (inputs.get(input).isEmpty()) {
             operator.finishInput(input);
-            openInputs.remove(input);
+            openInputs.removeIf(input::equals);
           } else {
             operator.addBatch(input, inputs.get(input).remove());
           }
@@ -163,7 +169,7 @@ class JoinOperatorTest {
         null);
   }
 
-  private static JoinNode createKeyJoin(Type type) {
+  private static JoinNode createKeyJoin(JoinNode.Type type) {
     return JoinNode.newBuilder()
         .setType(type)
         .addProbeKeyColumns(0)
@@ -184,7 +190,7 @@ class JoinOperatorTest {
     List<List<Object>> expectedRows = scenario.joinWithNestedLoops();
     try (TaskContext context =
         createContext(chooseElement(random, List.of(1L, 20_000L, UNLIMITED_BYTES)))) {
-      if (scenario.node().getType() == Type.SINGLE
+      if (scenario.node().getType() == JoinNode.Type.SINGLE
           && expectedRows.size() > scenario.probe().rows().size()) {
         assertThatThrownBy(() -> scenario.runOperator(random, context))
             .hasMessage("A scalar subquery returned more than one row");
@@ -202,9 +208,9 @@ class JoinOperatorTest {
     Supplier<Object> buildKeys = () -> random.nextBoolean() ? 0 : random.nextLong(60_000);
     Supplier<Object> probeKeys = () -> random.nextInt(300) == 0 ? 0 : random.nextLong(60_000);
     JoinNode.Builder node =
-        createKeyJoin(Type.forNumber(random.nextInt(6))).toBuilder()
+        createKeyJoin(JoinNode.Type.forNumber(random.nextInt(6))).toBuilder()
             .setResidualCondition(TestPlans.createLessThan(1, 3));
-    if (node.getType() == Type.SEMI || node.getType() == Type.ANTI) {
+    if (node.getType() == JoinNode.Type.SEMI || node.getType() == JoinNode.Type.ANTI) {
       node.setOutputColumns(1, 0);
     }
     Scenario scenario =
@@ -224,9 +230,9 @@ class JoinOperatorTest {
   @Property(tries = 24, seed = "10", shrinking = ShrinkingMode.OFF)
   void joinOnDenseKeysMatchesJoinOnTheSameKeysSpreadOut(@ForAll long seed) {
     Random random = new Random(seed);
-    JoinNode.Builder node = createKeyJoin(Type.forNumber(random.nextInt(6))).toBuilder();
+    JoinNode.Builder node = createKeyJoin(JoinNode.Type.forNumber(random.nextInt(6))).toBuilder();
     node.addNullsMatch(random.nextBoolean());
-    if (node.getType() == Type.SEMI || node.getType() == Type.ANTI) {
+    if (node.getType() == JoinNode.Type.SEMI || node.getType() == JoinNode.Type.ANTI) {
       node.setOutputColumns(1, 1);
     }
     LongStream buildKeys = random.longs(20_000, -50_000, 100_000);
@@ -262,7 +268,8 @@ class JoinOperatorTest {
     RowBatch probe = createRows(10, 1, "probe");
     try (TaskContext context = createContext(UNLIMITED_BYTES);
         Operator join =
-            createOperator(createKeyJoin(Type.INNER), KEY_AND_TEXT, context, output::add)) {
+            createOperator(
+                createKeyJoin(JoinNode.Type.INNER), KEY_AND_TEXT, context, output::add)) {
       join.addBatch(1, createRows(1, 1, "build"));
       join.finishInput(1);
       join.addBatch(0, probe);
@@ -281,7 +288,8 @@ class JoinOperatorTest {
           rowCounts.add(batch.getRowCount());
         };
     try (TaskContext context = createContext(16 << 20);
-        Operator join = createOperator(createKeyJoin(Type.LEFT), KEY_AND_TEXT, context, output)) {
+        Operator join =
+            createOperator(createKeyJoin(JoinNode.Type.LEFT), KEY_AND_TEXT, context, output)) {
       for (int index = 0; index < 20; index++) {
         join.addBatch(1, createRows(1, 1, "b".repeat(1 << 20)));
       }
