@@ -1,0 +1,35 @@
+# Making the test suite quick and repeatable
+
+## Problem
+
+Run one module and one class after another, the suite had not finished after 22 minutes on a shared 32-core machine. Runs
+beside other work also failed tests that pass on an idle machine.
+
+## Parallelism
+
+All times are single runs on that machine at a load average of 60 to 120, so they compare only roughly.
+
+| Change | Result |
+|---|---|
+| Modules in parallel | Little gain: `execution`, `planner`, `master` and `system-tests` form a chain. |
+| Four test JVMs | The system tests take 507 s; their classes add up to 1,468 s. |
+| A fixed class order | Not measured alone. In file system order, `StreamFaultTest` (287 s) started among the last and ended alone. |
+| C2 and the parallel collector for Maven | Not measured alone. |
+
+Concurrent JVMs could choose the same free TCP port before a server bound it, or while it restarted. This was not observed.
+A port range per JVM would need an option in the cluster launcher, so whoever chooses a port binds the UDP port of the same number instead.
+
+## Failures under load
+
+Two of the three were faults of the system, although each looked like a timing problem of its test.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Replacing a master fails with `NOPROGRESS` | Ratis's staging timeout falls back to the election timeout, 1.3 s, and Ratis backdates a new member's last response by the same time. The first progress check raced with the first reply. | A staging timeout of 20 s |
+| A task that halts its JVM ends four workers instead of three | A crash appears as a disconnection before the exit probe confirms it, and an idle slot started the next attempt in between. The simulator delivered both events at once. | Attempts on suspect workers count towards isolation. With a probe of 50 ms and idle slots, the simulator shows four crashes before the fix and three after it. |
+| A connection is writable after a 48 MiB send | Netty counts no bytes while it moves a write between two queues. | The test observes the states before and after that. |
+
+A delayed probe alone did not reproduce the second: on a busy simulated cluster, no slot is idle for a backup attempt.
+
+One gap remains in the crash count, found by reading and not observed: if the leader moves a queued task that its worker has
+just started, that worker's crash is not attributed to the task.
