@@ -14,7 +14,8 @@ import org.apache.kafka.common.serialization.StringSerializer;
 
 /** Appends the stream job's input. */
 final class EventAppender implements AutoCloseable {
-  private static final int EVENTS_PER_PARTITION = 25;
+  /** Enough for the commit of a backlog to stage its rows in files instead of the checkpoint. */
+  private static final int EVENTS_PER_PARTITION = 75;
 
   private final History history;
   private final String topic;
