@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -48,6 +49,7 @@ final class PrefixCheckedStream implements AutoCloseable {
   private final AtomicLongArray appendedCounts = new AtomicLongArray(PARTITION_COUNT);
   private final AtomicLongArray visibleCounts = new AtomicLongArray(PARTITION_COUNT);
   private final Set<Integer> stalledPartitions = ConcurrentHashMap.newKeySet();
+  private final AtomicReference<Exception> sendFailure = new AtomicReference<>();
   private final PeriodicTask appender;
   private final PeriodicTask reader;
 
@@ -70,6 +72,10 @@ final class PrefixCheckedStream implements AutoCloseable {
             Map.of(
                 "bootstrap.servers",
                 kafka.getBootstrapServers(),
+                "max.block.ms",
+                5 * TIMEOUT.toMillis(),
+                "delivery.timeout.ms",
+                (int) (5 * TIMEOUT.toMillis()),
                 "max.in.flight.requests.per.connection",
                 1),
             new StringSerializer(),
@@ -166,7 +172,8 @@ final class PrefixCheckedStream implements AutoCloseable {
     return offset % 10 == 9 ? offset - 1 : offset;
   }
 
-  private void appendEvents() {
+  /** A lost event would make the reader reject a correct table. */
+  private void appendEvents() throws Exception {
     for (int partition = 0; partition < PARTITION_COUNT; partition++) {
       for (int count = 0;
           count < APPEND_EVENT_COUNT && !stalledPartitions.contains(partition);
@@ -174,8 +181,15 @@ final class PrefixCheckedStream implements AutoCloseable {
         String event =
             "{\"p\":%d,\"id\":%d}"
                 .formatted(partition, getId(appendedCounts.getAndIncrement(partition)));
-        var _ = producer.send(new ProducerRecord<>(name, partition, null, event));
+        var _ =
+            producer.send(
+                new ProducerRecord<>(name, partition, null, event),
+                (_, failure) -> sendFailure.compareAndSet(null, failure));
       }
+    }
+    Exception failure = sendFailure.get();
+    if (failure != null) {
+      throw failure;
     }
   }
 
