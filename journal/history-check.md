@@ -42,3 +42,21 @@ was measured without them.
   to 17 MB in three minutes. The resource table showed it; no promise was violated.
 - The worker-loss tests first ran behind proxies, which turn a refused connection into a closed one. Each loss then took
   the full 35 or 60 s of a silent death.
+- With outages of 60 s, `StreamFaultTest` reported a table that was no prefix. Its own producer had dropped an event:
+  `send` timed out on metadata, and nothing read the future. A rerun that checked the sends showed that timeout.
+
+## Results
+
+Local clusters of three masters and three or four workers, on a machine that other work overloaded. No run found a violation.
+
+| Seed | Load | Faults from |
+|---|---|---|
+| 1 | 120 s, twice | The nemesis |
+| 2 | 6 rounds of 180 s | The nemesis; 75 epochs |
+| 3, 4 | 300 s, 170 s | The nemesis |
+| 2, with `--server` and S3 | 70 s | Outside: the leader, S3, PostgreSQL and Kafka were killed |
+| 101, 102 | 150 s each | The nemesis |
+
+Over the six rounds, workers stayed at 15 to 20 MB of heap and 175 descriptors. Durable storage grew by about 6 MB per
+round; the run ended before the job history was full, so it does not show that this growth stops. The nemesis restarts
+every node within a few rounds, so a leak in a long-lived process needs a run with `--no-faults`, which was not made.
