@@ -10,3 +10,5 @@ SELECT id, CAST(order_time AS VARCHAR), CAST(CAST(order_time AS VARCHAR) AS TIME
 SELECT id, order_time + INTERVAL 3 DAY, order_time - INTERVAL '36 hours', order_time + INTERVAL '1000' DAY, order_time + INTERVAL '2 weeks', order_time + INTERVAL '3600' SECOND FROM orders;
 -- Timestamps before 1970 are negative.
 SELECT id, DATE_TRUNC('week', t), DATE_TRUNC('minute', t), DATE_TRUNC('decade', t), EXTRACT(DOW FROM t), HOUR(t), t + INTERVAL '13' MONTH, CAST(CAST(t AS VARCHAR) AS TIMESTAMP) FROM (SELECT id, order_time - id * INTERVAL '999' DAY AS t FROM orders);
+-- An interval adds fractional seconds to a TIMESTAMP(0), and the outer cast rounds them.
+SELECT id, CAST(CAST(t + INTERVAL '0.6' SECOND AS TIMESTAMP(0)) AS TIMESTAMP), CAST(CAST(t - INTERVAL '0.4' SECOND AS TIMESTAMP(0)) AS TIMESTAMP) FROM (SELECT id, CAST(order_time AS TIMESTAMP(0)) AS t FROM orders);

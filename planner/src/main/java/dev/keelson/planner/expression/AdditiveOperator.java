@@ -43,7 +43,10 @@ final class AdditiveOperator extends SqlBinaryOperator {
   @Override
   public RelDataType inferReturnType(SqlOperatorBinding binding) {
     DataType type = findDateTimeResult(binding);
-    return type == null ? super.inferReturnType(binding) : TypeMapping.toCalciteType(type);
+    // Calcite keeps the datetime operand's precision, although an interval can add microseconds.
+    return type == null
+        ? TypeMapping.widenFractionalSeconds(super.inferReturnType(binding))
+        : TypeMapping.toCalciteType(type);
   }
 
   private @Nullable DataType findDateTimeResult(SqlOperatorBinding binding) {

@@ -21,7 +21,6 @@ import java.util.concurrent.TimeUnit;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.type.SqlTypeUtil;
 
 /** Maps a Calcite operator to the function names and operand types of {@code expression.proto}. */
@@ -253,13 +252,13 @@ public final class CallTranslator {
   }
 
   private static Expression applyPrecision(RexCall cast, Expression value) {
-    return cast.getType().getSqlTypeName() == SqlTypeName.TIMESTAMP
-        ? roundTimestamp(cast, value)
+    return SqlTypeSystem.hasFractionalSeconds(cast.getType().getSqlTypeName())
+        ? roundFractionalSeconds(cast, value)
         : truncateString(cast, value);
   }
 
-  /** A cast to TIMESTAMP(p) rounds to p fractional digits, as in PostgreSQL. */
-  private static Expression roundTimestamp(RexCall cast, Expression value) {
+  /** A cast to TIME(p) or TIMESTAMP(p) rounds to p fractional digits, as in PostgreSQL. */
+  private static Expression roundFractionalSeconds(RexCall cast, Expression value) {
     int precision = cast.getType().getPrecision();
     RelDataType source = cast.getOperands().getFirst().getType();
     if (precision >= SqlTypeSystem.MICROSECOND_PRECISION
@@ -269,8 +268,7 @@ public final class CallTranslator {
     if (precision != 0 && precision != 3) {
       throw new KeelsonException(
           ErrorCode.UNSUPPORTED,
-          "A cast to TIMESTAMP(%d) is not supported; expected precision 0, 3 or 6"
-              .formatted(precision));
+          "A cast to %s is not supported; expected precision 0, 3 or 6".formatted(cast.getType()));
     }
     Expression halfUnit =
         Expressions.createLiteral(

@@ -63,13 +63,14 @@ public final class Convertlets implements SqlRexConvertletTable {
 
   private static RexNode convertOperand(SqlRexContext context, SqlNode operand) {
     return operand instanceof SqlIntervalQualifier unit
-        ? context
-            .getRexBuilder()
-            .makeLiteral(
-                unit.timeFrameName == null
-                    ? unit.timeUnitRange.name()
-                    : unit.timeFrameName.toUpperCase(Locale.ROOT))
+        ? context.getRexBuilder().makeLiteral(getUnitName(unit))
         : context.convertExpression(operand);
+  }
+
+  static String getUnitName(SqlIntervalQualifier unit) {
+    return unit.timeFrameName == null
+        ? unit.timeUnitRange.name()
+        : unit.timeFrameName.toUpperCase(Locale.ROOT);
   }
 
   private static RexNode convertCast(SqlRexContext context, SqlCall call) {

@@ -1,11 +1,14 @@
 package dev.keelson.planner.expression;
 
+import dev.keelson.columnar.DataType;
 import java.util.Collection;
 import java.util.List;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.SqlBinaryOperator;
+import org.apache.calcite.sql.SqlCallBinding;
 import org.apache.calcite.sql.SqlFunction;
 import org.apache.calcite.sql.SqlFunctionCategory;
+import org.apache.calcite.sql.SqlIntervalQualifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlOperatorBinding;
@@ -62,6 +65,20 @@ public final class OperatorTable {
                       null,
                       OperandTypes.NUMERIC_NUMERIC,
                       SqlFunctionCategory.NUMERIC),
+                  new SqlFunction(
+                      "TIMESTAMPDIFF",
+                      SqlKind.TIMESTAMP_DIFF,
+                      OperatorTable::inferDifferenceType,
+                      null,
+                      SqlStdOperatorTable.TIMESTAMP_DIFF.getOperandTypeChecker(),
+                      SqlFunctionCategory.TIMEDATE),
+                  new SqlFunction(
+                      "SIGN",
+                      SqlKind.OTHER_FUNCTION,
+                      OperatorTable::inferSignType,
+                      null,
+                      SqlStdOperatorTable.SIGN.getOperandTypeChecker(),
+                      SqlFunctionCategory.NUMERIC),
                   LibraryFunctions.createRound(),
                   createVariance("STDDEV"),
                   createVariance("STDDEV_POP"),
@@ -83,6 +100,25 @@ public final class OperatorTable {
         binding.collectOperandTypes().stream().anyMatch(SqlTypeUtil::isApproximateNumeric);
     return (isApproximate ? ReturnTypes.DOUBLE_NULLABLE : ReturnTypes.NULLABLE_MOD)
         .inferReturnType(binding);
+  }
+
+  /**
+   * Calcite's INTEGER result overflows at 36 minutes of microseconds or 25 days of milliseconds.
+   */
+  private static RelDataType inferDifferenceType(SqlOperatorBinding binding) {
+    boolean isSubsecond =
+        binding instanceof SqlCallBinding call
+            && call.operand(0) instanceof SqlIntervalQualifier unit
+            && Convertlets.getUnitName(unit).matches("(MILLI|MICRO|NANO)SECONDS?");
+    return TypeMapping.toCalciteType(isSubsecond ? DataType.BIGINT : DataType.INTEGER);
+  }
+
+  /** Calcite's SIGN keeps its argument's type, but a DECIMAL(p, p) cannot hold 1. */
+  private static RelDataType inferSignType(SqlOperatorBinding binding) {
+    RelDataType type = binding.getOperandType(0);
+    return SqlTypeUtil.isDecimal(type) && type.getPrecision() <= type.getScale()
+        ? TypeMapping.toCalciteType(DataType.ofDecimal(1, 0))
+        : type;
   }
 
   /** Calcite gives these the type of AVG, which is a DECIMAL for a DECIMAL argument. */

@@ -30,7 +30,7 @@ final class SqlTypeSystem extends RelDataTypeSystemImpl {
         : super.getDefaultPrecision(typeName);
   }
 
-  private static boolean hasFractionalSeconds(SqlTypeName typeName) {
+  static boolean hasFractionalSeconds(SqlTypeName typeName) {
     return SqlTypeName.DATETIME_TYPES.contains(typeName) && typeName != SqlTypeName.DATE;
   }
 

@@ -113,6 +113,16 @@ public final class TypeMapping {
     return TYPE_FACTORY.enforceTypeWithNullability(calciteType, true);
   }
 
+  /**
+   * Returns a time or timestamp {@code type} with microsecond precision, or any other unchanged.
+   */
+  static RelDataType widenFractionalSeconds(RelDataType type) {
+    return SqlTypeSystem.hasFractionalSeconds(type.getSqlTypeName())
+        ? TYPE_FACTORY.createTypeWithNullability(
+            TYPE_FACTORY.createSqlType(type.getSqlTypeName()), type.isNullable())
+        : type;
+  }
+
   private static RelDataType createIntervalType(TimeUnit startUnit, TimeUnit endUnit) {
     return TYPE_FACTORY.createSqlIntervalType(
         new SqlIntervalQualifier(startUnit, endUnit, SqlParserPos.ZERO));

@@ -6,6 +6,7 @@ import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.SqlException;
 import dev.keelson.planner.expression.Convertlets;
+import dev.keelson.planner.expression.ImplicitCasts;
 import dev.keelson.planner.expression.LibraryAggregates;
 import dev.keelson.planner.expression.RexTranslator;
 import dev.keelson.planner.expression.TypeMapping;
@@ -83,6 +84,7 @@ public final class QueryCompiler {
           .withConformance(CONFORMANCE)
           .withIdentifierExpansion(true)
           .withCallRewrite(false)
+          .withTypeCoercionFactory(ImplicitCasts::new)
           .withDefaultNullCollation(NullCollation.HIGH);
   private static final SqlToRelConverter.Config CONVERTER_CONFIG =
       SqlToRelConverter.config()
