@@ -126,7 +126,10 @@ final class KeyedStateStoreTest {
       CompletableFuture<List<StateFile>> second = store.takeSnapshot(KeyExpiry.NEVER);
       runSteps(backgroundSteps);
 
-      assertThat(second.join()).hasSize(2).startsWith(first.join().getFirst());
+      // The first snapshot also has the content of its file if the upload was slow.
+      assertThat(second.join())
+          .hasSize(2)
+          .startsWith(first.join().getFirst().toBuilder().clearContent().build());
       assertThat(second.join().getLast().getByteCount())
           .isLessThan(first.join().getFirst().getByteCount() / 100);
       try (KeyedStateStore restored =
