@@ -1,0 +1,48 @@
+# Scale: the bottleneck at 20, 60, 600 and 1,000 workers
+
+The machines and the resulting figures are in `docs/performance.md`. Every time here is a single run.
+
+## The store
+
+Distributed MinIO on eight nodes had exactly one winner on each of 200 keys, with four writers spread over two of its nodes. A race of 16
+writers over all eight nodes did not finish in 100 s, because the losers wait for a distributed lock. Sixteen one-core clients read
+48 MB/s each through the distributed store and 62 MB/s from eight independent servers; the extra hop is cheap enough to keep one namespace.
+
+## 20 workers: the lineage checkpoint
+
+See `lineage-checkpoints.md`. The generator also failed at once, because S3 cannot publish a plain directory atomically; its tables are now
+Delta there.
+
+## 60 workers: the store
+
+The scan took 35 of 85 s with the workers 80% idle. It also delayed the stream's checkpoint uploads: lag p99 was 2.6 to 3.0 s. Small state
+now travels in the log when an upload is slow, but p99 at 600 workers was still 3.3 and 6.7 s, so that was not the only cause. The next suspect
+is the stream task's one core and network during an all-to-all shuffle; the fix to try is to give stream workers no batch tasks.
+
+One "run with faults" took no longer than the run without. A new field in the job status had broken the injectors' pattern, and the
+benchmark printed its fault lines regardless. That run was discarded. In an earlier run the new leader isolated itself too.
+
+## 600 workers
+
+| Bottleneck | Evidence | Change | Result |
+|---|---|---|---|
+| The leader's own recovery policy | In the first shuffle of the cold job, one overloaded reader named hundreds of silent sources. A second complaint was enough to blame a source, so about 270 healthy workers were excluded and 8,088 task-seconds recomputed. The job took 313 s and succeeded. | A reader that misses over 10% of the workers is blamed itself; a source needs complaints from 4% of them; at most 10% are excluded; the timeout grows with the cluster. | 0.1 task-seconds recomputed in the next complete run |
+| Requests in nearly empty stages | 27 stages of under 40 task-seconds each took about 1.9 s: two rounds of 600 requests per worker. | Run such a stage on the square root of (CPU time / request cost) workers, about 100. | The 14 overhead rounds: 24.9 s before, 8.9 s after. T: 247.5 s on about 599 workers, 226.1 s on 539. |
+| The first shuffle | 44 to 57 s for 4 s of tasks and 3 s of bytes per worker. The second shuffle, of nearly the same size, took 20 s. | TCP keepalive after 15 s, on the guess that paths go cold during the 49 s scan. | **Not measured at 600.** |
+| The hot customer | Three stages with one task of 7 to 10 s each | None | About 25 s remain |
+
+The simulator had missed the first, because its network is either perfect or broken, and no scenario had a reader that reaches nobody. One
+now does. The size of a cluster also brings faults of its own: one of the 600 machines lost its paths to about 90 others. The job continued, but
+that shuffle took 77 s, because readers were excluded one by one, 26 s after blocking. That worker was then stopped by hand.
+
+The two large shuffles remain the largest gap: 64 to 77 s against about 14 s for their tasks and bytes. Each worker opens 600 transfers at once, so
+the next thing to try is a limit of about 32 in flight, in a staggered order. That is a guess from retransmission counters, not a diagnosis.
+
+The loss of 60 workers stalled the job for 91 s, which is nearly all that the fault schedule added. No cut was checkpointed in time, so recovery
+ran serially from the scan, whose tasks take 12 s on average. Smaller scan tasks, or splitting a rerun, would shorten it.
+
+## 1,000 workers
+
+Two workers per core, with keepalive and confinement, completed with and without faults. Only the 140 injected victims and one other worker
+became suspect. The leader needed about one core. At a tenth of the data the job still took 114 to 127 s, so fixed costs per worker pair
+dominate: a cluster of this size should run a small job on a part of its workers in every stage, not only in the cheap ones.
