@@ -60,3 +60,12 @@ Local clusters of three masters and three or four workers, on a machine that oth
 Over the six rounds, workers stayed at 15 to 20 MB of heap and 175 descriptors. Durable storage grew by about 6 MB per
 round; the run ended before the job history was full, so it does not show that this growth stops. The nemesis restarts
 every node within a few rounds, so a leak in a long-lived process needs a run with `--no-faults`, which was not made.
+
+## On separate machines
+
+Commit 9595cd9, seed 78, 150 s, on 20 workers, 3 masters and 2 MinIO nodes, each its own machine. The faults came from outside: two power
+losses of all masters and one of a worker, which drop unsynced writes; each master partitioned from the other two in turn; a worker destroyed
+with its disk; a worker paused for 20 s. The check passed, over 391 acknowledged submissions, 8,154 table reads and 120 rejected stale writes.
+
+An earlier attempt never committed, because the benchmark's single broker had no replication setting for its transaction log. The jobs waited
+and named the Kafka timeout as the cause.
