@@ -198,7 +198,8 @@ final class StreamJobHost {
                 .setJobId(jobId)
                 .setCommitDecision(
                     CommitDecision.newBuilder().setCommit(commit).setGarbage(garbage)));
-    loop.execute(() -> coordinator.handleDecision(jobId, checkpoint.getCheckpointId()));
+    loop.execute(
+        () -> coordinator.handleDecision(jobId, checkpoint.getCheckpointId(), loop.getNowMillis()));
   }
 
   private void endJob(String jobId, JobEnd.Builder end) {

@@ -87,9 +87,13 @@ final class Execution {
         : Optional.empty();
   }
 
-  /** Names the task whose snapshot arrived last. */
-  String describeLastSnapshot() {
-    return topology.describeTask(snapshots.sequencedKeySet().getLast());
+  /** Returns the snapshot that arrived last. */
+  TaskSnapshot getLastSnapshot() {
+    return snapshots.sequencedValues().getLast();
+  }
+
+  String describeTask(StreamTaskId task) {
+    return topology.describeTask(task);
   }
 
   /** Names a task that has not restored its state. */

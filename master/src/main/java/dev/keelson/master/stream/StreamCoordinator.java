@@ -87,8 +87,8 @@ public final class StreamCoordinator {
   }
 
   /** Handles the commit of the log entry of a {@link StreamAction.DecideCheckpoint}. */
-  public void handleDecision(String jobId, long checkpointId) {
-    updateJob(jobId, job -> job.handleDecision(checkpointId));
+  public void handleDecision(String jobId, long checkpointId, long nowMillis) {
+    updateJob(jobId, job -> job.handleDecision(checkpointId, nowMillis));
   }
 
   /** Handles that all sinks hold the checkpoints up to {@code checkpointId}. */

@@ -11,6 +11,7 @@ import dev.keelson.protocol.control.StreamCommand;
 import dev.keelson.protocol.control.StreamDeployment;
 import dev.keelson.protocol.control.StreamPlacement;
 import dev.keelson.protocol.control.StreamReport;
+import dev.keelson.protocol.control.TaskSnapshot;
 import dev.keelson.protocol.control.WorkerDescriptor;
 import dev.keelson.protocol.plan.Failure;
 import dev.keelson.protocol.plan.StreamSettings;
@@ -18,8 +19,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The state machine of one stream job. It has at most one execution, which it starts, or adopts
@@ -29,8 +28,6 @@ import org.slf4j.LoggerFactory;
  * while a decision is pending; otherwise it would repeat input that the sinks are about to get.
  */
 final class StreamJob {
-  private static final Logger logger = LoggerFactory.getLogger(StreamJob.class);
-
   /** How long a new leader waits for the workers of a running execution to register. */
   static final long ADOPTION_TIMEOUT_MILLIS = 3000;
 
@@ -52,6 +49,7 @@ final class StreamJob {
   private final Consumer<StreamAction> actions;
   private final CheckpointAssembler assembler;
   private final BarrierSchedule schedule;
+  private final CheckpointTracer tracer;
   private final ParallelismPolicy parallelismPolicy;
   private final RestartPolicy restartPolicy = new RestartPolicy();
   private final long adoptionDeadlineMillis;
@@ -96,6 +94,8 @@ final class StreamJob {
     this.actions = actions;
     this.assembler = new CheckpointAssembler(definition);
     this.schedule = new BarrierSchedule(settings.getCheckpointIntervalMillis(), nowMillis);
+    this.tracer =
+        new CheckpointTracer(definition.jobId(), settings.getCheckpointIntervalMillis(), nowMillis);
     this.parallelismPolicy =
         new ParallelismPolicy(settings, definition.checkpoint().getParallelism());
     this.checkpoint = definition.checkpoint();
@@ -180,7 +180,7 @@ final class StreamJob {
     }
   }
 
-  void handleDecision(long checkpointId) {
+  void handleDecision(long checkpointId, long nowMillis) {
     StreamCheckpoint decided = pendingDecision;
     if (decided == null || decided.getCheckpointId() != checkpointId) {
       return;
@@ -190,6 +190,7 @@ final class StreamJob {
         || decided.getExecution().equals(checkpoint.getExecution())) {
       restartPolicy.recordProgress();
     }
+    tracer.recordDecision(checkpointId, nowMillis);
     checkpoint = decided;
     pendingDecision = null;
     isBarrierInFlight = false;
@@ -198,9 +199,11 @@ final class StreamJob {
   void handlePublication(long checkpointId, long nowMillis) {
     publishedCheckpointId = Math.max(publishedCheckpointId, checkpointId);
     schedule.recordPublication(checkpointId, nowMillis);
+    tracer.recordPublication(checkpointId, nowMillis);
   }
 
   void advanceTime(long nowMillis) {
+    tracer.recordTick(nowMillis);
     if (execution != null) {
       checkWorkers(execution, nowMillis);
     }
@@ -336,6 +339,7 @@ final class StreamJob {
         && (isStopping() || schedule.isBarrierDue(nowMillis))) {
       isBarrierInFlight = true;
       schedule.recordBarrier(nextCheckpointId, nowMillis);
+      tracer.recordBarrier(nextCheckpointId, nowMillis);
       broadcastCommand(current, createBarrierCommand());
       if (isStopping()) {
         finalCheckpointId = nextCheckpointId;
@@ -348,25 +352,15 @@ final class StreamJob {
     if (isBarrierInFlight && pendingDecision == null) {
       current
           .getSnapshots(nextCheckpointId)
-          .map(
-              snapshots ->
-                  assembler.assembleCheckpoint(
-                      checkpoint, publishedCheckpointId, current, snapshots))
-          .ifPresent(decision -> requestDecision(current, decision, nowMillis));
+          .ifPresent(snapshots -> requestDecision(current, snapshots, nowMillis));
     }
   }
 
-  private void requestDecision(Execution current, DecideCheckpoint decision, long nowMillis) {
+  private void requestDecision(Execution current, List<TaskSnapshot> snapshots, long nowMillis) {
+    DecideCheckpoint decision =
+        assembler.assembleCheckpoint(checkpoint, publishedCheckpointId, current, snapshots);
     pendingDecision = decision.checkpoint();
-    long durationMillis = schedule.getTimeSinceBarrierMillis(nowMillis);
-    if (durationMillis > settings.getCheckpointIntervalMillis() / 2) {
-      logger.info(
-          "Checkpoint {} of job {} waited {} ms for {}",
-          pendingDecision.getCheckpointId(),
-          definition.jobId(),
-          durationMillis,
-          current.describeLastSnapshot());
-    }
+    tracer.recordCompletion(current, snapshots, nowMillis);
     long recordCount = decision.checkpoint().getRecordCount() - checkpoint.getRecordCount();
     recordsPerSecond = recordCount * 1000.0 / Math.max(1, nowMillis - lastCompletionTimeMillis);
     lastCompletionTimeMillis = nowMillis;

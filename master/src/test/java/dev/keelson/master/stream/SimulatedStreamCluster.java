@@ -250,7 +250,7 @@ final class SimulatedStreamCluster {
           if (decision.equals(pendingDecision) && epoch == decisionEpoch) {
             pendingDecision = null;
             applyDecision(decision);
-            coordinator.handleDecision(JOB_ID, decision.checkpoint().getCheckpointId());
+            coordinator.handleDecision(JOB_ID, decision.checkpoint().getCheckpointId(), timeMillis);
           }
         });
   }

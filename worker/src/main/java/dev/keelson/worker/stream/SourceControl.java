@@ -6,15 +6,25 @@ import dev.keelson.protocol.control.Barrier;
  * The leader's latest instructions to an execution's sources. The worker's event loop writes it.
  */
 final class SourceControl {
-  private volatile Barrier barrier = Barrier.getDefaultInstance();
+  private record Receipt(Barrier barrier, long timeNanos) {}
+
+  private volatile Receipt receipt = new Receipt(Barrier.getDefaultInstance(), 0);
   private volatile boolean isThrottled;
 
   Barrier getBarrier() {
-    return barrier;
+    return receipt.barrier();
   }
 
   void setBarrier(Barrier barrier) {
-    this.barrier = barrier;
+    receipt = new Receipt(barrier, System.nanoTime());
+  }
+
+  /** Returns when the command for {@code barrier} arrived, or the current time if it has not. */
+  long getReceiptTimeNanos(Barrier barrier) {
+    Receipt latest = receipt;
+    return latest.barrier().getCheckpointId() == barrier.getCheckpointId()
+        ? latest.timeNanos()
+        : System.nanoTime();
   }
 
   boolean isThrottled() {

@@ -21,6 +21,7 @@ import dev.keelson.worker.runtime.WorkerServices;
 import java.lang.management.ManagementFactory;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One long-running task, on its own thread. It ends only by cancellation or failure. */
@@ -171,6 +172,9 @@ final class StreamTask {
   /** Forwards the barrier first, so that all stages write their snapshots at the same time. */
   private void takeSnapshot(
       Barrier barrier, TaskInput input, StreamFragment fragment, TaskOutputs outputs) {
+    long receiptNanos = execution.sourceControl().getReceiptTimeNanos(barrier);
+    int barrierWaitMillis = measureMillisSince(receiptNanos);
+    long startNanos = System.nanoTime();
     fragment.flushOutput(barrier);
     outputs.forwardBarrier(barrier);
     barrierCheckpointId = barrier.getCheckpointId();
@@ -179,15 +183,25 @@ final class StreamTask {
         TaskSnapshot.newBuilder().setTask(id).setCheckpointId(barrier.getCheckpointId());
     outputs.prepareCommits(snapshot);
     input.addToSnapshot(snapshot);
+    snapshot
+        .getTimingBuilder()
+        .setBarrierWaitMillis(barrierWaitMillis)
+        .setSnapshotMillis(measureMillisSince(startNanos));
+    long captureEndNanos = System.nanoTime();
     var _ =
         durableState.whenComplete(
             (operators, error) -> {
               if (error == null) {
+                snapshot.getTimingBuilder().setUploadMillis(measureMillisSince(captureEndNanos));
                 listener.handleSnapshot(snapshot.addAllOperators(operators).build());
               } else {
                 Throwable cause = error instanceof CompletionException ? error.getCause() : null;
                 listener.handleFailure(cause == null ? error : cause);
               }
             });
+  }
+
+  private static int measureMillisSince(long startNanos) {
+    return (int) TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
   }
 }
