@@ -6,7 +6,6 @@ import dev.keelson.protocol.transport.NodeAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * The settings of one master process.
@@ -15,6 +14,7 @@ import java.util.Optional;
  * @param nodeBindAddress where this master listens for other masters and for workers
  * @param restBindAddress where it serves the REST API, the web UI, metrics and health checks
  * @param masters every master, including this one, with the address at which this one reaches it
+ * @param encryptionKey the secret under which all masters store plans and table options
  * @param storageUri the cluster's directory in durable storage, {@code file://} or {@code s3://}
  * @param environment the variables that {@code ${env:NAME}} may read
  * @param options the settings in docs/configuration.md, by key
@@ -26,25 +26,10 @@ public record MasterConfiguration(
     NodeAddress restBindAddress,
     List<RaftMember> masters,
     ClusterCredentials credentials,
-    ClientTokens clientTokens,
+    String encryptionKey,
     String storageUri,
     Map<String, String> environment,
     Map<String, String> options) {
-
-  /**
-   * The bearer tokens that the REST API accepts besides the node token, which allows everything.
-   *
-   * @param submitterToken allows submitting, cancelling and stopping jobs, and reading results
-   * @param viewerToken allows reading status only
-   */
-  public record ClientTokens(Optional<String> submitterToken, Optional<String> viewerToken) {
-    public static final ClientTokens NONE = new ClientTokens(Optional.empty(), Optional.empty());
-
-    @Override
-    public String toString() {
-      return "ClientTokens";
-    }
-  }
 
   public MasterConfiguration {
     if (masters.stream().noneMatch(master -> master.nodeId().equals(nodeId))) {

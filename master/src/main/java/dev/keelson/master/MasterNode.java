@@ -10,6 +10,7 @@ import dev.keelson.master.leader.PlannerWarmup;
 import dev.keelson.master.raft.RaftConfiguration;
 import dev.keelson.master.raft.ReplicatedLog;
 import dev.keelson.master.rest.RestServer;
+import dev.keelson.master.state.EncryptionKey;
 import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.protocol.log.LeaderDescriptor;
 import dev.keelson.protocol.transport.ConnectionKind;
@@ -58,7 +59,11 @@ public final class MasterNode implements AutoCloseable {
             addResource(new ObjectStores()),
             configuration.storageUri(),
             configuration.environment());
-    Thread.ofPlatform().name("storage-check").daemon().start(() -> checkStorage(connectorContext));
+    EncryptionKey key = new EncryptionKey(configuration.encryptionKey());
+    Thread.ofPlatform()
+        .name("storage-check")
+        .daemon()
+        .start(() -> checkStorage(connectorContext, clusterId, key));
     Thread.ofPlatform()
         .name("planner-warmup")
         .daemon()
@@ -79,7 +84,13 @@ public final class MasterNode implements AutoCloseable {
     ReplicatedLog log = addResource(new ReplicatedLog(raftConfiguration, transport, state));
     LeaderHost leaderHost =
         new LeaderHost(
-            clusterId, options.leaderSettings, state, transport, connectorContext, termination);
+            clusterId,
+            options.leaderSettings,
+            state,
+            transport,
+            connectorContext,
+            key,
+            termination);
     addResource(
         transport.listen(
             configuration.nodeBindAddress(),
@@ -107,20 +118,32 @@ public final class MasterNode implements AutoCloseable {
    * Stops the master if its storage is unusable, for example because it ignores put-if-absent. An
    * outage does not stop it. The check also initializes the storage client ahead of a failover.
    */
-  private void checkStorage(ConnectorContext context) {
-    String uri = context.storageUri() + "/format-version";
+  private void checkStorage(ConnectorContext context, String clusterId, EncryptionKey key) {
     try {
-      if (!context.objectStore().putIfAbsent(uri, STORAGE_FORMAT_VERSION.getBytes(UTF_8))) {
-        throw new KeelsonException(
-            ErrorCode.UNSUPPORTED,
-            "%s does not contain %s, the version that this build reads"
-                .formatted(uri, STORAGE_FORMAT_VERSION));
-      }
+      checkMarker(
+          context,
+          "format-version",
+          STORAGE_FORMAT_VERSION,
+          "does not contain %s, the version that this build reads"
+              .formatted(STORAGE_FORMAT_VERSION));
+      checkMarker(
+          context,
+          "key-digests/" + clusterId,
+          key.computeDigest("key check", clusterId).toString(),
+          "was written under another encryption.key; give all masters the same file");
     } catch (KeelsonException e) {
       logger.error("Cannot use the cluster's storage: {}", e.getMessage());
       if (e.getErrorCode().getCategory() != ErrorCode.Category.EXTERNAL) {
         termination.completeExceptionally(e);
       }
+    }
+  }
+
+  private static void checkMarker(
+      ConnectorContext context, String name, String expectedContent, String mismatchDescription) {
+    String uri = context.storageUri() + "/" + name;
+    if (!context.objectStore().putIfAbsent(uri, expectedContent.getBytes(UTF_8))) {
+      throw new KeelsonException(ErrorCode.UNSUPPORTED, uri + " " + mismatchDescription);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.master;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -45,6 +46,7 @@ class MasterNodeTest {
   private final RaftMember member =
       new RaftMember("master-1", NodeAddress.createLoopback(LoopbackPorts.findFreePort()));
   private final HttpClient httpClient = HttpClient.newHttpClient();
+  private String encryptionKey = "encryption-key";
   private MasterNode node;
   private KeelsonClient client;
 
@@ -196,6 +198,47 @@ class MasterNodeTest {
   }
 
   @Test
+  void storesNoTableOptionInPlainTextAndRecoversTheJob() throws IOException {
+    Files.writeString(Files.createDirectory(directory.resolve("input")).resolve("rows.csv"), "1\n");
+    String jobId =
+        client.submitJob(
+            SubmitJobRequest.forScript(
+                    """
+      CREATE TABLE source (id INT) WITH ('connector' = 'filesystem', 'path' = '%1$s/input',
+        'format' = 'csv', 'csv.null-literal' = 'source-secret');
+      CREATE TABLE sink WITH ('connector' = 'filesystem', 'path' = '%1$s/output',
+        'format' = 'csv', 'csv.null-literal' = '${option}') AS SELECT * FROM source
+      """
+                        .formatted(directory))
+                .withOptions(Map.of("option", "sink-secret")));
+
+    stopMaster();
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        assertThat(Files.readString(file, ISO_8859_1).contains("-secret")).as("%s", file).isFalse();
+      }
+    }
+    startMaster();
+    submitJob();
+
+    assertThat(client.getJob(jobId).state()).isEqualTo(JobState.RUNNING);
+  }
+
+  @Test
+  void stopsIfItsEncryptionKeyDiffersFromTheClusters() throws Exception {
+    while (Files.notExists(directory.resolve("storage/key-digests/cluster"))) {
+      Thread.sleep(5);
+    }
+    stopMaster();
+    encryptionKey = "another key";
+
+    node = MasterNode.start(createConfiguration(directory, List.of(member), OPTIONS));
+
+    assertThatThrownBy(() -> node.getTermination().get())
+        .hasMessageContaining("give all masters the same file");
+  }
+
+  @Test
   void onlyTheOwnerCanOpenTheLogDirectory() throws IOException {
     assertThat(Files.getPosixFilePermissions(directory.resolve("node/raft")))
         .isEqualTo(PosixFilePermissions.fromString("rwx------"));
@@ -223,7 +266,7 @@ class MasterNodeTest {
                 assertThat(documentation).contains("| `%s` | `%s` |".formatted(key, value)));
   }
 
-  private static MasterConfiguration createConfiguration(
+  private MasterConfiguration createConfiguration(
       Path directory, List<RaftMember> masters, Map<String, String> options) {
     return new MasterConfiguration(
         masters.getFirst().nodeId(),
@@ -231,9 +274,13 @@ class MasterNodeTest {
         masters.getFirst().address(),
         NodeAddress.createLoopback(0),
         masters,
-        new ClusterCredentials("cluster", "node-token"),
-        new MasterConfiguration.ClientTokens(
-            Optional.of("submitter-token"), Optional.of("viewer-token")),
+        new ClusterCredentials(
+            "cluster",
+            "node-token",
+            Optional.empty(),
+            new ClusterCredentials.ClientTokens(
+                Optional.of("submitter-token"), Optional.of("viewer-token"))),
+        encryptionKey,
         ObjectUris.toUri(directory.resolve("storage")),
         Map.of(),
         options);

@@ -104,7 +104,8 @@ final class LocalJobRunner {
 
   static JobPlan planScript(String script, Map<String, String> definitions, Path directory) {
     return ScriptPlanner.planScript(
-        new ScriptRequest(script, definitions, directory.toString(), 0), createContext(directory));
+        new ScriptRequest("job", script, definitions, directory.toString(), 0),
+        createContext(directory));
   }
 
   static JobResult runScript(String script, Path directory) {

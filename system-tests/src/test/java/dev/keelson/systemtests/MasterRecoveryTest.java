@@ -177,8 +177,11 @@ class MasterRecoveryTest {
         NodeAddress.createLoopback(0),
         members,
         new ClusterCredentials(
-            credentials.readClusterId(), credentials.readNodeToken(), credentials.findTlsFiles()),
-        MasterConfiguration.ClientTokens.NONE,
+            credentials.readClusterId(),
+            credentials.readNodeToken(),
+            credentials.findTlsFiles(),
+            ClusterCredentials.ClientTokens.NONE),
+        credentials.readEncryptionKey(),
         ObjectUris.toUri(cluster.getLocalCluster().getDirectory().resolve("storage")),
         Map.of(),
         Map.of());

@@ -3,17 +3,19 @@ package dev.keelson.worker;
 import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.keelson.protocol.http.BearerTokens;
 import dev.keelson.protocol.http.HttpServers;
 import dev.keelson.protocol.http.MetricsPage;
+import dev.keelson.protocol.http.Role;
+import dev.keelson.protocol.transport.ClusterCredentials;
 import dev.keelson.protocol.transport.NodeAddress;
-import dev.keelson.protocol.transport.TlsFiles;
 import java.io.IOException;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -21,8 +23,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * Serves {@code /health}, {@code /ready} and {@code /metrics}. They hold only totals, with nothing
- * about any job, so they need no token.
+ * Serves {@code /health}, {@code /ready} and {@code /metrics}. {@code /metrics} needs any of the
+ * cluster's tokens.
  */
 final class MonitoringServer implements AutoCloseable {
   private static final long EVENT_LOOP_TIMEOUT_SECONDS = 5;
@@ -30,6 +32,7 @@ final class MonitoringServer implements AutoCloseable {
   private record Response(int status, String text) {}
 
   private final HttpServer server;
+  private final BearerTokens tokens;
   private final Executor eventLoop;
   private final BooleanSupplier isRegistered;
   private final Consumer<MetricsPage> metricsSource;
@@ -37,7 +40,7 @@ final class MonitoringServer implements AutoCloseable {
   /** Starts a server that calls {@code isRegistered} and {@code metricsSource} on the loop. */
   MonitoringServer(
       NodeAddress bindAddress,
-      Optional<TlsFiles> tlsFiles,
+      ClusterCredentials credentials,
       Executor eventLoop,
       BooleanSupplier isRegistered,
       Consumer<MetricsPage> metricsSource)
@@ -45,7 +48,8 @@ final class MonitoringServer implements AutoCloseable {
     this.eventLoop = eventLoop;
     this.isRegistered = isRegistered;
     this.metricsSource = metricsSource;
-    server = HttpServers.createServer(bindAddress, tlsFiles);
+    tokens = new BearerTokens(credentials);
+    server = HttpServers.createServer(bindAddress, credentials.tlsFiles());
     server.setExecutor(Thread::startVirtualThread);
     server.createContext("/", this::handleRequest);
     server.start();
@@ -82,6 +86,9 @@ final class MonitoringServer implements AutoCloseable {
               ? new Response(HTTP_OK, "ready\n")
               : new Response(HTTP_UNAVAILABLE, "not registered with a leader\n");
       case "/metrics" -> {
+        if (tokens.getRole(exchange) == Role.ANONYMOUS) {
+          yield new Response(HTTP_UNAUTHORIZED, "expected the viewer token as a bearer token\n");
+        }
         MetricsPage page = new MetricsPage().addProcessMetrics();
         metricsSource.accept(page);
         yield new Response(HTTP_OK, page.format());

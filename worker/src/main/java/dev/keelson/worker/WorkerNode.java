@@ -100,7 +100,7 @@ public final class WorkerNode implements AutoCloseable {
           addResource(
               new MonitoringServer(
                   configuration.httpBindAddress().get(),
-                  configuration.credentials().tlsFiles(),
+                  configuration.credentials(),
                   services.eventLoop(),
                   session::isRegistered,
                   this::addMetrics));

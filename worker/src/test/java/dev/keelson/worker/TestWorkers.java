@@ -190,16 +190,18 @@ final class TestWorkers implements AutoCloseable {
     }
   }
 
-  HttpResponse<String> sendHttpRequest(int index, String path) throws Exception {
+  HttpResponse<String> sendHttpRequest(int index, String path, String token) throws Exception {
     URI uri =
         URI.create("http://127.0.0.1:" + workers.get(index).getHttpPort().orElseThrow() + path);
     try (HttpClient client = HttpClient.newHttpClient()) {
-      return client.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
+      return client.send(
+          HttpRequest.newBuilder(uri).header("Authorization", "Bearer " + token).build(),
+          HttpResponse.BodyHandlers.ofString());
     }
   }
 
   long getMetric(int index, String name) throws Exception {
-    return sendHttpRequest(index, "/metrics")
+    return sendHttpRequest(index, "/metrics", FakeLeader.CREDENTIALS.nodeToken())
         .body()
         .lines()
         .filter(line -> line.startsWith(name + " "))

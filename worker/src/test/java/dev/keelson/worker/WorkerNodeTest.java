@@ -50,8 +50,9 @@ class WorkerNodeTest {
       workers.follower.waitForHeartbeats(3);
 
       assertThat(workers.follower.hasRegistrations()).isFalse();
-      assertThat(workers.sendHttpRequest(0, "/ready").statusCode()).isEqualTo(503);
-      assertThat(workers.sendHttpRequest(0, "/health").statusCode()).isEqualTo(200);
+      assertThat(workers.sendHttpRequest(0, "/ready", "none").statusCode()).isEqualTo(503);
+      assertThat(workers.sendHttpRequest(0, "/health", "none").statusCode()).isEqualTo(200);
+      assertThat(workers.sendHttpRequest(0, "/metrics", "none").statusCode()).isEqualTo(401);
     }
   }
 

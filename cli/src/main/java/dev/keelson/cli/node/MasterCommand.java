@@ -1,6 +1,5 @@
 package dev.keelson.cli.node;
 
-import dev.keelson.cli.security.CredentialsDirectory;
 import dev.keelson.master.MasterConfiguration;
 import dev.keelson.master.MasterNode;
 import dev.keelson.protocol.transport.NodeAddress;
@@ -39,7 +38,7 @@ public final class MasterCommand extends NodeLauncher {
 
   @Override
   AutoCloseable startNode() throws IOException {
-    CredentialsDirectory credentials = getCredentialsDirectory();
+
     MasterNode node =
         MasterNode.start(
             new MasterConfiguration(
@@ -49,8 +48,7 @@ public final class MasterCommand extends NodeLauncher {
                 restAddress,
                 parseMasters(),
                 readCredentials(nodeAddress, restAddress),
-                new MasterConfiguration.ClientTokens(
-                    credentials.findSubmitterToken(), credentials.findViewerToken()),
+                getCredentialsDirectory().readEncryptionKey(),
                 resolveStorageUri(),
                 readAllowedEnvironment(),
                 options));

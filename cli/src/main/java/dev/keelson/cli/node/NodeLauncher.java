@@ -145,7 +145,11 @@ abstract class NodeLauncher implements Callable<Integer> {
       }
     }
     return new ClusterCredentials(
-        credentials.readClusterId(), credentials.readNodeToken(), tlsFiles);
+        credentials.readClusterId(),
+        credentials.readNodeToken(),
+        tlsFiles,
+        new ClusterCredentials.ClientTokens(
+            credentials.findSubmitterToken(), credentials.findViewerToken()));
   }
 
   Map<String, String> readAllowedEnvironment() {

@@ -15,12 +15,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 
-/** A directory with a cluster's id, its three tokens and, optionally, its TLS files. */
+/**
+ * A directory with a cluster's id, its three tokens, its encryption key and, optionally, its TLS
+ * files.
+ */
 public record CredentialsDirectory(Path path) {
   private static final String CLUSTER_ID_FILE = "cluster-id";
   private static final String NODE_TOKEN_FILE = "node.token";
   private static final String SUBMITTER_TOKEN_FILE = "submitter.token";
   private static final String VIEWER_TOKEN_FILE = "viewer.token";
+  private static final String ENCRYPTION_KEY_FILE = "encryption.key";
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /** Creates the cluster id and the tokens that are missing, readable only by their owner. */
@@ -29,7 +33,13 @@ public record CredentialsDirectory(Path path) {
     if (Files.notExists(path.resolve(CLUSTER_ID_FILE))) {
       writePrivateFile(path.resolve(CLUSTER_ID_FILE), UUID.randomUUID() + "\n");
     }
-    for (String name : List.of(NODE_TOKEN_FILE, SUBMITTER_TOKEN_FILE, VIEWER_TOKEN_FILE)) {
+    if (Files.notExists(path.resolve(ENCRYPTION_KEY_FILE))
+        && Files.exists(path.resolve(NODE_TOKEN_FILE))) {
+      // The masters may already have encrypted plans under the fallback key.
+      writePrivateFile(path.resolve(ENCRYPTION_KEY_FILE), readEncryptionKey() + "\n");
+    }
+    for (String name :
+        List.of(ENCRYPTION_KEY_FILE, NODE_TOKEN_FILE, SUBMITTER_TOKEN_FILE, VIEWER_TOKEN_FILE)) {
       if (Files.notExists(path.resolve(name))) {
         byte[] token = new byte[32];
         RANDOM.nextBytes(token);
@@ -44,6 +54,11 @@ public record CredentialsDirectory(Path path) {
 
   public String readNodeToken() throws IOException {
     return readToken(path.resolve(NODE_TOKEN_FILE));
+  }
+
+  /** Falls back to the node token, for a directory that predates the key file. */
+  public String readEncryptionKey() throws IOException {
+    return findToken(ENCRYPTION_KEY_FILE).orElse(readNodeToken());
   }
 
   public Optional<String> findSubmitterToken() throws IOException {

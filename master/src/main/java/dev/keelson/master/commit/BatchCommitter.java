@@ -44,7 +44,7 @@ public final class BatchCommitter {
       throws InterruptedException {
     BatchCommit commit = createCommit(job, sinkOutputs, results);
     List<String> tables = job.getSubmission().getTableIdentitiesList();
-    try (JobSinks sinks = new JobSinks(context, job.getSubmission().getSinksList())) {
+    try (JobSinks sinks = new JobSinks(context, job.getSubmission())) {
       reserveTables(job.getJobId(), tables);
       try {
         publisher.awaitEarlierCommits(job, other -> !JobRecords.isStream(other));

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +33,8 @@ public final class GarbageCollector {
   // A finished job whose sink is gone for good must still leave the history.
   private static final int MAX_JOB_FAILURE_COUNT = 360;
   private static final int MAX_EXPIRED_JOBS_PER_SWEEP = 1000;
+  private static final long FIRST_SCAN_DELAY_MILLIS = 20_000;
+  private static final long SCAN_INTERVAL_MILLIS = 300_000;
 
   /** The soft state of one garbage entry or job. A new leader starts its sweeps again. */
   private static final class SweepProgress {
@@ -44,11 +47,19 @@ public final class GarbageCollector {
   private final ObjectStore objectStore;
   private final int maxHistoryJobCount;
   private final Map<String, SweepProgress> progressByName = new HashMap<>();
+  private final Set<String> resweptJobIds = ConcurrentHashMap.newKeySet();
+  private long nextScanMillis;
 
-  public GarbageCollector(LeaderContext context, int maxHistoryJobCount) {
+  public GarbageCollector(LeaderContext context, int maxHistoryJobCount, long nowMillis) {
+    this.nextScanMillis = nowMillis + FIRST_SCAN_DELAY_MILLIS;
     this.context = context;
     this.objectStore = context.connectorContext().objectStore();
     this.maxHistoryJobCount = maxHistoryJobCount;
+  }
+
+  /** Sweeps ended jobs again, because a worker that still ran them has returned. Thread-safe. */
+  public void requestSweeps(List<String> jobIds) {
+    resweptJobIds.addAll(jobIds);
   }
 
   /** Performs the sweeps that are due at {@code nowMillis}, and logs those that are complete. */
@@ -70,16 +81,24 @@ public final class GarbageCollector {
     }
     List<JobRecord> finishedJobs =
         context.state().listJobs().stream().filter(JobRecords::isFinished).toList();
+    resweptJobIds.removeIf(jobId -> context.state().findJob(jobId).isEmpty());
     for (JobRecord job : finishedJobs) {
-      if (!job.getIsSwept()
+      if (needsSweep(job)
           && advanceSweeps(
               "job " + job.getJobId(),
               DIRECTORY_SWEEP_DELAYS_MILLIS,
               MAX_JOB_FAILURE_COUNT,
               nowMillis,
               () -> deleteJobData(job))) {
+        resweptJobIds.remove(job.getJobId());
         sweep.addSweptJobIds(job.getJobId());
       }
+    }
+    if (nowMillis >= nextScanMillis) {
+      nextScanMillis = nowMillis + SCAN_INTERVAL_MILLIS;
+      runOnce(
+          "scan the storage for orphans",
+          () -> sweep.addAllOrphanedJobIds(OrphanScan.listOrphanedJobIds(context)));
     }
     // Separate limits, so that many small batch jobs cannot expire a stream's last checkpoint.
     addExpiredJobs(sweep, finishedJobs.stream().filter(JobRecords::isResumable).toList());
@@ -94,8 +113,26 @@ public final class GarbageCollector {
     jobs.stream()
         .sorted(Comparator.comparingLong(JobRecord::getEndTimeMillis))
         .limit(Math.clamp(jobs.size() - maxHistoryJobCount, 0, MAX_EXPIRED_JOBS_PER_SWEEP))
-        .filter(JobRecord::getIsSwept)
-        .forEach(job -> sweep.addExpiredJobIds(job.getJobId()));
+        .filter(job -> !needsSweep(job))
+        .forEach(
+            job -> {
+              // The last chance to delete late writes in the sinks, which only the job's record
+              // names.
+              runOnce("sweep the sinks of job " + job.getJobId(), () -> deleteStagedData(job));
+              sweep.addExpiredJobIds(job.getJobId());
+            });
+  }
+
+  private boolean needsSweep(JobRecord job) {
+    return !job.getIsSwept() || resweptJobIds.contains(job.getJobId());
+  }
+
+  private static void runOnce(String description, Runnable action) {
+    try {
+      action.run();
+    } catch (RuntimeException e) {
+      logger.warn("Cannot {}: {}", description, e.toString());
+    }
   }
 
   /** Runs {@code deletion} if it is due, and returns whether that was its last run. */
@@ -155,10 +192,16 @@ public final class GarbageCollector {
     objectStore.deleteDirectory(
         context.blobs().getDirectory(job.getJobId()),
         Set.of(job.getLastCommit().getContent().getUri()));
-    if (job.getIsResolved()) {
-      return; // A publication with an unknown outcome may still refer to the staged files.
+    deleteStagedData(job);
+  }
+
+  private void deleteStagedData(JobRecord job) {
+    // A resolved job's publication has an unknown outcome and may still refer to the staged files.
+    if (job.getIsResolved() || job.getSubmission().getSinksCount() == 0) {
+      return;
     }
-    try (JobSinks sinks = new JobSinks(context, job.getSubmission().getSinksList())) {
+    CommitContent commit = CommitContent.readCommit(context.blobs(), job, job.getLastCommit());
+    try (JobSinks sinks = new JobSinks(context, job.getSubmission())) {
       for (int sinkIndex = 0; sinkIndex < job.getSubmission().getSinksCount(); sinkIndex++) {
         List<ByteString> decidedWrites =
             (sinkIndex < commit.sinks().size()

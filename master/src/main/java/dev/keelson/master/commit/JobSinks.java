@@ -3,22 +3,21 @@ package dev.keelson.master.commit;
 import dev.keelson.api.connector.SinkCommit;
 import dev.keelson.api.connector.SinkCommitter;
 import dev.keelson.protocol.control.SinkWrites;
-import dev.keelson.protocol.plan.SinkDefinition;
+import dev.keelson.protocol.log.Submission;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /** The committers of one job's sinks, created on first use. One thread uses an instance. */
 public final class JobSinks implements AutoCloseable {
   private final LeaderContext context;
-  private final List<SinkDefinition> sinks;
+  private final Submission submission;
   private final Map<Integer, SinkCommitter> committers = new HashMap<>();
   private final BitSet fencedSinks = new BitSet();
 
-  public JobSinks(LeaderContext context, List<SinkDefinition> sinks) {
+  public JobSinks(LeaderContext context, Submission submission) {
     this.context = context;
-    this.sinks = sinks;
+    this.submission = submission;
   }
 
   static SinkCommit createCommit(String ownerId, boolean isStream, SinkWrites writes) {
@@ -27,7 +26,7 @@ public final class JobSinks implements AutoCloseable {
   }
 
   String getTableName(int sinkIndex) {
-    return sinks.get(sinkIndex).getTable().getName();
+    return submission.getSinks(sinkIndex).getTable().getName();
   }
 
   public SinkCommitter getCommitter(int sinkIndex) {
@@ -36,7 +35,7 @@ public final class JobSinks implements AutoCloseable {
         _ ->
             context
                 .sinkFactory()
-                .apply(sinks.get(sinkIndex))
+                .apply(context.blobs().readSink(submission, sinkIndex))
                 .createCommitter(context.fencingToken()));
   }
 

@@ -18,4 +18,5 @@ public record LeaderContext(
     ConnectorContext connectorContext,
     Function<SinkDefinition, TableSink> sinkFactory,
     PinnedTables pinnedTables,
-    WaitCauses waitCauses) {}
+    WaitCauses waitCauses,
+    JobIds jobIds) {}

@@ -1,7 +1,6 @@
 package dev.keelson.master.leader;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
 import dev.keelson.master.commit.BatchCommitter;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.Retrier;
@@ -25,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -173,7 +173,11 @@ final class BatchJobHost {
     context
         .log()
         .appendRecord(
-            LogRecord.newBuilder().setJobId(jobId).setPlanStep(writeBlob(jobId, step.get())));
+            LogRecord.newBuilder()
+                .setJobId(jobId)
+                .setPlanStep(
+                    retryWrite(
+                        jobId, () -> context.blobs().writeEncryptedBlob(jobId, step.get()))));
     logger.debug(
         "Job {}: a step of {} bytes was planned in {} ms and logged in {} ms",
         jobId,
@@ -194,15 +198,21 @@ final class BatchJobHost {
         .appendRecord(
             LogRecord.newBuilder()
                 .setJobId(jobId)
-                .setSchedulerDecision(writeBlob(jobId, request.decision())));
+                .setSchedulerDecision(
+                    retryWrite(
+                        jobId,
+                        () ->
+                            context
+                                .blobs()
+                                .writeBlob(
+                                    jobId,
+                                    request.decision(),
+                                    BlobStore.MAX_TRANSIENT_INLINE_BYTES))));
     loop.execute(() -> scheduler.applyDecision(jobId, request.decision()));
   }
 
-  private Blob writeBlob(String jobId, MessageLite message) throws InterruptedException {
-    return Retrier.createForOutages(context, jobId)
-        .call(
-            "Storing a scheduling decision",
-            () -> context.blobs().writeBlob(jobId, message, BlobStore.MAX_TRANSIENT_INLINE_BYTES));
+  private Blob retryWrite(String jobId, Supplier<Blob> write) throws InterruptedException {
+    return Retrier.createForOutages(context, jobId).call("Storing a scheduling decision", write);
   }
 
   private void completeJob(SchedulerCommand.CompleteJob completion) {

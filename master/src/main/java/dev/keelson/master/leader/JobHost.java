@@ -108,7 +108,7 @@ final class JobHost {
     executor.executeConcurrently(
         job.getJobId(),
         () -> {
-          try (JobSinks sinks = new JobSinks(context, job.getSubmission().getSinksList())) {
+          try (JobSinks sinks = new JobSinks(context, job.getSubmission())) {
             publisher.publishCommits(job.getJobId(), sinks, _ -> {});
           }
         });

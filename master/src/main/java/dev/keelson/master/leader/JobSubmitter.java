@@ -30,10 +30,7 @@ import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanStep;
-import java.security.SecureRandom;
 import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.Collections;
@@ -51,11 +48,9 @@ import org.slf4j.LoggerFactory;
 /** Plans, verifies and logs submissions, on the caller's thread. Thread-safe. */
 public final class JobSubmitter {
   private static final Logger logger = LoggerFactory.getLogger(JobSubmitter.class);
-  private static final DateTimeFormatter JOB_ID_TIME =
-      DateTimeFormatter.ofPattern("yyyyMMdd-HHmmss").withZone(ZoneOffset.UTC);
+
   // Bounds the memory and the CPU that planning takes from the rest of the leader.
   private static final int MAX_CONCURRENT_PLAN_COUNT = 8;
-  private static final SecureRandom random = new SecureRandom();
 
   private final LeaderContext context;
   private final EventLoop loop;
@@ -99,8 +94,12 @@ public final class JobSubmitter {
     }
     try {
       if (context.state().findJobByRequestId(request.requestId()).isEmpty()) {
+        Instant now = Instant.now();
+        String jobId = context.jobIds().reserveId(now);
         try (PinnedTables.Session pins = context.pinnedTables().openSession()) {
-          createJob(request, pins);
+          createJob(jobId, now, request, pins);
+        } finally {
+          context.jobIds().releaseId(jobId);
         }
       }
       return getSubmittedJobId(request);
@@ -120,7 +119,10 @@ public final class JobSubmitter {
                     new RequestRefusedException(
                         Reason.NOT_FOUND,
                         "Job %s has left the history".formatted(request.resumeJobId())));
-    if (job.getSubmission().getRequestDigest() != computeDigest(request)) {
+    long digest = job.getSubmission().getRequestDigest();
+    // Log format version 1 has digests without a key.
+    if (digest != computeDigest(request)
+        && digest != Hashing.sha256().hashString(formatRequest(request), UTF_8).asLong()) {
       throw new RequestRefusedException(
           Reason.INVALID_REQUEST,
           "Request id '%s' belongs to job %s, which has another script or other options"
@@ -129,15 +131,17 @@ public final class JobSubmitter {
     return job.getJobId();
   }
 
-  private static long computeDigest(SubmitJobRequest request) {
-    String text =
-        ApiJson.format(
-            Arrays.asList(
-                request.script(), new TreeMap<>(request.options()), request.resumeJobId()));
-    return Hashing.sha256().hashString(text, UTF_8).asLong();
+  private long computeDigest(SubmitJobRequest request) {
+    return context.blobs().getKey().computeDigest("request", formatRequest(request)).asLong();
   }
 
-  private void createJob(SubmitJobRequest request, PinnedTables.Session pins) {
+  private static String formatRequest(SubmitJobRequest request) {
+    return ApiJson.format(
+        Arrays.asList(request.script(), new TreeMap<>(request.options()), request.resumeJobId()));
+  }
+
+  private void createJob(
+      String jobId, Instant now, SubmitJobRequest request, PinnedTables.Session pins) {
     int unfinishedJobCount =
         context.state().listUnfinishedJobs().size() + submissionsByRequestId.size() - 1;
     if (unfinishedJobCount >= maxUnfinishedJobCount) {
@@ -146,12 +150,11 @@ public final class JobSubmitter {
           "%d jobs are unfinished; the master option jobs.max-unfinished is %d"
               .formatted(unfinishedJobCount, maxUnfinishedJobCount));
     }
-    Instant now = Instant.now();
-    String jobId = "%s-%010x".formatted(JOB_ID_TIME.format(now), random.nextLong(1L << 40));
+
     // The loop runs only after recovery, so this call also waits until `readIsolation` knows the
     // inherited publications.
     Optional<ClusterShape> shape = loop.call(workers::findClusterShape);
-    JobPlan plan = planJob(request, now, pins);
+    JobPlan plan = planJob(jobId, request, now, pins);
     List<PlanStep> steps =
         shape
             .filter(_ -> !plan.hasStream())
@@ -165,8 +168,8 @@ public final class JobSubmitter {
             .setRequestDigest(computeDigest(request))
             .setIsStream(plan.hasStream())
             .putAllPinMillis(pins.getPinMillisByTable())
-            .addAllSinks(plan.getSinksList())
             .addAllResults(plan.getResultsList());
+    context.blobs().writeSinks(plan.getSinksList(), submission);
     plan.getSinksList()
         .forEach(
             sink ->
@@ -183,13 +186,9 @@ public final class JobSubmitter {
                   Reason.INVALID_REQUEST,
                   "The script cannot resume job %s: %s".formatted(request.resumeJobId(), obstacle));
             });
-    verifySinks(jobId, plan, checkpoint);
-    submission.setPlan(
-        context.blobs().writeBlob(jobId, plan, BlobStore.MAX_TRANSIENT_INLINE_BYTES));
-    steps.forEach(
-        step ->
-            submission.addPlanSteps(
-                context.blobs().writeBlob(jobId, step, BlobStore.MAX_TRANSIENT_INLINE_BYTES)));
+    verifySinks(jobId, submission.build(), checkpoint);
+    submission.setPlan(context.blobs().writeEncryptedBlob(jobId, plan));
+    steps.forEach(step -> submission.addPlanSteps(context.blobs().writeEncryptedBlob(jobId, step)));
     LogRecord.Builder record = LogRecord.newBuilder().setJobId(jobId).setSubmission(submission);
     if (plan.hasStream()) {
       synchronized (streamSubmissionLock) {
@@ -204,10 +203,11 @@ public final class JobSubmitter {
     loop.execute(() -> jobs.startJob(jobId, plan, steps, checkpoint));
   }
 
-  private JobPlan planJob(SubmitJobRequest request, Instant now, TablePins pins) {
+  private JobPlan planJob(String jobId, SubmitJobRequest request, Instant now, TablePins pins) {
     ConnectorContext shared = context.connectorContext();
     ScriptRequest script =
         new ScriptRequest(
+            jobId,
             request.script(),
             request.options(),
             Objects.requireNonNullElse(request.baseDirectory(), "/"),
@@ -282,17 +282,18 @@ public final class JobSubmitter {
   }
 
   /** Refuses a job whose first commit could not be published, before it does any work. */
-  private void verifySinks(String jobId, JobPlan plan, StreamCheckpoint checkpoint) {
+  private void verifySinks(String jobId, Submission submission, StreamCheckpoint checkpoint) {
     String ownerId = checkpoint.getOwnerId().isEmpty() ? jobId : checkpoint.getOwnerId();
-    try (JobSinks sinks = new JobSinks(context, plan.getSinksList())) {
-      for (int sinkIndex = 0; sinkIndex < plan.getSinksCount(); sinkIndex++) {
+    try (JobSinks sinks = new JobSinks(context, submission)) {
+      for (int sinkIndex = 0; sinkIndex < submission.getSinksCount(); sinkIndex++) {
         long commitCount =
             sinkIndex < checkpoint.getSinksCount()
                 ? checkpoint.getSinks(sinkIndex).getSequenceNumber()
                 : 0;
         sinks
             .getCommitter(sinkIndex)
-            .verifyCommit(new SinkCommit(ownerId, commitCount + 1, plan.hasStream(), List.of()));
+            .verifyCommit(
+                new SinkCommit(ownerId, commitCount + 1, submission.getIsStream(), List.of()));
       }
     }
   }

@@ -52,11 +52,17 @@ public final class Leader {
 
     ReadIsolation readIsolation = new ReadIsolation(ISOLATED_READ_TIMEOUT);
     jobs = new JobHost(context, machines, executor, readIsolation, settings.maxRunningJobCount());
+    garbageCollector =
+        new GarbageCollector(context, settings.maxHistoryJobCount(), loop.getNowMillis());
     workers =
         new WorkerHost(
-            machines, context.state(), timeline, jobs::logTaskFailure, new ExitProbe(transport));
+            machines,
+            context.state(),
+            timeline,
+            jobs::logTaskFailure,
+            garbageCollector::requestSweeps,
+            new ExitProbe(transport));
 
-    garbageCollector = new GarbageCollector(context, settings.maxHistoryJobCount());
     submitter =
         new JobSubmitter(
             context, loop, workers, jobs, readIsolation, settings.maxUnfinishedJobCount());

@@ -3,6 +3,7 @@ package dev.keelson.master.leader;
 import dev.keelson.api.connector.ConnectorContext;
 import dev.keelson.api.connector.FencingToken;
 import dev.keelson.connectors.ConnectorRegistry;
+import dev.keelson.master.commit.JobIds;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.PinnedTables;
 import dev.keelson.master.commit.WaitCauses;
@@ -10,6 +11,7 @@ import dev.keelson.master.raft.LeaderLog;
 import dev.keelson.master.raft.LeadershipListener;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.DecisionLog;
+import dev.keelson.master.state.EncryptionKey;
 import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.protocol.log.LeaderDescriptor;
 import dev.keelson.protocol.log.LogRecord;
@@ -31,6 +33,7 @@ public final class LeaderHost implements LeadershipListener {
   private final Transport transport;
   private final WorkerGateway gateway;
   private final ConnectorContext connectorContext;
+  private final EncryptionKey key;
   private final CompletableFuture<Void> termination;
   private volatile LeaderDescriptor descriptor = LeaderDescriptor.getDefaultInstance();
   private volatile @Nullable Leader leader;
@@ -42,6 +45,7 @@ public final class LeaderHost implements LeadershipListener {
       ReplicatedState state,
       Transport transport,
       ConnectorContext connectorContext,
+      EncryptionKey key,
       CompletableFuture<Void> termination) {
     this.clusterId = clusterId;
     this.settings = settings;
@@ -49,6 +53,7 @@ public final class LeaderHost implements LeadershipListener {
     this.transport = transport;
     this.gateway = new WorkerGateway(state);
     this.connectorContext = connectorContext;
+    this.key = key;
     this.termination = termination;
   }
 
@@ -74,12 +79,13 @@ public final class LeaderHost implements LeadershipListener {
             new FencingToken(clusterId, leaderLog.getEpoch()),
             state,
             log,
-            new BlobStore(connectorContext.objectStore(), connectorContext.storageUri()),
+            new BlobStore(connectorContext.objectStore(), connectorContext.storageUri(), key),
             connectorContext,
             new ConnectorRegistry(connectorContext.withPins(pinnedTables.openSession()))
                 ::createSink,
             pinnedTables,
-            new WaitCauses());
+            new WaitCauses(),
+            new JobIds(clusterId));
     log.startAppend(
         LogRecord.newBuilder().setLeader(descriptor.toBuilder().setEpoch(leaderLog.getEpoch())));
     Leader newLeader = new Leader(context, settings, transport, leaderLog::close);

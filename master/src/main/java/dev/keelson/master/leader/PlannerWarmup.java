@@ -40,7 +40,8 @@ public final class PlannerWarmup {
     try {
       for (int repetition = 0; repetition < REPETITION_COUNT; repetition++) {
         JobPlan plan =
-            ScriptPlanner.planScript(new ScriptRequest(SCRIPT, Map.of(), "/", 0), context);
+            ScriptPlanner.planScript(
+                new ScriptRequest("warmup", SCRIPT, Map.of(), "/", 0), context);
         var _ = StagePlanner.planNextStep(plan.getBatchPlannerState(), List.of(), shape);
       }
     } catch (RuntimeException e) {

@@ -80,7 +80,7 @@ final class StreamJobHost {
     executor.executeConcurrently(
         jobId,
         () -> {
-          try (JobSinks sinks = new JobSinks(context, plan.getSinksList())) {
+          try (JobSinks sinks = new JobSinks(context, job.getSubmission())) {
             publisher.publishCommits(
                 jobId,
                 sinks,

@@ -18,6 +18,7 @@ import dev.keelson.protocol.transport.Connection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -33,6 +34,7 @@ final class WorkerHost {
   private final StreamCoordinator coordinator;
   private final ClusterTimeline timeline;
   private final BiConsumer<String, AttemptFailure> failureListener;
+  private final Consumer<List<String>> endedJobListener;
   private final ExitProbe exitProbe;
   private long nextTickMillis;
 
@@ -41,7 +43,9 @@ final class WorkerHost {
       ReplicatedState state,
       ClusterTimeline timeline,
       BiConsumer<String, AttemptFailure> failureListener,
+      Consumer<List<String>> endedJobListener,
       ExitProbe exitProbe) {
+    this.endedJobListener = endedJobListener;
     this.failureListener = failureListener;
     this.loop = machines.loop();
     this.membership = machines.membership();
@@ -96,6 +100,7 @@ final class WorkerHost {
         listJobIds(registration).distinct().filter(jobId -> !state.isJobLive(jobId)).toList();
     if (!endedJobIds.isEmpty()) {
       sessions.sendEndedJobs(member.index(), endedJobIds);
+      endedJobListener.accept(endedJobIds);
     }
     scheduler.registerWorker(member, registration);
     coordinator.handleRegistration(worker, registration.getStreamStateList(), loop.getNowMillis());

@@ -10,6 +10,7 @@ import dev.keelson.api.client.SubmitJobResponse;
 import dev.keelson.master.leader.Leader;
 import dev.keelson.master.leader.RequestRefusedException;
 import dev.keelson.master.leader.RequestRefusedException.Reason;
+import dev.keelson.protocol.http.Role;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -8,6 +8,7 @@ import dev.keelson.master.leader.Leader;
 import dev.keelson.master.leader.RequestRefusedException.Reason;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.protocol.http.MetricsPage;
+import dev.keelson.protocol.http.Role;
 import dev.keelson.protocol.log.JobRecord;
 import java.util.List;
 import java.util.Map;

@@ -13,6 +13,7 @@ import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.master.raft.RaftMember;
 import dev.keelson.master.raft.ReplicatedLog;
 import dev.keelson.master.state.ReplicatedState;
+import dev.keelson.protocol.http.BearerTokens;
 import dev.keelson.protocol.http.HttpServers;
 import dev.keelson.protocol.transport.NodeAddress;
 import java.io.IOException;
@@ -33,7 +34,7 @@ public final class RestServer implements AutoCloseable {
   private static final long THREAD_STACK_BYTES = 16 << 20;
 
   private final MasterGroup masters;
-  private final Authorizer authorizer;
+  private final BearerTokens tokens;
   private final List<Route> routes;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(
@@ -54,8 +55,7 @@ public final class RestServer implements AutoCloseable {
             log,
             state,
             leaderHost);
-    authorizer =
-        new Authorizer(configuration.credentials().nodeToken(), configuration.clientTokens());
+    tokens = new BearerTokens(configuration.credentials());
     routes = listRoutes(masters);
     server =
         HttpServers.createServer(
@@ -123,8 +123,7 @@ public final class RestServer implements AutoCloseable {
     for (Route route : routes) {
       Optional<String> id = route.matchRequest(exchange.getRequestMethod(), path);
       if (id.isPresent()) {
-        authorizer.checkRole(
-            exchange.getRequestHeaders().getFirst("Authorization"), route.requiredRole());
+        Authorizer.checkRole(tokens.getRole(exchange), route.requiredRole());
         Object result = route.handler().handleRequest(new Request(exchange, id.get()));
         return result instanceof Response response
             ? response

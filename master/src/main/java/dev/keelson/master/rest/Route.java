@@ -1,5 +1,6 @@
 package dev.keelson.master.rest;
 
+import dev.keelson.protocol.http.Role;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;

@@ -1,6 +1,7 @@
 package dev.keelson.master.rest;
 
 import com.google.protobuf.ByteString;
+import dev.keelson.protocol.http.Role;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;

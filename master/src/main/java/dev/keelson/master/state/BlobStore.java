@@ -1,13 +1,19 @@
 package dev.keelson.master.state;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.protocol.log.Blob;
+import dev.keelson.protocol.log.Submission;
+import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.storage.ObjectStore;
+import java.util.List;
 import java.util.UUID;
 import java.util.zip.CRC32C;
 
@@ -21,30 +27,75 @@ public final class BlobStore {
 
   private final ObjectStore objectStore;
   private final String storageUri;
+  private final EncryptionKey key;
 
-  public BlobStore(ObjectStore objectStore, String storageUri) {
+  public BlobStore(ObjectStore objectStore, String storageUri, EncryptionKey key) {
     this.objectStore = objectStore;
     this.storageUri = storageUri;
+    this.key = key;
+  }
+
+  public EncryptionKey getKey() {
+    return key;
   }
 
   public String getDirectory(String jobId) {
     return storageUri + "/log/" + jobId;
   }
 
+  /** Stores a message without table options. */
   public Blob writeBlob(String jobId, MessageLite message, int maxInlineBytes) {
-    if (message.getSerializedSize() <= maxInlineBytes) {
-      return Blob.newBuilder().setContent(message.toByteString()).build();
+    return writeContent(jobId, message.toByteArray(), maxInlineBytes).build();
+  }
+
+  /** Stores a plan or a part of one, whose table options can be passwords. */
+  public Blob writeEncryptedBlob(String jobId, MessageLite message) {
+    return writeContent(jobId, key.encryptBytes(message.toByteArray()), MAX_TRANSIENT_INLINE_BYTES)
+        .setIsEncrypted(true)
+        .build();
+  }
+
+  /** Stores {@code sinks} encrypted, beside a copy that has no options except its paths. */
+  public void writeSinks(List<SinkDefinition> sinks, Submission.Builder submission) {
+    for (SinkDefinition sink : sinks) {
+      SinkDefinition.Builder copy = sink.toBuilder();
+      copy.getTableBuilder()
+          .clearOptions()
+          .putAllOptions(
+              Maps.filterKeys(sink.getTable().getOptionsMap(), ConnectorRegistry::isPathOption));
+      submission
+          .addSinks(copy)
+          .addEncryptedSinks(ByteString.copyFrom(key.encryptBytes(sink.toByteArray())));
     }
-    byte[] content = message.toByteArray();
+  }
+
+  /** Returns a sink with all its options. It does not call the storage. */
+  public SinkDefinition readSink(Submission submission, int sinkIndex) {
+    return submission.getEncryptedSinksCount() == 0
+        ? submission.getSinks(sinkIndex)
+        : readBlob(
+            Blob.newBuilder()
+                .setContent(submission.getEncryptedSinks(sinkIndex))
+                .setIsEncrypted(true)
+                .build(),
+            SinkDefinition.parser());
+  }
+
+  private Blob.Builder writeContent(String jobId, byte[] content, int maxInlineBytes) {
+    if (content.length <= maxInlineBytes) {
+      return Blob.newBuilder().setContent(UnsafeByteOperations.unsafeWrap(content));
+    }
     String uri = getDirectory(jobId) + "/" + UUID.randomUUID();
     objectStore.writeObject(uri, content);
-    return Blob.newBuilder().setUri(uri).setCrc32C(computeChecksum(content)).build();
+    return Blob.newBuilder().setUri(uri).setCrc32C(computeChecksum(content));
   }
 
   public <M> M readBlob(Blob blob, Parser<M> parser) {
+    ByteString content = blob.getUri().isEmpty() ? blob.getContent() : readStoredContent(blob);
     try {
-      return parser.parseFrom(
-          blob.getUri().isEmpty() ? blob.getContent() : readStoredContent(blob));
+      return blob.getIsEncrypted()
+          ? parser.parseFrom(key.decryptBytes(content.toByteArray()))
+          : parser.parseFrom(content);
     } catch (InvalidProtocolBufferException e) {
       throw new KeelsonException(
           ErrorCode.CORRUPT_DATA, "A message in the master log is malformed", e);

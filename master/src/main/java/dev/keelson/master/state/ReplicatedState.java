@@ -32,7 +32,7 @@ import java.util.stream.Stream;
  * records in the same way. Thread-safe; all returned values are immutable.
  */
 public final class ReplicatedState implements LogApplication {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
 
   private final Map<String, JobRecord> jobs = new LinkedHashMap<>();
   private final Map<String, JobRecord> unfinishedJobs = new LinkedHashMap<>();
@@ -195,7 +195,10 @@ public final class ReplicatedState implements LogApplication {
     for (String jobId : sweep.getSweptJobIdsList()) {
       findJob(jobId).ifPresent(job -> putJob(job.toBuilder().setIsSwept(true).build()));
     }
-    Garbage.Builder expiredFiles = Garbage.newBuilder();
+    Garbage.Builder expiredFiles =
+        Garbage.newBuilder()
+            .addAllBlobJobIds(sweep.getOrphanedJobIdsList())
+            .addAllDirectoryJobIds(sweep.getOrphanedJobIdsList());
     for (String jobId : sweep.getExpiredJobIdsList()) {
       JobRecord job = jobs.remove(jobId);
       if (job != null) {
@@ -264,9 +267,9 @@ public final class ReplicatedState implements LogApplication {
   }
 
   private static void checkFormatVersion(int formatVersion) {
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
       throw new IllegalArgumentException(
-          "the log has format version %d; this build reads version %d"
+          "the log has format version %d; this build reads versions 1 to %d"
               .formatted(formatVersion, FORMAT_VERSION));
     }
   }

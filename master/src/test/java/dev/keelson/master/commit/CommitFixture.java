@@ -12,6 +12,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.DecisionLog;
+import dev.keelson.master.state.EncryptionKey;
 import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.protocol.control.SinkOutput;
 import dev.keelson.protocol.control.SinkWrites;
@@ -105,7 +106,11 @@ final class CommitFixture {
               return CompletableFuture.completedFuture(null);
             },
             InstantSource.system());
-    BlobStore blobs = new BlobStore(connectorContext.objectStore(), connectorContext.storageUri());
+    BlobStore blobs =
+        new BlobStore(
+            connectorContext.objectStore(),
+            connectorContext.storageUri(),
+            new EncryptionKey("key"));
     context =
         new LeaderContext(
             new FencingToken("cluster", epoch),
@@ -115,7 +120,8 @@ final class CommitFixture {
             connectorContext,
             sink -> new FakeSink(sink.getTable().getName()),
             new PinnedTables(state, InstantSource.system()),
-            new WaitCauses());
+            new WaitCauses(),
+            new JobIds("cluster"));
     readIsolation = new ReadIsolation(Duration.ofMillis(50));
     publisher = new CommitPublisher(context, readIsolation);
     committer = new BatchCommitter(context, publisher);
@@ -215,7 +221,7 @@ final class CommitFixture {
   }
 
   Void publishCommits(String jobId) throws InterruptedException {
-    try (JobSinks sinks = new JobSinks(context, getJob(jobId).getSubmission().getSinksList())) {
+    try (JobSinks sinks = new JobSinks(context, getJob(jobId).getSubmission())) {
       publisher.publishCommits(jobId, sinks, _ -> {});
     }
     return null;

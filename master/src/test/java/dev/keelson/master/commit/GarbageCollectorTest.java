@@ -1,9 +1,11 @@
 package dev.keelson.master.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.protocol.control.OperatorSnapshot;
 import dev.keelson.protocol.control.StateFile;
 import dev.keelson.protocol.control.StreamCheckpoint;
@@ -14,7 +16,9 @@ import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.storage.ObjectMetadata;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,7 +34,7 @@ class GarbageCollectorTest {
   @BeforeEach
   void createFixture(@TempDir Path directory) {
     fixture = new CommitFixture(directory);
-    collector = new GarbageCollector(fixture.context, MAX_HISTORY_JOB_COUNT);
+    collector = new GarbageCollector(fixture.context, MAX_HISTORY_JOB_COUNT, nowMillis);
   }
 
   @Test
@@ -144,6 +148,62 @@ class GarbageCollectorTest {
     assertThat(listJobIds()).containsExactly("batch-2", "other");
     assertThat(listFiles("jobs")).containsExactly(otherStateUri);
     assertThat(listFiles("log")).hasSize(1);
+  }
+
+  @Test
+  void sweepsAgainWhenAWorkerReturnsAndWhenTheJobLeavesTheHistory() throws Exception {
+    fixture.submitJob("cancelled", false, "a");
+    fixture.endJob("cancelled", JobOutcome.CANCELLED);
+    sweep(4);
+    writeFile("cancelled", "written-after-the-last-sweep");
+
+    collector.requestSweeps(List.of("cancelled", "expired"));
+    sweep(4);
+    assertThat(listFiles("jobs")).isEmpty();
+
+    fixture.getTable("a").sweptJobIds.clear();
+    runBatchJobs("next");
+    sweep(1);
+    assertThat(listJobIds()).containsExactly("next");
+    assertThat(fixture.getTable("a").sweptJobIds).containsExactly("cancelled");
+  }
+
+  @Test
+  void deletesOrphansButNoFilesOfJobsSubmissionsOrOtherClusters() throws Exception {
+    JobIds jobIds = fixture.context.jobIds();
+    String liveId = jobIds.reserveId(Instant.EPOCH);
+    String failedId = jobIds.reserveId(Instant.EPOCH);
+    fixture.submitJob(liveId, false);
+    jobIds.releaseId(liveId);
+    jobIds.releaseId(failedId);
+    String earlierEpochId = new JobIds("cluster").reserveId(Instant.EPOCH);
+    List<String> expectedUris =
+        Stream.of(
+                liveId,
+                jobIds.reserveId(Instant.EPOCH),
+                new JobIds("other cluster").reserveId(Instant.EPOCH),
+                "x")
+            .map(jobId -> writeFile(jobId, "jars/a.jar"))
+            .toList();
+    writeFile(failedId, "jars/a.jar");
+    fixture.context.blobs().writeBlob(earlierEpochId, createCheckpoint("").build(), 0);
+
+    sweep(2);
+
+    assertThat(listFiles("jobs")).containsExactlyInAnyOrderElementsOf(expectedUris);
+    assertThat(listFiles("log")).isEmpty();
+  }
+
+  @Test
+  void deposedLeaderDeletesNoOrphans() {
+    String laterEpochUri = writeFile(new JobIds("cluster").reserveId(Instant.EPOCH), "result");
+    fixture.crashAtStep(0);
+
+    for (int attemptIndex = 0; attemptIndex < 2; attemptIndex++) {
+      assertThatThrownBy(() -> sweep(2)).isInstanceOf(LeadershipLostException.class);
+    }
+
+    assertThat(listFiles("jobs")).containsExactly(laterEpochUri);
   }
 
   private void runStreamJob(String jobId, String stateUri) throws InterruptedException {

@@ -37,6 +37,8 @@ class ReplicatedLogTest {
   // Longer than two election timeouts.
   private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(3);
 
+  private static final int SNAPSHOT_INTERVAL_ENTRIES = 200;
+
   enum DiskFault {
     EMPTIED,
     ROLLED_BACK,
@@ -168,7 +170,7 @@ class ReplicatedLogTest {
     RaftMember follower = listFollowers().getFirst();
     stopMember(follower);
     // Ratis purges whole segments, so the records must fill several.
-    for (int index = 0; index < TestMember.SNAPSHOT_INTERVAL_ENTRIES; index++) {
+    for (int index = 0; index < SNAPSHOT_INTERVAL_ENTRIES; index++) {
       appendRecord(index + "x".repeat(100_000));
     }
     waitUntil(() -> listFiles(directories.get(findLeader().identity), "log_0-").isEmpty());
@@ -249,7 +251,10 @@ class ReplicatedLogTest {
   private TestMember startMember(RaftMember member, List<RaftMember> members, boolean skipsVoteGate)
       throws IOException {
     directories.putIfAbsent(member, Files.createTempDirectory(root, member.nodeId()));
-    running.put(member, new TestMember(member, members, directories.get(member), skipsVoteGate));
+    running.put(
+        member,
+        new TestMember(
+            member, members, directories.get(member), skipsVoteGate, SNAPSHOT_INTERVAL_ENTRIES));
     return running.get(member);
   }
 

@@ -13,7 +13,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A running member whose replicated state is the list of its records, as text. */
 final class TestMember implements LogApplication, LeadershipListener, AutoCloseable {
-  static final int SNAPSHOT_INTERVAL_ENTRIES = 200;
 
   final RaftMember identity;
   final ReplicatedLog log;
@@ -22,7 +21,12 @@ final class TestMember implements LogApplication, LeadershipListener, AutoClosea
   volatile Optional<Throwable> failure = Optional.empty();
   private final Transport transport;
 
-  TestMember(RaftMember identity, List<RaftMember> members, Path directory, boolean skipsVoteGate)
+  TestMember(
+      RaftMember identity,
+      List<RaftMember> members,
+      Path directory,
+      boolean skipsVoteGate,
+      int snapshotIntervalEntries)
       throws IOException {
     this.identity = identity;
     transport =
@@ -36,7 +40,7 @@ final class TestMember implements LogApplication, LeadershipListener, AutoClosea
                 directory,
                 members,
                 skipsVoteGate,
-                SNAPSHOT_INTERVAL_ENTRIES),
+                snapshotIntervalEntries),
             transport,
             this);
     var _ =

@@ -1,5 +1,6 @@
 package dev.keelson.master.state;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,6 +8,9 @@ import com.google.protobuf.StringValue;
 import dev.keelson.protocol.log.Blob;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.StateSnapshot;
+import dev.keelson.protocol.log.Submission;
+import dev.keelson.protocol.plan.SinkDefinition;
+import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
 import java.nio.file.Files;
@@ -23,19 +27,19 @@ class StoredFormatTest {
     assertThatThrownBy(
             () ->
                 state.applyRecord(
-                    LogRecord.newBuilder().setFormatVersion(2).build().toByteString()))
-        .hasMessage("the log has format version 2; this build reads version 1");
+                    LogRecord.newBuilder().setFormatVersion(3).build().toByteString()))
+        .hasMessage("the log has format version 3; this build reads versions 1 to 2");
     assertThatThrownBy(
             () ->
                 state.restoreSnapshot(
-                    StateSnapshot.newBuilder().setFormatVersion(2).build().toByteString()))
-        .hasMessage("the log has format version 2; this build reads version 1");
+                    StateSnapshot.newBuilder().setFormatVersion(3).build().toByteString()))
+        .hasMessage("the log has format version 3; this build reads versions 1 to 2");
   }
 
   @Test
   void storesALargeMessageByReferenceAndDetectsItsCorruption(@TempDir Path directory)
       throws Exception {
-    BlobStore blobs = new BlobStore(new ObjectStores(Map.of()), ObjectUris.toUri(directory));
+    BlobStore blobs = createBlobStore(directory, "key");
     StringValue message = StringValue.of("x".repeat(100));
 
     Blob blob = blobs.writeBlob("job", message, 50);
@@ -45,5 +49,47 @@ class StoredFormatTest {
     Files.write(ObjectUris.toPath(blob.getUri()), StringValue.of("y".repeat(100)).toByteArray());
     assertThatThrownBy(() -> blobs.readBlob(blob, StringValue.parser()))
         .hasMessageContaining(blob.getUri());
+  }
+
+  @Test
+  void encryptsAStoredPlanAndRefusesAnotherKey(@TempDir Path directory) throws Exception {
+    BlobStore blobs = createBlobStore(directory, "key");
+    StringValue message = StringValue.of("password".repeat(BlobStore.MAX_TRANSIENT_INLINE_BYTES));
+
+    Blob blob = blobs.writeEncryptedBlob("job", message);
+
+    assertThat(Files.readString(ObjectUris.toPath(blob.getUri()), ISO_8859_1))
+        .doesNotContain("password");
+    assertThat(blobs.readBlob(blob, StringValue.parser())).isEqualTo(message);
+    assertThatThrownBy(
+            () -> createBlobStore(directory, "other key").readBlob(blob, StringValue.parser()))
+        .hasMessageContaining("another encryption.key");
+  }
+
+  @Test
+  void readsTheUnencryptedSinksOfVersion1(@TempDir Path directory) {
+    SinkDefinition sink =
+        SinkDefinition.newBuilder()
+            .setTable(TableDefinition.newBuilder().putOptions("password", "secret"))
+            .build();
+    ReplicatedState state = new ReplicatedState();
+
+    state.applyRecord(
+        LogRecord.newBuilder()
+            .setFormatVersion(1)
+            .setJobId("job")
+            .setSubmission(Submission.newBuilder().addSinks(sink))
+            .build()
+            .toByteString());
+
+    assertThat(
+            createBlobStore(directory, "key")
+                .readSink(state.findJob("job").orElseThrow().getSubmission(), 0))
+        .isEqualTo(sink);
+  }
+
+  private static BlobStore createBlobStore(Path directory, String key) {
+    return new BlobStore(
+        new ObjectStores(Map.of()), ObjectUris.toUri(directory), new EncryptionKey(key));
   }
 }

@@ -56,7 +56,7 @@ public final class JobCompiler {
 
   public JobCompiler(ScriptRequest request, ConnectorContext context) {
     this.request = request;
-    this.jars = new UserJars(context);
+    this.jars = new UserJars(context.objectStore(), context.getJobDirectory(request.jobId()));
 
     this.connectors = new ConnectorRegistry(context);
     this.outputs = new JobOutputs(connectors);

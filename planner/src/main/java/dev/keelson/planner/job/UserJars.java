@@ -1,7 +1,5 @@
 package dev.keelson.planner.job;
 
-import com.google.common.hash.Hashing;
-import dev.keelson.api.connector.ConnectorContext;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.execution.JarClassLoader;
@@ -13,21 +11,23 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The JARs of a script. Each is copied to the cluster's storage under its SHA-256 hash, so a later
- * change to the original cannot affect the job, and equal JARs are stored once.
+ * The JARs of a script. Each is copied to the job's directory, so a later change to the original
+ * cannot affect the job, and the copy is deleted with the job's other files.
  */
 final class UserJars {
-  private final ConnectorContext context;
+  private final ObjectStore store;
+  private final String jobDirectoryUri;
   private final List<byte[]> contents = new ArrayList<>();
   private final List<String> uris = new ArrayList<>();
 
-  UserJars(ConnectorContext context) {
-    this.context = context;
+  UserJars(ObjectStore store, String jobDirectoryUri) {
+    this.store = store;
+    this.jobDirectoryUri = jobDirectoryUri;
   }
 
   /** Returns a loader of all JARs so far. */
   ClassLoader addJar(String location, Path baseDirectory) {
-    ObjectStore store = context.objectStore();
+
     String uri = ObjectUris.resolveUri(location, baseDirectory);
     if (store.getMetadata(uri).map(ObjectMetadata::length).orElse(0L)
         > JarClassLoader.MAX_BYTE_COUNT) {
@@ -44,11 +44,8 @@ final class UserJars {
                         ErrorCode.PATH_NOT_FOUND, "JAR %s does not exist".formatted(uri)));
     contents.add(content);
     ClassLoader loader = new JarClassLoader("the script", contents);
-    String storedUri =
-        "%s/jars/%s.jar".formatted(context.storageUri(), Hashing.sha256().hashBytes(content));
-    if (store.getMetadata(storedUri).isEmpty()) {
-      store.writeObject(storedUri, content);
-    }
+    String storedUri = "%s/jars/%d.jar".formatted(jobDirectoryUri, uris.size());
+    store.writeObject(storedUri, content);
     uris.add(storedUri);
     return loader;
   }

@@ -15,7 +15,23 @@ import javax.crypto.spec.SecretKeySpec;
  * @param nodeToken the secret shared by all nodes; it is never sent or logged
  * @param tlsFiles present if connections use TLS
  */
-public record ClusterCredentials(String clusterId, String nodeToken, Optional<TlsFiles> tlsFiles) {
+public record ClusterCredentials(
+    String clusterId, String nodeToken, Optional<TlsFiles> tlsFiles, ClientTokens clientTokens) {
+  /**
+   * The bearer tokens that HTTP servers accept besides the node token, which allows everything.
+   *
+   * @param submitterToken allows submitting, cancelling and stopping jobs, and reading results
+   * @param viewerToken allows reading status and metrics only
+   */
+  public record ClientTokens(Optional<String> submitterToken, Optional<String> viewerToken) {
+    public static final ClientTokens NONE = new ClientTokens(Optional.empty(), Optional.empty());
+
+    @Override
+    public String toString() {
+      return "ClientTokens";
+    }
+  }
+
   private static final String MAC_ALGORITHM = "HmacSHA256";
 
   public ClusterCredentials {
@@ -24,9 +40,9 @@ public record ClusterCredentials(String clusterId, String nodeToken, Optional<Tl
     }
   }
 
-  /** Creates credentials without TLS. */
+  /** Creates credentials without TLS and client tokens. */
   public ClusterCredentials(String clusterId, String nodeToken) {
-    this(clusterId, nodeToken, Optional.empty());
+    this(clusterId, nodeToken, Optional.empty(), ClientTokens.NONE);
   }
 
   /**

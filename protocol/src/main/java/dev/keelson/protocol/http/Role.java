@@ -1,7 +1,7 @@
-package dev.keelson.master.rest;
+package dev.keelson.protocol.http;
 
 /** What a token allows. Each role includes the ones before it. */
-enum Role {
+public enum Role {
   /** No token: health checks and the web UI's static files. */
   ANONYMOUS,
   /** Reads status, logs and metrics, but no query results. */

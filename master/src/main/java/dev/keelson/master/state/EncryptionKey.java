@@ -1,0 +1,73 @@
+package dev.keelson.master.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import javax.crypto.AEADBadTagException;
+import javax.crypto.Cipher;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+
+/**
+ * Encrypts the stored messages that hold table options, which can be passwords. A ciphertext is a
+ * random nonce followed by the output of AES-256-GCM. Thread-safe.
+ */
+public final class EncryptionKey {
+  private static final int NONCE_BYTES = 12;
+  private static final int TAG_BITS = 128;
+  private static final SecureRandom random = new SecureRandom();
+
+  private final HashFunction hmac;
+  private final SecretKeySpec cipherKey;
+
+  public EncryptionKey(String secret) {
+    hmac = Hashing.hmacSha256(secret.getBytes(UTF_8));
+    cipherKey = new SecretKeySpec(computeDigest("cipher key", "").asBytes(), "AES");
+  }
+
+  /** Returns a digest from which {@code text} cannot be guessed without the key. */
+  public HashCode computeDigest(String purpose, String text) {
+    return hmac.hashString(purpose + "\0" + text, UTF_8);
+  }
+
+  byte[] encryptBytes(byte[] plaintext) {
+    byte[] nonce = new byte[NONCE_BYTES];
+    random.nextBytes(nonce);
+    try {
+      Cipher cipher = createCipher(Cipher.ENCRYPT_MODE, nonce);
+      byte[] ciphertext =
+          Arrays.copyOf(nonce, NONCE_BYTES + cipher.getOutputSize(plaintext.length));
+      cipher.doFinal(plaintext, 0, plaintext.length, ciphertext, NONCE_BYTES);
+      return ciphertext;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("the JDK does not provide AES-GCM", e);
+    }
+  }
+
+  byte[] decryptBytes(byte[] ciphertext) {
+    try {
+      return createCipher(Cipher.DECRYPT_MODE, Arrays.copyOf(ciphertext, NONCE_BYTES))
+          .doFinal(ciphertext, NONCE_BYTES, ciphertext.length - NONCE_BYTES);
+    } catch (AEADBadTagException e) {
+      throw new KeelsonException(
+          ErrorCode.CORRUPT_DATA,
+          "The job's plan was stored under another encryption.key than this master's",
+          e);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("the JDK does not provide AES-GCM", e);
+    }
+  }
+
+  private Cipher createCipher(int mode, byte[] nonce) throws GeneralSecurityException {
+    Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
+    cipher.init(mode, cipherKey, new GCMParameterSpec(TAG_BITS, nonce));
+    return cipher;
+  }
+}

@@ -1,0 +1,42 @@
+package dev.keelson.protocol.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import dev.keelson.protocol.transport.ClusterCredentials;
+import java.security.MessageDigest;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+
+/** Maps the {@code Authorization} header of a request to its role, in constant time. */
+public final class BearerTokens {
+  private final Map<Role, byte[]> headersByRole = new EnumMap<>(Role.class);
+
+  public BearerTokens(ClusterCredentials credentials) {
+    addToken(Role.OPERATOR, credentials.nodeToken());
+    credentials.clientTokens().submitterToken().ifPresent(token -> addToken(Role.SUBMITTER, token));
+    credentials.clientTokens().viewerToken().ifPresent(token -> addToken(Role.VIEWER, token));
+  }
+
+  private void addToken(Role role, String token) {
+    if (token.isBlank()) {
+      throw new IllegalArgumentException("the token of role %s is blank".formatted(role));
+    }
+    headersByRole.put(role, ("Bearer " + token).getBytes(UTF_8));
+  }
+
+  /** Returns {@link Role#ANONYMOUS} if the token is missing or is not one of the cluster's. */
+  public Role getRole(HttpExchange exchange) {
+    byte[] header =
+        Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), "")
+            .getBytes(UTF_8);
+    Role role = Role.ANONYMOUS;
+    for (Map.Entry<Role, byte[]> entry : headersByRole.entrySet()) {
+      if (MessageDigest.isEqual(header, entry.getValue())) {
+        role = entry.getKey();
+      }
+    }
+    return role;
+  }
+}
