@@ -106,6 +106,6 @@ final class ReadyTasks {
         largestByteCount = byteCount;
       }
     }
-    return holder;
+    return holder == null ? PushTargets.findTarget(task) : holder;
   }
 }

@@ -10,7 +10,10 @@ import java.util.Map;
  *     stage for the stage to get a lineage checkpoint
  */
 record SchedulingOptions(
-    int weight, CheckpointMode checkpointMode, double minRecomputationSeconds) {
+    int weight,
+    CheckpointMode checkpointMode,
+    double minRecomputationSeconds,
+    boolean pushesShuffles) {
   enum CheckpointMode {
     /** Copies in durable storage, after which the ancestors are deleted. */
     STORAGE,
@@ -29,6 +32,7 @@ record SchedulingOptions(
         Integer.parseInt(options.getOrDefault("job.weight", "1")),
         CheckpointMode.valueOf(mode.toUpperCase(Locale.ROOT)),
         Double.parseDouble(
-            options.getOrDefault("batch.lineage-checkpoint.min-recomputation-seconds", "3")));
+            options.getOrDefault("batch.lineage-checkpoint.min-recomputation-seconds", "3")),
+        options.getOrDefault("batch.shuffle.mode", "pull").equals("push"));
   }
 }
