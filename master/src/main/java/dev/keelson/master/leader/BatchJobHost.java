@@ -8,6 +8,7 @@ import dev.keelson.master.scheduler.BatchScheduler;
 import dev.keelson.master.scheduler.SchedulerCommand;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.JobRecords;
+import dev.keelson.master.stream.StreamCoordinator;
 import dev.keelson.planner.ClusterShape;
 import dev.keelson.planner.StagePlanner;
 import dev.keelson.protocol.control.AttemptFailure;
@@ -53,6 +54,7 @@ final class BatchJobHost {
   private final LeaderContext context;
   private final EventLoop loop;
   private final BatchScheduler scheduler;
+  private final StreamCoordinator coordinator;
   private final WorkerSessions sessions;
   private final JobExecutor executor;
   private final BatchCommitter committer;
@@ -69,6 +71,7 @@ final class BatchJobHost {
     this.context = context;
     this.loop = machines.loop();
     this.scheduler = machines.scheduler();
+    this.coordinator = machines.coordinator();
     this.sessions = machines.sessions();
     this.executor = executor;
     this.committer = committer;
@@ -135,6 +138,7 @@ final class BatchJobHost {
   }
 
   void runScheduler(long nowMillis) {
+    scheduler.setStreamWorkers(coordinator.getReservedWorkerIds());
     for (SchedulerCommand command : scheduler.schedule(nowMillis)) {
       switch (command) {
         case SchedulerCommand.SendCommand send ->

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Schedules the batch jobs of one leader epoch: a single-threaded state machine without a clock,
@@ -162,6 +163,11 @@ public final class BatchScheduler {
     }
   }
 
+  /** Names the workers that host stream tasks; see {@link WorkerPool#reserveWorkers}. */
+  public void setStreamWorkers(Set<String> workerIds) {
+    workers.setStreamWorkers(workerIds);
+  }
+
   /** Returns whether a draining worker can stop without causing a recomputation. */
   public boolean isWorkerDrained(int workerIndex) {
     return drainedWorkers.get(workerIndex);
@@ -196,6 +202,7 @@ public final class BatchScheduler {
     boolean isMaintenanceDue = nowMillis >= nextMaintenanceMillis && !isAwaitingRegistrations;
     if (isMaintenanceDue) {
       nextMaintenanceMillis = nowMillis + MAINTENANCE_INTERVAL_MILLIS;
+      workers.reserveWorkers();
       workers.expireExclusions(nowMillis);
       monitor.resolveStuckAttempts(nowMillis);
       monitor.markStragglers(nowMillis);
@@ -271,7 +278,7 @@ public final class BatchScheduler {
     int slotCount = 0;
     long memoryBytesPerSlot = Long.MAX_VALUE;
     for (ScheduledWorker worker : workers.getWorkers()) {
-      if (worker.member.state() != WorkerState.LOST && !worker.isDraining) {
+      if (worker.member.state() != WorkerState.LOST && !worker.isDraining && !worker.isReserved) {
         workerCount++;
         slotCount += worker.getSlotCount();
         long memoryBytes = worker.member.descriptor().getTaskMemoryBytes();

@@ -25,6 +25,9 @@ final class ScheduledWorker {
   // A task that must run alone. The worker gets no other task until that attempt has ended.
   @Nullable ScheduledTask isolatedTask;
   boolean isDraining;
+
+  // Whether the worker is left to the stream tasks that it hosts.
+  boolean isReserved;
   // Why the worker gets no tasks until `exclusionEndMillis`, or null.
   @Nullable String exclusionReason;
   long exclusionEndMillis;
@@ -57,7 +60,7 @@ final class ScheduledWorker {
   }
 
   boolean canRunTasks() {
-    return isAlive() && !isDraining && exclusionReason == null;
+    return isAlive() && !isDraining && !isReserved && exclusionReason == null;
   }
 
   boolean acceptsTasks() {

@@ -18,9 +18,12 @@ final class WorkerPool {
   private static final int MAX_EXCLUDED_PERCENT = 10;
   private static final int MAX_EXCLUDED_COUNT_IN_SMALL_CLUSTER = 10;
 
+  private static final int MAX_RESERVED_PERCENT = 10;
+
   private final Map<Integer, ScheduledWorker> workers = new LinkedHashMap<>();
   private final List<ScheduledWorker> usableWorkers = new ArrayList<>();
   private final Set<ScheduledWorker> shortQueueWorkers = new LinkedHashSet<>();
+  private Set<String> streamWorkerIds = Set.of();
   private int slotCount;
   private int cursor;
   // Increases with every change of which workers run tasks or serve outputs.
@@ -85,9 +88,30 @@ final class WorkerPool {
     return null;
   }
 
+  void setStreamWorkers(Set<String> workerIds) {
+    streamWorkerIds = workerIds;
+  }
+
+  /**
+   * Keeps batch tasks off the workers that host stream tasks, if they are a small share of the
+   * cluster. Thread priorities protect a stream's CPU time, but not its packets from a shuffle.
+   */
+  void reserveWorkers() {
+    long aliveCount = workers.values().stream().filter(ScheduledWorker::isAlive).count();
+    boolean isAffordable = 100L * streamWorkerIds.size() <= MAX_RESERVED_PERCENT * aliveCount;
+    for (ScheduledWorker worker : workers.values()) {
+      boolean isReserved = isAffordable && streamWorkerIds.contains(worker.member.getWorkerId());
+      if (worker.isReserved != isReserved) {
+        worker.isReserved = isReserved;
+        recordChange();
+      }
+    }
+  }
+
   /** Stops giving tasks to {@code worker} for a while, unless too many get none already. */
   boolean tryExcludeWorker(ScheduledWorker worker, String reason, long nowMillis) {
-    long aliveCount = workers.values().stream().filter(ScheduledWorker::isAlive).count();
+    long aliveCount =
+        workers.values().stream().filter(other -> other.isAlive() && !other.isReserved).count();
     long maxExcludedCount =
         Math.min(
             aliveCount / 2,

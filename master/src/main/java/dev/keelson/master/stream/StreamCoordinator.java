@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -109,6 +110,11 @@ public final class StreamCoordinator {
 
   public Optional<StreamJobStatus> getStatus(String jobId, long nowMillis) {
     return Optional.ofNullable(jobs.get(jobId)).map(job -> job.getStatus(nowMillis));
+  }
+
+  /** Returns the workers that host stream tasks. Any thread may call it, and it never blocks. */
+  public Set<String> getReservedWorkerIds() {
+    return workers.getReservedWorkerIds();
   }
 
   /** Returns how many of the worker's slots hold stream tasks. */

@@ -39,6 +39,7 @@ final class WorkerPool {
   private final Map<String, Worker> workers = new TreeMap<>();
   private final Map<String, Integer> reservedSlotCounts = new HashMap<>();
   private final Set<String> drainingWorkerIds = new HashSet<>();
+  private volatile Set<String> reservedWorkerIds = Set.of();
 
   void registerWorker(WorkerDescriptor descriptor) {
     workers.put(descriptor.getWorkerId(), new Worker(descriptor));
@@ -90,6 +91,10 @@ final class WorkerPool {
   /** Returns the slot count of the workers that can take tasks, including reserved slots. */
   int getUsableSlotCount() {
     return listUsableWorkers().stream().mapToInt(WorkerDescriptor::getSlotCount).sum();
+  }
+
+  Set<String> getReservedWorkerIds() {
+    return reservedWorkerIds;
   }
 
   int getReservedSlotCount(String workerId) {
@@ -146,6 +151,7 @@ final class WorkerPool {
     for (Slot slot : placement.getSlotsList()) {
       reservedSlotCounts.merge(slot.getWorkerId(), 1, Integer::sum);
     }
+    reservedWorkerIds = Set.copyOf(reservedSlotCounts.keySet());
   }
 
   void releaseSlots(StreamPlacement placement) {
@@ -153,6 +159,7 @@ final class WorkerPool {
       reservedSlotCounts.computeIfPresent(
           slot.getWorkerId(), (_, count) -> count == 1 ? null : count - 1);
     }
+    reservedWorkerIds = Set.copyOf(reservedSlotCounts.keySet());
   }
 
   private List<WorkerDescriptor> listUsableWorkers() {
