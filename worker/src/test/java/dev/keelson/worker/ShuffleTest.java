@@ -2,12 +2,12 @@ package dev.keelson.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.protocol.control.Assignment;
 import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.AttemptResult;
 import dev.keelson.protocol.control.AttemptStatus;
 import dev.keelson.protocol.control.BatchCommand;
 import dev.keelson.protocol.control.StageDefinition;
+import dev.keelson.protocol.control.StoredOutput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -148,7 +148,7 @@ class ShuffleTest {
 
       assertHasAllRows(workers, List.of(reducer), job);
       assertThat(workers.restartWorker(0).getBatchState().getResultsList()).hasSize(job.mapCount());
-      workers.leader.waitForResult(workers.assignCopy(1, Assignment.Kind.REPLICATE, 3, 0));
+      workers.leader.waitForResult(workers.assignReplication(1, 3, 0));
       workers.sendSources(1, 0);
       assertHasAllRows(workers, List.of(workers.assignReducer(1, job)), job);
     }
@@ -244,11 +244,13 @@ class ShuffleTest {
     try (TestWorkers workers = new TestWorkers(directory, 3)) {
       AttemptResult original = workers.leader.waitForResult(workers.runMap(0, SMALL_JOB, 0));
       workers.runMap(0, SMALL_JOB, 1);
-      AttemptResult replica =
-          workers.leader.waitForResult(workers.assignCopy(1, Assignment.Kind.REPLICATE, 0, 0));
-      workers.leader.waitForResult(workers.assignCopy(0, Assignment.Kind.UPLOAD, 1));
+      AttemptResult replica = workers.leader.waitForResult(workers.assignReplication(1, 0, 0));
+      // The worker has no output of map 2.
+      List<StoredOutput> uploads = workers.uploadOutputs(0, 0, 2, 1);
+      assertThat(uploads).map(StoredOutput::getTaskIndex).containsExactly(0, 1);
+      assertThat(workers.listFiles("storage")).hasSize(1);
       workers.stopWorker(0);
-      workers.leader.waitForResult(workers.assignCopy(1, Assignment.Kind.DOWNLOAD, 1));
+      workers.leader.waitForResult(workers.assignDownload(1, uploads.getLast()));
 
       assertThat(replica.getExchangesList()).isEqualTo(original.getExchangesList());
       assertThat(workers.restartWorker(1).getBatchState().getResultsList()).contains(replica);
@@ -261,14 +263,14 @@ class ShuffleTest {
   void failsCopiesOfMissingOrCorruptOutputs() throws Exception {
     try (TestWorkers workers = new TestWorkers(directory, 2)) {
       workers.runMap(0, SMALL_JOB, 0);
-      workers.leader.waitForResult(workers.assignCopy(0, Assignment.Kind.UPLOAD, 0));
+      StoredOutput stored = workers.uploadOutputs(0, 0).getFirst();
       Damage.FLIPPED_BIT.applyDamage(workers.listFiles("storage").getFirst());
 
       List<AttemptId> copies =
           List.of(
-              workers.assignCopy(1, Assignment.Kind.DOWNLOAD, 0),
-              workers.assignCopy(1, Assignment.Kind.DOWNLOAD, 1),
-              workers.assignCopy(1, Assignment.Kind.REPLICATE, 1, 0));
+              workers.assignDownload(1, stored),
+              workers.assignDownload(1, stored.toBuilder().setEpoch(2).build()),
+              workers.assignReplication(1, 1, 0));
 
       assertThat(copies)
           .map(id -> workers.leader.waitForFailure(id).getFailure().getCode())

@@ -11,6 +11,7 @@ import dev.keelson.protocol.control.Registration;
 import dev.keelson.protocol.control.ResultOutput;
 import dev.keelson.protocol.control.StageDefinition;
 import dev.keelson.protocol.control.StageKey;
+import dev.keelson.protocol.control.StoredOutput;
 import dev.keelson.protocol.plan.Task;
 import dev.keelson.protocol.transport.NodeAddress;
 import dev.keelson.storage.ObjectStores;
@@ -130,11 +131,31 @@ final class TestWorkers implements AutoCloseable {
     return assignment.getAttempt();
   }
 
-  AttemptId assignCopy(int index, Assignment.Kind kind, int mapIndex, Integer... sourceIndexes) {
-    Assignment.Builder assignment =
+  AttemptId assignReplication(int index, int mapIndex, int sourceIndex) {
+    return assignCopy(
+        index,
         createAssignment(TestStages.MAP_STAGE, mapIndex)
-            .setKind(kind)
-            .addAllSourceWorkerIndexes(List.of(sourceIndexes));
+            .setKind(Assignment.Kind.REPLICATE)
+            .addSourceWorkerIndexes(sourceIndex));
+  }
+
+  List<StoredOutput> uploadOutputs(int index, Integer... mapIndexes) throws Exception {
+    Assignment.Builder upload =
+        createAssignment(TestStages.MAP_STAGE, mapIndexes[0])
+            .setKind(Assignment.Kind.UPLOAD)
+            .addAllUploadTaskIndexes(List.of(mapIndexes));
+    return leader.waitForResult(assignCopy(index, upload)).getStoredOutputsList();
+  }
+
+  AttemptId assignDownload(int index, StoredOutput stored) {
+    return assignCopy(
+        index,
+        createAssignment(TestStages.MAP_STAGE, stored.getTaskIndex())
+            .setKind(Assignment.Kind.DOWNLOAD)
+            .setStoredOutput(stored));
+  }
+
+  private AttemptId assignCopy(int index, Assignment.Builder assignment) {
     sendCommand(index, BatchCommand.newBuilder().addAssignments(assignment));
     return assignment.getAttempt();
   }

@@ -9,7 +9,7 @@ import java.util.List;
  * @param maxTaskSeconds the run time of the slowest task, which shows skew
  * @param startSeconds from the job's start under the current leader to the stage's first assignment
  * @param endSeconds from the same moment to the stage's latest result that is not a recomputation
- * @param checkpointed whether a lineage checkpoint holds the output of the stage
+ * @param checkpointed whether a lineage checkpoint holds or held the output of the stage
  */
 public record StageStatus(
     int id,

@@ -11,9 +11,11 @@ import dev.keelson.master.state.JobRecords;
 import dev.keelson.master.stream.StreamCoordinator;
 import dev.keelson.planner.ClusterShape;
 import dev.keelson.planner.StagePlanner;
+import dev.keelson.protocol.LineageCheckpointUris;
 import dev.keelson.protocol.control.AttemptFailure;
 import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.SchedulerDecision;
+import dev.keelson.protocol.control.StageKey;
 import dev.keelson.protocol.log.Blob;
 import dev.keelson.protocol.log.JobEnd;
 import dev.keelson.protocol.log.JobOutcome;
@@ -197,21 +199,22 @@ final class BatchJobHost {
 
   private void logDecision(SchedulerCommand.LogDecision request) throws InterruptedException {
     String jobId = request.jobId();
-    context
-        .log()
-        .appendRecord(
-            LogRecord.newBuilder()
-                .setJobId(jobId)
-                .setSchedulerDecision(
-                    retryWrite(
-                        jobId,
-                        () ->
-                            context
-                                .blobs()
-                                .writeBlob(
-                                    jobId,
-                                    request.decision(),
-                                    BlobStore.MAX_TRANSIENT_INLINE_BYTES))));
+    Blob decision =
+        retryWrite(
+            jobId,
+            () ->
+                context
+                    .blobs()
+                    .writeBlob(jobId, request.decision(), BlobStore.MAX_TRANSIENT_INLINE_BYTES));
+    LogRecord.Builder record =
+        LogRecord.newBuilder().setJobId(jobId).setSchedulerDecision(decision);
+    String jobDirectory = context.connectorContext().getJobDirectory(jobId);
+    for (StageKey stage : request.decision().getObsoleteCheckpoints().getStagesList()) {
+      record
+          .getObsoleteCheckpointsBuilder()
+          .addDirectoryUris(LineageCheckpointUris.getDirectory(jobDirectory, stage));
+    }
+    context.log().appendRecord(record);
     loop.execute(() -> scheduler.applyDecision(jobId, request.decision()));
   }
 

@@ -8,6 +8,7 @@ import dev.keelson.protocol.control.SliceHint;
 import dev.keelson.protocol.plan.ExchangeSlice;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -62,6 +63,8 @@ final class AttemptTracker {
       assignment.setTask(task.getDefinition()).setSkipsSinks(stage.hasSinks && !task.needsSinks());
       addSliceHints(task, assignment);
       stage.statistics.recordAssignment(nowMillis);
+    } else if (assignment.getKind() == Assignment.Kind.DOWNLOAD) {
+      assignment.setStoredOutput(Objects.requireNonNull(task.storedOutput));
     }
     outbox.getWorkerCommand(worker).addAssignments(assignment.setAttempt(id));
     trackAttempt(

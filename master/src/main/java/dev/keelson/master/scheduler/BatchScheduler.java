@@ -46,7 +46,9 @@ public final class BatchScheduler {
   private final ReportHandler reports;
   private final Dispatcher dispatcher;
   private final AttemptMonitor monitor;
+  private final StuckReaderResolver stuckReaders;
   private final OutputCopier copier;
+  private final LineageCheckpointer checkpointer;
   private final ProgressReporter progressReporter;
 
   private final BitSet drainedWorkers = new BitSet();
@@ -68,8 +70,10 @@ public final class BatchScheduler {
     results = new ResultRecorder(attempts, failurePolicy, lineage, outbox);
     reports = new ReportHandler(jobs, workers, attempts, results, failurePolicy, outbox);
     dispatcher = new Dispatcher(workers, attempts);
-    monitor = new AttemptMonitor(workers, attempts, failurePolicy, outbox);
-    copier = new OutputCopier(workers, attempts, outbox);
+    monitor = new AttemptMonitor(workers, attempts, outbox);
+    stuckReaders = new StuckReaderResolver(workers, attempts, failurePolicy, outbox);
+    copier = new OutputCopier(workers, attempts);
+    checkpointer = new LineageCheckpointer(workers, copier, outbox);
     progressReporter = new ProgressReporter(workers, dispatcher);
   }
 
@@ -204,7 +208,7 @@ public final class BatchScheduler {
       nextMaintenanceMillis = nowMillis + MAINTENANCE_INTERVAL_MILLIS;
       workers.reserveWorkers();
       workers.expireExclusions(nowMillis);
-      monitor.resolveStuckAttempts(nowMillis);
+      stuckReaders.resolveStuckAttempts(nowMillis);
       monitor.markStragglers(nowMillis);
     }
     boolean haveWorkersChanged = analyzedWorkerVersion != workers.getVersion();
@@ -230,7 +234,12 @@ public final class BatchScheduler {
       dispatcher.rebalanceQueues(nowMillis);
     }
     if (isMaintenanceDue) {
-      jobs.values().forEach(job -> copier.advanceCheckpoints(job, nowMillis));
+      jobs.values().forEach(job -> checkpointer.advanceCheckpoints(job, nowMillis));
+      for (ScheduledWorker worker : workers.getWorkers()) {
+        if (worker.isPartlyReachable) {
+          jobs.values().forEach(job -> copier.relayOutputs(job, worker, nowMillis));
+        }
+      }
       advanceDrains();
     }
     return outbox.drainCommands();

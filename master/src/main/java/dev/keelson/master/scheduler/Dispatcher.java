@@ -117,6 +117,8 @@ final class Dispatcher {
       }
       ScheduledWorker target = idleWorkers.removeFirst();
       attempts.cancelAttempt(attempt);
+      attempt.task.formerWorker = source;
+      attempt.task.formerRegistrationNumber = source.registrationNumber;
       startTask(attempt.task, target, attempt.urgency, NORMAL_PRIORITY);
       if (target.hasIdleSlot()) {
         idleWorkers.addLast(target);
@@ -140,7 +142,9 @@ final class Dispatcher {
     // An attempt that overtook the queue has probably started.
     return attempt.priority >= NORMAL_PRIORITY
         && waitSeconds >= MIN_MOVED_QUEUE_SECONDS
-        && task.countPossibleCrashes() < ISOLATION_CRASH_COUNT
+        // Each move can add a worker on which the task starts and that it crashes.
+        && task.formerWorker == null
+        && task.countPossibleCrashes() == 0
         && task.isOutstanding()
         && (task.canDownload() || task.findUnavailableInput() == null);
   }
@@ -299,7 +303,7 @@ final class Dispatcher {
       job.isLineageStale = true;
       return true;
     }
-    if (!worker.slotAttempts.isEmpty()) {
+    if (!worker.slotAttempts.isEmpty() || task.awaitsExitProbe(nowMillis)) {
       return false;
     }
     startTask(task, worker, task.getUrgency(), FAIR_SHARE_PRIORITY);

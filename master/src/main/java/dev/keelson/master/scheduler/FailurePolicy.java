@@ -21,6 +21,7 @@ final class FailurePolicy {
   private static final long MAX_OUTAGE_MILLIS = 10 * 60_000;
   private static final long MIN_RETRY_DELAY_MILLIS = 250;
   private static final long MAX_RETRY_DELAY_MILLIS = 5_000;
+  private static final long COPY_RETRY_DELAY_MILLIS = 1_000;
   // A job may lose this many attempts, plus LOSSES_PER_TASK for each task that it has.
   private static final int BASE_LOSS_COUNT = 1_000;
   private static final int LOSSES_PER_TASK = 20;
@@ -44,7 +45,8 @@ final class FailurePolicy {
         code == ErrorCode.LOCAL_DISK_FAILURE
             && workers.tryExcludeWorker(attempt.worker, failure.getMessage(), nowMillis);
     if (!attempt.isProducer()) {
-      // A checkpoint is only an optimization, which OutputCopier tries again later.
+      // A copy is only an optimization, which OutputCopier tries again later.
+      task.stage.copyRetryMillis = nowMillis + COPY_RETRY_DELAY_MILLIS;
       return;
     }
     job.failedAttemptCount++;
@@ -76,7 +78,8 @@ final class FailurePolicy {
       return;
     }
     ScheduledTask task = attempt.task;
-    int crashCount = ++task.getOrCreateFailures().crashCount;
+    task.getOrCreateFailures().crashCount++;
+    int crashCount = task.countCrashes();
     if (crashCount >= MAX_CRASH_COUNT && task.equals(attempt.worker.isolatedTask)) {
       String message =
           "The process of worker %s ended while it ran only this task%s"
@@ -107,6 +110,7 @@ final class FailurePolicy {
 
   /** Blames the workers on which {@code task} failed, now that it has succeeded on another. */
   void recordSuccess(ScheduledTask task, ScheduledWorker successfulWorker, long nowMillis) {
+    task.formerWorker = null;
     FailureHistory history = task.failures;
     if (history == null) {
       return;

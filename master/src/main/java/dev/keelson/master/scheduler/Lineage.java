@@ -58,11 +58,14 @@ final class Lineage {
     }
     refreshCopies(stage);
     stage.outstandingTaskCount = 0;
-    boolean isDownloadable = stage.checkpointState == ScheduledStage.CheckpointState.LOGGED;
+    boolean isReplicated = stage.checkpointState == ScheduledStage.CheckpointState.REPLICATED;
+    boolean coversAncestors =
+        isReplicated || stage.checkpointState == ScheduledStage.CheckpointState.LOGGED;
     for (ScheduledTask task : stage.tasks) {
       task.isQueued = false;
       task.isOutputNeeded = isRetained || demand.coversAllOutputs || demand.outputs.get(task.index);
-      isDownloadable &= task.canDownload();
+      coversAncestors &=
+          isReplicated ? task.isOutputAvailable() && !task.needsSinks() : task.canDownload();
       if (task.isOutstanding()) {
         stage.outstandingTaskCount++;
         if (task.needsInputs()) {
@@ -72,7 +75,7 @@ final class Lineage {
         attempts.cancelProducers(task);
       }
     }
-    if (!isDownloadable) {
+    if (!coversAncestors) {
       stage.producerIds.forEach(producerId -> demands[producerId].isPossible = true);
     }
   }

@@ -1,57 +1,29 @@
 package dev.keelson.master.scheduler;
 
 import dev.keelson.protocol.control.Assignment;
-import dev.keelson.protocol.control.LineageCheckpoint;
-import dev.keelson.protocol.control.SchedulerDecision;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 
-/** Copies outputs in the background: for lineage checkpoints, and off workers that drain. */
+/**
+ * Copies outputs in the background: for lineage checkpoints, and off workers that drain or that
+ * some readers cannot reach.
+ */
 final class OutputCopier {
-  // A checkpoint must cost at most this share of the recomputation that it can save.
-  private static final double MAX_COST_SHARE = 0.1;
-  // The assumed cost of a copy, in task time. See journal/lineage-checkpoints.md.
-  private static final double COPY_BYTES_PER_SECOND = 30e6;
-  private static final double COPY_SECONDS_PER_TASK = 0.005;
-  // Recomputation is serial across stages, so each stage costs at least this much wall time.
-  private static final double STAGE_LATENCY_SECONDS = 0.1;
+  // Outputs share an object up to these limits, because an object costs milliseconds of CPU time.
+  private static final long MAX_OBJECT_BYTES = 64 << 20;
+  private static final int MAX_OBJECT_OUTPUT_COUNT = 1024;
   private static final int COPY_PRIORITY = 4;
 
   private final WorkerPool workers;
   private final AttemptTracker attempts;
-  private final Outbox outbox;
 
-  OutputCopier(WorkerPool workers, AttemptTracker attempts, Outbox outbox) {
+  OutputCopier(WorkerPool workers, AttemptTracker attempts) {
     this.workers = workers;
     this.attempts = attempts;
-    this.outbox = outbox;
-  }
-
-  /** Starts checkpoints that have become worthwhile, and retries their missing copies. */
-  void advanceCheckpoints(ScheduledJob job, long nowMillis) {
-    SchedulingOptions.CheckpointMode mode = job.options.checkpointMode();
-    if (mode == SchedulingOptions.CheckpointMode.OFF || workers.getSlotCount() == 0) {
-      return;
-    }
-    List<ScheduledStage> cut = findCut(job);
-    boolean isCutWorthwhile = isWorthCheckpointing(job, cut);
-    for (ScheduledStage stage : cut) {
-      // Losing a nondeterministic output may restart all its descendants.
-      if (isCutWorthwhile || stage.needsChosenOutputs()) {
-        stage.checkpointState = ScheduledStage.CheckpointState.COPYING;
-      }
-    }
-    for (ScheduledStage stage : job.stages) {
-      if (!stage.mayBeNeeded || stage.checkpointState != ScheduledStage.CheckpointState.COPYING) {
-        continue;
-      }
-      if (mode == SchedulingOptions.CheckpointMode.STORAGE) {
-        uploadOutputs(stage, nowMillis);
-      } else {
-        replicateOutputs(stage, nowMillis);
-      }
-    }
   }
 
   /**
@@ -74,76 +46,50 @@ final class OutputCopier {
     }
   }
 
-  /**
-   * Returns the complete stages without a checkpoint that the rest of the job reads. Once all of
-   * them have one, no earlier stage is needed.
-   */
-  private static List<ScheduledStage> findCut(ScheduledJob job) {
-    BitSet readStageIds = new BitSet();
+  /** Replaces each needed output on a partly reachable worker with a replica on another worker. */
+  void relayOutputs(ScheduledJob job, ScheduledWorker source, long nowMillis) {
     for (ScheduledStage stage : job.stages) {
-      if (stage.outstandingTaskCount > 0) {
-        stage.producerIds.forEach(readStageIds::set);
+      for (int index = 0;
+          stage.sourceWorkers.get(source.index) && index < stage.tasks.length;
+          index++) {
+        ScheduledTask task = stage.tasks[index];
+        OutputCopy copy = task.findReachableCopy();
+        if (copy == null || !copy.worker().equals(source) || !task.isOutputNeeded) {
+          continue;
+        }
+        if (hasCopyOn(task, worker -> !worker.isPartlyReachable)) {
+          task.copies = ScheduledTask.removeElements(task.copies, copy::equals);
+          job.isLineageStale = true;
+        } else {
+          startReplication(
+              task, copy, worker -> !source.disconnectedReaders.get(worker.index), nowMillis);
+        }
       }
     }
-    return job.stages.stream()
-        .filter(stage -> job.isRetained(stage) || readStageIds.get(stage.id))
-        .filter(stage -> stage.checkpointState == ScheduledStage.CheckpointState.NONE)
-        .filter(stage -> stage.hasExchanges() && stage.unavailableOutputs.isEmpty())
-        .toList();
   }
 
-  private boolean isWorthCheckpointing(ScheduledJob job, List<ScheduledStage> cut) {
-    double copySeconds = 0;
-    int[] depths = new int[job.stages.size()];
-    for (ScheduledStage stage : cut) {
-      depths[stage.id] = 1;
-      copySeconds +=
-          stage.statistics.getByteCount() / COPY_BYTES_PER_SECOND
-              + stage.tasks.length * COPY_SECONDS_PER_TASK;
-    }
-    double lineageSeconds = 0;
-    int maxDepth = 0;
-    for (ScheduledStage stage : job.stages.reversed()) {
-      int depth = depths[stage.id];
-      if (depth > 0 && stage.checkpointState == ScheduledStage.CheckpointState.NONE) {
-        lineageSeconds += stage.statistics.getFirstRunSeconds();
-        maxDepth = Math.max(maxDepth, depth);
-        stage.producerIds.forEach(id -> depths[id] = Math.max(depths[id], depth + 1));
-      }
-    }
-    double wallSeconds = lineageSeconds / workers.getSlotCount() + maxDepth * STAGE_LATENCY_SECONDS;
-    double minSeconds = job.options.minRecomputationSeconds();
-    return minSeconds == 0
-        || (wallSeconds >= minSeconds && copySeconds <= MAX_COST_SHARE * lineageSeconds);
-  }
-
-  private void uploadOutputs(ScheduledStage stage, long nowMillis) {
+  /** Starts the missing uploads of {@code stage}, and returns whether none is missing. */
+  boolean uploadOutputs(ScheduledStage stage, long nowMillis) {
+    Map<ScheduledWorker, List<Integer>> taskIndexesByWorker = new LinkedHashMap<>();
     boolean isComplete = true;
     for (ScheduledTask task : stage.tasks) {
-      isComplete &= task.isUploaded;
-      OutputCopy copy = task.isUploaded ? null : task.findReachableCopy();
-      if (copy != null && !hasLiveAttempt(task, Assignment.Kind.UPLOAD)) {
-        startCopy(
-            task,
-            copy.worker(),
-            Assignment.newBuilder().setKind(Assignment.Kind.UPLOAD),
-            nowMillis);
+      isComplete &= task.storedOutput != null;
+      OutputCopy copy = task.storedOutput == null ? task.findReachableCopy() : null;
+      if (copy != null) {
+        taskIndexesByWorker.computeIfAbsent(copy.worker(), _ -> new ArrayList<>()).add(task.index);
       }
     }
-    if (isComplete) {
-      stage.checkpointState = ScheduledStage.CheckpointState.LOGGING;
-      LineageCheckpoint.Builder checkpoint =
-          LineageCheckpoint.newBuilder()
-              .setStageId(stage.id)
-              .setGeneration(stage.key.getGeneration());
-      outbox.addCommand(
-          new SchedulerCommand.LogDecision(
-              stage.job.id,
-              SchedulerDecision.newBuilder().setLineageCheckpoint(checkpoint).build()));
-    }
+    taskIndexesByWorker.forEach(
+        (worker, taskIndexes) -> {
+          if (!isUploading(worker, stage)) {
+            startUploads(stage, worker, taskIndexes, nowMillis);
+          }
+        });
+    return isComplete;
   }
 
-  private void replicateOutputs(ScheduledStage stage, long nowMillis) {
+  /** Starts the missing replicas of {@code stage}, and returns whether none is missing. */
+  boolean replicateOutputs(ScheduledStage stage, long nowMillis) {
     boolean hasSeveralRacks =
         workers.getUsableWorkers().stream().map(ScheduledWorker::getRack).distinct().count() > 1;
     boolean isComplete = true;
@@ -158,19 +104,42 @@ final class OutputCopier {
               hasSeveralRacks
                   ? !worker.getRack().equals(copy.worker().getRack())
                   : !worker.equals(copy.worker());
-      if (!hasCopyOn(task, isIndependent)) {
+      // A copy on a suspect worker counts, so that a pause causes no traffic.
+      if (task.copies.stream()
+          .noneMatch(other -> other.isRegistered() && isIndependent.test(other.worker()))) {
         isComplete = false;
         startReplication(task, copy, isIndependent, nowMillis);
       }
     }
-    if (isComplete) {
-      stage.checkpointState = ScheduledStage.CheckpointState.REPLICATED;
+    return isComplete;
+  }
+
+  private static boolean isUploading(ScheduledWorker worker, ScheduledStage stage) {
+    return worker.attempts.values().stream()
+        .anyMatch(
+            attempt -> attempt.kind == Assignment.Kind.UPLOAD && attempt.task.stage.equals(stage));
+  }
+
+  private void startUploads(
+      ScheduledStage stage, ScheduledWorker worker, List<Integer> taskIndexes, long nowMillis) {
+    long meanBytes =
+        stage.statistics.getByteCount() / Math.max(1, stage.statistics.getFinishedTaskCount());
+    int outputCount =
+        Math.clamp(MAX_OBJECT_BYTES / Math.max(1, meanBytes), 1, MAX_OBJECT_OUTPUT_COUNT);
+    for (int start = 0; start < taskIndexes.size(); start += outputCount) {
+      List<Integer> group =
+          taskIndexes.subList(start, Math.min(start + outputCount, taskIndexes.size()));
+      startCopy(
+          stage.tasks[group.getFirst()],
+          worker,
+          Assignment.newBuilder().setKind(Assignment.Kind.UPLOAD).addAllUploadTaskIndexes(group),
+          nowMillis);
     }
   }
 
   private void startReplication(
       ScheduledTask task, OutputCopy source, Predicate<ScheduledWorker> condition, long nowMillis) {
-    if (hasLiveAttempt(task, Assignment.Kind.REPLICATE)) {
+    if (isReplicating(task)) {
       return;
     }
     ScheduledWorker target = workers.findNextWorker(condition);
@@ -185,8 +154,10 @@ final class OutputCopier {
 
   private void startCopy(
       ScheduledTask task, ScheduledWorker worker, Assignment.Builder assignment, long nowMillis) {
-    attempts.startAttempt(
-        task, worker, Urgency.REGULAR, assignment.setPriority(COPY_PRIORITY), nowMillis);
+    if (nowMillis >= task.stage.copyRetryMillis) {
+      attempts.startAttempt(
+          task, worker, Urgency.REGULAR, assignment.setPriority(COPY_PRIORITY), nowMillis);
+    }
   }
 
   private static boolean hasCopyOn(ScheduledTask task, Predicate<ScheduledWorker> condition) {
@@ -194,8 +165,8 @@ final class OutputCopier {
         .anyMatch(copy -> copy.isReachable() && condition.test(copy.worker()));
   }
 
-  private static boolean hasLiveAttempt(ScheduledTask task, Assignment.Kind kind) {
+  private static boolean isReplicating(ScheduledTask task) {
     return task.attempts.stream()
-        .anyMatch(attempt -> attempt.kind == kind && attempt.worker.isAlive());
+        .anyMatch(attempt -> attempt.kind == Assignment.Kind.REPLICATE && attempt.worker.isAlive());
   }
 }

@@ -49,6 +49,7 @@ final class ReportHandler {
     if (hasRestarted) {
       endAttempts(worker, failurePolicy::recordCrash);
       worker.isDraining = false;
+      worker.exclusionMillis = 0;
       workers.readmitWorker(worker);
     }
     worker.member = member;

@@ -3,7 +3,6 @@ package dev.keelson.master.scheduler;
 import dev.keelson.protocol.control.Assignment;
 import dev.keelson.protocol.control.AttemptResult;
 import dev.keelson.protocol.control.ChosenOutputs;
-import dev.keelson.protocol.control.LineageCheckpoint;
 import dev.keelson.protocol.control.NewGenerations;
 import dev.keelson.protocol.control.SchedulerDecision;
 import java.util.ArrayList;
@@ -42,7 +41,7 @@ final class ResultRecorder {
       long nowMillis) {
     ScheduledStage stage = task.stage;
     if (result.getKind() == Assignment.Kind.UPLOAD) {
-      task.isUploaded = true;
+      LineageCheckpointer.recordUploads(stage, result.getStoredOutputsList());
       return;
     }
     stage.involvedWorkers.set(worker.index);
@@ -78,7 +77,12 @@ final class ResultRecorder {
               .getEntriesList()
               .forEach(entry -> chooseOutput(job, entry, nowMillis));
       case NEW_GENERATIONS -> startGenerations(job, decision.getNewGenerations());
-      case LINEAGE_CHECKPOINT -> markCheckpointed(job, decision.getLineageCheckpoint());
+      case LINEAGE_CHECKPOINT ->
+          LineageCheckpointer.applyCheckpoint(job, decision.getLineageCheckpoint());
+      case OBSOLETE_CHECKPOINTS ->
+          LineageCheckpointer.applyObsoleteCheckpoints(job, decision.getObsoleteCheckpoints());
+      case SINK_CHECKPOINT ->
+          LineageCheckpointer.applySinkCheckpoint(job, decision.getSinkCheckpoint());
       case KIND_NOT_SET -> throw new IllegalArgumentException("Unknown decision: " + decision);
     }
   }
@@ -114,6 +118,7 @@ final class ResultRecorder {
     }
     outbox.getWorkerCommand(copy.worker()).addRejections(copy.attemptId());
     task.stage.job.isLineageStale = true;
+    task.stage.hasDivergentRerun = true;
     if (isNew && task.needsAttempt() && !task.canDownload()) {
       proposeGenerations(task.stage);
     }
@@ -191,6 +196,7 @@ final class ResultRecorder {
           || stage.producerIds.stream().anyMatch(replacedIds::get)) {
         replacedIds.set(stage.id);
         lineage.releaseStage(stage);
+        LineageCheckpointer.discardCheckpoint(stage);
         ScheduledStage replacement =
             new ScheduledStage(job, stage.definition, generations.getGeneration());
         replacement.statistics.recordDiscardedGeneration(stage.statistics);
@@ -200,16 +206,5 @@ final class ResultRecorder {
     job.lastGeneration = generations.getGeneration();
     job.isChangingGenerations = false;
     job.isLineageStale = true;
-  }
-
-  private static void markCheckpointed(ScheduledJob job, LineageCheckpoint checkpoint) {
-    ScheduledStage stage = job.findStage(checkpoint.getStageId(), checkpoint.getGeneration());
-    if (stage != null) {
-      stage.checkpointState = ScheduledStage.CheckpointState.LOGGED;
-      for (ScheduledTask task : stage.tasks) {
-        task.isUploaded = true;
-      }
-      job.isLineageStale = true;
-    }
   }
 }

@@ -26,6 +26,9 @@ final class ScheduledJob {
   final Set<ScheduledTask> delayedTasks = new LinkedHashSet<>();
   // Digests that the next decision logs.
   final List<ChosenOutputs.Entry> proposedOutputs = new ArrayList<>();
+  // Stages whose checkpoints the next decision makes garbage.
+  final Set<StageKey> obsoleteCheckpoints = new LinkedHashSet<>();
+
   Set<Integer> retainedStageIds = Set.of();
   boolean isFullyPlanned;
   double remainingCost;

@@ -49,6 +49,13 @@ final class ScheduledStage {
   int missingSinkResultCount;
   int attemptCount;
   CheckpointState checkpointState = CheckpointState.NONE;
+  boolean hasHadCheckpoint;
+  // Whether the log has, or is about to have, the sink results of all tasks.
+  boolean hasSinkCheckpoint;
+  // No copy of an output starts before this time, after one has failed.
+  long copyRetryMillis = Long.MIN_VALUE;
+  // Whether a rerun of a nondeterministic task has had another digest than the chosen one.
+  boolean hasDivergentRerun;
 
   enum CheckpointState {
     NONE,
@@ -56,7 +63,12 @@ final class ScheduledStage {
     /** All uploads have finished, and the decision is not yet in the log. */
     LOGGING,
     LOGGED,
-    REPLICATED
+    REPLICATED,
+    /**
+     * The uploads are garbage. The stage gets no other checkpoint, which would reuse their
+     * directory.
+     */
+    OBSOLETE
   }
 
   /** A result and the copy that it describes. */

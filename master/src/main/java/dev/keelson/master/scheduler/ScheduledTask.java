@@ -2,6 +2,7 @@ package dev.keelson.master.scheduler;
 
 import dev.keelson.protocol.control.Assignment;
 import dev.keelson.protocol.control.AttemptResult;
+import dev.keelson.protocol.control.StoredOutput;
 import dev.keelson.protocol.plan.ExchangeSlice;
 import dev.keelson.protocol.plan.Task;
 import java.util.List;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The scheduler's state of one task. A stage may have 300,000, so the lists are immutable. */
 final class ScheduledTask {
+  private static final long EXIT_PROBE_TIMEOUT_MILLIS = 3_000;
+
   final ScheduledStage stage;
   final int index;
   List<Attempt> attempts = List.of();
@@ -25,7 +28,11 @@ final class ScheduledTask {
   // Whether the task is in its job's ready tasks, runnable or watching an input.
   boolean isQueued;
   boolean hasHadStraggler;
-  boolean isUploaded;
+  // The worker from whose queue the task was moved, and its registration number then.
+  @Nullable ScheduledWorker formerWorker;
+  int formerRegistrationNumber;
+  // Where durable storage has the output.
+  @Nullable StoredOutput storedOutput;
   boolean isUploadCorrupt;
   // The logged digest of a nondeterministic task.
   @Nullable Long chosenDigest;
@@ -47,15 +54,37 @@ final class ScheduledTask {
     return failures;
   }
 
+  /** Includes a failed worker from which the task was moved, since it may have started there. */
+  int countCrashes() {
+    boolean hasFormerWorkerFailed =
+        formerWorker != null
+            && (!formerWorker.isAlive()
+                || formerWorker.registrationNumber != formerRegistrationNumber);
+    return (failures == null ? 0 : failures.crashCount) + (hasFormerWorkerFailed ? 1 : 0);
+  }
+
   /** Includes attempts on suspect workers, because a crash first appears as a disconnection. */
   int countPossibleCrashes() {
-    int crashCount = failures == null ? 0 : failures.crashCount;
+    int crashCount = countCrashes();
     for (Attempt attempt : attempts) {
       if (attempt.kind == Assignment.Kind.COMPUTE && !attempt.worker.isAlive()) {
         crashCount++;
       }
     }
     return crashCount;
+  }
+
+  /**
+   * Returns whether the task's isolated attempt may have just caused the crash that fails the job.
+   */
+  boolean awaitsExitProbe(long nowMillis) {
+    return attempts.stream()
+        .map(attempt -> attempt.worker)
+        .anyMatch(
+            worker ->
+                equals(worker.isolatedTask)
+                    && !worker.isAlive()
+                    && nowMillis - worker.member.stateSinceMillis() < EXIT_PROBE_TIMEOUT_MILLIS);
   }
 
   boolean hasFailedOn(ScheduledWorker worker) {
@@ -85,8 +114,10 @@ final class ScheduledTask {
         return false;
       }
     }
-    // A rerun might differ and discard the descendants, so a suspect worker's copy is worth a wait.
-    return chosenDigest == null || canDownload() || needsSinks() || !hasCopyOnSuspectWorker();
+    // A backup with the chosen digest replaces a suspect worker's copy. With another digest it
+    // would
+    // discard the descendants, which a pause must not cause.
+    return !stage.hasDivergentRerun || canDownload() || needsSinks() || !hasCopyOnSuspectWorker();
   }
 
   /** Returns whether an attempt that computes this task will still have to fetch inputs. */
@@ -100,14 +131,14 @@ final class ScheduledTask {
   }
 
   boolean canDownload() {
-    return isUploaded && !isUploadCorrupt && !needsSinks();
+    return storedOutput != null && !isUploadCorrupt && !needsSinks();
   }
 
   Urgency getUrgency() {
     if (hasCopyOnSuspectWorker() || attempts.stream().anyMatch(Attempt::isProducer)) {
       return Urgency.BACKUP;
     }
-    return exchangeRowCounts == null && !isUploaded ? Urgency.REGULAR : Urgency.RECOVERY;
+    return exchangeRowCounts == null && storedOutput == null ? Urgency.REGULAR : Urgency.RECOVERY;
   }
 
   @Nullable OutputCopy findReachableCopy() {

@@ -33,6 +33,10 @@ final class ScheduledWorker {
   long exclusionEndMillis;
   // Set during an exclusion if other workers cannot fetch from this one.
   boolean isUnreachable;
+  // Set during an exclusion if only some can. They then copy its needed outputs for the others.
+  boolean isPartlyReachable;
+  // The length of the latest exclusion, or 0.
+  long exclusionMillis;
   // The number of tasks that failed here and then succeeded elsewhere, since the last exclusion.
   int blamedFailureCount;
   // The workers that could not fetch from this one while both were ALIVE.

@@ -18,9 +18,10 @@ record SchedulingOptions(
     /** Copies in durable storage, after which the ancestors are deleted. */
     STORAGE,
     /**
-     * A second copy in another rack. It spares durable storage, but it is not the default because a
-     * loss that spans racks takes both copies of some output, so ancestors must be kept and are
-     * recomputed. Use it when durable storage is slow. See journal/lineage-checkpoints.md.
+     * A second copy in another rack, after which the ancestors are deleted. It spares durable
+     * storage, but it is not the default because a loss that spans racks takes both copies of some
+     * output, and the job then starts again from its input. Use it when durable storage is slow.
+     * See journal/lineage-checkpoints.md.
      */
     REPLICA,
     OFF

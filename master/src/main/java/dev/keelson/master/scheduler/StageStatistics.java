@@ -159,8 +159,7 @@ final class StageStatistics {
         exchangesByNodeIndex.values().stream().mapToLong(exchange -> exchange.rowCount).sum(),
         getByteCount(),
         spilledBytes,
-        stage.checkpointState == ScheduledStage.CheckpointState.LOGGED
-            || stage.checkpointState == ScheduledStage.CheckpointState.REPLICATED,
+        stage.hasHadCheckpoint,
         Math.max(0, startMillis - stage.job.startMillis) / 1e3,
         Math.max(0, endMillis - stage.job.startMillis) / 1e3);
   }

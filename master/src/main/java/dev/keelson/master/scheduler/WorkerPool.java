@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** All workers of the epoch, with the indexes that dispatching needs. */
 final class WorkerPool {
-  private static final long EXCLUSION_MILLIS = 60_000;
+  // An exclusion doubles if the previous one ended less than the maximum ago.
+  private static final long MIN_EXCLUSION_MILLIS = 60_000;
+  private static final long MAX_EXCLUSION_MILLIS = 480_000;
   // More exclusions than this indicate overload, which excluding workers would worsen.
   private static final int MAX_EXCLUDED_PERCENT = 10;
   private static final int MAX_EXCLUDED_COUNT_IN_SMALL_CLUSTER = 10;
@@ -119,8 +121,16 @@ final class WorkerPool {
     if (worker.canRunTasks() && aliveCount - getUsableWorkers().size() >= maxExcludedCount) {
       return false;
     }
+    if (worker.exclusionReason == null) {
+      boolean isRepeated = nowMillis - worker.exclusionEndMillis < MAX_EXCLUSION_MILLIS;
+      worker.exclusionMillis =
+          Math.clamp(
+              isRepeated ? 2 * worker.exclusionMillis : 0,
+              MIN_EXCLUSION_MILLIS,
+              MAX_EXCLUSION_MILLIS);
+    }
     worker.exclusionReason = reason;
-    worker.exclusionEndMillis = nowMillis + EXCLUSION_MILLIS;
+    worker.exclusionEndMillis = nowMillis + worker.exclusionMillis;
     worker.blamedFailureCount = 0;
     recordChange();
     return true;
@@ -139,6 +149,7 @@ final class WorkerPool {
   void readmitWorker(ScheduledWorker worker) {
     worker.exclusionReason = null;
     worker.isUnreachable = false;
+    worker.isPartlyReachable = false;
     worker.disconnectedReaders.clear();
     recordChange();
   }

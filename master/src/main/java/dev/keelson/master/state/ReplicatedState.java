@@ -174,6 +174,7 @@ public final class ReplicatedState implements LogApplication {
     }
     putJob(next);
     addGarbage(record.getCommitDecision().getGarbage().toBuilder());
+    addGarbage(record.getObsoleteCheckpoints().toBuilder());
     Set<String> supersededUris = listCommitUris(job);
     supersededUris.removeAll(listCommitUris(next));
     addGarbage(Garbage.newBuilder().addAllFileUris(supersededUris.stream().sorted().toList()));

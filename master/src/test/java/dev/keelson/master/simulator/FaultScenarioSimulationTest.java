@@ -164,6 +164,24 @@ class FaultScenarioSimulationTest {
     assertThat(cluster.metrics.crashCount).isEqualTo(3);
   }
 
+  /** The leader may move a queued task just as its worker starts it and crashes. */
+  @Test
+  void countsTheCrashOfAWorkerFromWhichTheTaskWasMoved() {
+    for (int seed = 0; seed < 300; seed++) {
+      SimulatedCluster cluster = new SimulatedCluster(seed, 2, 4, 1);
+      SimulatedJob poisoned = cluster.submitJob(JobShape.createChain(1, 30, 30));
+      poisoned.poisonedTasks.put(
+          new SimulatedJob.TaskKey(0, 20 + seed % 10), ErrorCode.WORKER_CRASHED);
+      poisoned.crashesAtStart = true;
+
+      cluster.waitUntil(poisoned::hasEnded);
+
+      assertThat(cluster.metrics.crashCount)
+          .as("crashes with seed %d", seed)
+          .isLessThanOrEqualTo(3);
+    }
+  }
+
   @Test
   void keepsSmallJobsQuickDuringRecovery() {
     assertThat(measureSmallJobLatency(true)).isLessThan(2 * measureSmallJobLatency(false));

@@ -39,6 +39,14 @@ final class JobShape {
     return stages.size() - 1;
   }
 
+  void markNondeterministic(int stageId) {
+    StageShape stage = stages.get(stageId);
+    stages.set(
+        stageId,
+        new StageShape(
+            stage.taskCount(), stage.taskMillis(), stage.outputBytes(), true, stage.inputs()));
+  }
+
   static Input shuffle(int stageId) {
     return new Input(stageId, Edge.SHUFFLE);
   }

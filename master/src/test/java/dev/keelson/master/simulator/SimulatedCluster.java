@@ -131,6 +131,15 @@ final class SimulatedCluster {
     events.addEvent(ELECTION_MILLIS, this::electLeader);
   }
 
+  /** Lets {@code isolatedHosts} reach only {@code deposedLeader} for {@code durationMillis}. */
+  void confineHosts(
+      List<SimulatedHost> isolatedHosts, SimulatedLeader deposedLeader, long durationMillis) {
+    for (SimulatedHost host : isolatedHosts) {
+      host.deposedLeader = deposedLeader;
+      events.addEvent(durationMillis, () -> host.deposedLeader = null);
+    }
+  }
+
   /** Starts a new epoch. The previous leader keeps running, but can no longer commit. */
   void electLeader() {
     SimulatedLeader previous = leader;

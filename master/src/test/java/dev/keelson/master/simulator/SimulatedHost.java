@@ -39,6 +39,8 @@ final class SimulatedHost {
   double slowdownFactor = 1;
   boolean failsEveryTask;
   SimulatedWorker worker;
+  // While set, the only master that this host reaches.
+  SimulatedLeader deposedLeader;
 
   SimulatedHost(String workerId, String rack) {
     this.workerId = workerId;

@@ -8,9 +8,11 @@ import dev.keelson.master.scheduler.JobProgress;
 import dev.keelson.master.scheduler.SchedulerCommand;
 import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.ChosenOutputs;
+import dev.keelson.protocol.control.LineageCheckpoint;
 import dev.keelson.protocol.control.SchedulerDecision;
 import dev.keelson.protocol.control.SinkOutput;
 import dev.keelson.protocol.control.StageKey;
+import dev.keelson.protocol.control.StoredOutput;
 import dev.keelson.protocol.plan.ExchangeId;
 import dev.keelson.protocol.plan.ExchangeSlice;
 import dev.keelson.protocol.plan.ExchangeStatistics;
@@ -49,9 +51,14 @@ final class SimulatedJob {
   final JobSettings settings;
   final List<PlanStep> loggedSteps = new ArrayList<>();
   final List<SchedulerDecision> loggedDecisions = new ArrayList<>();
+  final Set<StageKey> obsoleteCheckpoints = new HashSet<>();
   // How each poisoned task fails.
   final Map<TaskKey, ErrorCode> poisonedTasks = new HashMap<>();
   final Map<TaskKey, Integer> finishedRunCounts = new HashMap<>();
+  // Whether nondeterministic stages give the same rows again, as most user code does.
+  boolean hasRepeatableFunctions;
+  // Whether a task that crashes its worker does so at its start, before any cancellation.
+  boolean crashesAtStart;
   int poisonedStartCount;
   long firstRunMillis;
   long rerunMillis;
@@ -60,7 +67,7 @@ final class SimulatedJob {
   private final JobShape shape;
   private final List<Stage> stages;
   private final long startMillis;
-  private final Map<OutputKey, SimulatedHost.Output> uploads = new HashMap<>();
+  private final Map<StageKey, Map<StoredOutput, SimulatedHost.Output>> uploads = new HashMap<>();
   // The value that tasks read from each nondeterministic output.
   private final Map<OutputKey, Long> readValues = new HashMap<>();
   // The input from which each value of a nondeterministic task was computed.
@@ -91,8 +98,9 @@ final class SimulatedJob {
     return shape.stages.get(stageId).outputBytes();
   }
 
-  long getCopyMillis(StageKey stage) {
-    return 5 + (long) (getOutputBytes(stage.getStageId()) / COPY_BYTES_PER_MILLISECOND);
+  long getCopyMillis(StageKey stage, int outputCount) {
+    return 5
+        + (long) (outputCount * getOutputBytes(stage.getStageId()) / COPY_BYTES_PER_MILLISECOND);
   }
 
   /** Returns the share of the job's task time that has finished at least once. */
@@ -141,7 +149,7 @@ final class SimulatedJob {
     if (!stages.get(task.stageId()).getIsNondeterministic()) {
       return computeValue(task, inputSum);
     }
-    long value = random.nextLong();
+    long value = hasRepeatableFunctions ? computeValue(task, inputSum) : random.nextLong();
     inputSumsByValue.put(value, inputSum);
     return value;
   }
@@ -155,13 +163,38 @@ final class SimulatedJob {
     }
   }
 
-  void addUpload(AttemptId attempt, SimulatedHost.Output output) {
-    uploads.put(new OutputKey(attempt.getStage(), attempt.getTaskIndex()), output);
+  StoredOutput addUpload(AttemptId attempt, SimulatedHost.Output output) {
+    StoredOutput stored =
+        StoredOutput.newBuilder()
+            .setTaskIndex(output.result.getAttempt().getTaskIndex())
+            .setEpoch(attempt.getEpoch())
+            .setSequenceNumber(attempt.getSequenceNumber())
+            .build();
+    uploads.computeIfAbsent(attempt.getStage(), _ -> new HashMap<>()).put(stored, output);
+    return stored;
   }
 
-  Optional<SimulatedHost.Output> findUpload(AttemptId attempt) {
-    return Optional.ofNullable(
-        uploads.get(new OutputKey(attempt.getStage(), attempt.getTaskIndex())));
+  Optional<SimulatedHost.Output> findUpload(StageKey stage, StoredOutput stored) {
+    return Optional.ofNullable(uploads.getOrDefault(stage, Map.of()).get(stored));
+  }
+
+  /** Commits a decision, checks that it refers to no garbage, and deletes its garbage. */
+  void logDecision(SchedulerDecision decision) {
+    if (decision.hasLineageCheckpoint()) {
+      LineageCheckpoint checkpoint = decision.getLineageCheckpoint();
+      assertThat(obsoleteCheckpoints)
+          .noneMatch(
+              stage ->
+                  stage.getStageId() == checkpoint.getStageId()
+                      && stage.getGeneration() == checkpoint.getGeneration());
+    }
+    loggedDecisions.add(decision);
+    obsoleteCheckpoints.addAll(decision.getObsoleteCheckpoints().getStagesList());
+    obsoleteCheckpoints.forEach(uploads::remove);
+  }
+
+  int countUploadedStages() {
+    return uploads.size();
   }
 
   boolean hasUploads() {

@@ -167,7 +167,7 @@ final class SimulatedLeader extends SimulatedProcess {
       case SchedulerCommand.RequestPlanStep request -> planNextStep(request);
       case SchedulerCommand.LogDecision(String jobId, SchedulerDecision decision) ->
           appendEntry(
-              () -> cluster.getJob(jobId).loggedDecisions.add(decision),
+              () -> cluster.getJob(jobId).logDecision(decision),
               () -> scheduler.applyDecision(jobId, decision));
       case SchedulerCommand.CompleteJob completion -> {
         SimulatedJob job = cluster.getJob(completion.jobId());
@@ -200,6 +200,8 @@ final class SimulatedLeader extends SimulatedProcess {
           if (equals(cluster.leader)) {
             commit.run();
             postAction(1, () -> handleEvent(onCommit));
+          } else {
+            cluster.metrics.rejectedAppendCount++;
           }
         });
   }

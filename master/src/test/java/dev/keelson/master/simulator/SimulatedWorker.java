@@ -109,6 +109,7 @@ final class SimulatedWorker extends SimulatedProcess {
 
   void applyCommand(Connection origin, BatchCommand command) {
     if (!origin.equals(connection) || origin.leader.epoch < host.highestEpoch) {
+      cluster.metrics.rejectedCommandCount++;
       origin.resetConnection();
       return;
     }
@@ -137,11 +138,13 @@ final class SimulatedWorker extends SimulatedProcess {
   }
 
   private void connectToLeader() {
-    if (cluster.leader.isKilled() || host.disconnectedUntilMillis > cluster.events.getNowMillis()) {
+    SimulatedLeader leader = host.deposedLeader == null ? cluster.leader : host.deposedLeader;
+    if (leader.isKilled() || host.disconnectedUntilMillis > cluster.events.getNowMillis()) {
       postAction(RECONNECT_DELAY_MILLIS, this::connectToLeader);
       return;
     }
-    Connection opened = new Connection(this, cluster.leader);
+    Connection opened = new Connection(this, leader);
+    host.highestEpoch = Math.max(host.highestEpoch, leader.epoch);
     connection = opened;
     stages.clear();
     sources.clear();
@@ -170,7 +173,9 @@ final class SimulatedWorker extends SimulatedProcess {
     if (current == null) {
       return;
     }
-    if (current.leader.epoch < cluster.leader.epoch && ++current.unansweredCount > 2) {
+    if (current.leader.epoch < cluster.leader.epoch
+        && !current.leader.equals(host.deposedLeader)
+        && ++current.unansweredCount > 2) {
       // A deposed leader stops replying, which the worker notices after some time.
       current.resetConnection();
       return;
@@ -191,7 +196,11 @@ final class SimulatedWorker extends SimulatedProcess {
     Run run = new Run(assignment, stage);
     runs.put(assignment.getAttempt(), run);
     if (assignment.getKind() != Assignment.Kind.COMPUTE) {
-      postAction(getJob(run).getCopyMillis(stage.getStage()), () -> finishCopy(run));
+      boolean isUpload = assignment.getKind() == Assignment.Kind.UPLOAD;
+      long copyMillis =
+          getJob(run)
+              .getCopyMillis(stage.getStage(), Math.max(1, assignment.getUploadTaskIndexesCount()));
+      postAction(copyMillis, isUpload ? () -> finishUpload(run) : () -> finishCopy(run));
       return;
     }
     SimulatedJob.visitInputs(
@@ -263,6 +272,10 @@ final class SimulatedWorker extends SimulatedProcess {
     SimulatedJob job = getJob(run);
     AttemptId id = run.assignment.getAttempt();
     Optional<ErrorCode> poison = job.startTask(id);
+    if (job.crashesAtStart && poison.isPresent()) {
+      cluster.crashWorker(host);
+      return;
+    }
     long durationMillis =
         poison.equals(Optional.of(ErrorCode.TASK_TIMEOUT))
             ? TASK_TIMEOUT_MILLIS
@@ -315,6 +328,24 @@ final class SimulatedWorker extends SimulatedProcess {
     storeOutput(result.build(), value, !run.stage.getIsNondeterministic());
   }
 
+  private void finishUpload(Run run) {
+    AttemptId id = run.assignment.getAttempt();
+    if (runs.remove(id) == null) {
+      return;
+    }
+    AttemptResult.Builder result =
+        AttemptResult.newBuilder().setAttempt(id).setKind(Assignment.Kind.UPLOAD);
+    for (int taskIndex : run.assignment.getUploadTaskIndexesList()) {
+      host.findOutput(id.getStage(), taskIndex)
+          .ifPresent(output -> result.addStoredOutputs(getJob(run).addUpload(id, output)));
+    }
+    if (result.getStoredOutputsCount() == 0) {
+      reportFailure(id, ErrorCode.PATH_NOT_FOUND);
+    } else {
+      sendReport(BatchReport.newBuilder().addResults(result));
+    }
+  }
+
   private void finishCopy(Run run) {
     AttemptId id = run.assignment.getAttempt();
     Assignment.Kind kind = run.assignment.getKind();
@@ -322,16 +353,13 @@ final class SimulatedWorker extends SimulatedProcess {
       return;
     }
     Optional<SimulatedHost.Output> original =
-        switch (kind) {
-          case UPLOAD -> host.findOutput(id.getStage(), id.getTaskIndex());
-          case DOWNLOAD -> getJob(run).findUpload(id);
-          default ->
-              Optional.ofNullable(connection)
-                  .filter(current -> current.leader.epoch == id.getEpoch())
-                  .map(current -> current.leader.getHost(run.assignment.getSourceWorkerIndexes(0)))
-                  .filter(source -> source.canServe(host, cluster.events.getNowMillis()))
-                  .flatMap(source -> source.findOutput(id.getStage(), id.getTaskIndex()));
-        };
+        kind == Assignment.Kind.DOWNLOAD
+            ? getJob(run).findUpload(id.getStage(), run.assignment.getStoredOutput())
+            : Optional.ofNullable(connection)
+                .filter(current -> current.leader.epoch == id.getEpoch())
+                .map(current -> current.leader.getHost(run.assignment.getSourceWorkerIndexes(0)))
+                .filter(source -> source.canServe(host, cluster.events.getNowMillis()))
+                .flatMap(source -> source.findOutput(id.getStage(), id.getTaskIndex()));
     if (original.isEmpty()) {
       reportFailure(id, ErrorCode.CORRUPT_DATA);
       return;
@@ -343,12 +371,7 @@ final class SimulatedWorker extends SimulatedProcess {
             .setDigest(original.get().value)
             .addAllExchanges(original.get().result.getExchangesList())
             .build();
-    if (kind == Assignment.Kind.UPLOAD) {
-      getJob(run).addUpload(id, original.get());
-      sendReport(BatchReport.newBuilder().addResults(result));
-    } else {
-      storeOutput(result, original.get().value, true);
-    }
+    storeOutput(result, original.get().value, true);
   }
 
   private void storeOutput(AttemptResult result, long value, boolean isApproved) {

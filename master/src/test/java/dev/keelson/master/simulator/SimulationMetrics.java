@@ -15,6 +15,8 @@ final class SimulationMetrics {
   // Assignments and results.
   long taskEventCount;
   int crashCount;
+  int rejectedCommandCount;
+  int rejectedAppendCount;
   long assignmentCount;
   // Real time inside the state machines. It never influences the simulation.
   long leaderNanos;

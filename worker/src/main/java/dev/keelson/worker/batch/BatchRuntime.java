@@ -404,7 +404,7 @@ public final class BatchRuntime implements AutoCloseable {
       return () -> AttemptOutcome.Succeeded.ofCopy(copier.storeReplica(assignment, input));
     }
     if (assignment.getKind() == Assignment.Kind.UPLOAD) {
-      return () -> new AttemptOutcome.Succeeded(copier.uploadOutput(assignment), null, Map.of());
+      return () -> new AttemptOutcome.Succeeded(copier.uploadOutputs(assignment), null, Map.of());
     }
     return () -> AttemptOutcome.Succeeded.ofCopy(copier.downloadOutput(assignment));
   }

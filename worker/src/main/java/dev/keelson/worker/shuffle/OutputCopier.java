@@ -3,10 +3,12 @@ package dev.keelson.worker.shuffle;
 import dev.keelson.api.connector.ConnectorContext;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.protocol.LineageCheckpointUris;
 import dev.keelson.protocol.control.Assignment;
 import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.AttemptResult;
 import dev.keelson.protocol.control.StageKey;
+import dev.keelson.protocol.control.StoredOutput;
 import dev.keelson.protocol.shuffle.SliceRead;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectUpload;
@@ -46,36 +48,58 @@ public final class OutputCopier {
     }
   }
 
-  public AttemptResult uploadOutput(Assignment assignment) {
-    SliceRead read = createFileRead(assignment.getAttempt());
-    SliceData data = outputs.selectData(read.toBuilder().setVerifiesChecksums(true).build());
-    String uri = getCheckpointUri(assignment.getAttempt());
-    if (data.getMapCount() == 0) {
-      throw new KeelsonException(
-          ErrorCode.PATH_NOT_FOUND, "This worker holds no intact output to upload to " + uri);
-    }
+  /** Writes the intact ones of the assignment's outputs to one object, one after another. */
+  public AttemptResult uploadOutputs(Assignment assignment) {
+    AttemptId attempt = assignment.getAttempt();
+    String uri = getObjectUri(attempt.getStage(), attempt.getEpoch(), attempt.getSequenceNumber());
+    AttemptResult.Builder result = createResult(assignment);
     try (ObjectUpload upload = storage.objectStore().createUpload(uri)) {
-      readChunks(data, (bytes, start, end) -> upload.write(bytes, start, end - start));
+      long position = 0;
+      for (int taskIndex : assignment.getUploadTaskIndexesList()) {
+        SliceRead read = createFileRead(attempt.toBuilder().setTaskIndex(taskIndex).build());
+        SliceData data = outputs.selectData(read.toBuilder().setVerifiesChecksums(true).build());
+        if (data.getMapCount() > 0) {
+          readChunks(data, (bytes, start, end) -> upload.write(bytes, start, end - start));
+          result
+              .addStoredOutputsBuilder()
+              .setTaskIndex(taskIndex)
+              .setEpoch(attempt.getEpoch())
+              .setSequenceNumber(attempt.getSequenceNumber())
+              .setPosition(position)
+              .setLength(data.getByteCount());
+          position += data.getByteCount();
+        }
+      }
+      if (position == 0) {
+        throw new KeelsonException(
+            ErrorCode.PATH_NOT_FOUND, "This worker holds no intact output to upload to " + uri);
+      }
       upload.complete();
     }
-    return createResult(assignment).build();
+    return result.build();
   }
 
   public MapOutput downloadOutput(Assignment assignment) {
-    String uri = getCheckpointUri(assignment.getAttempt());
+    StoredOutput stored = assignment.getStoredOutput();
+    String uri =
+        getObjectUri(
+            assignment.getAttempt().getStage(), stored.getEpoch(), stored.getSequenceNumber());
+    long end = stored.getPosition() + stored.getLength();
     ObjectMetadata object =
         storage
             .objectStore()
             .getMetadata(uri)
+            .filter(metadata -> metadata.length() >= end)
             .orElseThrow(
                 () ->
                     new KeelsonException(
                         ErrorCode.PATH_NOT_FOUND,
-                        "Lineage checkpoint %s does not exist".formatted(uri)));
-    byte[] buffer = new byte[(int) Math.min(object.length(), DOWNLOAD_RANGE_BYTES)];
+                        "Lineage checkpoint %s does not exist or has fewer than %d bytes"
+                            .formatted(uri, end)));
+    byte[] buffer = new byte[(int) Math.min(stored.getLength(), DOWNLOAD_RANGE_BYTES)];
     try (OutputFileWriter file = outputs.createWriter(assignment.getAttempt(), false)) {
-      for (long position = 0; position < object.length(); position += buffer.length) {
-        int count = (int) Math.min(buffer.length, object.length() - position);
+      for (long position = stored.getPosition(); position < end; position += buffer.length) {
+        int count = (int) Math.min(buffer.length, end - position);
         storage.objectStore().readRange(object, position, ByteBuffer.wrap(buffer, 0, count));
         file.appendBytes(buffer, 0, count);
       }
@@ -100,14 +124,8 @@ public final class OutputCopier {
         .setKind(assignment.getKind());
   }
 
-  /** All outputs of a task in one generation are equivalent, so they share one object. */
-  private String getCheckpointUri(AttemptId attempt) {
-    StageKey stage = attempt.getStage();
-    return "%s/lineage/stage-%d-%d/task-%d.shuffle"
-        .formatted(
-            storage.getJobDirectory(stage.getJobId()),
-            stage.getStageId(),
-            stage.getGeneration(),
-            attempt.getTaskIndex());
+  private String getObjectUri(StageKey stage, long epoch, long sequenceNumber) {
+    return LineageCheckpointUris.getObjectUri(
+        storage.getJobDirectory(stage.getJobId()), stage, epoch, sequenceNumber);
   }
 }

@@ -1,0 +1,234 @@
+package dev.keelson.master.scheduler;
+
+import dev.keelson.master.scheduler.ScheduledStage.CheckpointState;
+import dev.keelson.master.scheduler.SchedulingOptions.CheckpointMode;
+import dev.keelson.protocol.control.AttemptResult;
+import dev.keelson.protocol.control.LineageCheckpoint;
+import dev.keelson.protocol.control.ObsoleteCheckpoints;
+import dev.keelson.protocol.control.SchedulerDecision;
+import dev.keelson.protocol.control.SinkCheckpoint;
+import dev.keelson.protocol.control.StoredOutput;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Decides which stages get a lineage checkpoint, and when a checkpoint is obsolete.
+ *
+ * <pre>
+ * NONE -> COPYING -> LOGGING -> LOGGED    storage; any of the last three -> OBSOLETE
+ * NONE -> COPYING -> REPLICATED -> NONE   replica
+ * </pre>
+ */
+final class LineageCheckpointer {
+  // A checkpoint must cost at most this share of the recomputation that it can save.
+  private static final double MAX_COST_SHARE = 0.1;
+  // The assumed cost of a copy, in task time. See journal/lineage-checkpoints.md.
+  private static final double COPY_BYTES_PER_SECOND = 30e6;
+  private static final double COPY_SECONDS_PER_TASK = 0.001;
+  // Recomputation is serial across stages, so each stage costs at least this much wall time.
+  private static final double STAGE_LATENCY_SECONDS = 0.1;
+
+  private final WorkerPool workers;
+  private final OutputCopier copier;
+  private final Outbox outbox;
+
+  LineageCheckpointer(WorkerPool workers, OutputCopier copier, Outbox outbox) {
+    this.workers = workers;
+    this.copier = copier;
+    this.outbox = outbox;
+  }
+
+  /**
+   * Starts checkpoints that have become worthwhile, continues others and discards obsolete ones.
+   */
+  void advanceCheckpoints(ScheduledJob job, long nowMillis) {
+    if (job.options.checkpointMode() == CheckpointMode.OFF || workers.getSlotCount() == 0) {
+      return;
+    }
+    List<ScheduledStage> cut = findCut(job);
+    if (isWorthCheckpointing(job, cut)) {
+      cut.forEach(stage -> stage.checkpointState = CheckpointState.COPYING);
+    }
+    for (ScheduledStage stage : job.stages) {
+      if (stage.hasSinks
+          && stage.missingSinkResultCount == 0
+          && !stage.hasSinkCheckpoint
+          && isWorthLoggingSinks(job)) {
+        logSinkCheckpoint(stage);
+      }
+      if (stage.mayBeNeeded) {
+        advanceCheckpoint(stage, nowMillis);
+      } else {
+        discardCheckpoint(stage);
+      }
+    }
+    if (!job.obsoleteCheckpoints.isEmpty()) {
+      logDecision(
+          job,
+          SchedulerDecision.newBuilder()
+              .setObsoleteCheckpoints(
+                  ObsoleteCheckpoints.newBuilder().addAllStages(job.obsoleteCheckpoints)));
+      job.obsoleteCheckpoints.clear();
+    }
+  }
+
+  /** Applies a checkpoint that is in the log. */
+  static void applyCheckpoint(ScheduledJob job, LineageCheckpoint checkpoint) {
+    ScheduledStage stage = job.findStage(checkpoint.getStageId(), checkpoint.getGeneration());
+    if (stage != null
+        && stage.checkpointState != CheckpointState.OBSOLETE
+        && checkpoint.getOutputsCount() == stage.tasks.length) {
+      recordUploads(stage, checkpoint.getOutputsList());
+      stage.checkpointState = CheckpointState.LOGGED;
+      stage.hasHadCheckpoint = true;
+      job.isLineageStale = true;
+    }
+  }
+
+  /** Applies a decision that is in the log. */
+  static void applyObsoleteCheckpoints(ScheduledJob job, ObsoleteCheckpoints checkpoints) {
+    checkpoints.getStagesList().stream()
+        .map(job::findStage)
+        .filter(Objects::nonNull)
+        .forEach(LineageCheckpointer::markObsolete);
+    checkpoints.getStagesList().forEach(job.obsoleteCheckpoints::remove);
+  }
+
+  /** Applies a decision that is in the log. */
+  static void applySinkCheckpoint(ScheduledJob job, SinkCheckpoint checkpoint) {
+    ScheduledStage stage = job.findStage(checkpoint.getStage());
+    if (stage != null && !stage.hasSinkCheckpoint) {
+      for (ScheduledTask task : stage.tasks) {
+        task.sinkResult = checkpoint.getResults(task.index);
+      }
+      stage.missingSinkResultCount = 0;
+      stage.hasSinkCheckpoint = true;
+      job.isLineageStale = true;
+    }
+  }
+
+  static void recordUploads(ScheduledStage stage, List<StoredOutput> outputs) {
+    if (stage.checkpointState != CheckpointState.OBSOLETE) {
+      outputs.forEach(output -> stage.tasks[output.getTaskIndex()].storedOutput = output);
+    }
+  }
+
+  /** Gives up the checkpoint of a stage that nothing reads any more, if it has one. */
+  static void discardCheckpoint(ScheduledStage stage) {
+    if (stage.job.options.checkpointMode() == CheckpointMode.REPLICA) {
+      // Releasing the stage has deleted its replicas.
+      stage.checkpointState = CheckpointState.NONE;
+    } else if (stage.checkpointState != CheckpointState.NONE
+        && stage.checkpointState != CheckpointState.OBSOLETE) {
+      markObsolete(stage);
+      stage.job.obsoleteCheckpoints.add(stage.key);
+    }
+  }
+
+  private static void markObsolete(ScheduledStage stage) {
+    stage.checkpointState = CheckpointState.OBSOLETE;
+    for (ScheduledTask task : stage.tasks) {
+      task.storedOutput = null;
+    }
+  }
+
+  private void advanceCheckpoint(ScheduledStage stage, long nowMillis) {
+    // Losing a nondeterministic output may restart all its descendants, so each is copied at once.
+    if (stage.checkpointState == CheckpointState.NONE && stage.needsChosenOutputs()) {
+      stage.checkpointState = CheckpointState.COPYING;
+    }
+    boolean isCopying = stage.checkpointState == CheckpointState.COPYING;
+    if (stage.job.options.checkpointMode() == CheckpointMode.STORAGE) {
+      if (isCopying && copier.uploadOutputs(stage, nowMillis)) {
+        logCheckpoint(stage);
+      }
+    } else if (stage.checkpointState != CheckpointState.NONE
+        && copier.replicateOutputs(stage, nowMillis)
+        && isCopying) {
+      stage.checkpointState = CheckpointState.REPLICATED;
+      stage.hasHadCheckpoint = true;
+      stage.job.isLineageStale = true;
+    }
+  }
+
+  private void logCheckpoint(ScheduledStage stage) {
+    stage.checkpointState = CheckpointState.LOGGING;
+    LineageCheckpoint.Builder checkpoint =
+        LineageCheckpoint.newBuilder()
+            .setStageId(stage.id)
+            .setGeneration(stage.key.getGeneration());
+    for (ScheduledTask task : stage.tasks) {
+      checkpoint.addOutputs(Objects.requireNonNull(task.storedOutput));
+    }
+    logDecision(stage.job, SchedulerDecision.newBuilder().setLineageCheckpoint(checkpoint));
+  }
+
+  private boolean isWorthLoggingSinks(ScheduledJob job) {
+    double taskSeconds =
+        job.stages.stream().mapToDouble(stage -> stage.statistics.getFirstRunSeconds()).sum();
+    return taskSeconds / workers.getSlotCount() >= job.options.minRecomputationSeconds();
+  }
+
+  private void logSinkCheckpoint(ScheduledStage stage) {
+    stage.hasSinkCheckpoint = true;
+    SinkCheckpoint.Builder checkpoint = SinkCheckpoint.newBuilder().setStage(stage.key);
+    for (ScheduledTask task : stage.tasks) {
+      AttemptResult result = Objects.requireNonNull(task.sinkResult);
+      checkpoint
+          .addResultsBuilder()
+          .addAllSinkOutputs(result.getSinkOutputsList())
+          .addAllResultOutputs(result.getResultOutputsList());
+    }
+    logDecision(stage.job, SchedulerDecision.newBuilder().setSinkCheckpoint(checkpoint));
+  }
+
+  private void logDecision(ScheduledJob job, SchedulerDecision.Builder decision) {
+    outbox.addCommand(new SchedulerCommand.LogDecision(job.id, decision.build()));
+  }
+
+  /**
+   * Returns the complete stages without a checkpoint that the rest of the job reads. Once all of
+   * them have one, no earlier stage is needed.
+   */
+  private static List<ScheduledStage> findCut(ScheduledJob job) {
+    BitSet readStageIds = new BitSet();
+    for (ScheduledStage stage : job.stages) {
+      if (stage.outstandingTaskCount > 0) {
+        stage.producerIds.forEach(readStageIds::set);
+      }
+    }
+    return job.stages.stream()
+        .filter(stage -> job.isRetained(stage) || readStageIds.get(stage.id))
+        .filter(stage -> stage.checkpointState == CheckpointState.NONE)
+        .filter(stage -> stage.hasExchanges() && stage.unavailableOutputs.isEmpty())
+        .toList();
+  }
+
+  private boolean isWorthCheckpointing(ScheduledJob job, List<ScheduledStage> cut) {
+    double copySeconds = 0;
+    int[] depths = new int[job.stages.size()];
+    for (ScheduledStage stage : cut) {
+      depths[stage.id] = 1;
+      copySeconds +=
+          stage.statistics.getByteCount() / COPY_BYTES_PER_SECOND
+              + stage.tasks.length * COPY_SECONDS_PER_TASK;
+    }
+    double lineageSeconds = 0;
+    int maxDepth = 0;
+    for (ScheduledStage stage : job.stages.reversed()) {
+      int depth = depths[stage.id];
+      if (depth > 0
+          && (stage.checkpointState == CheckpointState.NONE
+              || stage.checkpointState == CheckpointState.OBSOLETE)) {
+        lineageSeconds += stage.statistics.getFirstRunSeconds();
+        maxDepth = Math.max(maxDepth, depth);
+        stage.producerIds.forEach(id -> depths[id] = Math.max(depths[id], depth + 1));
+      }
+    }
+    double wallSeconds = lineageSeconds / workers.getSlotCount() + maxDepth * STAGE_LATENCY_SECONDS;
+    double minSeconds = job.options.minRecomputationSeconds();
+    return minSeconds == 0
+        || (wallSeconds >= minSeconds && copySeconds <= MAX_COST_SHARE * lineageSeconds);
+  }
+}

@@ -1,0 +1,116 @@
+package dev.keelson.master.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.protocol.control.SchedulerDecision;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * What lineage checkpoints let the cluster delete, and what happens to nondeterministic outputs.
+ */
+class LineageCheckpointSimulationTest {
+  private static final int STAGE_COUNT = 12;
+
+  private final SimulatedCluster cluster = new SimulatedCluster(3, 4, 5, 1);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"storage", "replica"})
+  void boundsTheStoredStagesOfALongJob(String mode) {
+    SimulatedJob job = submitCheckpointedChain(mode);
+
+    while (!job.hasEnded()) {
+      assertThat(job.countUploadedStages()).isLessThanOrEqualTo(2);
+      assertThat(cluster.hosts).allMatch(host -> host.outputs.size() <= 3);
+      cluster.advanceTime(100);
+    }
+
+    assertThat(job.failure).isNull();
+    assertThat(job.rerunMillis).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"storage", "replica"})
+  void recomputesNoCheckpointedStageAfterTwoRacksAreLostInTurn(String mode) {
+    SimulatedJob job = submitCheckpointedChain(mode);
+    for (int rack = 0; rack < 2; rack++) {
+      cluster.waitForProgress(job, (5.5 + 3 * rack) / STAGE_COUNT);
+      cluster.listRackHosts(rack).forEach(host -> cluster.destroyWorker(host, false));
+    }
+
+    cluster.waitForSuccess(job);
+
+    job.finishedRunCounts.values().removeIf(count -> count == 1);
+    assertThat(job.finishedRunCounts.keySet())
+        .map(SimulatedJob.TaskKey::stageId)
+        .containsOnly(5, 8);
+  }
+
+  @Test
+  void recomputesFromTheInputWhenTheOnlyCheckpointIsGoneAfterAFailover() {
+    SimulatedJob job = submitCheckpointedChain("storage");
+    cluster.waitForProgress(job, 6.5 / STAGE_COUNT);
+    assertThat(job.obsoleteCheckpoints).isNotEmpty();
+    cluster.killLeader();
+    job.deleteUploads();
+    cluster.destroyWorker(cluster.hosts.getFirst(), false);
+
+    cluster.waitForSuccess(job);
+
+    assertThat(job.finishedRunCounts.get(new SimulatedJob.TaskKey(0, 0))).isEqualTo(2);
+  }
+
+  @Test
+  void replacesASilentWorkersOutputOfRepeatableUserCodeBeforeItIsLost() {
+    SimulatedJob job = submitNondeterministicChain("off", true);
+    cluster.destroyWorker(cluster.hosts.getFirst(), true);
+
+    cluster.waitForSuccess(job);
+
+    assertThat(cluster.metrics.lostWorkerIds).isEmpty();
+  }
+
+  @Test
+  void downloadsASilentWorkersRandomOutputsOfAnUnfinishedStage() {
+    SimulatedJob job = submitNondeterministicChain("storage", false);
+    cluster.destroyWorker(cluster.hosts.getFirst(), true);
+
+    cluster.waitForSuccess(job);
+
+    assertThat(cluster.metrics.lostWorkerIds).isEmpty();
+    assertThat(job.rerunMillis).isZero();
+  }
+
+  @Test
+  void startsNoNewGenerationWhileTheHolderOfRandomOutputsIsPaused() {
+    SimulatedJob job = submitNondeterministicChain("off", false);
+    cluster.hosts.getFirst().worker.pauseProcess(29_000);
+
+    cluster.waitForSuccess(job);
+
+    assertThat(job.loggedDecisions).noneMatch(SchedulerDecision::hasNewGenerations);
+  }
+
+  private SimulatedJob submitCheckpointedChain(String mode) {
+    return cluster.submitJob(
+        JobShape.createChain(STAGE_COUNT, 40, 10_000),
+        Map.of(
+            "batch.lineage-checkpoint.mode",
+            mode,
+            "batch.lineage-checkpoint.min-recomputation-seconds",
+            "0"));
+  }
+
+  /** Returns while every worker runs its second task of the nondeterministic stage. */
+  private SimulatedJob submitNondeterministicChain(String mode, boolean isRepeatable) {
+    JobShape shape = new JobShape();
+    shape.addStage(20, 1_000, 0, JobShape.shuffle(shape.addStage(40, 3_000, 1_000_000)));
+    shape.markNondeterministic(0);
+    SimulatedJob job = cluster.submitJob(shape, Map.of("batch.lineage-checkpoint.mode", mode));
+    job.hasRepeatableFunctions = isRepeatable;
+    cluster.advanceTime(4_400);
+    return job;
+  }
+}
