@@ -71,7 +71,8 @@ final class ScheduledTask {
         crashCount++;
       }
     }
-    return crashCount;
+    // A moved task can crash two workers at once, and their disconnections arrive one by one.
+    return crashCount == 1 && formerWorker != null ? 2 : crashCount;
   }
 
   /**
