@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.keelson.planner.LocalJobRunner.JobResult;
+import dev.keelson.protocol.plan.ExchangeStatistics;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.PlanNode.KindCase;
 import dev.keelson.protocol.plan.PlanStep;
@@ -206,6 +207,36 @@ class StagePlannerTest {
 
     assertThat(job.listNodes(KindCase.RANGE_INDEX)).hasSize(1);
     assertThat(job.getRows()).containsExactly(List.of(600_000L));
+  }
+
+  @Test
+  void dividesHotKeyEvenlyInStagesAfterItsFirstSplit() {
+    String script =
+        """
+        SET 'batch.shuffle.partitions' = '200';
+        SET 'batch.skew.min-rows' = '5000';
+        CREATE VIEW orders AS
+        SELECT id, CASE WHEN id % 4 = 0 THEN 0 ELSE id END AS account FROM (SELECT id, COUNT(*) AS n FROM numbers GROUP BY id) WHERE n > 0;
+        CREATE VIEW lines AS
+        SELECT o.id, o.account, ROW_NUMBER() OVER (PARTITION BY o.account ORDER BY o.id) AS line_number
+        FROM orders o JOIN numbers a ON o.account = a.id;
+        SELECT SUM(line_number) FROM lines
+        """;
+
+    JobResult job =
+        LocalJobRunner.runScript(
+            TABLES + NO_BROADCAST + script,
+            Map.of(),
+            directory,
+            new ClusterShape(4, 50, 256 << 20),
+            0);
+
+    assertThat(job.getRows()).containsExactly(List.of(450_000 + 150_000L * 150_001 / 2));
+    // The hot key has 150,000 rows.
+    assertThat(job.statistics())
+        .flatMap(ExchangeStatistics::getMapRowCountsList)
+        .isNotEmpty()
+        .allMatch(rowCount -> rowCount < 70_000);
   }
 
   @Test

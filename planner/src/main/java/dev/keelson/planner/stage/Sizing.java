@@ -143,8 +143,11 @@ final class Sizing {
     return findHotPartitions(partitionRows, 0.5, (double) options.getMinHotRowCount());
   }
 
+  /** Once one partition justifies the stages that split it, milder ones are split as well. */
   List<Integer> findHotWindowPartitions(double[] partitionRows) {
-    return findHotPartitions(partitionRows, 1.5, getMinHotWindowRows());
+    return findHotPartitions(partitionRows, 1.5, getMinHotWindowRows()).isEmpty()
+        ? List.of()
+        : findHotPartitions(partitionRows, 0.75, (double) options.getMinHotRowCount());
   }
 
   /** Splitting a window takes four more stages, so it needs far more rows than splitting a join. */

@@ -10,17 +10,22 @@ import dev.keelson.protocol.planner.PinnedSplit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /**
  * Divides the leaves of a stage among its tasks. A <em>unit</em> is a split of a scan, or one map's
  * output of an exchange.
  */
 final class TaskLayout {
+  /** The fractional parts of its multiples are a low-discrepancy sequence. */
+  private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
+
   private final RemainingPlan plan;
   private final Sizing sizing;
   private final Map<LogicalNode, Integer> nodeIndexes;
@@ -50,6 +55,24 @@ final class TaskLayout {
     if (tasks.isEmpty()) {
       tasks.add(Task.getDefaultInstance());
     }
+    if (group.getParts().size() > 1 || !group.getSplitPartitions().isEmpty()) {
+      interleaveTasks();
+    }
+  }
+
+  /**
+   * Spreads every run of consecutive tasks evenly over all task indexes. The tasks that share a hot
+   * key are consecutive, and a later stage divides that key's rows by ranges of map indexes;
+   * without this, one of its tasks would get nearly all of them.
+   */
+  private void interleaveTasks() {
+    List<Task> interleavedTasks =
+        IntStream.range(0, tasks.size())
+            .boxed()
+            .sorted(Comparator.comparingDouble(index -> index * GOLDEN_RATIO % 1))
+            .map(tasks::get)
+            .toList();
+    Collections.copy(tasks, interleavedTasks);
   }
 
   List<Task> getTasks() {
@@ -75,7 +98,8 @@ final class TaskLayout {
             leaf,
             partition,
             partition + 1,
-            partitionRows[partition] / taskRows);
+            partitionRows[partition],
+            taskRows);
       }
       return;
     }
@@ -168,7 +192,8 @@ final class TaskLayout {
             splitLeaf,
             start,
             end,
-            splitRows / Math.max(taskRows, rowCount / rangeRows.length));
+            splitRows,
+            Math.max(taskRows, rowCount / rangeRows.length));
       }
     }
   }
@@ -188,15 +213,20 @@ final class TaskLayout {
 
   /** Adds copies of {@code template} that divide the maps of some partitions of {@code leaf}. */
   private void addSplitTasks(
-      Task template, LogicalNode leaf, int start, int end, double taskCount) {
+      Task template, LogicalNode leaf, int start, int end, double rowCount, double taskRows) {
     long mapCount = plan.getLayout(leaf).getMapCount();
-    long splitCount = Math.clamp((long) Math.ceil(taskCount), Math.min(2, mapCount), mapCount);
+    long splitCount =
+        Math.clamp((long) Math.ceil(rowCount / taskRows), Math.min(2, mapCount), mapCount);
     for (int index = 0; index < splitCount; index++) {
       ExchangeSlice.Builder slice =
           createSlice(leaf, start, end)
               .setMapStart((int) (mapCount * index / splitCount))
               .setMapEnd((int) (mapCount * (index + 1) / splitCount));
-      tasks.add(template.toBuilder().addSlices(slice).build());
+      tasks.add(
+          template.toBuilder()
+              .addSlices(slice)
+              .setEstimatedRowCount((long) rowCount / splitCount)
+              .build());
     }
   }
 
