@@ -45,6 +45,11 @@ final class RatisSettings {
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(4L * LeaderLog.MAX_RECORD_BYTES));
     Log.setPreallocatedSize(properties, SizeInBytes.valueOf("1MB"));
     Log.setSegmentCacheNumMax(properties, 2);
+    // By default a second entry, with its own round trip and fsync, records each commit index.
+    // Followers now learn it from the next append or heartbeat.
+    Log.setLogMetadataEnabled(properties, false);
+    // Composing serves concurrent appends from one leader, and costs a thread switch.
+    Log.setAppendEntriesComposeEnabled(properties, false);
     Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("4MB"));
     if (configuration.initialMembers().size() > 1) {
       // The log is cut at its first damaged entry. That is a rollback, which the vote gate covers.
@@ -56,7 +61,7 @@ final class RatisSettings {
     Snapshot.setTriggerWhenStopEnabled(properties, false);
     Snapshot.setRetentionFileNum(properties, 2);
     Log.setPurgeUptoSnapshotIndex(properties, true);
-    Log.setPurgeGap(properties, configuration.snapshotIntervalEntries());
+    Log.setPurgeGap(properties, 1);
     return properties;
   }
 

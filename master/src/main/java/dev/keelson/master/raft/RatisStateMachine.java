@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -18,6 +19,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -37,6 +39,8 @@ final class RatisStateMachine extends BaseStateMachine {
   private final LogApplication application;
   private final Runnable roleListener;
   private final Consumer<Throwable> failureListener;
+  private final AtomicLong bytesSinceSnapshot = new AtomicLong();
+  private volatile @Nullable SnapshotInfo latestSnapshot;
 
   RatisStateMachine(
       LogApplication application, Runnable roleListener, Consumer<Throwable> failureListener) {
@@ -49,6 +53,8 @@ final class RatisStateMachine extends BaseStateMachine {
   public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage)
       throws IOException {
     super.initialize(server, groupId, raftStorage);
+    // Ratis creates the directory only when it formats, and backup tools drop empty directories.
+    Files.createDirectories(raftStorage.getStorageDir().getStateMachineDir().toPath());
     storage.init(raftStorage);
     reinitialize();
   }
@@ -75,6 +81,8 @@ final class RatisStateMachine extends BaseStateMachine {
       application.restoreSnapshot(
           UnsafeByteOperations.unsafeWrap(Files.readAllBytes(file.getPath())));
       setLastAppliedTermIndex(snapshot.getTermIndex());
+      latestSnapshot = snapshot;
+      bytesSinceSnapshot.set(0);
     }
     getLifeCycle().transition(LifeCycle.State.RUNNING);
   }
@@ -92,6 +100,7 @@ final class RatisStateMachine extends BaseStateMachine {
         batch.getRecordsList().forEach(application::applyRecord);
       }
       updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+      bytesSinceSnapshot.addAndGet(entry.getSerializedSize());
       return CompletableFuture.completedFuture(isCurrent ? APPLIED : Message.EMPTY);
     } catch (IOException | RuntimeException e) {
       IllegalStateException failure =
@@ -107,13 +116,34 @@ final class RatisStateMachine extends BaseStateMachine {
     TermIndex position = getLastAppliedTermIndex();
     ByteString snapshot = application.createSnapshot();
     File file = storage.getSnapshotFile(position.getTerm(), position.getIndex());
-    try (OutputStream output = new AtomicFileOutputStream(file)) {
-      snapshot.writeTo(output);
+    try {
+      try (OutputStream output = new AtomicFileOutputStream(file)) {
+        snapshot.writeTo(output);
+      }
+      MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(file);
+      latestSnapshot =
+          storage.updateLatestSnapshot(
+              new SingleFileSnapshotInfo(new FileInfo(file.toPath(), digest), position));
+    } catch (IOException e) {
+      // Ratis would only log the error after every entry, while the log grows without bound.
+      failureListener.accept(
+          new IOException("cannot write the snapshot %s: %s".formatted(file, e), e));
+      throw e;
     }
-    MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(file);
-    storage.updateLatestSnapshot(
-        new SingleFileSnapshotInfo(new FileInfo(file.toPath(), digest), position));
+    bytesSinceSnapshot.set(0);
     return position.getIndex();
+  }
+
+  long getBytesSinceSnapshot() {
+    return bytesSinceSnapshot.get();
+  }
+
+  /**
+   * Ratis asks for every append, and its storage lists the directory while there is no snapshot.
+   */
+  @Override
+  public @Nullable SnapshotInfo getLatestSnapshot() {
+    return latestSnapshot;
   }
 
   @Override
