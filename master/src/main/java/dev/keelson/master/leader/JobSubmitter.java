@@ -94,6 +94,7 @@ public final class JobSubmitter {
     }
     try {
       if (context.state().findJobByRequestId(request.requestId()).isEmpty()) {
+        refuseExpiredRequest(request.requestId());
         Instant now = Instant.now();
         String jobId = context.jobIds().reserveId(now);
         try (PinnedTables.Session pins = context.pinnedTables().openSession()) {
@@ -107,6 +108,19 @@ public final class JobSubmitter {
       var _ = submissionsByRequestId.remove(request.requestId());
       submission.complete(null);
     }
+  }
+
+  private void refuseExpiredRequest(String requestId) {
+    context
+        .state()
+        .findExpiredRequest(requestId)
+        .ifPresent(
+            expired -> {
+              throw new RequestRefusedException(
+                  Reason.INVALID_STATE,
+                  "Request id '%s' belongs to job %s, which ended as %s and has left the history"
+                      .formatted(requestId, expired.getJobId(), expired.getOutcome()));
+            });
   }
 
   private String getSubmittedJobId(SubmitJobRequest request) {

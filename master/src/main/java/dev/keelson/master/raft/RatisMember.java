@@ -27,6 +27,7 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
@@ -40,6 +41,8 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 final class RatisMember implements AutoCloseable {
   private static final long STEP_DOWN_TIMEOUT_MILLIS = 3000;
 
+  private static final long SNAPSHOT_TIMEOUT_MILLIS = 60_000;
+
   private final RaftServer server;
   private final RaftServer.Division division;
   private final RaftGroupId groupId;
@@ -51,7 +54,7 @@ final class RatisMember implements AutoCloseable {
       throws IOException {
     groupId =
         RaftGroupId.valueOf(UUID.nameUUIDFromBytes(configuration.clusterId().getBytes(UTF_8)));
-    // The log holds the options of tables, which can contain passwords.
+    // The log holds query results, and in format version 1 also passwords.
     Files.setPosixFilePermissions(
         Files.createDirectories(configuration.directory()),
         PosixFilePermissions.fromString("rwx------"));
@@ -186,6 +189,19 @@ final class RatisMember implements AutoCloseable {
     if (!reply.isSuccess()) {
       throw reply.getException();
     }
+  }
+
+  /** Does not block. A request while another is pending has no effect. */
+  void requestSnapshot() {
+    var _ =
+        server.snapshotManagementAsync(
+            SnapshotManagementRequest.newCreate(
+                clientId,
+                server.getId(),
+                groupId,
+                lastCallId.incrementAndGet(),
+                SNAPSHOT_TIMEOUT_MILLIS,
+                1));
   }
 
   void stepDown() throws IOException {

@@ -113,6 +113,16 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
     return appender;
   }
 
+  /**
+   * Ratis drops a signal that arrives between an appender's check for entries and its wait. The
+   * appender would then sleep until its next heartbeat.
+   */
+  void wakeAppenders() {
+    appenders.values().stream()
+        .filter(appender -> appender.isRunning() && appender.hasAppendEntries())
+        .forEach(LogAppender::notifyLogAppender);
+  }
+
   @Override
   public void addRaftPeers(Collection<RaftPeer> addedPeers) {
     addedPeers.stream()

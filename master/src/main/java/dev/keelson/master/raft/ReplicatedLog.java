@@ -22,7 +22,12 @@ public final class ReplicatedLog implements AutoCloseable {
   // A longer gap between two polls means that this process did not run.
   private static final long MIN_PAUSE_MILLIS = 400;
 
+  // Bounds the log of a stream job whose checkpoints are large records.
+  static final long MAX_BYTES_BETWEEN_SNAPSHOTS = 64 << 20;
+
   private final RaftPeers peers;
+  private final RatisRpc rpc;
+  private final RatisStateMachine stateMachine;
   private final VoteGateDriver gate;
   private final RatisMember member;
   private final EarlyElection earlyElection;
@@ -53,9 +58,10 @@ public final class ReplicatedLog implements AutoCloseable {
             configuration.nodeId(),
             peers,
             configuration.skipsVoteGate() ? VoteGate.OPEN : VoteGate.CLOSED);
-    RatisStateMachine stateMachine =
+    stateMachine =
         new RatisStateMachine(application, roleChanges::release, cause -> failure = cause);
-    member = new RatisMember(configuration, stateMachine, new RatisRpc(peers, gate));
+    rpc = new RatisRpc(peers, gate);
+    member = new RatisMember(configuration, stateMachine, rpc);
     earlyElection = new EarlyElection(configuration.nodeId(), member, peers);
     callHandler =
         new RaftCallHandler(
@@ -134,6 +140,10 @@ public final class ReplicatedLog implements AutoCloseable {
         gate.collectReports(report, member.getLeaderId().isPresent());
         detectSilence(report);
         updateLeadership(listener);
+        rpc.wakeAppenders();
+        if (stateMachine.getBytesSinceSnapshot() > MAX_BYTES_BETWEEN_SNAPSHOTS) {
+          member.requestSnapshot();
+        }
         var _ = roleChanges.tryAcquire(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
       }
     } catch (InterruptedException | IOException | RuntimeException e) {

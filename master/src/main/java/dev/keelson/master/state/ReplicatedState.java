@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.keelson.master.raft.LogApplication;
 import dev.keelson.protocol.log.Blob;
 import dev.keelson.protocol.log.Commit;
+import dev.keelson.protocol.log.ExpiredRequest;
 import dev.keelson.protocol.log.Garbage;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LeaderDescriptor;
@@ -37,6 +38,7 @@ public final class ReplicatedState implements LogApplication {
   private final Map<String, JobRecord> jobs = new LinkedHashMap<>();
   private final Map<String, JobRecord> unfinishedJobs = new LinkedHashMap<>();
   private final Map<String, String> jobIdsByRequestId = new HashMap<>();
+  private final ExpiredRequests expiredRequests = new ExpiredRequests();
   private final Map<Long, Garbage> garbage = new LinkedHashMap<>();
   private final Map<String, WorkerDrain> workerDrains = new LinkedHashMap<>();
   private final Map<String, String> addedMasterAddresses = new LinkedHashMap<>();
@@ -58,6 +60,10 @@ public final class ReplicatedState implements LogApplication {
 
   public synchronized Optional<JobRecord> findJobByRequestId(String requestId) {
     return Optional.ofNullable(jobIdsByRequestId.get(requestId)).map(jobs::get);
+  }
+
+  public synchronized Optional<ExpiredRequest> findExpiredRequest(String requestId) {
+    return expiredRequests.findRequest(requestId);
   }
 
   public boolean isJobLive(String jobId) {
@@ -128,7 +134,7 @@ public final class ReplicatedState implements LogApplication {
     checkFormatVersion(record.getFormatVersion());
     switch (record.getKindCase()) {
       case SUBMISSION -> addJob(record);
-      case SWEEP -> applySweep(record.getSweep());
+      case SWEEP -> applySweep(record.getSweep(), record.getTimeMillis());
       case MASTER_REPLACEMENT -> replaceMaster(record.getMasterReplacement());
       case LEADER -> {
         leader = record.getLeader();
@@ -191,7 +197,7 @@ public final class ReplicatedState implements LogApplication {
         .collect(Collectors.toCollection(HashSet::new));
   }
 
-  private void applySweep(Sweep sweep) {
+  private void applySweep(Sweep sweep, long timeMillis) {
     sweep.getDeletedGarbageIdsList().forEach(garbage::remove);
     for (String jobId : sweep.getSweptJobIdsList()) {
       findJob(jobId).ifPresent(job -> putJob(job.toBuilder().setIsSwept(true).build()));
@@ -204,6 +210,7 @@ public final class ReplicatedState implements LogApplication {
       JobRecord job = jobs.remove(jobId);
       if (job != null) {
         jobIdsByRequestId.remove(job.getSubmission().getRequestId());
+        expiredRequests.addJob(job, timeMillis);
         expiredFiles.addBlobJobIds(jobId);
         // A successor owns the directories of its chain.
         if (job.getSuccessorJobId().isEmpty()) {
@@ -240,6 +247,7 @@ public final class ReplicatedState implements LogApplication {
           .addAllJobs(jobs.values())
           .addAllGarbage(garbage.values())
           .setLastSequenceNumber(lastSequenceNumber)
+          .addAllExpiredRequests(expiredRequests.getRequests())
           .setLeader(leader)
           .putAllAddedMasterAddresses(addedMasterAddresses)
           .addAllWorkerDrains(workerDrains.values());
@@ -265,6 +273,7 @@ public final class ReplicatedState implements LogApplication {
     snapshot.getWorkerDrainsList().forEach(drain -> workerDrains.put(drain.getWorkerId(), drain));
     lastSequenceNumber = snapshot.getLastSequenceNumber();
     leader = snapshot.getLeader();
+    expiredRequests.restoreRequests(snapshot.getExpiredRequestsList());
   }
 
   private static void checkFormatVersion(int formatVersion) {

@@ -81,6 +81,9 @@ class GarbageCollectorTest {
 
     assertThat(listJobIds()).containsExactly("new");
     assertThat(fixture.context.state().findJobByRequestId("old")).isEmpty();
+    fixture.failOver();
+    assertThat(fixture.context.state().findExpiredRequest("old").orElseThrow().getOutcome())
+        .isEqualTo(JobOutcome.SUCCEEDED);
     assertThat(fixture.context.state().listGarbage()).isEmpty();
   }
 

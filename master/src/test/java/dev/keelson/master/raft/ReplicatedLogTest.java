@@ -186,6 +186,26 @@ class ReplicatedLogTest {
   }
 
   @Test
+  void followerWithoutItsSnapshotDirectoryCutsALogOfFewLargeRecords() throws Exception {
+    appendRecords(1);
+    assertConverged();
+    RaftMember follower = listFollowers().getFirst();
+    stopMember(follower);
+    Files.delete(listFiles(directories.get(follower), "sm").getFirst());
+    startMember(follower);
+
+    String padding = "x".repeat(LeaderLog.MAX_RECORD_BYTES / 2);
+    for (int index = 0;
+        index <= ReplicatedLog.MAX_BYTES_BETWEEN_SNAPSHOTS / padding.length();
+        index++) {
+      appendRecord(index + padding);
+    }
+
+    waitUntil(() -> listFiles(directories.get(follower), "log_0-").isEmpty());
+    assertThat(listFiles(directories.get(follower), "snapshot.")).isNotEmpty();
+  }
+
+  @Test
   void replacedMemberJoinsAndVotes() throws Exception {
     appendRecords(5);
     TestMember leader = waitForLeader();
