@@ -14,7 +14,7 @@ import java.util.stream.LongStream;
  * Submits one aggregation over 100,000 rows at a fixed rate, checks its result and records its
  * latency.
  */
-final class SmallJobs implements AutoCloseable {
+public final class SmallJobs implements AutoCloseable {
   private static final long ROW_COUNT = 100_000;
   private static final int GROUP_COUNT = 10;
   private static final String SCRIPT =
@@ -39,7 +39,7 @@ final class SmallJobs implements AutoCloseable {
   private final List<Submission> submissions = new CopyOnWriteArrayList<>();
   private final PeriodicTask submitter;
 
-  SmallJobs(JobRunner runner, Duration interval) {
+  public SmallJobs(JobRunner runner, Duration interval) {
     // Each job has its own thread, so that a slow one does not delay, and so hide, the next ones.
     submitter =
         new PeriodicTask(
@@ -66,12 +66,12 @@ final class SmallJobs implements AutoCloseable {
   }
 
   /** Waits for all jobs submitted so far, and throws if one failed. */
-  void verifyResults() {
+  public void verifyResults() {
     submissions.forEach(submission -> submission.latencyNanos().join());
   }
 
   /** Returns the latency of the jobs submitted in the given interval. */
-  Percentiles measureLatency(long fromNanos, long toNanos) {
+  public Percentiles measureLatency(long fromNanos, long toNanos) {
     return Percentiles.summarizeNanos(
         submissions.stream()
             .filter(

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.api.client.ApiJson;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.storage.ObjectMetadata;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -18,12 +19,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Replays a Delta log, records every version, and reads the data files with DuckDB. */
 final class DeltaReader extends SinkReader {
   private final Connection duckDb;
   private final Path temporaryFile;
-  private final Map<String, List<double[]>> rowsByPath = new HashMap<>();
+  private final Map<String, List<double[]>> rowsByUri = new HashMap<>();
+  private final DeltaFileAuditor auditor = new DeltaFileAuditor();
   private long nextVersion;
   private long previousStartMicros;
 
@@ -59,8 +63,18 @@ final class DeltaReader extends SinkReader {
     previousStartMicros = startMicros;
   }
 
+  /** Records which files are stored. No job may be writing the table. */
+  void auditFiles() {
+    Set<String> storedUris =
+        services.store().listObjects(table.location()).stream()
+            .map(ObjectMetadata::uri)
+            .collect(Collectors.toSet());
+    history.addEvent(
+        auditor.auditFiles(table.name(), rowsByUri.keySet(), storedUris, history.getTimeMicros()));
+  }
+
   private List<double[]> listRows() {
-    return rowsByPath.values().stream().flatMap(List::stream).toList();
+    return rowsByUri.values().stream().flatMap(List::stream).toList();
   }
 
   private boolean applyNextVersion() throws IOException, SQLException {
@@ -74,20 +88,26 @@ final class DeltaReader extends SinkReader {
     for (String line : new String(commit.get(), UTF_8).lines().toList()) {
       JsonNode action = ApiJson.decode(line.getBytes(UTF_8), JsonNode.class);
       if (action.has("add")) {
-        String path = action.at("/add/path").asText();
-        rowsByPath.put(path, readDataFile(path));
+        String uri = resolvePath(action.at("/add/path"));
+        rowsByUri.put(uri, readDataFile(uri));
       } else if (action.has("remove")) {
-        rowsByPath.remove(action.at("/remove/path").asText());
+        String uri = resolvePath(action.at("/remove/path"));
+        rowsByUri.remove(uri);
+        auditor.addRemoval(uri, history.getTimeMicros());
       } else if (action.at("/txn/appId").asText().equals("keelson/v1/epoch/" + clusterId)) {
         recordEpoch(action.at("/txn/version").asLong());
       }
     }
     nextVersion++;
+    auditor.addVersion(history.getTimeMicros());
     return true;
   }
 
-  private List<double[]> readDataFile(String path) throws IOException, SQLException {
-    String uri = table.location() + "/" + URI.create(path).getPath();
+  private String resolvePath(JsonNode path) {
+    return table.location() + "/" + URI.create(path.asText()).getPath();
+  }
+
+  private List<double[]> readDataFile(String uri) throws IOException, SQLException {
     Files.write(
         temporaryFile,
         services

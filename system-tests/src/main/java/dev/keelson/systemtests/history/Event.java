@@ -1,6 +1,7 @@
 package dev.keelson.systemtests.history;
 
 import dev.keelson.api.client.JobState;
+import dev.keelson.systemtests.nemesis.WorkerDrain;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,14 +26,20 @@ sealed interface Event {
     /** Rows (partition, group, count, sum, distinct count). */
     STREAM_TOTALS,
     /** Rows (offset). */
-    DEAD_LETTERS
+    DEAD_LETTERS,
+    /** The rows of {@link OperatorModel}. */
+    OPERATOR_TOTALS,
+    /** The rows of one {@link StreamQuery}. */
+    FINAL_ROWS,
+    /** Rows (event id). */
+    LATE_EVENTS
   }
 
   /**
    * One attempt to submit a job.
    *
-   * @param batchNumber identifies the rows of a batch job; otherwise {@link #QUERY} or {@link
-   *     #STREAM}
+   * @param batchNumber identifies the rows of a batch job; otherwise {@link #QUERY}, {@link
+   *     #CONFLICT} or the number of a {@link StreamJob}
    * @param detail the job id if acknowledged, and otherwise the error
    */
   record Submission(
@@ -44,7 +51,9 @@ sealed interface Event {
       String detail)
       implements Event {
     static final long QUERY = -1;
-    static final long STREAM = -2;
+
+    /** A stream job for sinks that hold the results of another one. */
+    static final long CONFLICT = -5;
   }
 
   /** A request that is about to be sent, and ends the job as {@code state} if it takes effect. */
@@ -80,8 +89,28 @@ sealed interface Event {
   record StaleWrite(long endMicros, String table, long epoch, @Nullable String errorCode)
       implements Event {}
 
-  record Fault(long startMicros, long endMicros, String kind, List<String> nodeIds)
+  record Fault(long startMicros, long endMicros, String kind, String target) implements Event {}
+
+  record Drain(long endMicros, WorkerDrain observation) implements Event {}
+
+  /**
+   * The files of a Delta table at the end of a round.
+   *
+   * @param removedCount the data files that an upsert or a compaction has replaced
+   * @param deletedCount those of them that are no longer stored
+   * @param missingUris files that a version within the retention needs, and that are not stored
+   * @param expiredUris files that are stored long after their retention has ended
+   */
+  record DeltaAudit(
+      String table,
+      int removedCount,
+      int deletedCount,
+      List<String> missingUris,
+      List<String> expiredUris)
       implements Event {}
+
+  /** An attempt to get information without the credentials for it. */
+  record AccessProbe(String description, boolean hasSucceeded) implements Event {}
 
   /** The faults and the input have ended, and the sinks have had time to catch up. */
   record Quiescence(long startMicros) implements Event {}

@@ -8,16 +8,19 @@ import dev.keelson.cli.KeelsonCommand;
 import dev.keelson.cli.client.ConnectionOptions;
 import dev.keelson.cli.cluster.ClusterSettings;
 import dev.keelson.cli.node.MemorySize;
+import dev.keelson.cli.security.TlsCertificates;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
 import dev.keelson.systemtests.harness.KafkaBillingEndpoints;
 import dev.keelson.systemtests.harness.ProcessCluster;
 import dev.keelson.systemtests.harness.ProxyNetwork;
-import dev.keelson.systemtests.history.Event.EpochRead;
-import dev.keelson.systemtests.history.Event.Fault;
-import dev.keelson.systemtests.history.Event.StaleWrite;
-import dev.keelson.systemtests.history.Event.Submission;
-import dev.keelson.systemtests.history.Event.TableRead;
+import dev.keelson.systemtests.history.Event.Drain;
+import dev.keelson.systemtests.nemesis.InjectedFault;
+import dev.keelson.systemtests.nemesis.MasterNemesis;
+import dev.keelson.systemtests.nemesis.Nemesis;
+import dev.keelson.systemtests.nemesis.ServerNemesis;
+import dev.keelson.systemtests.nemesis.WorkerDrain;
+import dev.keelson.systemtests.nemesis.WorkerNemesis;
 import dev.keelson.testservices.KafkaServer;
 import dev.keelson.testservices.PostgresServer;
 import java.io.IOException;
@@ -29,13 +32,11 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.function.Function;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -107,6 +108,23 @@ public final class HistoryCheckCommand implements Callable<Integer> {
   @Option(names = "--no-faults", description = "Inject no faults into the local cluster.")
   private boolean skipFaults;
 
+  @Option(
+      names = "--master-faults",
+      split = ",",
+      paramLabel = "KIND",
+      description = "The faults of the local masters.")
+  private List<MasterNemesis.Kind> masterFaults = List.of(MasterNemesis.Kind.values());
+
+  @Option(names = "--tls", description = "Use TLS in the local cluster.")
+  private boolean useTls;
+
+  @Option(
+      names = "--drain",
+      paramLabel = "WORKER_ID",
+      description =
+          "A worker of an existing cluster to drain in the first round. It must not restart meanwhile.")
+  private @Nullable String drainedWorkerId;
+
   @Mixin private ConnectionOptions connection = new ConnectionOptions();
 
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
@@ -158,64 +176,57 @@ public final class HistoryCheckCommand implements Callable<Integer> {
       Workload workload =
           new Workload(services, "history_" + Long.toHexString(new Random().nextLong()));
       output.printf("Round %d of %d with seed %d starts.%n", round, roundCount, seed);
-      History history =
-          new HistoryRound(client, workload, seeds.nextLong())
-              .recordHistory(
-                  Duration.ofSeconds(totalSeconds).dividedBy(roundCount),
-                  skipFaults || cluster == null
-                      ? null
-                      : new Nemesis.Targets(cluster, kafka, postgres),
-                  directory);
+      History history = new History();
+      new HistoryRound(history, client, workload, seeds.nextLong())
+          .recordHistory(
+              Duration.ofSeconds(totalSeconds).dividedBy(roundCount),
+              createNemeses(cluster, client, history),
+              directory);
+      if (cluster != null) {
+        AccessProber.probeAccess(cluster.getLocalCluster(), services, history);
+      }
       Path historyFile = directory.resolve("history.jsonl");
       history.writeFile(historyFile);
-      printSummary(history, output);
+      output.print(HistorySummary.formatSummary(history));
       List<Violation> violations = HistoryChecker.findViolations(history);
       if (!violations.isEmpty()) {
         violations.stream().limit(MAX_PRINTED_VIOLATION_COUNT).forEach(output::println);
         output.printf(
             "FAILED: %s. The history is in %s.%n",
-            countByKey(violations.stream(), Violation::promise), historyFile);
+            HistorySummary.countByKey(violations.stream(), Violation::promise), historyFile);
         return 1;
       }
-      if (cluster != null && roundCount > 1) {
-        output.println(ResourceReport.createTable(cluster.getLocalCluster()));
-      }
+
       workload.deleteTables();
     }
     output.println("PASSED: no violation.");
     return 0;
   }
 
-  private static void printSummary(History history, PrintWriter output) {
-    JobChecker jobs = new JobChecker(history);
-    List<Submission> submissions = history.listEvents(Submission.class);
-    long[] lagMicros = new StreamChecker(history, jobs).computeLagMicros();
-    output.printf(
-        "  faults: %s%n  submissions: %s%n  jobs: %s%n  table reads: %s%n  epochs: %s%n  stale writes: %s%n",
-        countByKey(history.listEvents(Fault.class).stream(), Fault::kind),
-        countByKey(submissions.stream(), Submission::outcome),
-        countByKey(
-            submissions.stream()
-                .map(Submission::detail)
-                .distinct()
-                .flatMap(jobId -> jobs.findFirstTerminalRead(jobId).stream()),
-            read -> String.valueOf(read.state())),
-        countByKey(
-            history.listEvents(TableRead.class).stream(),
-            read -> read.queryId().isEmpty() ? "direct" : "through Keelson"),
-        history.listEvents(EpochRead.class).stream().map(EpochRead::epoch).distinct().toList(),
-        countByKey(
-            history.listEvents(StaleWrite.class).stream(),
-            write -> Objects.requireNonNullElse(write.errorCode(), "applied")));
-    if (lagMicros.length > 0) {
-      output.printf(
-          "  stream lag, including faults and restarts: median %d ms, maximum %d ms%n",
-          lagMicros[lagMicros.length / 2] / 1000, lagMicros[lagMicros.length - 1] / 1000);
+  private List<Nemesis> createNemeses(
+      @Nullable ProcessCluster cluster, KeelsonClient client, History history) {
+    Consumer<WorkerDrain> drainListener =
+        drain -> history.addEvent(new Drain(history.getTimeMicros(), drain));
+    if (cluster == null || skipFaults) {
+      return List.of(random -> drainWorkerOnce(client, drainListener, random));
     }
+    return List.of(
+        new MasterNemesis(cluster, client, masterFaults, Set.of()),
+        new WorkerNemesis(cluster, List.of(WorkerNemesis.Kind.values()), Set.of(), drainListener),
+        new ServerNemesis(kafka, postgres));
   }
 
-  private static <T, K> Map<K, Long> countByKey(Stream<T> values, Function<T, K> keyFunction) {
-    return values.collect(Collectors.groupingBy(keyFunction, TreeMap::new, Collectors.counting()));
+  private Optional<InjectedFault> drainWorkerOnce(
+      KeelsonClient client, Consumer<WorkerDrain> listener, Random random)
+      throws InterruptedException {
+    Thread.sleep(random.nextInt(5000, 15_000));
+    String workerId = drainedWorkerId;
+    if (workerId == null) {
+      return Optional.empty();
+    }
+    drainedWorkerId = null;
+    listener.accept(WorkerDrain.drainWorker(client, workerId));
+    return Optional.of(new InjectedFault(WorkerNemesis.Kind.DRAIN_WORKER.name(), workerId));
   }
 
   private Services startServices() throws IOException {
@@ -241,6 +252,11 @@ public final class HistoryCheckCommand implements Callable<Integer> {
   }
 
   private ProcessCluster startCluster(Services services) throws IOException {
+    if (useTls) {
+      // A local cluster uses TLS if its credentials have certificates.
+      TlsCertificates.createCertificates(
+          Files.createDirectories(directory.resolve("cluster/credentials")), List.of());
+    }
     return register(
         new ProcessCluster(
             directory.resolve("cluster"),

@@ -1,7 +1,10 @@
 package dev.keelson.systemtests.history;
 
+import dev.keelson.systemtests.history.Event.AccessProbe;
 import dev.keelson.systemtests.history.Event.ClientFailure;
 import dev.keelson.systemtests.history.Event.Content;
+import dev.keelson.systemtests.history.Event.DeltaAudit;
+import dev.keelson.systemtests.history.Event.Drain;
 import dev.keelson.systemtests.history.Event.EpochRead;
 import dev.keelson.systemtests.history.Event.StaleWrite;
 import dev.keelson.systemtests.history.Event.TableRead;
@@ -22,7 +25,10 @@ final class HistoryChecker {
     JobChecker jobs = new JobChecker(history);
     List<Violation> violations = new ArrayList<>(jobs.findViolations());
     violations.addAll(new BatchChecker(history, jobs).findViolations());
-    violations.addAll(new StreamChecker(history, jobs).findViolations());
+    violations.addAll(StreamChecker.createTotalsChecker(history, jobs).findViolations());
+    violations.addAll(StreamChecker.createOperatorChecker(history, jobs).findViolations());
+    violations.addAll(new EventTimeChecker(history).findViolations());
+    checkOperations(history, violations);
     checkQueries(history, violations);
     checkFencing(history, violations);
     for (ClientFailure failure : history.listEvents(ClientFailure.class)) {
@@ -75,6 +81,40 @@ final class HistoryChecker {
                 read.queryId(),
                 first.table(),
                 read.table()));
+      }
+    }
+  }
+
+  private static void checkOperations(History history, List<Violation> violations) {
+    for (Drain drain : history.listEvents(Drain.class)) {
+      if (!drain.observation().leavesWorkerIdle()) {
+        violations.add(Violation.create(Promise.DRAIN, "%s left the worker in use", drain));
+      }
+    }
+    for (DeltaAudit audit : history.listEvents(DeltaAudit.class)) {
+      if (!audit.missingUris().isEmpty()) {
+        violations.add(
+            Violation.create(
+                Promise.CLEANUP,
+                "%s lacks %d files, such as %s",
+                audit.table(),
+                audit.missingUris().size(),
+                audit.missingUris().getFirst()));
+      }
+      if (!audit.expiredUris().isEmpty()) {
+        violations.add(
+            Violation.create(
+                Promise.CLEANUP,
+                "%s keeps %d expired files, such as %s",
+                audit.table(),
+                audit.expiredUris().size(),
+                audit.expiredUris().getFirst()));
+      }
+    }
+    for (AccessProbe probe : history.listEvents(AccessProbe.class)) {
+      if (probe.hasSucceeded()) {
+        violations.add(
+            Violation.create(Promise.ACCESS_CONTROL, "%s has succeeded", probe.description()));
       }
     }
   }

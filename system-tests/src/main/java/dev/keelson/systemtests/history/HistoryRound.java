@@ -1,23 +1,28 @@
 package dev.keelson.systemtests.history;
 
 import com.google.common.base.Throwables;
-import dev.keelson.api.client.ClientException;
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.examples.nightrun.PeriodicTask;
 import dev.keelson.systemtests.history.Event.ClientFailure;
 import dev.keelson.systemtests.history.Event.Content;
+import dev.keelson.systemtests.history.Event.Fault;
 import dev.keelson.systemtests.history.Event.Quiescence;
+import dev.keelson.systemtests.nemesis.Nemesis;
+import dev.keelson.systemtests.nemesis.Retries;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Runs the workload on new tables for a given time, lets it settle, and records the history. */
 final class HistoryRound {
@@ -27,10 +32,11 @@ final class HistoryRound {
   /** Keeps a round of three minutes within the masters' default {@code jobs.max-history}. */
   private static final Duration JOB_INTERVAL = Duration.ofMillis(1500);
 
-  private final History history = new History();
+  private final History history;
   private final KeelsonClient client;
   private final Workload workload;
   private final JobClients jobs;
+  private final List<StreamClient> streams;
   private final Random seeds;
   private final List<SinkReader> readers = new ArrayList<>();
 
@@ -38,18 +44,22 @@ final class HistoryRound {
     void run(Random random) throws Exception;
   }
 
-  HistoryRound(KeelsonClient client, Workload workload, long seed) {
+  HistoryRound(History history, KeelsonClient client, Workload workload, long seed) {
+    this.history = history;
     this.client = client;
     this.workload = workload;
-    jobs = new JobClients(history, new RecordingClient(history, client), workload);
+    RecordingClient recordingClient = new RecordingClient(history, client);
+    jobs = new JobClients(history, recordingClient, workload);
+    streams =
+        Arrays.stream(StreamJob.values())
+            .map(job -> new StreamClient(recordingClient, workload, job))
+            .toList();
     seeds = new Random(seed);
   }
 
-  /** Injects faults into {@code targets} unless it is null. */
-  History recordHistory(Duration duration, Nemesis.@Nullable Targets targets, Path directory)
-      throws Exception {
+  void recordHistory(Duration duration, List<Nemesis> nemeses, Path directory) throws Exception {
     workload.createTopics();
-    String clusterId = RecordingClient.retryUntilPresent("a leader", this::findClusterId);
+    String clusterId = Retries.retryRequest("a leader", client::getCluster).clusterId();
     try (EventAppender appender = new EventAppender(history, workload);
         ClientGroup observers = new ClientGroup()) {
       for (SinkTable table : workload.listTables()) {
@@ -57,29 +67,40 @@ final class HistoryRound {
         readers.add(reader);
         observers.startClient("reader of " + table.name(), READ_INTERVAL, _ -> reader.readTable());
       }
-      runStep("round", _ -> runLoad(duration, targets, appender));
+      runStep("round", _ -> runLoad(duration, nemeses, appender));
       runStep("batch retries", _ -> jobs.retryAllJobs());
       if (history.listEvents(ClientFailure.class).isEmpty()) {
+        runStep("last events", _ -> appender.finishCycle());
         runStep("catch-up", _ -> waitUntilCaughtUp(appender.getEventCount()));
         history.addEvent(new Quiescence(history.getTimeMicros()));
         runStep("final query", _ -> jobs.queryTables(Content.BATCH_RESULTS));
         runStep("final query", _ -> jobs.queryTables(Content.STREAM_TOTALS));
       }
-      runStep("final stop", _ -> jobs.endStreamJob(JobState.STOPPED));
+      for (StreamClient stream : streams) {
+        runStep("final stop", _ -> stream.endJob(JobState.STOPPED));
+      }
     }
     for (SinkReader reader : readers) {
       try (reader) {
         runStep("final read", _ -> reader.readTable());
+        if (reader instanceof DeltaReader deltaReader) {
+          runStep("file audit", _ -> deltaReader.auditFiles());
+        }
       }
     }
-    return history;
   }
 
-  private void runLoad(Duration duration, Nemesis.@Nullable Targets targets, EventAppender appender)
+  private void runLoad(Duration duration, List<Nemesis> nemeses, EventAppender appender)
       throws InterruptedException {
     try (ClientGroup users = new ClientGroup()) {
       users.startClient("appender", Duration.ofMillis(100), _ -> appender.appendEvents());
-      jobs.restartStreamJob(seeds);
+      users.startClient(
+          "aborted writer",
+          Duration.ofSeconds(3),
+          random -> AbortedWriter.appendAbortedEvents(workload, random));
+      for (StreamClient stream : streams) {
+        stream.restartJob(seeds);
+      }
       for (int index = 0; index < BATCH_CLIENT_COUNT; index++) {
         users.startClient("batch client " + index, JOB_INTERVAL, jobs::runBatchJob);
       }
@@ -88,27 +109,46 @@ final class HistoryRound {
       for (Content content : List.of(Content.BATCH_RESULTS, Content.STREAM_TOTALS)) {
         users.startClient("query of " + content, JOB_INTERVAL, _ -> jobs.queryTables(content));
       }
-      users.startClient(
-          "stream client",
-          Duration.ZERO,
-          random -> {
-            Thread.sleep(random.nextInt(2000, 30_000));
-            jobs.restartStreamJob(random);
-          });
+      for (StreamClient stream : streams) {
+        users.startClient(
+            "stream client",
+            Duration.ZERO,
+            random -> {
+              users.waitUnlessClosed(Duration.ofMillis(random.nextInt(2000, 30_000)));
+              stream.submitConflictingJob(random);
+              stream.restartJob(random);
+            });
+      }
       for (SinkReader reader : readers) {
         if (workload.listBatchTables().contains(reader.table)) {
           users.startClient(
               "stale writer", Duration.ofSeconds(5), _ -> StaleWriter.publishStaleCommit(reader));
         }
       }
-      if (targets != null) {
-        Nemesis nemesis = new Nemesis(targets, history);
-        users.startClient("master nemesis", Duration.ZERO, nemesis::injectMasterFault);
-        users.startClient("worker nemesis", Duration.ZERO, nemesis::injectWorkerFault);
-        users.startClient("server nemesis", Duration.ZERO, nemesis::injectServerFault);
+      for (Nemesis nemesis : nemeses) {
+        users.startClient(
+            nemesis.getClass().getSimpleName(),
+            Duration.ZERO,
+            random -> injectFault(nemesis, random));
       }
       Thread.sleep(duration);
     }
+  }
+
+  private void injectFault(Nemesis nemesis, Random random)
+      throws IOException, InterruptedException {
+    long startMicros = history.getTimeMicros();
+    nemesis
+        .injectFault(random)
+        .ifPresent(
+            fault ->
+                history.addEvent(
+                    new Fault(startMicros, history.getTimeMicros(), fault.kind(), fault.target())));
+  }
+
+  private static boolean hasAllEvents(PrefixModel model, SinkReader reader, long eventCount) {
+    return Collections.min(model.getPrefixLengths(reader.getLastRows()))
+        >= model.getPartitionLength(eventCount);
   }
 
   private void waitUntilCaughtUp(long eventCount) throws InterruptedException {
@@ -116,9 +156,12 @@ final class HistoryRound {
         "%d events per partition".formatted(eventCount),
         reader ->
             switch (reader.table.getContent()) {
-              case BATCH_RESULTS -> true;
-              case STREAM_TOTALS ->
-                  Collections.min(StreamModel.getPrefixLengths(reader.getLastRows())) >= eventCount;
+              case BATCH_RESULTS, LATE_EVENTS -> true;
+              case STREAM_TOTALS -> hasAllEvents(new StreamModel(), reader, eventCount);
+              case OPERATOR_TOTALS -> hasAllEvents(new OperatorModel(), reader, eventCount);
+              case FINAL_ROWS ->
+                  EventTimeChecker.hasRecentRow(
+                      reader.getLastRows(), TimedEvent.countEvents(eventCount));
               case DEAD_LETTERS ->
                   reader.getLastRows().size() >= StreamModel.countMalformedRecords(eventCount);
             });
@@ -126,20 +169,9 @@ final class HistoryRound {
 
   private void waitForReaders(String description, Predicate<SinkReader> condition)
       throws InterruptedException {
-    RecordingClient.retryUntilPresent(
+    Retries.retryUntilPresent(
         description + " in every sink",
         () -> Optional.of(readers).filter(all -> all.stream().allMatch(condition)));
-  }
-
-  private Optional<String> findClusterId() {
-    try {
-      return Optional.of(client.getCluster().clusterId());
-    } catch (ClientException e) {
-      if (e.getKind() == ClientException.Kind.INVALID_REQUEST) {
-        throw e;
-      }
-      return Optional.empty();
-    }
   }
 
   private SinkReader createReader(SinkTable table, String clusterId, Path directory)
@@ -171,7 +203,11 @@ final class HistoryRound {
   /** Clients that repeat their step until the group is closed or the step throws. */
   private final class ClientGroup implements AutoCloseable {
     private final List<PeriodicTask> tasks = new ArrayList<>();
-    private volatile boolean isClosed;
+    private final CountDownLatch closed = new CountDownLatch(1);
+
+    void waitUnlessClosed(Duration duration) throws InterruptedException {
+      var _ = closed.await(duration.toMillis(), TimeUnit.MILLISECONDS);
+    }
 
     void startClient(String name, Duration interval, Step step) {
       Random random = new Random(seeds.nextLong());
@@ -181,7 +217,7 @@ final class HistoryRound {
               interval,
               () -> {
                 try {
-                  if (isClosed) {
+                  if (closed.getCount() == 0) {
                     Thread.sleep(READ_INTERVAL);
                   } else {
                     step.run(random);
@@ -195,7 +231,7 @@ final class HistoryRound {
 
     @Override
     public void close() {
-      isClosed = true;
+      closed.countDown();
       tasks.forEach(PeriodicTask::close);
     }
   }

@@ -42,7 +42,13 @@ final class JobChecker {
     Map<String, String> jobIdsByRequestId = new HashMap<>();
     Map<String, String> requestIdsByJobId = new HashMap<>();
     for (Submission submission : history.listEvents(Submission.class)) {
-      if (submission.outcome() == Outcome.INVALID) {
+      if (submission.batchNumber() == Submission.CONFLICT) {
+        if (submission.outcome() == Outcome.ACKNOWLEDGED) {
+          violations.add(
+              Violation.create(
+                  Promise.EXACTLY_ONCE, "%s writes the sinks of another job", submission));
+        }
+      } else if (submission.outcome() == Outcome.INVALID) {
         violations.add(Violation.create(Promise.COMPLETION, "%s is a valid request", submission));
       } else if (submission.outcome() == Outcome.ACKNOWLEDGED) {
         String jobId = submission.detail();
@@ -99,7 +105,7 @@ final class JobChecker {
       return state != terminal.state();
     }
     return state == JobState.COMMITTING
-        && submission.batchNumber() != Submission.STREAM
+        && submission.batchNumber() >= Submission.QUERY
         && terminal.state() != JobState.SUCCEEDED;
   }
 

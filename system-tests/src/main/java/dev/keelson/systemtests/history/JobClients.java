@@ -12,16 +12,14 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
-/** What the concurrent users of the cluster do. Each method is one step of one client. */
+/** What the users of batch jobs and queries do. Each method is one step of one client. */
 final class JobClients {
   private final History history;
   private final RecordingClient client;
   private final Workload workload;
   private final AtomicLong nextBatchNumber = new AtomicLong();
   private final Set<Long> acknowledgedNumbers = ConcurrentHashMap.newKeySet();
-  private @Nullable String streamJobId;
 
   JobClients(History history, RecordingClient client, Workload workload) {
     this.history = history;
@@ -54,22 +52,6 @@ final class JobClients {
   void retryAllJobs() throws InterruptedException {
     for (long batchNumber : acknowledgedNumbers) {
       client.waitForEnd(client.submitJob(workload.createBatchRequest(batchNumber), batchNumber));
-    }
-  }
-
-  /** Starts the stream job, or ends it and resumes it at a random parallelism. */
-  void restartStreamJob(Random random) throws InterruptedException {
-    endStreamJob(random.nextBoolean() ? JobState.STOPPED : JobState.CANCELLED);
-    Thread.sleep(streamJobId == null ? 0 : 1500);
-    streamJobId =
-        client.submitJob(
-            workload.createStreamRequest(random.nextInt(1, 5), streamJobId), Submission.STREAM);
-  }
-
-  void endStreamJob(JobState state) throws InterruptedException {
-    if (streamJobId != null) {
-      client.endJob(streamJobId, state);
-      client.waitForEnd(streamJobId);
     }
   }
 

@@ -1,15 +1,18 @@
 package dev.keelson.systemtests.history;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.api.client.ApiJson;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -24,7 +27,10 @@ final class KafkaReader extends SinkReader {
   private final TopicPartition partition;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final Admin admin;
-  private final NavigableMap<Long, double[]> rowsByOffset = new TreeMap<>();
+  private final Deque<ConsumerRecord<byte[], byte[]>> fetchedRecords = new ArrayDeque<>();
+
+  /** A record without a key is identified by its offset. */
+  private final Map<String, double[]> rowsByKey = new HashMap<>();
 
   KafkaReader(History history, SinkTable table, Services services, String clusterId) {
     super(history, table, services, clusterId);
@@ -55,16 +61,12 @@ final class KafkaReader extends SinkReader {
       long stableOffset =
           Objects.requireNonNull(consumer.endOffsets(List.of(partition)).get(partition));
       while (consumer.position(partition) < stableOffset) {
-        for (ConsumerRecord<byte[], byte[]> record : consumer.poll(Duration.ofMillis(50))) {
-          JsonNode value = ApiJson.decode(record.value(), JsonNode.class);
-          rowsByOffset.put(
-              record.offset(),
-              table.getColumnNames().stream()
-                  .mapToDouble(column -> value.required(column).asDouble())
-                  .toArray());
-        }
+        consumer.poll(Duration.ofMillis(50)).forEach(fetchedRecords::add);
       }
-      recordRows(startMicros, new ArrayList<>(rowsByOffset.headMap(stableOffset).values()));
+      while (!fetchedRecords.isEmpty() && fetchedRecords.element().offset() < stableOffset) {
+        applyRecord(fetchedRecords.remove());
+      }
+      recordRows(startMicros, new ArrayList<>(rowsByKey.values()));
       OffsetAndMetadata epoch =
           admin
               .listConsumerGroupOffsets(
@@ -80,6 +82,21 @@ final class KafkaReader extends SinkReader {
         throw new IOException("Cannot read the epoch of " + table.location(), e);
       }
     }
+  }
+
+  private void applyRecord(ConsumerRecord<byte[], byte[]> record) throws IOException {
+    String key =
+        record.key() == null ? Long.toString(record.offset()) : new String(record.key(), UTF_8);
+    if (record.value() == null) {
+      rowsByKey.remove(key);
+      return;
+    }
+    JsonNode value = ApiJson.decode(record.value(), JsonNode.class);
+    rowsByKey.put(
+        key,
+        table.getColumnNames().stream()
+            .mapToDouble(column -> value.required(column).asDouble())
+            .toArray());
   }
 
   @Override

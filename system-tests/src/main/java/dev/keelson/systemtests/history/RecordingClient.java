@@ -9,16 +9,16 @@ import dev.keelson.systemtests.history.Event.EndRequest;
 import dev.keelson.systemtests.history.Event.Outcome;
 import dev.keelson.systemtests.history.Event.StatusRead;
 import dev.keelson.systemtests.history.Event.Submission;
+import dev.keelson.systemtests.nemesis.Retries;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Sends requests to the masters and records them with their responses. Thread-safe. */
 final class RecordingClient {
-  static final Duration TIMEOUT = Duration.ofMinutes(5);
 
   private static final Duration POLL_DURATION = Duration.ofMillis(300);
 
@@ -61,7 +61,7 @@ final class RecordingClient {
 
   /** Repeats the submission until it is acknowledged, and returns the job id. */
   String submitJob(SubmitJobRequest request, long batchNumber) throws InterruptedException {
-    return retryUntilPresent(
+    return Retries.retryUntilPresent(
         "the acknowledgement of request " + request.requestId(),
         () -> {
           Submission submission = trySubmit(request, batchNumber);
@@ -76,7 +76,7 @@ final class RecordingClient {
   /** Repeats a cancellation or a stop until a master answers it. */
   void endJob(String jobId, JobState state) throws InterruptedException {
     history.addEvent(new EndRequest(history.getTimeMicros(), jobId, state));
-    retryUntilPresent(
+    Retries.retryUntilPresent(
         "the response to ending job " + jobId,
         () ->
             requestStatus(jobId, state == JobState.STOPPED ? client::stopJob : client::cancelJob));
@@ -84,7 +84,7 @@ final class RecordingClient {
 
   /** Returns the job's terminal read, whose state is null if the job does not exist. */
   StatusRead waitForEnd(String jobId) throws InterruptedException {
-    return retryUntilPresent(
+    return Retries.retryUntilPresent(
         "the end of job " + jobId,
         () -> pollJob(jobId).filter(read -> read.state() == null || read.state().isTerminal()));
   }
@@ -94,44 +94,17 @@ final class RecordingClient {
   }
 
   List<double[]> readResult(String jobId) throws InterruptedException {
-    return retryUntilPresent(
+    return Retries.retryRequest(
         "the result of job " + jobId,
         () -> {
           List<double[]> rows = new ArrayList<>();
-          try {
-            client.readResult(
-                jobId,
-                page ->
-                    page.rows()
-                        .forEach(
-                            row ->
-                                rows.add(
-                                    row.stream()
-                                        .map(String::valueOf)
-                                        .mapToDouble(Double::parseDouble)
-                                        .toArray())));
-            return Optional.of(rows);
-          } catch (ClientException e) {
-            if (e.getKind() == ClientException.Kind.INVALID_REQUEST) {
-              throw e;
-            }
-            return Optional.empty();
-          }
+          client.readResult(jobId, page -> page.rows().forEach(row -> rows.add(parseRow(row))));
+          return rows;
         });
   }
 
-  static <T> T retryUntilPresent(String description, Supplier<Optional<T>> attempt)
-      throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-    while (System.nanoTime() - deadlineNanos < 0) {
-      Optional<T> result = attempt.get();
-      if (result.isPresent()) {
-        return result.get();
-      }
-      Thread.sleep(20);
-    }
-    throw new IllegalStateException(
-        "Timed out after %d s waiting for %s".formatted(TIMEOUT.toSeconds(), description));
+  private static double[] parseRow(List<@Nullable String> row) {
+    return row.stream().map(String::valueOf).mapToDouble(Double::parseDouble).toArray();
   }
 
   private Optional<StatusRead> requestStatus(String jobId, Function<String, JobStatus> request) {

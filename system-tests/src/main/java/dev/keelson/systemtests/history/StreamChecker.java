@@ -1,5 +1,6 @@
 package dev.keelson.systemtests.history;
 
+import com.google.common.collect.Sets;
 import dev.keelson.systemtests.history.Event.Append;
 import dev.keelson.systemtests.history.Event.Content;
 import dev.keelson.systemtests.history.Event.Quiescence;
@@ -8,31 +9,45 @@ import dev.keelson.systemtests.history.Event.Submission;
 import dev.keelson.systemtests.history.Event.TableRead;
 import dev.keelson.systemtests.history.Violation.Promise;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Checks each state of the sinks of a chain of resumed stream jobs. */
 final class StreamChecker {
   private final History history;
   private final JobChecker jobs;
+  private final StreamJob job;
+  private final PrefixModel model;
   private final List<TableRead> totalReads;
   private final NavigableMap<Long, Long> eventCountsByMicros = new TreeMap<>(Map.of(-1L, 0L));
   private final long quiescenceMicros;
-  private final Map<List<Long>, List<List<Long>>> totalsByPrefixLengths = new HashMap<>();
-  private final Map<String, Violation> violationsByKey = new LinkedHashMap<>();
+  private final ReadViolations violations = new ReadViolations();
 
-  StreamChecker(History history, JobChecker jobs) {
+  static StreamChecker createTotalsChecker(History history, JobChecker jobs) {
+    return new StreamChecker(
+        history, jobs, StreamJob.TOTALS, Content.STREAM_TOTALS, new StreamModel());
+  }
+
+  static StreamChecker createOperatorChecker(History history, JobChecker jobs) {
+    return new StreamChecker(
+        history, jobs, StreamJob.OPERATORS, Content.OPERATOR_TOTALS, new OperatorModel());
+  }
+
+  private StreamChecker(
+      History history, JobChecker jobs, StreamJob job, Content content, PrefixModel model) {
+    this.job = job;
+    this.model = model;
     this.history = history;
     this.jobs = jobs;
-    totalReads = HistoryChecker.listReads(history, Content.STREAM_TOTALS);
+    totalReads = HistoryChecker.listReads(history, content);
     for (Append append : history.listEvents(Append.class)) {
-      eventCountsByMicros.put(append.startMicros(), append.eventCount());
+      eventCountsByMicros.put(append.startMicros(), model.getPartitionLength(append.eventCount()));
     }
     quiescenceMicros =
         history.listEvents(Quiescence.class).stream()
@@ -43,19 +58,19 @@ final class StreamChecker {
 
   /** Returns the first violation of each kind per table. */
   List<Violation> findViolations() {
-    totalReads.forEach(this::checkTotals);
+    Map<List<Long>, List<List<Long>>> rowsByPrefixLengths =
+        totalReads.parallelStream()
+            .filter(read -> !exceedsInput(read))
+            .map(read -> model.getPrefixLengths(read.rows()))
+            .distinct()
+            .collect(Collectors.toMap(lengths -> lengths, model::computeRows));
+    totalReads.forEach(read -> checkTotals(read, rowsByPrefixLengths));
     HistoryChecker.forEachOrderedPair(totalReads, this::checkGrowth);
-    List<TableRead> deadLetterReads = HistoryChecker.listReads(history, Content.DEAD_LETTERS);
-    deadLetterReads.forEach(this::checkDeadLetters);
-    HistoryChecker.forEachOrderedPair(
-        deadLetterReads,
-        (earlier, later) -> {
-          if (later.rows().size() < earlier.rows().size()) {
-            addViolation(Promise.EXACTLY_ONCE, later, "lost dead letters");
-          }
-        });
+    if (job == StreamJob.TOTALS) {
+      checkDeadLetterReads();
+    }
     checkIntervalsWithoutJob();
-    return List.copyOf(violationsByKey.values());
+    return violations.listViolations();
   }
 
   /**
@@ -71,7 +86,7 @@ final class StreamChecker {
             read -> {
               Map.Entry<Long, Long> missing =
                   microsByEventCount.higherEntry(
-                      Collections.min(StreamModel.getPrefixLengths(read.rows())));
+                      Collections.min(model.getPrefixLengths(read.rows())));
               return missing == null ? 0 : Math.max(0, read.startMicros() - missing.getValue());
             })
         .sorted()
@@ -82,26 +97,48 @@ final class StreamChecker {
     return Objects.requireNonNull(eventCountsByMicros.floorEntry(micros)).getValue();
   }
 
-  private void checkTotals(TableRead read) {
-    List<Long> lengths = StreamModel.getPrefixLengths(read.rows());
+  private boolean exceedsInput(TableRead read) {
+    return Collections.max(model.getPrefixLengths(read.rows()))
+        > getAppendedCount(read.endMicros());
+  }
+
+  private void checkTotals(TableRead read, Map<List<Long>, List<List<Long>>> rowsByPrefixLengths) {
+    List<Long> lengths = model.getPrefixLengths(read.rows());
+    List<List<Long>> expectedRows = rowsByPrefixLengths.getOrDefault(lengths, List.of());
     long appendedCount = getAppendedCount(read.endMicros());
-    if (Collections.max(lengths) > appendedCount) {
-      addViolation(Promise.EXACTLY_ONCE, read, "has more events than were appended");
-    } else if (!read.rows()
-        .equals(totalsByPrefixLengths.computeIfAbsent(lengths, StreamModel::computeTotals))) {
-      addViolation(Promise.EXACTLY_ONCE, read, "is not the result over a prefix");
+    if (exceedsInput(read)) {
+      violations.addViolation(Promise.EXACTLY_ONCE, read, "has more events than were appended");
+    } else if (!read.rows().equals(expectedRows)) {
+      violations.addViolation(
+          Promise.EXACTLY_ONCE,
+          read,
+          "is not the result over a prefix",
+          Sets.symmetricDifference(Set.copyOf(read.rows()), Set.copyOf(expectedRows)));
     } else if (read.startMicros() > quiescenceMicros && Collections.min(lengths) < appendedCount) {
-      addViolation(Promise.BOUNDED_LAG, read, "lacks events after the faults have ended");
+      violations.addViolation(
+          Promise.BOUNDED_LAG, read, "lacks events after the faults have ended");
     }
   }
 
   private void checkGrowth(TableRead earlier, TableRead later) {
-    List<Long> earlierLengths = StreamModel.getPrefixLengths(earlier.rows());
-    List<Long> laterLengths = StreamModel.getPrefixLengths(later.rows());
+    List<Long> earlierLengths = model.getPrefixLengths(earlier.rows());
+    List<Long> laterLengths = model.getPrefixLengths(later.rows());
     if (IntStream.range(0, StreamModel.PARTITION_COUNT)
         .anyMatch(partition -> laterLengths.get(partition) < earlierLengths.get(partition))) {
-      addViolation(Promise.EXACTLY_ONCE, later, "went backward");
+      violations.addViolation(Promise.EXACTLY_ONCE, later, "went backward");
     }
+  }
+
+  private void checkDeadLetterReads() {
+    List<TableRead> reads = HistoryChecker.listReads(history, Content.DEAD_LETTERS);
+    reads.forEach(this::checkDeadLetters);
+    HistoryChecker.forEachOrderedPair(
+        reads,
+        (earlier, later) -> {
+          if (later.rows().size() < earlier.rows().size()) {
+            violations.addViolation(Promise.EXACTLY_ONCE, later, "lost dead letters");
+          }
+        });
   }
 
   private void checkDeadLetters(TableRead read) {
@@ -111,7 +148,8 @@ final class StreamChecker {
             ? malformedCount
             : Math.min(malformedCount, read.rows().size());
     if (!read.rows().equals(StreamModel.computeDeadLetters(expectedCount))) {
-      addViolation(Promise.EXACTLY_ONCE, read, "does not hold each malformed record once");
+      violations.addViolation(
+          Promise.EXACTLY_ONCE, read, "does not hold each malformed record once");
     }
   }
 
@@ -119,7 +157,7 @@ final class StreamChecker {
   private void checkIntervalsWithoutJob() {
     List<Submission> submissions =
         history.listEvents(Submission.class).stream()
-            .filter(submission -> submission.batchNumber() == Submission.STREAM)
+            .filter(submission -> submission.batchNumber() == job.getBatchNumber())
             .toList();
     for (String jobId : submissions.stream().map(Submission::detail).distinct().toList()) {
       long endMicros =
@@ -136,16 +174,10 @@ final class StreamChecker {
               .toList();
       for (TableRead read : reads) {
         if (!read.rows().equals(reads.getFirst().rows())) {
-          addViolation(
+          violations.addViolation(
               Promise.ATOMIC_OUTPUT, read, "differs from another read after the end of its job");
         }
       }
     }
-  }
-
-  private void addViolation(Promise promise, TableRead read, String problem) {
-    violationsByKey.computeIfAbsent(
-        read.table() + problem,
-        _ -> Violation.create(promise, "%s %s: %s", read.table(), problem, read));
   }
 }

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** The input of the stream job, and its results computed without Keelson. */
-final class StreamModel {
+/** The input of {@link StreamJob#TOTALS}, and its results computed without Keelson. */
+final class StreamModel implements PrefixModel {
   static final int PARTITION_COUNT = 4;
   static final List<String> EVENT_COLUMNS = List.of("p", "id");
   static final List<String> TOTAL_COLUMNS = List.of("p", "g", "n", "total", "d");
@@ -16,8 +16,6 @@ final class StreamModel {
 
   /** In partition 0, a malformed record precedes every event whose index is a multiple of this. */
   private static final int MALFORMED_INTERVAL = 997;
-
-  private StreamModel() {}
 
   static String createTotalsQuery(String table) {
     return "SELECT p, MOD(id, %1$d), COUNT(*), SUM(id), COUNT(DISTINCT id) FROM %2$s GROUP BY p, MOD(id, %1$d)"
@@ -43,8 +41,13 @@ final class StreamModel {
         .toList();
   }
 
-  /** Returns the totals of a prefix of each partition. */
-  static List<List<Long>> computeTotals(List<Long> prefixLengths) {
+  @Override
+  public long getPartitionLength(long eventCount) {
+    return eventCount;
+  }
+
+  @Override
+  public List<List<Long>> computeRows(List<Long> prefixLengths) {
     Totals totals = new Totals();
     for (int partition = 0; partition < PARTITION_COUNT; partition++) {
       for (long index = 0; index < prefixLengths.get(partition); index++) {
@@ -60,7 +63,7 @@ final class StreamModel {
     return totals.listRows();
   }
 
-  /** Returns integral rows in the order of {@link #computeTotals}. */
+  /** Returns integral rows in the order of {@link #computeRows}. */
   static List<List<Long>> sortRows(List<double[]> rows) {
     return rows.stream()
         .sorted(Arrays::compare)
@@ -68,8 +71,8 @@ final class StreamModel {
         .toList();
   }
 
-  /** Returns the event count of each partition in {@code totals}. */
-  static List<Long> getPrefixLengths(List<List<Long>> totals) {
+  @Override
+  public List<Long> getPrefixLengths(List<List<Long>> totals) {
     return LongStream.range(0, PARTITION_COUNT)
         .mapToObj(
             partition ->

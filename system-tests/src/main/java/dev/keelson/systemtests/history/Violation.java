@@ -4,7 +4,7 @@ import com.google.errorprone.annotations.FormatMethod;
 
 /** A part of a history that contradicts a promise. */
 public record Violation(Promise promise, String description) {
-  /** The promises of {@code docs/promises.md} that a history can contradict. */
+  /** The promises of {@code docs/} that a history can contradict. */
   public enum Promise {
     IDENTICAL_OUTPUT,
     ATOMIC_OUTPUT,
@@ -12,7 +12,10 @@ public record Violation(Promise promise, String description) {
     BOUNDED_LAG,
     DURABLE_SUBMISSION,
     FENCING,
-    COMPLETION
+    COMPLETION,
+    DRAIN,
+    CLEANUP,
+    ACCESS_CONTROL
   }
 
   @FormatMethod

@@ -7,8 +7,11 @@ import dev.keelson.systemtests.history.SinkTable.Schema;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
@@ -24,7 +27,9 @@ final class Workload {
   private final Services services;
   private final String prefix;
   private final List<SinkTable> batchTables;
-  private final List<SinkTable> streamTables;
+  private final Map<StreamJob, List<SinkTable>> streamTables = new EnumMap<>(StreamJob.class);
+  private final SinkTable leftInput;
+  private final SinkTable rightInput;
   private final SinkTable input;
 
   Workload(Services services, String prefix) {
@@ -36,13 +41,32 @@ final class Workload {
             defineTable("postgres_results", Connector.POSTGRES, Schema.BATCH_RESULTS),
             defineTable("kafka_results", Connector.KAFKA, Schema.BATCH_RESULTS),
             defineTable("delta_right", Connector.DELTA, Schema.BATCH_RESULTS));
-    streamTables =
+    streamTables.put(
+        StreamJob.TOTALS,
         List.of(
             defineTable("delta_totals", Connector.DELTA, Schema.TOTALS),
             defineTable("postgres_totals", Connector.POSTGRES, Schema.TOTALS),
             defineTable("kafka_events", Connector.KAFKA, Schema.EVENTS),
             defineTable("delta_events", Connector.DELTA, Schema.EVENTS),
-            defineTable("dead_letters", Connector.DELTA, Schema.DEAD_LETTERS));
+            defineTable("dead_letters", Connector.DELTA, Schema.DEAD_LETTERS)));
+    streamTables.put(
+        StreamJob.OPERATORS,
+        List.of(
+            defineTable("delta_operators", Connector.DELTA, Schema.OPERATOR_TOTALS),
+            defineTable("postgres_operators", Connector.POSTGRES, Schema.OPERATOR_TOTALS),
+            defineTable("kafka_operators", Connector.KAFKA, Schema.OPERATOR_TOTALS)));
+    streamTables.put(
+        StreamJob.EVENT_TIME,
+        List.of(
+            defineTable(StreamQuery.TUMBLE.getFinalTableName(), Connector.KAFKA, Schema.FINAL_ROWS),
+            defineTable(StreamQuery.HOP.getFinalTableName(), Connector.DELTA, Schema.FINAL_ROWS),
+            defineTable(
+                StreamQuery.SESSION.getFinalTableName(), Connector.POSTGRES, Schema.FINAL_ROWS),
+            defineTable(
+                StreamQuery.INTERVAL_JOIN.getFinalTableName(), Connector.DELTA, Schema.FINAL_ROWS),
+            defineTable("late_events", Connector.DELTA, Schema.LATE_EVENTS)));
+    leftInput = defineTable("left_events", Connector.KAFKA, Schema.TIMED_EVENTS);
+    rightInput = defineTable("right_events", Connector.KAFKA, Schema.TIMED_EVENTS);
     input = defineTable("events", Connector.KAFKA, Schema.EVENTS);
   }
 
@@ -54,12 +78,17 @@ final class Workload {
     return input.location();
   }
 
+  String getTopic(TimedEvent event) {
+    return (event.isLeft() ? leftInput : rightInput).location();
+  }
+
   List<SinkTable> listBatchTables() {
     return batchTables;
   }
 
   List<SinkTable> listTables() {
-    return Stream.concat(batchTables.stream(), streamTables.stream()).toList();
+    return Stream.concat(batchTables.stream(), streamTables.values().stream().flatMap(List::stream))
+        .toList();
   }
 
   List<SinkTable> listDeltaTables(Content content) {
@@ -77,10 +106,7 @@ final class Workload {
                   .map(
                       topic ->
                           new NewTopic(
-                              topic,
-                              Optional.of(
-                                  topic.equals(getInputTopic()) ? StreamModel.PARTITION_COUNT : 1),
-                              Optional.empty()))
+                              topic, Optional.of(getPartitionCount(topic)), Optional.empty()))
                   .toList())
           .all()
           .get();
@@ -110,24 +136,25 @@ final class Workload {
         .withRequestId(prefix + "-batch-" + batchNumber);
   }
 
-  SubmitJobRequest createStreamRequest(int parallelism, @Nullable String resumeJobId) {
-    StringBuilder script = new StringBuilder(createStatements(streamTables));
-    script.append(input.createStatement(services));
-    for (SinkTable table : streamTables) {
-      if (table.schema() != Schema.DEAD_LETTERS) {
-        String query =
-            table.schema() == Schema.TOTALS
-                ? StreamModel.createTotalsQuery("events")
-                : "SELECT * FROM events";
-        script.append("INSERT INTO %s %s;\n".formatted(table.name(), query));
+  SubmitJobRequest createStreamRequest(
+      StreamJob job, int parallelism, @Nullable String resumeJobId) {
+    List<SinkTable> tables = Objects.requireNonNull(streamTables.get(job));
+    StringBuilder script = new StringBuilder(createStatements(tables));
+    script.append(createStatements(List.of(input, leftInput, rightInput)));
+    script.append(
+        "CREATE VIEW all_events AS SELECT * FROM left_events UNION ALL SELECT * FROM right_events;\n");
+    Map<String, String> options = new HashMap<>();
+    options.put("execution.checkpointing.interval", "500 ms");
+    options.put("parallelism.default", Integer.toString(parallelism));
+    for (SinkTable table : tables) {
+      if (table.holdsDeadLetters()) {
+        options.put("stream.dead-letter-table", table.name());
+      } else {
+        script.append("INSERT INTO %s %s;\n".formatted(table.name(), createStreamQuery(table)));
       }
     }
     return SubmitJobRequest.forScript(script.toString())
-        .withOptions(
-            Map.of(
-                "execution.checkpointing.interval", "500 ms",
-                "stream.dead-letter-table", "dead_letters",
-                "parallelism.default", Integer.toString(parallelism)))
+        .withOptions(options)
         .withResumeJobId(resumeJobId);
   }
 
@@ -146,8 +173,29 @@ final class Workload {
     return SubmitJobRequest.forScript(query.toString());
   }
 
+  private static String createStreamQuery(SinkTable table) {
+    return switch (table.schema()) {
+      case TOTALS -> StreamModel.createTotalsQuery("events");
+      case OPERATOR_TOTALS -> OperatorModel.createQuery();
+      case FINAL_ROWS ->
+          EventTimeChecker.QUERIES.stream()
+              .filter(query -> query.getFinalTableName().equals(table.name()))
+              .findFirst()
+              .orElseThrow()
+              .getSql();
+      default -> "SELECT * FROM events";
+    };
+  }
+
+  private int getPartitionCount(String topic) {
+    if (topic.equals(leftInput.location()) || topic.equals(rightInput.location())) {
+      return TimedEvent.PARTITIONS_PER_TABLE;
+    }
+    return topic.equals(getInputTopic()) ? StreamModel.PARTITION_COUNT : 1;
+  }
+
   private List<String> listTopics() {
-    return Stream.concat(listTables().stream(), Stream.of(input))
+    return Stream.concat(listTables().stream(), Stream.of(input, leftInput, rightInput))
         .filter(table -> table.connector() == Connector.KAFKA)
         .map(SinkTable::location)
         .toList();

@@ -21,6 +21,7 @@ final class HistoryCheckTest {
         HistoryCheckCommand.execute(
             new PrintWriter(output, true),
             "--seconds=120",
+            "--tls",
             "--seed=" + Long.getLong("keelson.test.seed", 1),
             "--directory=" + directory);
 

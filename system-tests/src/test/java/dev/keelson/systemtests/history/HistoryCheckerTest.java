@@ -3,9 +3,12 @@ package dev.keelson.systemtests.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.api.client.JobState;
+import dev.keelson.systemtests.history.Event.AccessProbe;
 import dev.keelson.systemtests.history.Event.Append;
 import dev.keelson.systemtests.history.Event.ClientFailure;
 import dev.keelson.systemtests.history.Event.Content;
+import dev.keelson.systemtests.history.Event.DeltaAudit;
+import dev.keelson.systemtests.history.Event.Drain;
 import dev.keelson.systemtests.history.Event.EndRequest;
 import dev.keelson.systemtests.history.Event.EpochRead;
 import dev.keelson.systemtests.history.Event.Outcome;
@@ -15,6 +18,7 @@ import dev.keelson.systemtests.history.Event.StatusRead;
 import dev.keelson.systemtests.history.Event.Submission;
 import dev.keelson.systemtests.history.Event.TableRead;
 import dev.keelson.systemtests.history.Violation.Promise;
+import dev.keelson.systemtests.nemesis.WorkerDrain;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -46,14 +50,16 @@ final class HistoryCheckerTest {
           readBatches(33, "left", "", List.of(FIRST_RESULT)),
           readBatches(36, "right", "", List.of()),
           readBatches(50, "right", "", List.of(FIRST_RESULT)),
-          new Submission(0, 5, "stream", Submission.STREAM, Outcome.ACKNOWLEDGED, "job-3"),
+          new Submission(
+              0, 5, "stream", StreamJob.TOTALS.getBatchNumber(), Outcome.ACKNOWLEDGED, "job-3"),
           new Append(1, 20),
           new Append(50, 1000),
           readTotals(20, computeTotals(10, 12, 0, 20)),
           new EndRequest(25, "job-3", JobState.STOPPED),
           readStatus(30, "job-3", JobState.STOPPED),
           readTotals(35, computeTotals(15, 15, 15, 20)),
-          new Submission(45, 48, "resumed", Submission.STREAM, Outcome.ACKNOWLEDGED, "job-4"),
+          new Submission(
+              45, 48, "resumed", StreamJob.TOTALS.getBatchNumber(), Outcome.ACKNOWLEDGED, "job-4"),
           new Quiescence(90),
           readTotals(95, computeTotals(1000, 1000, 1000, 1000)),
           readDeadLetters(95, 0, 998),
@@ -61,7 +67,13 @@ final class HistoryCheckerTest {
           readStatus(110, "job-4", JobState.STOPPED),
           new EpochRead(10, "left", 1),
           new EpochRead(20, "left", 3),
-          new StaleWrite(30, "left", 2, "STALE_EPOCH"));
+          new StaleWrite(30, "left", 2, "STALE_EPOCH"),
+          new Submission(
+              60, 61, "second job", Submission.CONFLICT, Outcome.INVALID, "SINK_CONFLICT"),
+          readRows(60, "operators", Content.OPERATOR_TOTALS, computeOperatorTotals(30, 20, 25, 40)),
+          new Drain(60, new WorkerDrain("worker-1", List.of("DRAINING", "DRAINED"), 0, List.of())),
+          new DeltaAudit("totals", 5, 2, List.of(), List.of()),
+          new AccessProbe("a wrong token", false));
 
   @Test
   void acceptsValidHistory() {
@@ -80,6 +92,8 @@ final class HistoryCheckerTest {
     List<List<Long>> shiftedTotals = new ArrayList<>(computeTotals(20, 20, 20, 20));
     List<Long> row = shiftedTotals.removeLast();
     shiftedTotals.add(List.of(row.get(0), row.get(1), row.get(2), row.get(3) + 7, row.get(4)));
+    List<List<Long>> withoutJoinedRow = new ArrayList<>(computeOperatorTotals(50, 50, 50, 50));
+    withoutJoinedRow.remove(StreamModel.PARTITION_COUNT);
     Submission otherJob = new Submission(60, 61, "other", 6, Outcome.ACKNOWLEDGED, "job-5");
     return Stream.of(
         createAnomaly(
@@ -138,6 +152,40 @@ final class HistoryCheckerTest {
             readStatus(70, "job-5", JobState.SUCCEEDED)),
         createAnomaly(Promise.FENCING, "follows epoch 3", new EpochRead(30, "left", 2)),
         createAnomaly(Promise.FENCING, "was applied", new StaleWrite(40, "left", 2, null)),
+        createAnomaly(
+            Promise.EXACTLY_ONCE,
+            "over a prefix",
+            readRows(70, "operators", Content.OPERATOR_TOTALS, withoutJoinedRow)),
+        createAnomaly(
+            Promise.EXACTLY_ONCE,
+            "went backward",
+            readRows(
+                70, "operators", Content.OPERATOR_TOTALS, computeOperatorTotals(30, 19, 25, 40))),
+        createAnomaly(
+            Promise.EXACTLY_ONCE,
+            "sinks of another job",
+            new Submission(
+                60, 61, "third job", Submission.CONFLICT, Outcome.ACKNOWLEDGED, "job-5")),
+        createAnomaly(
+            Promise.DRAIN,
+            "in use",
+            new Drain(70, new WorkerDrain("worker-1", List.of("DRAINING", "ALIVE"), 0, List.of()))),
+        createAnomaly(
+            Promise.DRAIN,
+            "in use",
+            new Drain(70, new WorkerDrain("worker-1", List.of("DRAINED"), 0, List.of("job-4")))),
+        createAnomaly(
+            Promise.CLEANUP,
+            "lacks 1 files",
+            new DeltaAudit("left", 5, 2, List.of("live.parquet"), List.of())),
+        createAnomaly(
+            Promise.CLEANUP,
+            "keeps 1 expired files",
+            new DeltaAudit("left", 5, 2, List.of(), List.of("old.parquet"))),
+        createAnomaly(
+            Promise.ACCESS_CONTROL,
+            "has succeeded",
+            new AccessProbe("a request without TLS", true)),
         createAnomaly(Promise.COMPLETION, "did not end", otherJob),
         createAnomaly(
             Promise.COMPLETION,
@@ -180,6 +228,14 @@ final class HistoryCheckerTest {
     return new TableRead(micros, micros + 1, table, Content.BATCH_RESULTS, queryId, rows);
   }
 
+  private static Event readRows(long micros, String table, Content content, List<List<Long>> rows) {
+    return new TableRead(micros, micros + 1, table, content, "", rows);
+  }
+
+  private static List<List<Long>> computeOperatorTotals(long... prefixLengths) {
+    return new OperatorModel().computeRows(Arrays.stream(prefixLengths).boxed().toList());
+  }
+
   private static Event readTotals(long micros, List<List<Long>> rows) {
     return new TableRead(micros, micros + 1, "totals", Content.STREAM_TOTALS, "", rows);
   }
@@ -190,6 +246,6 @@ final class HistoryCheckerTest {
   }
 
   private static List<List<Long>> computeTotals(long... prefixLengths) {
-    return StreamModel.computeTotals(Arrays.stream(prefixLengths).boxed().toList());
+    return new StreamModel().computeRows(Arrays.stream(prefixLengths).boxed().toList());
   }
 }

@@ -1,0 +1,83 @@
+package dev.keelson.systemtests.history;
+
+import dev.keelson.systemtests.history.Event.Content;
+import dev.keelson.systemtests.history.Event.DeltaAudit;
+import dev.keelson.systemtests.history.Event.EpochRead;
+import dev.keelson.systemtests.history.Event.Fault;
+import dev.keelson.systemtests.history.Event.StaleWrite;
+import dev.keelson.systemtests.history.Event.Submission;
+import dev.keelson.systemtests.history.Event.TableRead;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Counts the events of a history, which shows what a run has covered. */
+final class HistorySummary {
+  private HistorySummary() {}
+
+  static String formatSummary(History history) {
+    JobChecker jobs = new JobChecker(history);
+    List<Submission> submissions = history.listEvents(Submission.class);
+    Map<String, Object> lines = new LinkedHashMap<>();
+    lines.put("faults", countByKey(history.listEvents(Fault.class).stream(), Fault::kind));
+    lines.put("submissions", countByKey(submissions.stream(), Submission::outcome));
+    lines.put(
+        "jobs",
+        countByKey(
+            submissions.stream()
+                .map(Submission::detail)
+                .distinct()
+                .flatMap(jobId -> jobs.findFirstTerminalRead(jobId).stream()),
+            read -> String.valueOf(read.state())));
+    lines.put(
+        "table reads",
+        countByKey(
+            history.listEvents(TableRead.class).stream(),
+            read -> read.queryId().isEmpty() ? read.content().name() : "through Keelson"));
+    lines.put("rows at the end", countLastRows(history));
+    lines.put(
+        "epochs",
+        history.listEvents(EpochRead.class).stream().map(EpochRead::epoch).distinct().toList());
+    lines.put(
+        "stale writes",
+        countByKey(
+            history.listEvents(StaleWrite.class).stream(),
+            write -> Objects.requireNonNullElse(write.errorCode(), "applied")));
+    List<DeltaAudit> audits = history.listEvents(DeltaAudit.class);
+    lines.put(
+        "Delta files",
+        "%d replaced, %d deleted"
+            .formatted(
+                audits.stream().mapToInt(DeltaAudit::removedCount).sum(),
+                audits.stream().mapToInt(DeltaAudit::deletedCount).sum()));
+    long[] lagMicros = StreamChecker.createTotalsChecker(history, jobs).computeLagMicros();
+    if (lagMicros.length > 0) {
+      lines.put(
+          "stream lag, including faults and restarts",
+          "median %d ms, maximum %d ms"
+              .formatted(
+                  lagMicros[lagMicros.length / 2] / 1000, lagMicros[lagMicros.length - 1] / 1000));
+    }
+    return lines.entrySet().stream()
+        .map(line -> "  %s: %s%n".formatted(line.getKey(), line.getValue()))
+        .collect(Collectors.joining());
+  }
+
+  static <T, K> Map<K, Long> countByKey(Stream<T> values, Function<T, K> keyFunction) {
+    return values.collect(Collectors.groupingBy(keyFunction, TreeMap::new, Collectors.counting()));
+  }
+
+  private static Map<String, Integer> countLastRows(History history) {
+    Map<String, Integer> rowCounts = new TreeMap<>();
+    for (Content content : List.of(Content.DEAD_LETTERS, Content.LATE_EVENTS, Content.FINAL_ROWS)) {
+      HistoryChecker.listReads(history, content)
+          .forEach(read -> rowCounts.put(read.table(), read.rows().size()));
+    }
+    return rowCounts;
+  }
+}

@@ -1,0 +1,49 @@
+package dev.keelson.systemtests.history;
+
+import dev.keelson.api.client.JobState;
+import dev.keelson.systemtests.history.Event.Submission;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+
+/** The user of one stream job. One thread at a time uses an instance. */
+final class StreamClient {
+  private final RecordingClient client;
+  private final Workload workload;
+  private final StreamJob job;
+  private @Nullable String jobId;
+  private @Nullable String resumedJobId;
+
+  StreamClient(RecordingClient client, Workload workload, StreamJob job) {
+    this.client = client;
+    this.workload = workload;
+    this.job = job;
+  }
+
+  /** Starts the job, or ends it and resumes it at a random parallelism. */
+  void restartJob(Random random) throws InterruptedException {
+    if (jobId != null) {
+      endJob(random.nextBoolean() ? JobState.STOPPED : JobState.CANCELLED);
+      // The readers see the sinks without a job.
+      Thread.sleep(1500);
+    }
+    resumedJobId = jobId;
+    jobId =
+        client.submitJob(
+            workload.createStreamRequest(job, random.nextInt(1, 5), resumedJobId),
+            job.getBatchNumber());
+  }
+
+  /** Submits a second job for the same sinks: a new one, or one that resumes a job again. */
+  void submitConflictingJob(Random random) {
+    client.trySubmit(
+        workload.createStreamRequest(job, 1, random.nextBoolean() ? resumedJobId : null),
+        Submission.CONFLICT);
+  }
+
+  void endJob(JobState state) throws InterruptedException {
+    if (jobId != null) {
+      client.endJob(jobId, state);
+      client.waitForEnd(jobId);
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package dev.keelson.systemtests.nemesis;
+
+import dev.keelson.cli.cluster.NodeDefinition;
+import dev.keelson.systemtests.harness.DiskImage;
+import dev.keelson.systemtests.harness.ProcessCluster;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Injects faults into the workers of a local cluster. */
+public final class WorkerNemesis implements Nemesis {
+  public enum Kind {
+    PAUSE_WORKER,
+    KILL_WORKER,
+    DESTROY_WORKER,
+    DRAIN_WORKER,
+    ROLL_BACK_WORKER_DISK,
+    BLOCK_CONTROL_LINKS,
+    BLOCK_DATA_PORT
+  }
+
+  private static final Set<Kind> KILLS =
+      Set.of(Kind.KILL_WORKER, Kind.DESTROY_WORKER, Kind.DRAIN_WORKER, Kind.ROLL_BACK_WORKER_DISK);
+
+  private final ProcessCluster cluster;
+  private final TimedFaults faults;
+  private final FaultQueue<Kind> kinds;
+  private final List<String> workerIds;
+  private final Set<String> longLivedIds;
+  private final Consumer<WorkerDrain> drainListener;
+
+  /**
+   * Creates a nemesis that draws from {@code kinds}.
+   *
+   * @param longLivedIds nodes that are never killed
+   */
+  public WorkerNemesis(
+      ProcessCluster cluster,
+      List<Kind> kinds,
+      Set<String> longLivedIds,
+      Consumer<WorkerDrain> drainListener) {
+    this.cluster = cluster;
+    this.kinds = new FaultQueue<>(kinds);
+    this.longLivedIds = longLivedIds;
+    this.drainListener = drainListener;
+    faults = new TimedFaults(cluster);
+    workerIds =
+        cluster.getLocalCluster().getDefinition().listWorkers().stream()
+            .map(NodeDefinition::id)
+            .toList();
+  }
+
+  @Override
+  public Optional<InjectedFault> injectFault(Random random)
+      throws IOException, InterruptedException {
+    Thread.sleep(random.nextInt(1000, 5000));
+    Kind kind = kinds.drawFault(random);
+    List<String> candidateIds =
+        workerIds.stream()
+            .filter(id -> !KILLS.contains(kind) || !longLivedIds.contains(id))
+            .toList();
+    String workerId = candidateIds.get(random.nextInt(candidateIds.size()));
+    int durationMillis = random.nextInt(1000, random.nextBoolean() ? 8000 : 25_000);
+    switch (kind) {
+      case PAUSE_WORKER -> faults.pauseNode(workerId, durationMillis);
+      case KILL_WORKER -> faults.restartNodes(List.of(workerId), durationMillis / 4);
+      case DESTROY_WORKER -> destroyWorker(workerId, durationMillis / 4);
+      case DRAIN_WORKER -> {
+        drainListener.accept(WorkerDrain.drainWorker(cluster.getClient(), workerId));
+        destroyWorker(workerId, 0);
+      }
+      case ROLL_BACK_WORKER_DISK -> {
+        DiskImage image = faults.copyDisk(workerId);
+        Thread.sleep(durationMillis / 2);
+        cluster.killNodes(List.of(workerId));
+        image.restoreFiles();
+        cluster.restartNode(workerId);
+      }
+      case BLOCK_CONTROL_LINKS ->
+          faults.blockLinks(link -> link.sourceId().equals(workerId), durationMillis);
+      case BLOCK_DATA_PORT ->
+          faults.blockLinks(link -> link.targetId().equals(workerId), durationMillis);
+    }
+    return Optional.of(new InjectedFault(kind.name(), workerId));
+  }
+
+  private void destroyWorker(String workerId, int downtimeMillis)
+      throws IOException, InterruptedException {
+    cluster.destroyNodes(List.of(workerId));
+    faults.restartNodes(List.of(workerId), downtimeMillis);
+  }
+}

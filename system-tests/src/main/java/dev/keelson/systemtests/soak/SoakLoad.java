@@ -1,0 +1,122 @@
+package dev.keelson.systemtests.soak;
+
+import dev.keelson.api.client.JobStatus;
+import dev.keelson.api.client.KeelsonClient;
+import dev.keelson.cli.CommandException;
+import dev.keelson.examples.JobRunner;
+import dev.keelson.examples.galvor.GalvorJobs;
+import dev.keelson.examples.nightrun.BillingEndpoints;
+import dev.keelson.examples.nightrun.BillingStream;
+import dev.keelson.examples.nightrun.Percentiles;
+import dev.keelson.examples.nightrun.SmallJobs;
+import dev.keelson.storage.ObjectStores;
+import dev.keelson.storage.ObjectUris;
+import dev.keelson.systemtests.harness.DuckDbOracle;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Runs the billing stream, small jobs and the repeating nightly batch, and verifies each result.
+ */
+final class SoakLoad implements AutoCloseable {
+  /** Fills the default {@code jobs.max-history} within the first quarter of an hour. */
+  private static final Duration SMALL_JOB_INTERVAL = Duration.ofMillis(500);
+
+  private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(2);
+
+  private final JobRunner runner;
+  private final Path inputDirectory;
+  private final Path outputDirectory;
+  private final DuckDbOracle oracle;
+  private final BillingStream stream;
+  private final SmallJobs smallJobs;
+  private final long startTimeNanos = System.nanoTime();
+  private final List<Long> batchNanos = new ArrayList<>();
+  private long recomputedTaskCount;
+
+  /** The sizes of the jobs' inputs. */
+  record Size(long scanCount, int eventsPerSecond) {}
+
+  /** Generates the batch input in {@code directory}, and starts the stream and the small jobs. */
+  SoakLoad(KeelsonClient client, BillingEndpoints endpoints, Size size, Path directory, long seed)
+      throws IOException, SQLException {
+    runner = new JobRunner(client);
+    inputDirectory = directory.resolve("input");
+    outputDirectory = directory.resolve("output");
+    runner.runJob(
+        GalvorJobs.createGeneratorRequest(
+            size.scanCount(), seed, ObjectUris.toUri(inputDirectory)));
+    oracle = new DuckDbOracle(directory.resolve("duckdb"));
+    oracle.runNightlyJob(inputDirectory);
+    stream =
+        BillingStream.start(client, endpoints, CHECKPOINT_INTERVAL, size.eventsPerSecond(), seed);
+    smallJobs = new SmallJobs(runner, SMALL_JOB_INTERVAL);
+  }
+
+  /** Returns the directory that keeps only what a job writes after its output has been deleted. */
+  Path getOutputDirectory() {
+    return outputDirectory;
+  }
+
+  /** Runs the batch once. Throws if its result is wrong, or if the stream no longer advances. */
+  void runBatch() throws IOException, SQLException {
+    Path runDirectory = outputDirectory.resolve("run-" + batchNanos.size());
+    long submitTimeNanos = System.nanoTime();
+    JobStatus job =
+        runner.runJob(
+            GalvorJobs.createNightlyRequest(
+                ObjectUris.toUri(inputDirectory), ObjectUris.toUri(runDirectory), Map.of()));
+    batchNanos.add(System.nanoTime() - submitTimeNanos);
+    recomputedTaskCount += job.tasks().recomputedTaskCount();
+    Map<String, Long> differences = oracle.findDifferences(runDirectory);
+    if (!differences.isEmpty()) {
+      throw CommandException.createFailure(
+          "The tables of job %s in %s differ from DuckDB's by these row counts: %s"
+              .formatted(job.id(), runDirectory, differences));
+    }
+    deleteOutput(runDirectory);
+    stream.waitUntilVisible(stream.getAppendedEventCount());
+  }
+
+  /** Ends the input, and throws unless the stream's totals and all small jobs are exact. */
+  void finishAndVerify() throws Exception {
+    smallJobs.close();
+    smallJobs.verifyResults();
+    stream.finishAndVerify();
+  }
+
+  String formatProgress() {
+    return "%d batch runs equal DuckDB's, with %d recomputed tasks; %d events appended"
+        .formatted(batchNanos.size(), recomputedTaskCount, stream.getAppendedEventCount());
+  }
+
+  String formatLatencies() {
+    long endTimeNanos = System.nanoTime();
+    return "  batch: %s%n  small jobs: %s%n  stream lag: %s"
+        .formatted(
+            Percentiles.summarizeNanos(batchNanos.stream().mapToLong(Long::longValue)),
+            smallJobs.measureLatency(startTimeNanos, endTimeNanos),
+            stream.measureLag(startTimeNanos, endTimeNanos));
+  }
+
+  private static void deleteOutput(Path runDirectory) {
+    // The leader's garbage collection deletes files in the same directory.
+    try (ObjectStores stores = new ObjectStores()) {
+      stores.deleteDirectory(ObjectUris.toUri(runDirectory), Set.of());
+    }
+  }
+
+  @Override
+  public void close() throws SQLException {
+    try (oracle;
+        stream) {
+      smallJobs.close();
+    }
+  }
+}
