@@ -103,7 +103,7 @@ final class RecordingClient {
         });
   }
 
-  private static double[] parseRow(List<@Nullable String> row) {
+  private static double[] parseRow(List<? extends @Nullable String> row) {
     return row.stream().map(String::valueOf).mapToDouble(Double::parseDouble).toArray();
   }
 
