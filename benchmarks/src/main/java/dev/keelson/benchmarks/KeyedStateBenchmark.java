@@ -7,6 +7,7 @@ import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowHasher;
 import dev.keelson.execution.TaskContext;
+import dev.keelson.execution.stream.state.InlineLimits;
 import dev.keelson.execution.stream.state.KeyGroupRange;
 import dev.keelson.execution.stream.state.KeyedStateStore;
 import dev.keelson.execution.stream.state.KeyedStateStore.KeyExpiry;
@@ -107,7 +108,8 @@ public final class KeyedStateBenchmark {
               new StateFiles(
                   directory.resolve("local"),
                   objectStore,
-                  ObjectUris.toUri(directory.resolve("durable"))),
+                  ObjectUris.toUri(directory.resolve("durable")),
+                  InlineLimits.NONE),
               KeyGroupRange.ofTask(0, 1),
               List.of(),
               TaskContext.createStandalone(MEMORY_BYTES, directory).createReservation("state"),

@@ -16,6 +16,7 @@ import dev.keelson.execution.stream.PartitionOperator;
 import dev.keelson.execution.stream.SourceFilter;
 import dev.keelson.execution.stream.StateEnvironment;
 import dev.keelson.execution.stream.StreamFragment;
+import dev.keelson.execution.stream.state.InlineLimits;
 import dev.keelson.execution.stream.state.KeyGroupRange;
 import dev.keelson.execution.stream.state.StateFiles;
 import dev.keelson.protocol.control.Barrier;
@@ -71,7 +72,8 @@ final class LocalStreamRunner implements AutoCloseable {
           new StateFiles(
               directory.resolve("local-" + random.nextInt(2)),
               objectStore,
-              ObjectUris.toUri(directory.resolve("state")));
+              ObjectUris.toUri(directory.resolve("state")),
+              InlineLimits.NONE);
       StateEnvironment environment =
           new StateEnvironment(
               checkpoint, KeyGroupRange.ofTask(taskIndex, taskCount), files, Runnable::run);

@@ -150,8 +150,9 @@ final class JobHost {
     return batchJobs.isQueued(jobId);
   }
 
-  boolean hasStreamJobs() {
-    return streamJobs.hasJobs();
+  /** Runs on the stream loop. Returns the longest time in milliseconds until the next call. */
+  long runStreamCoordinator() {
+    return streamJobs.runCoordinator();
   }
 
   JobSummary getSummary(JobRecord job) {
@@ -161,7 +162,6 @@ final class JobHost {
   }
 
   void advanceTime(long nowMillis) {
-    streamJobs.runCoordinator(nowMillis);
     batchJobs.runScheduler(nowMillis);
   }
 }

@@ -5,7 +5,6 @@ import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.ReadIsolation;
 import dev.keelson.master.membership.Membership;
 import dev.keelson.master.raft.LeadershipLostException;
-import dev.keelson.master.stream.StreamCoordinator;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.transport.Transport;
 import java.time.Duration;
@@ -25,10 +24,16 @@ public final class Leader {
   private final LeaderContext context;
   private final Runnable resignation;
   private final Thread loopThread =
-      Thread.ofPlatform().name("leader-loop").daemon().unstarted(this::runLoop);
+      Thread.ofPlatform().name("leader-loop").daemon().unstarted(() -> runLoop(this::runMainLoop));
+  private final Thread streamThread =
+      Thread.ofPlatform()
+          .name("leader-stream")
+          .daemon()
+          .unstarted(() -> runLoop(this::runStreamLoop));
   private final Thread garbageThread =
       Thread.ofPlatform().name("leader-garbage").daemon().unstarted(this::collectGarbage);
   private final EventLoop loop;
+  private final EventLoop streamLoop;
   private final JobExecutor executor;
   private final WorkerHost workers;
 
@@ -46,8 +51,10 @@ public final class Leader {
     this.resignation = resignation;
     long epoch = context.fencingToken().epoch();
     loop = new EventLoop(epoch, loopThread);
+    streamLoop = new EventLoop(epoch, streamThread);
     executor = new JobExecutor(context.log());
-    StateMachines machines = StateMachines.createForEpoch(epoch, loop, settings.membership());
+    StateMachines machines =
+        StateMachines.createForEpoch(epoch, loop, streamLoop, settings.membership());
     ClusterTimeline timeline = new ClusterTimeline();
 
     ReadIsolation readIsolation = new ReadIsolation(ISOLATED_READ_TIMEOUT);
@@ -79,7 +86,7 @@ public final class Leader {
 
   void stop() {
     loop.stop();
-
+    streamLoop.stop();
     executor.stop();
     loopThread.interrupt();
     garbageThread.interrupt();
@@ -90,10 +97,20 @@ public final class Leader {
     jobs.removeJob(job.getJobId());
   }
 
-  private void runLoop() {
+  private void runMainLoop() throws InterruptedException {
+    jobs.recoverJobs();
+    // The registrations that have queued up precede the timeout for adopting stream tasks.
+    loop.execute(streamThread::start);
+    loop.runEvents(this::endIteration);
+  }
+
+  private void runStreamLoop() {
+    streamLoop.runEvents(jobs::runStreamCoordinator);
+  }
+
+  private void runLoop(JobExecutor.JobTask body) {
     try {
-      jobs.recoverJobs();
-      loop.runEvents(this::endIteration);
+      body.run();
     } catch (InterruptedException | LeadershipLostException _) {
       // The epoch has ended.
     } catch (RuntimeException | Error e) {
@@ -101,6 +118,7 @@ public final class Leader {
           "The event loop failed; resigning, so that the next leader rebuilds its state", e);
     } finally {
       loop.stop();
+      streamLoop.stop();
       resignation.run();
     }
   }
@@ -110,7 +128,7 @@ public final class Leader {
     workers.advanceTime(nowMillis);
     jobs.advanceTime(nowMillis);
     statusReporter.sampleJobs(nowMillis);
-    return jobs.hasStreamJobs() ? StreamCoordinator.TICK_MILLIS : IDLE_TICK_MILLIS;
+    return IDLE_TICK_MILLIS;
   }
 
   private void collectGarbage() {
@@ -125,7 +143,7 @@ public final class Leader {
   }
 
   WorkerGateway.Receiver getWorkerReceiver() {
-    return new WorkerGateway.Receiver(getEpoch(), loop, workers);
+    return new WorkerGateway.Receiver(getEpoch(), loop, streamLoop, workers);
   }
 
   public long getEpoch() {

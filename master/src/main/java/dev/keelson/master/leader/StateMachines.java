@@ -5,17 +5,23 @@ import dev.keelson.master.membership.MembershipSettings;
 import dev.keelson.master.scheduler.BatchScheduler;
 import dev.keelson.master.stream.StreamCoordinator;
 
-/** The soft state of one epoch. Only {@code loop} accesses the other components. */
+/**
+ * The soft state of one epoch. Only {@code loop} accesses the other components, except that {@code
+ * streamLoop} also calls {@code coordinator} and sends its commands.
+ */
 record StateMachines(
     EventLoop loop,
+    EventLoop streamLoop,
     WorkerSessions sessions,
     Membership membership,
     BatchScheduler scheduler,
     StreamCoordinator coordinator) {
 
-  static StateMachines createForEpoch(long epoch, EventLoop loop, MembershipSettings settings) {
+  static StateMachines createForEpoch(
+      long epoch, EventLoop loop, EventLoop streamLoop, MembershipSettings settings) {
     return new StateMachines(
         loop,
+        streamLoop,
         new WorkerSessions(epoch),
         new Membership(settings, loop.getNowMillis()),
         new BatchScheduler(epoch, loop.getNowMillis()),

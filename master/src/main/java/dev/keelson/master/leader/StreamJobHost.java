@@ -12,7 +12,6 @@ import dev.keelson.master.stream.StreamAction;
 import dev.keelson.master.stream.StreamCoordinator;
 import dev.keelson.master.stream.StreamJobDefinition;
 import dev.keelson.master.stream.StreamJobStatus;
-import dev.keelson.protocol.control.MasterMessage;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Blob;
 import dev.keelson.protocol.log.Commit;
@@ -29,12 +28,15 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Gives stream jobs to the coordinator and performs its actions. Only the event loop calls it; the
- * blocking part of an action runs in the {@link JobExecutor}.
+ * Gives stream jobs to the coordinator and performs its actions. Barriers, snapshot reports and
+ * decisions pass through {@code streamLoop}, so a leader loop that is busy with batch jobs does not
+ * delay them. The blocking part of an action runs in the {@link JobExecutor}. Thread-safe.
  */
 final class StreamJobHost {
   /** Keeps storage, which a batch job may saturate, off the path from a barrier to the sinks. */
   private static final int MAX_INLINE_CHECKPOINT_BYTES = LeaderLog.MAX_RECORD_BYTES / 4 * 3;
+
+  private static final long IDLE_TICK_MILLIS = 100;
 
   /** The figures that the host keeps beside the coordinator's, which end with its last action. */
   private static final class HostedJob {
@@ -45,6 +47,7 @@ final class StreamJobHost {
 
   private final LeaderContext context;
   private final EventLoop loop;
+  private final EventLoop streamLoop;
   private final StreamCoordinator coordinator;
   private final WorkerSessions sessions;
   private final JobExecutor executor;
@@ -58,6 +61,7 @@ final class StreamJobHost {
       CommitPublisher publisher) {
     this.context = context;
     this.loop = machines.loop();
+    this.streamLoop = machines.streamLoop();
     this.coordinator = machines.coordinator();
     this.sessions = machines.sessions();
     this.executor = executor;
@@ -65,7 +69,8 @@ final class StreamJobHost {
   }
 
   /** Starts a live job. {@code checkpoint} is the content of its last commit. */
-  void addJob(JobRecord job, JobPlan plan, StreamCheckpoint checkpoint, boolean isRecovered) {
+  synchronized void addJob(
+      JobRecord job, JobPlan plan, StreamCheckpoint checkpoint, boolean isRecovered) {
     String jobId = job.getJobId();
     String directory = context.connectorContext().getJobDirectory(jobId);
     long publishedCheckpointId = checkpoint.getCheckpointId() - job.getPendingCommitsCount();
@@ -77,6 +82,7 @@ final class StreamJobHost {
     if (job.getIsStopRequested()) {
       requestStop(jobId);
     }
+    streamLoop.execute(this::runCoordinator);
     executor.executeConcurrently(
         jobId,
         () -> {
@@ -84,12 +90,12 @@ final class StreamJobHost {
             publisher.publishCommits(
                 jobId,
                 sinks,
-                checkpointId -> loop.execute(() -> handlePublication(jobId, checkpointId)));
+                checkpointId -> streamLoop.execute(() -> handlePublication(jobId, checkpointId)));
           }
         });
   }
 
-  void removeJob(String jobId) {
+  synchronized void removeJob(String jobId) {
     jobs.remove(jobId);
     coordinator.removeJob(jobId);
   }
@@ -98,11 +104,7 @@ final class StreamJobHost {
     coordinator.requestStop(jobId, loop.getNowMillis());
   }
 
-  boolean hasJobs() {
-    return !jobs.isEmpty();
-  }
-
-  private void handlePublication(String jobId, long checkpointId) {
+  private synchronized void handlePublication(String jobId, long checkpointId) {
     coordinator.handlePublication(jobId, checkpointId, loop.getNowMillis());
     HostedJob job = jobs.get(jobId);
     if (job == null) {
@@ -123,7 +125,7 @@ final class StreamJobHost {
     }
   }
 
-  JobSummary getSummary(String jobId) {
+  synchronized JobSummary getSummary(String jobId) {
     HostedJob job = jobs.get(jobId);
     return job == null
         ? JobSummary.EMPTY
@@ -156,12 +158,12 @@ final class StreamJobHost {
         stream);
   }
 
-  void runCoordinator(long nowMillis) {
-    for (StreamAction action : coordinator.advanceTime(nowMillis)) {
+  /** Returns the longest time in milliseconds until the next call. */
+  synchronized long runCoordinator() {
+    for (StreamAction action : coordinator.advanceTime(loop.getNowMillis())) {
       switch (action) {
         case StreamAction.SendCommand send ->
-            sessions.sendMessage(
-                send.workerId(), MasterMessage.newBuilder().setStreamCommand(send.command()));
+            sessions.sendStreamCommand(send.workerId(), send.command());
         case StreamAction.DecideCheckpoint decision ->
             executor.executeSequentially(decision.jobId(), () -> decideCheckpoint(decision));
         case StreamAction.FailJob failure ->
@@ -172,6 +174,7 @@ final class StreamJobHost {
             endJob(stop.jobId(), JobEnd.newBuilder().setOutcome(JobOutcome.STOPPED));
       }
     }
+    return jobs.isEmpty() ? IDLE_TICK_MILLIS : StreamCoordinator.TICK_MILLIS;
   }
 
   private void decideCheckpoint(StreamAction.DecideCheckpoint action) throws InterruptedException {
@@ -198,7 +201,7 @@ final class StreamJobHost {
                 .setJobId(jobId)
                 .setCommitDecision(
                     CommitDecision.newBuilder().setCommit(commit).setGarbage(garbage)));
-    loop.execute(
+    streamLoop.execute(
         () -> coordinator.handleDecision(jobId, checkpoint.getCheckpointId(), loop.getNowMillis()));
   }
 

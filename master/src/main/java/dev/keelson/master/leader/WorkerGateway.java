@@ -27,7 +27,7 @@ public final class WorkerGateway {
   private static final int MAX_UNREGISTERED_HEARTBEAT_COUNT = 20;
 
   /** Where the frames of one epoch go. */
-  record Receiver(long epoch, EventLoop loop, WorkerHost workers) {}
+  record Receiver(long epoch, EventLoop loop, EventLoop streamLoop, WorkerHost workers) {}
 
   private final ReplicatedState state;
   private final Set<Connection> heartbeatConnections = ConcurrentHashMap.newKeySet();
@@ -74,6 +74,9 @@ public final class WorkerGateway {
   private final class ControlHandler implements FrameHandler<WorkerMessage> {
     private @Nullable Receiver owner;
 
+    /** Until the event loop has handled the registration, stream reports queue behind it. */
+    private volatile boolean isRegistered;
+
     @Override
     public Parser<WorkerMessage> getHeaderParser() {
       return WorkerMessage.parser();
@@ -91,7 +94,21 @@ public final class WorkerGateway {
 
     @Override
     public void handleFrame(Connection connection, WorkerMessage message, ByteBuf payload) {
-      postEvent(workers -> workers.handleControlMessage(connection, message));
+      Receiver target = owner;
+      if (target != null && isRegistered && message.hasStreamReport()) {
+        target
+            .streamLoop()
+            .execute(
+                () -> target.workers().handleStreamReport(connection, message.getStreamReport()));
+        return;
+      }
+      postEvent(
+          workers -> {
+            workers.handleControlMessage(connection, message);
+            if (message.hasRegistration()) {
+              isRegistered = true;
+            }
+          });
     }
 
     @Override

@@ -11,6 +11,7 @@ import dev.keelson.protocol.control.AttemptFailure;
 import dev.keelson.protocol.control.BatchReport;
 import dev.keelson.protocol.control.Heartbeat;
 import dev.keelson.protocol.control.Registration;
+import dev.keelson.protocol.control.StreamReport;
 import dev.keelson.protocol.control.WorkerDescriptor;
 import dev.keelson.protocol.control.WorkerMessage;
 import dev.keelson.protocol.control.WorkerState;
@@ -72,8 +73,14 @@ final class WorkerHost {
           .forEach(failure -> failureListener.accept(connection.getPeerId(), failure));
       scheduler.applyReport(session.workerIndex, message.getBatchReport());
     } else if (message.hasStreamReport()) {
-      coordinator.handleReport(
-          connection.getPeerId(), message.getStreamReport(), loop.getNowMillis());
+      handleStreamReport(connection, message.getStreamReport());
+    }
+  }
+
+  /** Thread-safe. Ignores a connection that a later registration has replaced. */
+  void handleStreamReport(Connection connection, StreamReport report) {
+    if (sessions.findSession(connection) != null) {
+      coordinator.handleReport(connection.getPeerId(), report, loop.getNowMillis());
     }
   }
 

@@ -6,16 +6,19 @@ import dev.keelson.protocol.control.DirectoryUpdate;
 import dev.keelson.protocol.control.JobRetention;
 import dev.keelson.protocol.control.MasterMessage;
 import dev.keelson.protocol.control.StageDefinition;
+import dev.keelson.protocol.control.StreamCommand;
 import dev.keelson.protocol.transport.Connection;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The control connection of each worker's latest registration. Only the event loop accesses it.
+ * The control connection of each worker's latest registration. Only the event loop accesses it,
+ * except as noted.
  *
  * <p>Invariant: a worker gets a directory change before any later message, which may refer to it.
  * Otherwise changes are batched, so that N registrations do not cost N x N messages.
@@ -37,7 +40,7 @@ final class WorkerSessions {
   }
 
   private final long epoch;
-  private final Map<String, Session> sessionsByWorkerId = new HashMap<>();
+  private final Map<String, Session> sessionsByWorkerId = new ConcurrentHashMap<>();
   private final Map<Integer, Session> sessionsByIndex = new HashMap<>();
   private final List<DirectoryUpdate.Entry> directoryChanges = new ArrayList<>();
   // The workers that got a stage of each batch job that started in this epoch.
@@ -52,9 +55,9 @@ final class WorkerSessions {
   void openSession(Member member, Connection connection, List<Member> members) {
     closeSession(member.getWorkerId());
     Session session = new Session(member.index(), connection, directoryChanges.size());
+    sendDirectory(session, members.stream().map(Member::toDirectoryEntry).toList());
     sessionsByWorkerId.put(member.getWorkerId(), session);
     sessionsByIndex.put(member.index(), session);
-    sendDirectory(session, members.stream().map(Member::toDirectoryEntry).toList());
   }
 
   void closeSession(String workerId) {
@@ -79,9 +82,13 @@ final class WorkerSessions {
     directoryChanges.add(member.toDirectoryEntry());
   }
 
-  /** Sends {@code message} if the worker has a session. */
-  void sendMessage(String workerId, MasterMessage.Builder message) {
-    sendMessage(sessionsByWorkerId.get(workerId), message);
+  /** Sends {@code command}, which needs no directory, if the worker has a session. Thread-safe. */
+  void sendStreamCommand(String workerId, StreamCommand command) {
+    Session session = sessionsByWorkerId.get(workerId);
+    if (session != null) {
+      session.connection.send(
+          MasterMessage.newBuilder().setEpoch(epoch).setStreamCommand(command).build());
+    }
   }
 
   private void sendMessage(@Nullable Session session, MasterMessage.Builder message) {

@@ -6,18 +6,19 @@ import java.util.Deque;
 /**
  * Decides when the next barrier starts. An event that just misses a barrier becomes visible one
  * barrier period plus one checkpoint duration later, so the period is the checkpoint interval minus
- * the longest recent duration and a margin.
+ * a multiple of the longest recent duration.
  */
 final class BarrierSchedule {
-  private static final int DURATION_SAMPLE_COUNT = 30;
+  /** Slow checkpoints come in groups, such as one per shuffle of a batch job. */
+  private static final double PEAK_DURATION_HALF_LIFE_MILLIS = 60_000;
 
   /** The part of the interval that is left for the delay from an append to the source's read. */
   private static final double READ_DELAY_FRACTION = 0.1;
 
-  private static final double DURATION_SAFETY_FACTOR = 2;
+  private static final double DURATION_SAFETY_FACTOR = 3;
 
   /** Leaves room for a checkpoint that is much slower than all recent ones. */
-  private static final double MAX_PERIOD_FRACTION = 0.6;
+  private static final double MAX_PERIOD_FRACTION = 0.5;
 
   /** Bounds the checkpoint rate when checkpoints take most of the interval. */
   private static final double MIN_PERIOD_FRACTION = 0.25;
@@ -29,7 +30,11 @@ final class BarrierSchedule {
 
   private final long intervalMillis;
   private final Deque<Barrier> unpublishedBarriers = new ArrayDeque<>();
-  private final Deque<Long> durationsMillis = new ArrayDeque<>();
+  private long lastDurationMillis;
+
+  /** The longest duration so far, each halved per half-life of its age. */
+  private double peakDurationMillis;
+
   private long lastStartTimeMillis;
   private long publishedStartTimeMillis;
 
@@ -61,11 +66,16 @@ final class BarrierSchedule {
   void recordPublication(long checkpointId, long nowMillis) {
     while (!unpublishedBarriers.isEmpty()
         && unpublishedBarriers.getFirst().checkpointId() <= checkpointId) {
-      publishedStartTimeMillis = unpublishedBarriers.removeFirst().startTimeMillis();
-      durationsMillis.addLast(nowMillis - publishedStartTimeMillis);
-      if (durationsMillis.size() > DURATION_SAMPLE_COUNT) {
-        durationsMillis.removeFirst();
-      }
+      long startTimeMillis = unpublishedBarriers.removeFirst().startTimeMillis();
+      double decay =
+          Math.pow(
+              0.5, (startTimeMillis - publishedStartTimeMillis) / PEAK_DURATION_HALF_LIFE_MILLIS);
+      publishedStartTimeMillis = startTimeMillis;
+      lastDurationMillis = nowMillis - startTimeMillis;
+      // An outage must not shorten the period for longer than one slow checkpoint does.
+      peakDurationMillis =
+          Math.max(
+              peakDurationMillis * decay, (double) Math.min(lastDurationMillis, intervalMillis));
     }
   }
 
@@ -74,7 +84,7 @@ final class BarrierSchedule {
   }
 
   long getLastDurationMillis() {
-    return durationsMillis.isEmpty() ? 0 : durationsMillis.getLast();
+    return lastDurationMillis;
   }
 
   long getLagMillis(long nowMillis) {
@@ -85,13 +95,9 @@ final class BarrierSchedule {
     if (earlyBarrierCount > 0) {
       return getMinPeriodMillis();
     }
-    long durationMillis = 0;
-    for (long sample : durationsMillis) {
-      durationMillis = Math.max(durationMillis, sample);
-    }
     double periodMillis =
         intervalMillis * (1 - READ_DELAY_FRACTION)
-            - durationMillis * DURATION_SAFETY_FACTOR
+            - peakDurationMillis * DURATION_SAFETY_FACTOR
             - StreamCoordinator.TICK_MILLIS;
     return Math.clamp(
         (long) periodMillis, getMinPeriodMillis(), (long) (intervalMillis * MAX_PERIOD_FRACTION));

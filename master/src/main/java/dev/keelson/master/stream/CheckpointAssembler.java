@@ -49,7 +49,11 @@ public final class CheckpointAssembler {
       List<TaskSnapshot> snapshots) {
     StreamCheckpoint.Builder builder = StreamCheckpoint.newBuilder();
     Horizons.advanceHorizons(previous, snapshots, builder);
-    Set<String> garbageFiles = new TreeSet<>(listStateFiles(previous).keySet());
+    Set<String> garbageFiles = new TreeSet<>();
+    previous.getOperatorsList().stream()
+        .flatMap(operator -> operator.getFilesList().stream())
+        .filter(file -> file.getContent().isEmpty())
+        .forEach(file -> garbageFiles.add(file.getUri()));
     // The log may not yet record the latest publication, which a new leader would then repeat.
     previous
         .getTemporaryFilesMap()

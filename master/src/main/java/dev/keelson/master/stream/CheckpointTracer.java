@@ -28,6 +28,7 @@ final class CheckpointTracer {
     long completionTimeMillis;
     long decisionTimeMillis;
     long longestTickMillis;
+    long backlogRecordCount;
 
     Trace(long startTimeMillis, long periodMillis) {
       this.startTimeMillis = startTimeMillis;
@@ -74,6 +75,7 @@ final class CheckpointTracer {
             .orElse(0);
     trace.lastTiming = lastSnapshot.getTiming();
     trace.lastTask = execution.describeTask(lastSnapshot.getTask());
+    trace.backlogRecordCount = execution.getBacklogRecordCount();
     trace.completionTimeMillis = nowMillis;
   }
 
@@ -112,7 +114,8 @@ final class CheckpointTracer {
     long decisionTimeMillis =
         trace.decisionTimeMillis == 0 ? publicationTimeMillis : trace.decisionTimeMillis;
     return ("period %d, trigger %d, alignment %d, snapshot %d, upload %d, transit %d, log append %d,"
-            + " publish %d; the longest coordinator tick was %d; the last snapshot was of %s")
+            + " publish %d; the longest coordinator tick was %d;"
+            + " the backlog was %d records; the last snapshot was of %s")
         .formatted(
             trace.periodMillis,
             triggerMillis,
@@ -123,6 +126,7 @@ final class CheckpointTracer {
             decisionTimeMillis - trace.completionTimeMillis,
             publicationTimeMillis - decisionTimeMillis,
             trace.longestTickMillis,
+            trace.backlogRecordCount,
             trace.lastTask);
   }
 }

@@ -72,7 +72,13 @@ final class Execution {
 
   void addReport(StreamReport report) {
     report.getStatusesList().forEach(status -> statuses.put(status.getTask(), status));
-    report.getSnapshotsList().forEach(snapshot -> snapshots.putLast(snapshot.getTask(), snapshot));
+    for (TaskSnapshot snapshot : report.getSnapshotsList()) {
+      // A report from an earlier connection may arrive late.
+      TaskSnapshot known = snapshots.get(snapshot.getTask());
+      if (known == null || known.getCheckpointId() < snapshot.getCheckpointId()) {
+        snapshots.putLast(snapshot.getTask(), snapshot);
+      }
+    }
   }
 
   /** Returns whether every task has restored its state. */

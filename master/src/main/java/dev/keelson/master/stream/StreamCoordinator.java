@@ -15,10 +15,11 @@ import java.util.function.Consumer;
  * Runs the stream jobs of one leader: places their tasks, starts and decides their checkpoints, and
  * restarts them after failures.
  *
- * <p>This is a state machine without a clock, a socket or a disk, and one thread calls it. The host
- * passes in events, calls {@link #advanceTime} after each group of events and at least every {@link
- * #TICK_MILLIS}, and performs the actions that it returns. Times come from a monotonic clock.
- * Events for an unknown job are ignored.
+ * <p>This is a state machine without a clock, a socket or a disk. It is thread-safe, so that
+ * checkpoints need not wait for the thread that schedules batch tasks. The host passes in events,
+ * calls {@link #advanceTime} after each group of events and at least every {@link #TICK_MILLIS},
+ * and performs the actions that it returns. Times come from a monotonic clock. Events for an
+ * unknown job are ignored.
  */
 public final class StreamCoordinator {
   /** The longest interval between two calls of {@link #advanceTime} that keeps the lag bound. */
@@ -34,13 +35,13 @@ public final class StreamCoordinator {
   }
 
   /** Adds a job. A new leader adds the jobs in the log before it accepts any registration. */
-  public void addJob(StreamJobDefinition definition, long nowMillis) {
+  public synchronized void addJob(StreamJobDefinition definition, long nowMillis) {
     jobs.put(
         definition.jobId(), new StreamJob(definition, epoch, workers, actions::add, nowMillis));
   }
 
   /** Cancels the job's tasks and forgets the job. */
-  public void removeJob(String jobId) {
+  public synchronized void removeJob(String jobId) {
     StreamJob job = jobs.remove(jobId);
     if (job != null) {
       job.cancelExecution();
@@ -50,12 +51,12 @@ public final class StreamCoordinator {
   /**
    * Takes a last checkpoint if the job is running, and then returns {@link StreamAction.StopJob}.
    */
-  public void requestStop(String jobId, long nowMillis) {
+  public synchronized void requestStop(String jobId, long nowMillis) {
     updateJob(jobId, job -> job.requestStop(nowMillis));
   }
 
   /** Handles the first message of a control connection. The worker is then {@code ALIVE}. */
-  public void handleRegistration(
+  public synchronized void handleRegistration(
       WorkerDescriptor worker, List<StreamReport> streamState, long nowMillis) {
     workers.registerWorker(worker);
     for (StreamReport report : streamState) {
@@ -69,36 +70,36 @@ public final class StreamCoordinator {
   }
 
   /** Handles the end of a worker's current control connection. */
-  public void handleDisconnection(String workerId, long nowMillis) {
+  public synchronized void handleDisconnection(String workerId, long nowMillis) {
     workers.disconnectWorker(workerId, nowMillis);
   }
 
-  public void handleWorkerState(String workerId, WorkerState state, long nowMillis) {
+  public synchronized void handleWorkerState(String workerId, WorkerState state, long nowMillis) {
     workers.setWorkerState(workerId, state, nowMillis);
   }
 
   /** Moves stream tasks off a worker and places no more there, or ends that. */
-  public void setWorkerDraining(String workerId, boolean isDraining) {
+  public synchronized void setWorkerDraining(String workerId, boolean isDraining) {
     workers.setDraining(workerId, isDraining);
   }
 
-  public void handleReport(String workerId, StreamReport report, long nowMillis) {
+  public synchronized void handleReport(String workerId, StreamReport report, long nowMillis) {
     updateJob(
         report.getExecution().getJobId(), job -> job.handleReport(workerId, report, nowMillis));
   }
 
   /** Handles the commit of the log entry of a {@link StreamAction.DecideCheckpoint}. */
-  public void handleDecision(String jobId, long checkpointId, long nowMillis) {
+  public synchronized void handleDecision(String jobId, long checkpointId, long nowMillis) {
     updateJob(jobId, job -> job.handleDecision(checkpointId, nowMillis));
   }
 
   /** Handles that all sinks hold the checkpoints up to {@code checkpointId}. */
-  public void handlePublication(String jobId, long checkpointId, long nowMillis) {
+  public synchronized void handlePublication(String jobId, long checkpointId, long nowMillis) {
     updateJob(jobId, job -> job.handlePublication(checkpointId, nowMillis));
   }
 
   /** Handles timeouts, and returns the actions that arose since the previous call. */
-  public List<StreamAction> advanceTime(long nowMillis) {
+  public synchronized List<StreamAction> advanceTime(long nowMillis) {
     for (StreamJob job : jobs.values()) {
       job.advanceTime(nowMillis);
     }
@@ -108,7 +109,7 @@ public final class StreamCoordinator {
     return result;
   }
 
-  public Optional<StreamJobStatus> getStatus(String jobId, long nowMillis) {
+  public synchronized Optional<StreamJobStatus> getStatus(String jobId, long nowMillis) {
     return Optional.ofNullable(jobs.get(jobId)).map(job -> job.getStatus(nowMillis));
   }
 
@@ -118,7 +119,7 @@ public final class StreamCoordinator {
   }
 
   /** Returns how many of the worker's slots hold stream tasks. */
-  public int getReservedSlotCount(String workerId) {
+  public synchronized int getReservedSlotCount(String workerId) {
     return workers.getReservedSlotCount(workerId);
   }
 

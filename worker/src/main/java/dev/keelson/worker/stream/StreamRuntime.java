@@ -1,5 +1,6 @@
 package dev.keelson.worker.stream;
 
+import dev.keelson.execution.stream.state.InlineLimits;
 import dev.keelson.execution.stream.state.StateFiles;
 import dev.keelson.protocol.StreamTopology;
 import dev.keelson.protocol.control.ExecutionId;
@@ -99,7 +100,11 @@ public final class StreamRuntime implements AutoCloseable {
             new StateFiles(
                 localDirectory,
                 services.connectorContext().objectStore(),
-                deployment.getStateDirectory()),
+                deployment.getStateDirectory(),
+                InlineLimits.createForJob(
+                    Duration.ofMillis(
+                        deployment.getPlan().getSettings().getCheckpointIntervalMillis()),
+                    deployment.getPlacement().getSlotsCount())),
             stateExecutor,
             services);
     LocalExecution execution = new LocalExecution(context, reports);

@@ -5,6 +5,8 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.List;
+import java.util.function.LongBinaryOperator;
 
 /**
  * The format of a state file, which holds one sorted run: entries with distinct keys in ascending
@@ -52,6 +54,18 @@ record RunLayout(
         0,
         0,
         0);
+  }
+
+  /** {@code sizeCombiner} estimates the size of the merge of two runs from their sizes. */
+  static RunLayout planMerge(
+      KeyGroupRange keyGroups, List<SortedRun> runs, LongBinaryOperator sizeCombiner) {
+    KeyRanges keyRanges = new KeyRanges();
+    runs.forEach(run -> keyRanges.addRanges(run.getKeyRanges()));
+    return planLayout(
+        keyGroups,
+        keyRanges,
+        runs.stream().mapToLong(SortedRun::getEntryCount).reduce(0, sizeCombiner),
+        runs.stream().mapToLong(SortedRun::getByteCount).reduce(0, sizeCombiner));
   }
 
   /**

@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,12 +26,6 @@ final class RunSet implements AutoCloseable {
 
   /** More runs than this are merged whatever their sizes. */
   private static final int MAX_MERGE_WIDTH = 32;
-
-  /** A snapshot waits this long for an upload before it includes the file's bytes instead. */
-  private static final long UPLOAD_WAIT_MILLIS = 150;
-
-  /** Bounds the bytes that one snapshot includes, which go into the master log. */
-  private static final long MAX_INLINE_BYTES = 384 << 10;
 
   /** A run that may still be in progress. */
   private static final class Member {
@@ -133,28 +126,14 @@ final class RunSet implements AutoCloseable {
     startMerge(isExpired);
     List<Member> snapshot = List.copyOf(members);
     return Futures.combineResults(snapshot.stream().map(member -> member.written).toList())
-        .thenCompose(_ -> describeMembers(snapshot));
-  }
-
-  /**
-   * Keeps slow storage out of a checkpoint of small state. The upload goes on, and a later snapshot
-   * refers to its result. Runs on any thread, once all {@code snapshot} runs are written.
-   */
-  private static CompletableFuture<List<StateFile>> describeMembers(List<Member> snapshot) {
-    List<CompletableFuture<StateFile>> descriptions = new ArrayList<>();
-    long inlineBytes = 0;
-    for (Member member : snapshot) {
-      SortedRun run = member.written.join();
-      CompletableFuture<Boolean> isUploaded = member.uploaded.thenApply(_ -> true);
-      if (!isUploaded.isDone() && inlineBytes + run.getByteCount() <= MAX_INLINE_BYTES) {
-        inlineBytes += run.getByteCount();
-        isUploaded = isUploaded.completeOnTimeout(false, UPLOAD_WAIT_MILLIS, TimeUnit.MILLISECONDS);
-      }
-      descriptions.add(
-          isUploaded.thenApply(
-              isDurable -> isDurable ? run.describeFile() : run.describeWithContent()));
-    }
-    return Futures.combineResults(descriptions);
+        .thenCompose(
+            _ -> {
+              List<RunSnapshot.Part> parts =
+                  snapshot.stream()
+                      .map(member -> new RunSnapshot.Part(member.written.join(), member.uploaded))
+                      .toList();
+              return new RunSnapshot(parts, files, keyGroups, executor).describeRuns();
+            });
   }
 
   private void installIfFinished(Merge merge) {
@@ -196,14 +175,7 @@ final class RunSet implements AutoCloseable {
     List<Member> inputs = List.copyOf(members.subList(startIndex, endIndex));
     inputs.forEach(member -> member.isMerging = true);
     List<SortedRun> runs = inputs.reversed().stream().map(input -> input.written.join()).toList();
-    KeyRanges keyRanges = new KeyRanges();
-    runs.forEach(run -> keyRanges.addRanges(run.getKeyRanges()));
-    RunLayout layout =
-        RunLayout.planLayout(
-            keyGroups,
-            keyRanges,
-            runs.stream().mapToLong(SortedRun::getEntryCount).sum(),
-            runs.stream().mapToLong(SortedRun::getByteCount).sum());
+    RunLayout layout = RunLayout.planMerge(keyGroups, runs, Long::sum);
     // A tombstone is needed for as long as an older run may have its key.
     boolean dropsTombstones = startIndex == 0;
     Predicate<Entry> isDropped =

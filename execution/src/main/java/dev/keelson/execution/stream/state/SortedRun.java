@@ -81,10 +81,10 @@ final class SortedRun implements AutoCloseable {
     return layout.keyRanges();
   }
 
-  StateFile describeWithContent() {
+  ByteString readContent() {
     byte[] content = new byte[Math.toIntExact(byteCount)];
     readFully(0, content, 0, content.length);
-    return describeFile().toBuilder().setContent(ByteString.copyFrom(content)).build();
+    return ByteString.copyFrom(content);
   }
 
   StateFile describeFile() {

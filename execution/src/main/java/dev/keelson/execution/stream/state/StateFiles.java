@@ -28,7 +28,8 @@ import java.util.UUID;
  *
  * @param directoryUri where this execution uploads its files
  */
-public record StateFiles(Path localDirectory, ObjectStore objectStore, String directoryUri) {
+public record StateFiles(
+    Path localDirectory, ObjectStore objectStore, String directoryUri, InlineLimits inlineLimits) {
   private static final int DOWNLOAD_CHUNK_BYTES = 4 << 20;
 
   private interface ContentWriter {
@@ -50,6 +51,14 @@ public record StateFiles(Path localDirectory, ObjectStore objectStore, String di
   SortedRun copyInlineRun(StateFile file, KeyGroupRange keyGroups) {
     return createRun(
         keyGroups, channel -> file.getContent().writeTo(Channels.newOutputStream(channel)));
+  }
+
+  /** Describes {@code run} with its content, under a URI at which no object will ever exist. */
+  StateFile describeInline(SortedRun run) {
+    return run.describeFile().toBuilder()
+        .setUri(directoryUri + "/" + UUID.randomUUID() + ".inline")
+        .setContent(run.readContent())
+        .build();
   }
 
   private SortedRun createRun(KeyGroupRange keyGroups, ContentWriter writer) {

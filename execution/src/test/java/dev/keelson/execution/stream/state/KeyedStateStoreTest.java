@@ -14,11 +14,14 @@ import dev.keelson.columnar.RowHasher;
 import dev.keelson.execution.TaskContext;
 import dev.keelson.execution.stream.state.KeyedStateStore.KeyExpiry;
 import dev.keelson.protocol.control.StateFile;
+import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,6 +33,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -50,9 +54,12 @@ final class KeyedStateStoreTest {
 
   private final ObjectStores objectStore = new ObjectStores();
   private final ExecutorService threads = Executors.newCachedThreadPool();
+  private volatile CountDownLatch uploadGate = new CountDownLatch(0);
+  private InlineLimits inlineLimits = InlineLimits.NONE;
 
   @AfterEach
   void closeResources() {
+    uploadGate.countDown();
     threads.close();
     objectStore.close();
   }
@@ -60,6 +67,7 @@ final class KeyedStateStoreTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void behavesLikeMapAcrossEvictionsMergesAndRescaling(long seed) {
+    inlineLimits = new InlineLimits(1 << 20, Duration.ZERO);
     Random random = new Random(seed);
     Map<Long, String> expected = new HashMap<>();
     List<StateFile> checkpoint = List.of();
@@ -115,6 +123,7 @@ final class KeyedStateStoreTest {
 
   @Test
   void snapshotExcludesLaterWritesAndUploadsOnlyNewEntries() {
+    inlineLimits = new InlineLimits(0, Duration.ofDays(1));
     Deque<Runnable> backgroundSteps = new ArrayDeque<>();
     try (KeyedStateStore store =
         openStore("local", ALL_KEY_GROUPS, List.of(), backgroundSteps::addLast)) {
@@ -126,10 +135,7 @@ final class KeyedStateStoreTest {
       CompletableFuture<List<StateFile>> second = store.takeSnapshot(KeyExpiry.NEVER);
       runSteps(backgroundSteps);
 
-      // The first snapshot also has the content of its file if the upload was slow.
-      assertThat(second.join())
-          .hasSize(2)
-          .startsWith(first.join().getFirst().toBuilder().clearContent().build());
+      assertThat(second.join()).hasSize(2).startsWith(first.join().getFirst());
       assertThat(second.join().getLast().getByteCount())
           .isLessThan(first.join().getFirst().getByteCount() / 100);
       try (KeyedStateStore restored =
@@ -140,27 +146,35 @@ final class KeyedStateStoreTest {
   }
 
   @Test
-  void includesSmallFilesWhileTheirUploadsAreStuck() {
-    Deque<Runnable> backgroundSteps = new ArrayDeque<>();
-    List<StateFile> included;
-    try (KeyedStateStore store =
-        openStore("local", ALL_KEY_GROUPS, List.of(), backgroundSteps::addLast)) {
-      addKeys(store, 0, 1000);
-      CompletableFuture<List<StateFile>> small = store.takeSnapshot(KeyExpiry.NEVER);
-      backgroundSteps.removeFirst().run();
-      included = small.join();
+  void includesRepeatedlyUpdatedKeysWhileStorageStalls() {
+    inlineLimits = new InlineLimits(64 << 10, Duration.ZERO);
+    long[] keys = LongStream.range(0, 1000).toArray();
+    List<StateFile> included = List.of();
+    try (KeyedStateStore store = openStore("local", ALL_KEY_GROUPS, List.of(), threads)) {
+      uploadGate = new CountDownLatch(1);
+      for (int version = 0; version < 20; version++) {
+        store.writeValues(
+            encodeKeys(keys),
+            (BytesColumn)
+                ColumnValues.createColumn(
+                    DataType.VARCHAR, Collections.nCopies(keys.length, "v" + version)));
+        included = store.takeSnapshot(KeyExpiry.NEVER).join();
+      }
       addKeys(store, 1000, 40_000);
       CompletableFuture<List<StateFile>> large = store.takeSnapshot(KeyExpiry.NEVER);
-      backgroundSteps.removeLast().run();
 
       assertThat(directory.resolve("durable")).doesNotExist();
+      assertThat(included).singleElement().matches(file -> !file.getContent().isEmpty());
       assertThat(large).isNotDone();
+      uploadGate.countDown();
+      assertThat(countMissingKeys(large.join(), 40_001)).isEqualTo(1);
     }
 
+    inlineLimits = InlineLimits.NONE;
     try (KeyedStateStore restored = openStore("other", ALL_KEY_GROUPS, included, Runnable::run)) {
       List<StateFile> uploaded = restored.takeSnapshot(KeyExpiry.NEVER).join();
       assertThat(uploaded).singleElement().matches(file -> file.getContent().isEmpty());
-      assertThat(countMissingKeys(uploaded, 1001)).isEqualTo(1);
+      assertThat(readValues(restored, keys)).containsOnly("v19");
     }
   }
 
@@ -261,12 +275,27 @@ final class KeyedStateStoreTest {
     return new KeyedStateStore(
         new StateFiles(
             directory.resolve(localName),
-            objectStore,
-            ObjectUris.toUri(directory.resolve("durable"))),
+            createGatedStore(),
+            ObjectUris.toUri(directory.resolve("durable")),
+            inlineLimits),
         keyGroups,
         files,
         TaskContext.createStandalone(2 << 20, directory).createReservation("state"),
         executor);
+  }
+
+  /** Returns a view of {@code objectStore} whose uploads wait for {@code uploadGate}. */
+  private ObjectStore createGatedStore() {
+    return (ObjectStore)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {ObjectStore.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("createUpload")) {
+                uploadGate.await();
+              }
+              return method.invoke(objectStore, arguments);
+            });
   }
 
   private static void runSteps(Deque<Runnable> steps) {

@@ -40,7 +40,8 @@ final class RowListStateTest {
             new StateFiles(
                 directory.resolve("local"),
                 objectStore,
-                ObjectUris.toUri(directory.resolve("durable"))),
+                ObjectUris.toUri(directory.resolve("durable")),
+                InlineLimits.NONE),
             KeyGroupRange.ofTask(0, 1),
             List.of(),
             TaskContext.createStandalone(2 << 20, directory).createReservation("state"),
