@@ -9,6 +9,7 @@ import dev.keelson.cli.CommandException;
 import dev.keelson.cli.node.JvmOptions;
 import dev.keelson.cli.security.CredentialsDirectory;
 import dev.keelson.cli.security.TlsCertificates;
+import dev.keelson.master.membership.MembershipSettings;
 import dev.keelson.protocol.transport.TlsFiles;
 import dev.keelson.storage.ObjectUris;
 import java.io.IOException;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
@@ -33,6 +35,9 @@ import javax.net.ssl.SSLContext;
 public final class LocalCluster {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+  /** Twice the CPU time of a small worker's full garbage collection. */
+  private static final long SUSPECT_MILLIS_PER_WORKER_AND_CORE = 500;
 
   /** Where Linux schedules sessions as groups, only the group's nice value counts between nodes. */
   private static final List<String> LOW_PRIORITY_PREFIX =
@@ -283,6 +288,22 @@ public final class LocalCluster {
     LockSupport.parkNanos(POLL_INTERVAL.toNanos());
   }
 
+  /**
+   * Returns the options in {@code settings}, with a longer default suspect timeout if many workers
+   * share each core: a garbage collection then stops a worker for that many times as long.
+   */
+  static Map<String, String> createMasterOptions(ClusterSettings settings, int coreCount) {
+    Map<String, String> options = new TreeMap<>(settings.options());
+    long timeoutMillis = SUSPECT_MILLIS_PER_WORKER_AND_CORE * settings.workerCount() / coreCount;
+    MembershipSettings defaults = MembershipSettings.DEFAULT;
+    if (timeoutMillis > defaults.suspectTimeoutMillis()) {
+      options.putIfAbsent(
+          "membership.suspect-timeout-millis",
+          Long.toString(Math.min(timeoutMillis, defaults.lostTimeoutMillis() / 2)));
+    }
+    return options;
+  }
+
   private void launchNode(NodeDefinition node) throws IOException {
     ClusterSettings settings = definition.settings();
     String masters =
@@ -316,7 +337,8 @@ public final class LocalCluster {
               "--listen=127.0.0.1:" + node.port(),
               "--rest-listen=127.0.0.1:" + node.restPort(),
               "--memory=" + settings.masterMemory()));
-      settings.options().forEach((key, value) -> arguments.add("-D" + key + "=" + value));
+      createMasterOptions(settings, Runtime.getRuntime().availableProcessors())
+          .forEach((key, value) -> arguments.add("-D" + key + "=" + value));
       jvmOptions = JvmOptions.createMasterOptions(settings.masterMemory());
     } else {
       arguments.addAll(

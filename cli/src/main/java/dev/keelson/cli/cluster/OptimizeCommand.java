@@ -2,6 +2,7 @@ package dev.keelson.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Throwables;
 import com.google.common.io.Resources;
 import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.api.client.NodeStatus;
@@ -11,16 +12,16 @@ import dev.keelson.cli.node.JvmCommands;
 import dev.keelson.cli.node.JvmOptions;
 import dev.keelson.cli.node.MemorySize;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -40,6 +41,7 @@ public final class OptimizeCommand implements Callable<Integer> {
   private static final String CLIENT_ROLE = "client";
   private static final String RECORD_OPTION = "-XX:AOTMode=record";
   private static final MemorySize NODE_MEMORY = MemorySize.parse("1g");
+  private static final MemorySize SMALL_WORKER_MEMORY = MemorySize.parse("300m");
   private static final int SLOT_COUNT = 2;
 
   /** A cache is valid only with the same module options, so these are as in {@code bin/keelson}. */
@@ -52,49 +54,15 @@ public final class OptimizeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    for (String role : List.of(NodeStatus.MASTER_ROLE, NodeStatus.WORKER_ROLE, CLIENT_ROLE)) {
-      Files.deleteIfExists(JvmCommands.getAotCacheFile(role));
+    for (String name :
+        List.of(
+            NodeStatus.MASTER_ROLE,
+            NodeStatus.WORKER_ROLE,
+            JvmOptions.SMALL_WORKER_CACHE_NAME,
+            CLIENT_ROLE)) {
+      Files.deleteIfExists(JvmCommands.getAotCacheFile(name));
     }
-    // Each node writes its recording to its working directory when it exits.
-    Map<String, String> environment =
-        Map.of("JDK_JAVA_OPTIONS", RECORD_OPTION + " -XX:AOTConfiguration=%p.recording");
-    try (TemporaryCluster temporaryCluster =
-            new TemporaryCluster(
-                ClusterSettings.create(3, 2).withWorkerSize(SLOT_COUNT, NODE_MEMORY),
-                new LocalCluster.LaunchOptions(environment, true, NodeNetwork.DIRECT));
-        KeelsonClient client =
-            temporaryCluster.getCluster().createClient(KeelsonClient.DEFAULT_RETRY_TIMEOUT);
-        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      LocalCluster cluster = temporaryCluster.getCluster();
-      runTrainingScript(client, "training-write.sql", cluster.getDirectory());
-      runTrainingScript(client, "training-read.sql", cluster.getDirectory());
-      Path clientRecording = cluster.getDirectory().resolve("client.recording");
-      runJvm(
-          CLIENT_OPTIONS,
-          List.of(RECORD_OPTION, "-XX:AOTConfiguration=" + clientRecording),
-          List.of("sql", "--cluster", cluster.getDirectory().toString(), "-c", "SELECT 1"));
-      NodeProcess leader = cluster.getProcess(client.getCluster().getLeaderId());
-      NodeProcess worker =
-          cluster.getProcess(cluster.getDefinition().listWorkers().getFirst().id());
-      CompletableFuture.allOf(
-              CompletableFuture.runAsync(
-                  () -> createCache(CLIENT_ROLE, CLIENT_OPTIONS, clientRecording), executor),
-              CompletableFuture.runAsync(
-                  () ->
-                      createCache(
-                          NodeStatus.MASTER_ROLE,
-                          JvmOptions.createMasterOptions(NODE_MEMORY),
-                          finishRecording(leader)),
-                  executor),
-              CompletableFuture.runAsync(
-                  () ->
-                      createCache(
-                          NodeStatus.WORKER_ROLE,
-                          JvmOptions.createWorkerOptions(NODE_MEMORY, SLOT_COUNT),
-                          finishRecording(worker)),
-                  executor))
-          .join();
-    }
+    runConcurrently(OptimizeCommand::createRegularCaches, OptimizeCommand::createSmallWorkerCache);
     spec.commandLine()
         .getErr()
         .println(
@@ -102,6 +70,84 @@ public final class OptimizeCommand implements Callable<Integer> {
                 + JvmCommands.getAotCacheFile(CLIENT_ROLE).getParent()
                 + ".");
     return 0;
+  }
+
+  private static void createRegularCaches() throws IOException {
+    try (TemporaryCluster temporaryCluster = startRecordingCluster(3, NODE_MEMORY)) {
+      LocalCluster cluster = temporaryCluster.getCluster();
+      NodeProcess leader = runTraining(cluster);
+      Path clientRecording = cluster.getDirectory().resolve("client.recording");
+      runJvm(
+          CLIENT_OPTIONS,
+          List.of(RECORD_OPTION, "-XX:AOTConfiguration=" + clientRecording),
+          List.of("sql", "--cluster", cluster.getDirectory().toString(), "-c", "SELECT 1"));
+      runConcurrently(
+          () -> createCache(CLIENT_ROLE, CLIENT_OPTIONS, clientRecording),
+          () ->
+              createCache(
+                  NodeStatus.MASTER_ROLE,
+                  JvmOptions.createMasterOptions(NODE_MEMORY),
+                  finishRecording(leader)),
+          () -> createWorkerCache(NodeStatus.WORKER_ROLE, cluster, NODE_MEMORY));
+    }
+  }
+
+  private static void createSmallWorkerCache() throws IOException {
+    try (TemporaryCluster temporaryCluster = startRecordingCluster(1, SMALL_WORKER_MEMORY)) {
+      runTraining(temporaryCluster.getCluster());
+      createWorkerCache(
+          JvmOptions.SMALL_WORKER_CACHE_NAME, temporaryCluster.getCluster(), SMALL_WORKER_MEMORY);
+    }
+  }
+
+  private static TemporaryCluster startRecordingCluster(int masterCount, MemorySize workerMemory)
+      throws IOException {
+    // Each node writes its recording to its working directory when it exits.
+    Map<String, String> environment =
+        Map.of("JDK_JAVA_OPTIONS", RECORD_OPTION + " -XX:AOTConfiguration=%p.recording");
+    return new TemporaryCluster(
+        ClusterSettings.create(masterCount, 2).withWorkerSize(SLOT_COUNT, workerMemory),
+        new LocalCluster.LaunchOptions(environment, true, NodeNetwork.DIRECT));
+  }
+
+  /** Runs the training scripts and returns the leader's process. */
+  private static NodeProcess runTraining(LocalCluster cluster) throws IOException {
+    try (KeelsonClient client = cluster.createClient(KeelsonClient.DEFAULT_RETRY_TIMEOUT)) {
+      runTrainingScript(client, "training-write.sql", cluster.getDirectory());
+      runTrainingScript(client, "training-read.sql", cluster.getDirectory());
+      return cluster.getProcess(client.getCluster().getLeaderId());
+    }
+  }
+
+  private static void createWorkerCache(String name, LocalCluster cluster, MemorySize memory)
+      throws IOException {
+    NodeProcess worker = cluster.getProcess(cluster.getDefinition().listWorkers().getFirst().id());
+    createCache(name, JvmOptions.createWorkerOptions(memory, SLOT_COUNT), finishRecording(worker));
+  }
+
+  private interface Step {
+    void runStep() throws IOException;
+  }
+
+  /** Waits for all {@code steps}, also after one has failed. */
+  private static void runConcurrently(Step... steps) throws IOException {
+    List<Future<?>> results = new ArrayList<>();
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Step step : steps) {
+        results.add(
+            executor.submit(
+                () -> {
+                  step.runStep();
+                  return null;
+                }));
+      }
+    }
+    for (Future<?> result : results) {
+      if (result.state() == Future.State.FAILED) {
+        Throwables.throwIfUnchecked(result.exceptionNow());
+        throw new IOException(result.exceptionNow().getMessage(), result.exceptionNow());
+      }
+    }
   }
 
   private static void runTrainingScript(KeelsonClient client, String scriptName, Path directory)
@@ -123,21 +169,18 @@ public final class OptimizeCommand implements Callable<Integer> {
     return node.getLogFile().resolveSibling("pid" + process.pid() + ".recording");
   }
 
-  private static void createCache(String role, List<String> jvmOptions, Path recording) {
-    Path cacheFile = JvmCommands.getAotCacheFile(role);
-    Path temporaryFile = cacheFile.resolveSibling(role + ".tmp");
-    try {
-      runJvm(
-          jvmOptions,
-          List.of(
-              "-XX:AOTMode=create",
-              "-XX:AOTConfiguration=" + recording,
-              "-XX:AOTCache=" + temporaryFile),
-          List.of());
-      Files.move(temporaryFile, cacheFile, StandardCopyOption.ATOMIC_MOVE);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  private static void createCache(String name, List<String> jvmOptions, Path recording)
+      throws IOException {
+    Path cacheFile = JvmCommands.getAotCacheFile(name);
+    Path temporaryFile = cacheFile.resolveSibling(name + ".tmp");
+    runJvm(
+        jvmOptions,
+        List.of(
+            "-XX:AOTMode=create",
+            "-XX:AOTConfiguration=" + recording,
+            "-XX:AOTCache=" + temporaryFile),
+        List.of());
+    Files.move(temporaryFile, cacheFile, StandardCopyOption.ATOMIC_MOVE);
   }
 
   private static void runJvm(

@@ -34,11 +34,9 @@ public final class JvmCommands {
     return builder;
   }
 
-  /**
-   * Returns where the AOT cache of {@code role} belongs: beside the jars from which it was made.
-   */
-  public static Path getAotCacheFile(String role) {
-    return listClassPath().findFirst().orElseThrow().resolveSibling(role + ".aot");
+  /** Returns where the AOT cache {@code name} belongs: beside the jars from which it was made. */
+  public static Path getAotCacheFile(String name) {
+    return listClassPath().findFirst().orElseThrow().resolveSibling(name + ".aot");
   }
 
   private static Stream<Path> listClassPath() {

@@ -18,6 +18,10 @@ import picocli.CommandLine.ParameterException;
  */
 public final class JvmOptions {
   public static final String DEFAULT_MEMORY = "2g";
+
+  /** A cache is valid only with the same modules, so small workers have their own. */
+  public static final String SMALL_WORKER_CACHE_NAME = "small-worker";
+
   private static final long MIN_WORKER_MEBIBYTES = 160;
   private static final long MIN_MASTER_MEBIBYTES = 512;
 
@@ -81,7 +85,7 @@ public final class JvmOptions {
             "-XX:+UseG1GC",
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:ActiveProcessorCount=" + Math.min(4, Runtime.getRuntime().availableProcessors())));
-    return appendRoleOptions(options, NodeStatus.MASTER_ROLE);
+    return appendRoleOptions(options, NodeStatus.MASTER_ROLE, NodeStatus.MASTER_ROLE);
   }
 
   public static List<String> createWorkerOptions(MemorySize memory, int slotCount) {
@@ -93,18 +97,26 @@ public final class JvmOptions {
     options.add(
         "-XX:ActiveProcessorCount="
             + Math.min(slotCount, Runtime.getRuntime().availableProcessors()));
-    // Masters omit this module, because it disables class linking in the AOT cache.
-    options.add("--add-modules=jdk.incubator.vector");
+
     options.add(slotCount == 1 || isSmall ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC");
+    options.add("-XX:InitialRAMPercentage=100");
     if (isSmall) {
-      options.addAll(List.of("-Xms16m", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData"));
+      options.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:-UsePerfData"));
+      // Interpreting costs more than compiling with C1, and growing metaspace takes a full
+      // collection.
+      options.addAll(List.of("-XX:CompileThresholdScaling=0.2", "-XX:MetaspaceSize=64m"));
       // At a fixed address, all workers on a machine share the pages of the AOT cache.
       options.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
     } else {
-      options.addAll(List.of("-XX:InitialRAMPercentage=100", "-XX:+UseTransparentHugePages"));
+      options.add("-XX:+UseTransparentHugePages");
       options.addAll(BATCH_COMPILER_OPTIONS);
+      // This module disables class linking in the AOT cache, and is useless without C2.
+      options.add("--add-modules=jdk.incubator.vector");
     }
-    return appendRoleOptions(options, NodeStatus.WORKER_ROLE);
+    return appendRoleOptions(
+        options,
+        NodeStatus.WORKER_ROLE,
+        isSmall ? SMALL_WORKER_CACHE_NAME : NodeStatus.WORKER_ROLE);
   }
 
   private static long requireMemory(MemorySize memory, long minMebibytes, String role) {
@@ -127,11 +139,12 @@ public final class JvmOptions {
   }
 
   /**
-   * Adds the AOT cache of {@code role} if it exists, and the options in {@code
+   * Adds the AOT cache {@code cacheName} if it exists, and the options in {@code
    * KEELSON_<ROLE>_JVM_OPTIONS}.
    */
-  private static List<String> appendRoleOptions(List<String> options, String role) {
-    Path cacheFile = JvmCommands.getAotCacheFile(role);
+  private static List<String> appendRoleOptions(
+      List<String> options, String role, String cacheName) {
+    Path cacheFile = JvmCommands.getAotCacheFile(cacheName);
     if (Files.exists(cacheFile)) {
       options.add("-XX:AOTCache=" + cacheFile);
     }
