@@ -19,6 +19,7 @@ public final class JobOptions {
   public static final String PARALLELISM = "parallelism.default";
   public static final String STATE_RETENTION = "stream.state.retention";
   public static final String DEAD_LETTER_TABLE = "stream.dead-letter-table";
+  private static final String SCAN_MAX_TASK_ROWS = "batch.scan.max-task-rows";
   private static final String SKEW_MIN_ROWS = "batch.skew.min-rows";
 
   private record Rule(String expectation, Predicate<String> isValid) {}
@@ -32,6 +33,7 @@ public final class JobOptions {
       Map.ofEntries(
           Map.entry("job.weight", requireInteger(1, 1000)),
           Map.entry(SHUFFLE_PARTITIONS, requireInteger(1, 100_000)),
+          Map.entry(SCAN_MAX_TASK_ROWS, requireInteger(1, Integer.MAX_VALUE)),
           Map.entry(SKEW_MIN_ROWS, requireInteger(1, Integer.MAX_VALUE)),
           Map.entry(BROADCAST_MAX_ROWS, requireInteger(0, Integer.MAX_VALUE)),
           Map.entry("batch.lineage-checkpoint.mode", requireChoice("storage", "replica", "off")),
@@ -66,6 +68,7 @@ public final class JobOptions {
         .setFixedPartitionCount(Integer.parseInt(options.getOrDefault(SHUFFLE_PARTITIONS, "0")))
         .setMaxBroadcastRowCount(
             Long.parseLong(options.getOrDefault(BROADCAST_MAX_ROWS, "100000000")))
+        .setMaxScanTaskRowCount(Long.parseLong(options.getOrDefault(SCAN_MAX_TASK_ROWS, "0")))
         .setMinHotRowCount(Long.parseLong(options.getOrDefault(SKEW_MIN_ROWS, "250000")))
         .build();
   }

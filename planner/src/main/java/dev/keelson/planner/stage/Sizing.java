@@ -98,7 +98,9 @@ final class Sizing {
   double getScanTaskRows(double rowCount, double byteCount) {
     // Wide rows count as several, so that a few large values are still read in parallel.
     double rowWeight = Math.max(1, byteCount / Math.max(1, rowCount) / 256);
-    return getTaskRows(rowCount * rowWeight, MAX_SCAN_TASK_ROWS) / rowWeight;
+    long maxRows = options.getMaxScanTaskRowCount();
+    return getTaskRows(rowCount * rowWeight, maxRows > 0 ? (double) maxRows : MAX_SCAN_TASK_ROWS)
+        / rowWeight;
   }
 
   double getLocalTaskRows() {
