@@ -11,6 +11,7 @@ import dev.keelson.api.connector.SinkCommit;
 import dev.keelson.api.connector.SinkCommitter;
 import dev.keelson.api.connector.SinkWriter;
 import dev.keelson.api.connector.Split;
+import dev.keelson.api.connector.SplitReader;
 import dev.keelson.api.connector.TablePins;
 import dev.keelson.api.connector.TableSink;
 import dev.keelson.api.connector.TableSource;
@@ -19,6 +20,7 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.io.FixedReservation;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.Call;
 import dev.keelson.protocol.plan.Expression;
@@ -110,12 +112,14 @@ public final class TestTables {
     TableSource.Bounded workerSource = (TableSource.Bounded) createSource(resolved);
     int[] indexes = IntStream.range(0, columns.size()).toArray();
     List<List<Object>> rows = new ArrayList<>();
-    for (Split split : planningSource.listSplits(indexes, List.of(conditions))) {
-      workerSource.prefetchSplit(split.descriptor(), indexes);
-      workerSource.readSplit(
-          split.descriptor(),
-          indexes,
-          batch -> rows.addAll(ColumnValues.getRows(getTypes(columns), batch)));
+    List<Split> splits = planningSource.listSplits(indexes, List.of(conditions));
+    try (SplitReader reader =
+        workerSource.openSplits(
+            Lists.transform(splits, Split::descriptor), indexes, new FixedReservation())) {
+      splits.forEach(
+          _ ->
+              reader.readNextSplit(
+                  batch -> rows.addAll(ColumnValues.getRows(getTypes(columns), batch))));
     }
     return rows;
   }

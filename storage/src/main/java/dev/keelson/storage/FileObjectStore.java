@@ -1,15 +1,20 @@
 package dev.keelson.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -52,14 +57,38 @@ final class FileObjectStore implements ObjectStore {
         new ConcurrentVisitor() {
           @Override
           public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
-            if (attributes.isRegularFile()
-                && !file.equals(root)
-                && !String.valueOf(file.getFileName()).startsWith(FileUpload.TEMPORARY_PREFIX)) {
+            if (attributes.isRegularFile() && !file.equals(root) && !isTemporary(file)) {
               objects.add(toMetadata(ObjectUris.FILE_PREFIX + file, attributes));
             }
             return FileVisitResult.CONTINUE;
           }
         });
+    objects.sort(Comparator.comparing(ObjectMetadata::uri));
+    return objects;
+  }
+
+  /**
+   * Reads the attributes of only the entries that it returns, since a directory can have millions.
+   */
+  @Override
+  public List<ObjectMetadata> listObjectsAfter(String directoryUri, String startUri) {
+    List<ObjectMetadata> objects = new ArrayList<>();
+    try (DirectoryStream<Path> entries =
+        Files.newDirectoryStream(ObjectUris.toPath(directoryUri))) {
+      for (Path entry : entries) {
+        String uri = ObjectUris.FILE_PREFIX + entry;
+        if ((uri.compareTo(startUri) > 0 || startUri.startsWith(uri)) && !isTemporary(entry)) {
+          getMetadata(uri).ifPresentOrElse(objects::add, () -> objects.addAll(listObjects(uri)));
+        }
+      }
+    } catch (NoSuchFileException | NotDirectoryException e) {
+      return List.of();
+    } catch (IOException e) {
+      throw LocalFiles.translateFailure("list", directoryUri, e);
+    } catch (DirectoryIteratorException e) {
+      throw LocalFiles.translateFailure("list", directoryUri, requireNonNull(e.getCause()));
+    }
+    objects.removeIf(object -> object.uri().compareTo(startUri) <= 0);
     objects.sort(Comparator.comparing(ObjectMetadata::uri));
     return objects;
   }
@@ -157,6 +186,10 @@ final class FileObjectStore implements ObjectStore {
         uri,
         attributes.size(),
         Long.toString(attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS)));
+  }
+
+  private static boolean isTemporary(Path file) {
+    return String.valueOf(file.getFileName()).startsWith(FileUpload.TEMPORARY_PREFIX);
   }
 
   /** Returns false if the file ends before {@code destination} is full. */

@@ -17,6 +17,13 @@ public interface ObjectStore {
   /** Lists the objects below {@code directoryUri}, recursively, ordered by URI. */
   List<ObjectMetadata> listObjects(String directoryUri);
 
+  /** Like {@link #listObjects}, for the objects whose URIs are greater than {@code startUri}. */
+  default List<ObjectMetadata> listObjectsAfter(String directoryUri, String startUri) {
+    return listObjects(directoryUri).stream()
+        .filter(object -> object.uri().compareTo(startUri) > 0)
+        .toList();
+  }
+
   /** Returns the whole object, or nothing if it does not exist. */
   Optional<byte[]> readObject(String uri);
 
@@ -42,14 +49,20 @@ public interface ObjectStore {
   /** Deletes the object if it exists. */
   void deleteObject(String uri);
 
+  /** Deletes those of {@code uris} that exist, in any order. */
+  default void deleteObjects(List<String> uris) {
+    uris.forEach(this::deleteObject);
+  }
+
   /**
    * Deletes the objects below {@code directoryUri}, except {@code retainedUris}, and what
    * unfinished uploads left there.
    */
   default void deleteDirectory(String directoryUri, Set<String> retainedUris) {
-    listObjects(directoryUri).stream()
-        .map(ObjectMetadata::uri)
-        .filter(uri -> !retainedUris.contains(uri))
-        .forEach(this::deleteObject);
+    deleteObjects(
+        listObjects(directoryUri).stream()
+            .map(ObjectMetadata::uri)
+            .filter(uri -> !retainedUris.contains(uri))
+            .toList());
   }
 }

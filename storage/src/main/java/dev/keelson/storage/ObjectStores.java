@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Serves every supported URI scheme. The S3 client is created by the first {@code s3://} call. */
@@ -33,6 +34,11 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
   @Override
   public List<ObjectMetadata> listObjects(String directoryUri) {
     return selectStore(directoryUri).listObjects(directoryUri);
+  }
+
+  @Override
+  public List<ObjectMetadata> listObjectsAfter(String directoryUri, String startUri) {
+    return selectStore(directoryUri).listObjectsAfter(directoryUri, startUri);
   }
 
   @Override
@@ -63,6 +69,13 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
   @Override
   public void deleteObject(String uri) {
     selectStore(uri).deleteObject(uri);
+  }
+
+  @Override
+  public void deleteObjects(List<String> uris) {
+    uris.stream()
+        .collect(Collectors.groupingBy(this::selectStore))
+        .forEach(ObjectStore::deleteObjects);
   }
 
   @Override

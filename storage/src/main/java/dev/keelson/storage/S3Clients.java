@@ -2,6 +2,7 @@ package dev.keelson.storage;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
@@ -21,8 +22,10 @@ import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
  * Configures S3 clients from the standard {@code AWS_*} variables. Region and defaults mode are
@@ -52,17 +55,29 @@ final class S3Clients {
                     .socketTimeout(SOCKET_TIMEOUT))
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            // DeleteObjects needs a checksum, and many compatible servers know only Content-MD5.
+            .addPlugin(LegacyMd5Plugin.create())
             .overrideConfiguration(
                 configuration ->
                     configuration.retryStrategy(
                         AwsRetryStrategy.standardRetryStrategy().toBuilder()
                             .maxAttempts(MAX_ATTEMPT_COUNT)
+                            // With the breaker, one outage would end all retries until requests
+                            // succeed again.
+                            .circuitBreakerEnabled(false)
+                            .retryOnException(S3Clients::isConditionalWriteConflict)
                             .build()));
     findVariable(environment, "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL")
         .ifPresentOrElse(
             endpoint -> builder.endpointOverride(URI.create(endpoint)).forcePathStyle(true),
             () -> builder.crossRegionAccessEnabled(true));
     return builder.build();
+  }
+
+  /** S3 answers 409 to a conditional write that overlaps another write, and expects a retry. */
+  private static boolean isConditionalWriteConflict(Throwable failure) {
+    return failure instanceof S3Exception response
+        && response.statusCode() == HttpURLConnection.HTTP_CONFLICT;
   }
 
   private static AwsCredentialsProvider selectCredentials(Map<String, String> environment) {

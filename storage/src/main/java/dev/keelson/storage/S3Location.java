@@ -3,6 +3,7 @@ package dev.keelson.storage;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import java.util.function.Supplier;
+import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import software.amazon.awssdk.core.exception.AbortedException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -40,18 +41,30 @@ record S3Location(String bucket, String key) {
 
   private static ErrorCode classifyFailure(SdkException failure) {
     if (failure instanceof S3Exception response) {
-      return switch (response.statusCode()) {
-        case 401, 403 -> ErrorCode.ACCESS_DENIED;
-        case 404 -> ErrorCode.PATH_NOT_FOUND;
-        case 400 ->
-            response.isRetryableException()
-                ? ErrorCode.SERVICE_UNAVAILABLE
-                : ErrorCode.INVALID_ARGUMENT;
-        default -> ErrorCode.SERVICE_UNAVAILABLE;
-      };
+      AwsErrorDetails details = response.awsErrorDetails();
+      return response.isRetryableException()
+          ? ErrorCode.SERVICE_UNAVAILABLE
+          : classifyResponse(
+              response.statusCode(), details == null ? "" : String.valueOf(details.errorCode()));
     }
     return failure instanceof AbortedException
         ? ErrorCode.CANCELLED
         : ErrorCode.SERVICE_UNAVAILABLE;
+  }
+
+  private static ErrorCode classifyResponse(int status, String errorName) {
+    return switch (errorName) {
+      case "ExpiredToken", "InvalidToken", "TokenRefreshRequired" -> ErrorCode.ACCESS_DENIED;
+      // The connection broke, or an upload was completed by a request whose response was lost.
+      case "IncompleteBody", "RequestTimeout", "NoSuchUpload" -> ErrorCode.SERVICE_UNAVAILABLE;
+      default ->
+          switch (status) {
+            case 301, 400 -> ErrorCode.INVALID_ARGUMENT;
+            case 401, 403 -> ErrorCode.ACCESS_DENIED;
+            case 404 -> ErrorCode.PATH_NOT_FOUND;
+            case 405, 501 -> ErrorCode.UNSUPPORTED;
+            default -> ErrorCode.SERVICE_UNAVAILABLE;
+          };
+    };
   }
 }

@@ -14,10 +14,13 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -48,14 +51,27 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   @Override
   public List<ObjectMetadata> listObjects(String directoryUri) {
-    S3Location location = S3Location.parseUri(directoryUri);
+    return listKeys(S3Location.parseUri(directoryUri), null);
+  }
+
+  @Override
+  public List<ObjectMetadata> listObjectsAfter(String directoryUri, String startUri) {
+    return listKeys(S3Location.parseUri(directoryUri), S3Location.parseUri(startUri).key());
+  }
+
+  /** Without URL encoding, a key with a control character would make the XML response invalid. */
+  private List<ObjectMetadata> listKeys(S3Location location, @Nullable String startKey) {
     return location.executeRequest(
         "list",
         () ->
             client
                 .listObjectsV2Paginator(
                     request ->
-                        request.bucket(location.bucket()).prefix(location.getDirectoryPrefix()))
+                        request
+                            .bucket(location.bucket())
+                            .prefix(location.getDirectoryPrefix())
+                            .startAfter(startKey)
+                            .encodingType(EncodingType.URL))
                 .contents()
                 .stream()
                 .filter(object -> !object.key().endsWith("/"))
@@ -77,10 +93,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
         () ->
             client.getObject(
                 request -> request.bucket(location.bucket()).key(location.key()),
-                (response, body) -> {
-                  byte[] content = new byte[Math.toIntExact(response.contentLength())];
-                  return readBody(body, ByteBuffer.wrap(content)).array();
-                }));
+                (response, body) -> readAllBytes(body, response.contentLength())));
   }
 
   @Override
@@ -97,18 +110,25 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
             .ifMatch(object.version())
             .range("bytes=" + position + "-" + (position + destination.remaining() - 1))
             .build();
-    location.executeRequest(
-        "read",
-        () -> {
-          try {
-            // Each attempt writes to a duplicate, so a retry starts at the same position.
-            return client.getObject(request, (_, body) -> readBody(body, destination.duplicate()));
-          } catch (S3Exception e) {
-            boolean isChanged =
-                e.statusCode() == PRECONDITION_FAILED || e.statusCode() == NOT_FOUND;
-            throw isChanged ? ObjectRanges.createChangedError(object) : e;
-          }
-        });
+    GetObjectResponse response =
+        location.executeRequest(
+            "read",
+            () -> {
+              try {
+                return client.getObject(
+                    request,
+                    (headers, body) -> {
+                      // Each attempt writes to a duplicate, so a retry starts at the same position.
+                      readBody(body, destination.duplicate());
+                      return headers;
+                    });
+              } catch (S3Exception e) {
+                boolean isChanged =
+                    e.statusCode() == PRECONDITION_FAILED || e.statusCode() == NOT_FOUND;
+                throw isChanged ? ObjectRanges.createChangedError(object) : e;
+              }
+            });
+    checkRangeResponse(object, position, response);
     destination.position(destination.limit());
   }
 
@@ -142,6 +162,17 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
   }
 
   @Override
+  public void deleteObjects(List<String> uris) {
+    new S3Deletions(client).deleteObjects(uris);
+  }
+
+  @Override
+  public void deleteDirectory(String directoryUri, Set<String> retainedUris) {
+    new S3Deletions(client).abortUploads(S3Location.parseUri(directoryUri));
+    ObjectStore.super.deleteDirectory(directoryUri, retainedUris);
+  }
+
+  @Override
   public void close() {
     client.close();
   }
@@ -166,9 +197,6 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
     probedBuckets.add(bucket);
   }
 
-  /**
-   * Status 409 does not mean that the object exists, so it is an unknown outcome like a timeout.
-   */
   private boolean putConditionally(String uri, byte[] content) {
     S3Location location = S3Location.parseUri(uri);
     return location.executeRequest(
@@ -198,6 +226,34 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
             return Optional.empty();
           }
         });
+  }
+
+  /** HTTP lets a server or a proxy ignore Range and If-Match, and send other bytes. */
+  private static void checkRangeResponse(
+      ObjectMetadata object, long position, GetObjectResponse response) {
+    if (response.eTag() != null
+        && !unquoteTag(response.eTag()).equals(unquoteTag(object.version()))) {
+      throw ObjectRanges.createChangedError(object);
+    }
+    String range = response.contentRange();
+    if (range == null ? position > 0 : !range.startsWith("bytes " + position + "-")) {
+      throw new KeelsonException(
+          ErrorCode.UNSUPPORTED,
+          "Cannot read %s from position %d: the server ignores Range"
+              .formatted(object.uri(), position));
+    }
+  }
+
+  /** Some servers quote an entity tag in a header, but not in a listing. */
+  private static String unquoteTag(String entityTag) {
+    return entityTag.replace("\"", "");
+  }
+
+  /** A chunked response has no {@code length}, and its framing reveals a truncation. */
+  private static byte[] readAllBytes(InputStream body, @Nullable Long length) throws IOException {
+    return length == null
+        ? body.readAllBytes()
+        : readBody(body, ByteBuffer.allocate(Math.toIntExact(length))).array();
   }
 
   private static ByteBuffer readBody(InputStream body, ByteBuffer destination) {

@@ -1,5 +1,6 @@
 package dev.keelson.storage;
 
+import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
@@ -21,8 +22,10 @@ final class S3Upload extends ObjectUpload {
   /** Small enough that a block is never a humongous allocation in the G1 collector. */
   private static final int BLOCK_BYTES = 128 * 1024;
 
-  /** S3 requires at least 5 MiB per part, and allows 10,000 parts. */
+  /** S3 requires at least 5 MiB per part. */
   private static final int PART_BYTES = 48 * BLOCK_BYTES;
+
+  private static final int MAX_PART_COUNT = 10_000;
 
   private final S3Client client;
   private final S3Location location;
@@ -65,9 +68,14 @@ final class S3Upload extends ObjectUpload {
 
   @Override
   public void close() {
-    if (uploadId == null) {
-      return;
+    if (uploadId != null) {
+      abortUpload(client, location, uploadId);
+      uploadId = null;
     }
+  }
+
+  /** Only logs a failure, which leaves parts that no reader sees. */
+  static void abortUpload(S3Client client, S3Location location, String uploadId) {
     try {
       location.executeRequest(
           "abort the upload of",
@@ -78,7 +86,6 @@ final class S3Upload extends ObjectUpload {
     } catch (KeelsonException e) {
       LOGGER.warn(e.getMessage());
     }
-    uploadId = null;
   }
 
   private String putObject() {
@@ -104,6 +111,12 @@ final class S3Upload extends ObjectUpload {
   }
 
   private void uploadPart() {
+    if (parts.size() == MAX_PART_COUNT) {
+      throw new KeelsonException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "Cannot write %s: it exceeds %d bytes"
+              .formatted(location.getUri(), (long) MAX_PART_COUNT * PART_BYTES));
+    }
     parts.add(location.executeRequest("write", this::sendPart));
     bufferedByteCount = 0;
   }

@@ -125,6 +125,29 @@ class ObjectStoresTest {
   }
 
   @Test
+  void listsObjectsAfterUri() {
+    List.of("/a", "/b/1", "/b/2", "/b0", "/c\u0001/3")
+        .forEach(name -> store.writeObject(root + name, new byte[1]));
+
+    assertThat(store.listObjectsAfter(root, root + "/b/1"))
+        .extracting(ObjectMetadata::uri)
+        .containsExactly(root + "/b/2", root + "/b0", root + "/c\u0001/3");
+    assertThat(store.listObjectsAfter(root + "/absent", root + "/absent/a")).isEmpty();
+  }
+
+  @Test
+  void listsAndDeletesMoreObjectsThanOneRequestAllows() {
+    IntStream.range(0, 1100)
+        .parallel()
+        .forEach(index -> store.writeObject(root + "/<&>" + index, new byte[0]));
+    assertThat(store.listObjects(root)).hasSize(1100);
+
+    store.deleteDirectory(root, Set.of());
+
+    assertThat(store.listObjects(root)).isEmpty();
+  }
+
+  @Test
   void deletesDirectoryExceptRetainedObjects() {
     List.of("/job/a/1", "/job/b/2", "/job2/3")
         .forEach(name -> store.writeObject(root + name, new byte[0]));

@@ -1,18 +1,26 @@
 package dev.keelson.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import dev.keelson.columnar.ErrorCode;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Uses a fake server on the loopback interface for faults that MinIO does not have. */
 class S3ServerFaultsTest {
@@ -27,13 +35,7 @@ class S3ServerFaultsTest {
 
   @Test
   void refusesServerThatIgnoresConditions() throws IOException {
-    startServer(
-        exchange -> {
-          exchange.getRequestBody().readAllBytes();
-          exchange.getResponseHeaders().add("Connection", "close");
-          exchange.sendResponseHeaders(200, -1);
-          exchange.close();
-        });
+    startServer(exchange -> sendResponse(exchange, 200, ""));
 
     assertThatThrownBy(() -> store.putIfAbsent("s3://bucket/log/0", new byte[1]))
         .hasMessageContaining("ignores If-None-Match");
@@ -59,6 +61,111 @@ class S3ServerFaultsTest {
     store.readRange(new ObjectMetadata("s3://bucket/key", 4, "tag"), 0, range);
 
     assertThat(range.array()).containsExactly(1, 2, 3, 4);
+  }
+
+  @Test
+  void refusesResponseWithOtherBytes() throws IOException {
+    startServer(
+        exchange -> {
+          exchange.getResponseHeaders().add("ETag", "\"tag\"");
+          sendResponse(exchange, 200, "whole object");
+        });
+
+    assertThatThrownBy(
+            () ->
+                store.readRange(
+                    new ObjectMetadata("s3://bucket/key", 12, "tag"), 6, ByteBuffer.allocate(6)))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.UNSUPPORTED)
+        .hasMessageContaining("ignores Range");
+    assertThatThrownBy(
+            () ->
+                store.readRange(
+                    new ObjectMetadata("s3://bucket/key", 12, "old"), 0, ByteBuffer.allocate(6)))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.INPUT_CHANGED);
+  }
+
+  @Test
+  void retriesConflictOfConditionalWrite() throws IOException {
+    AtomicInteger attemptCount = new AtomicInteger();
+    startServer(
+        exchange -> {
+          if (!exchange.getRequestHeaders().containsKey("If-None-Match")) {
+            sendResponse(exchange, 200, "");
+          } else if (exchange.getRequestURI().getPath().contains("probe")) {
+            sendError(exchange, 412, "PreconditionFailed");
+          } else if (attemptCount.incrementAndGet() == 1) {
+            sendError(exchange, 409, "ConditionalRequestConflict");
+          } else {
+            sendResponse(exchange, 200, "");
+          }
+        });
+
+    assertThat(store.putIfAbsent("s3://bucket/log/0", new byte[1])).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "400,ExpiredToken,ACCESS_DENIED",
+    "404,NoSuchUpload,SERVICE_UNAVAILABLE",
+    "404,NoSuchBucket,PATH_NOT_FOUND",
+    "501,NotImplemented,UNSUPPORTED"
+  })
+  void classifiesError(int status, String errorName, ErrorCode expectedCode) throws IOException {
+    startServer(exchange -> sendError(exchange, status, errorName));
+
+    assertThatThrownBy(() -> store.writeObject("s3://bucket/key", new byte[1]))
+        .hasFieldOrPropertyWithValue("errorCode", expectedCode);
+  }
+
+  @Test
+  void reportsKeyThatSuccessfulResponseDidNotDelete() throws IOException {
+    startServer(
+        exchange ->
+            sendResponse(
+                exchange,
+                200,
+                "<DeleteResult><Error><Key>b</Key><Code>AccessDenied</Code></Error></DeleteResult>"));
+
+    assertThatThrownBy(() -> store.deleteObjects(List.of("s3://bucket/a", "s3://bucket/b")))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.ACCESS_DENIED)
+        .hasMessageContaining("s3://bucket/b");
+  }
+
+  /** MinIO lists the uploads of one key only, and expires the others itself. */
+  @Test
+  void abortsUploadsOfDeletedDirectory() throws IOException {
+    List<String> deletions = new CopyOnWriteArrayList<>();
+    startServer(
+        exchange -> {
+          if (exchange.getRequestMethod().equals("DELETE")) {
+            deletions.add(exchange.getRequestURI().toString());
+          }
+          sendResponse(
+              exchange,
+              200,
+              exchange.getRequestURI().getQuery().startsWith("uploads")
+                  ? "<ListMultipartUploadsResult><Upload><Key>job/a</Key><UploadId>7</UploadId></Upload></ListMultipartUploadsResult>"
+                  : "<ListBucketResult/>");
+        });
+
+    store.deleteDirectory("s3://bucket/job", Set.of());
+
+    assertThat(deletions).containsExactly("/bucket/job/a?uploadId=7");
+  }
+
+  private static void sendError(HttpExchange exchange, int status, String errorName)
+      throws IOException {
+    sendResponse(exchange, status, "<Error><Code>%s</Code></Error>".formatted(errorName));
+  }
+
+  private static void sendResponse(HttpExchange exchange, int status, String body)
+      throws IOException {
+    try (exchange) {
+      exchange.getRequestBody().readAllBytes();
+      exchange.getResponseHeaders().add("Connection", "close");
+      exchange.sendResponseHeaders(status, body.isEmpty() ? -1 : body.length());
+      exchange.getResponseBody().write(body.getBytes(UTF_8));
+    }
   }
 
   private void startServer(HttpHandler handler) throws IOException {

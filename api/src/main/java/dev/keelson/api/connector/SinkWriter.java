@@ -2,10 +2,14 @@ package dev.keelson.api.connector;
 
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.MemoryReservation;
 import java.util.List;
 
 /** Stages rows where no reader of the table sees them. One thread calls it. */
 public interface SinkWriter extends BatchConsumer, AutoCloseable {
+  /** Gives the writer, before its first row, the reservation for the rows that it buffers. */
+  default void setMemoryReservation(MemoryReservation memory) {}
+
   /**
    * Ends the rows added since the previous call: once in a batch task, and at every barrier in a
    * stream task.

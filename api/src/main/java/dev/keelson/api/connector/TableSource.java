@@ -3,7 +3,9 @@ package dev.keelson.api.connector;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Field;
+import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.protocol.plan.Expression;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -32,8 +34,12 @@ public sealed interface TableSource {
       return OptionalLong.empty();
     }
 
-    /** Announces the split that is read after the next one, so that its I/O can start early. */
-    default void prefetchSplit(ByteString split, int[] columns) {}
+    /** Opens a reader of {@code splits}, which accounts for its buffers in {@code memory}. */
+    default SplitReader openSplits(
+        List<ByteString> splits, int[] columns, MemoryReservation memory) {
+      Iterator<ByteString> remainingSplits = splits.iterator();
+      return output -> readSplit(remainingSplits.next(), columns, output);
+    }
 
     /** Reads one split on a worker. The split determines the rows, or the read fails. */
     void readSplit(ByteString split, int[] columns, BatchConsumer output);

@@ -7,6 +7,8 @@ import dev.keelson.api.connector.FencingToken;
 import dev.keelson.api.connector.SinkCommit;
 import dev.keelson.api.connector.SinkCommitter;
 import dev.keelson.api.connector.SinkWriter;
+import dev.keelson.api.connector.Split;
+import dev.keelson.api.connector.SplitReader;
 import dev.keelson.api.connector.StreamReader;
 import dev.keelson.api.connector.TableSink;
 import dev.keelson.api.connector.TableSource;
@@ -16,6 +18,7 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.ConnectorRegistry;
+import dev.keelson.connectors.io.FixedReservation;
 import dev.keelson.connectors.json.JsonDecoder;
 import dev.keelson.examples.galvor.ScanEvents;
 import dev.keelson.protocol.TypeCodec;
@@ -48,8 +51,8 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
  * and the median of the later runs.
  *
  * <p>Arguments: {@code files PARQUET_PATH SCRATCH_DIRECTORY} reads a Parquet table, and writes and
- * reads it in each format; {@code scan PARQUET_PATH} only reads it; {@code events} decodes billing
- * events from memory and from a Kafka broker that it starts.
+ * reads it in each format; {@code scan PARQUET_PATH} and {@code delta TABLE_URI} only read a table;
+ * {@code events} decodes billing events from memory and from a Kafka broker that it starts.
  */
 public final class ConnectorBenchmark {
   private static final int RUN_COUNT = 8;
@@ -73,10 +76,15 @@ public final class ConnectorBenchmark {
     switch (arguments[0]) {
       case "scan" ->
           benchmark.measureScan("read input", defineFiles(List.of(), arguments[1], "parquet"));
+      case "delta" ->
+          benchmark.measureScan(
+              "read input",
+              defineTable(List.of(), Map.of("connector", "delta", "path", arguments[1])));
       case "files" -> benchmark.measureFiles(arguments[1], ObjectUris.toUri(Path.of(arguments[2])));
       case "events" -> benchmark.measureEvents();
       default ->
-          throw new IllegalArgumentException("Expected scan, files or events, not " + arguments[0]);
+          throw new IllegalArgumentException(
+              "Expected scan, delta, files or events, not " + arguments[0]);
     }
   }
 
@@ -129,9 +137,11 @@ public final class ConnectorBenchmark {
   private void scanTable(TableDefinition table, BatchConsumer output) {
     TableSource.Bounded source = (TableSource.Bounded) registry.createSource(table);
     int[] columns = IntStream.range(0, source.getColumns().size()).toArray();
-    source
-        .listSplits(columns, List.of())
-        .forEach(split -> source.readSplit(split.descriptor(), columns, output));
+    List<ByteString> splits =
+        source.listSplits(columns, List.of()).stream().map(Split::descriptor).toList();
+    try (SplitReader reader = source.openSplits(splits, columns, new FixedReservation())) {
+      splits.forEach(_ -> reader.readNextSplit(output));
+    }
   }
 
   private void measureEvents() throws IOException {

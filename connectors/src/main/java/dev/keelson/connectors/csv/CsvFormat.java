@@ -1,6 +1,7 @@
 package dev.keelson.connectors.csv;
 
 import com.google.common.collect.Lists;
+import dev.keelson.api.connector.SplitReader;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.ColumnValues;
@@ -8,11 +9,13 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.TableColumns;
 import dev.keelson.connectors.TableOptions;
 import dev.keelson.connectors.file.FileFormat;
 import dev.keelson.connectors.file.FileRange;
+import dev.keelson.connectors.file.FileRead;
 import dev.keelson.connectors.file.FormatWriter;
 import dev.keelson.connectors.file.RangeFilter;
 import dev.keelson.connectors.text.BatchParser;
@@ -23,6 +26,7 @@ import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUpload;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalInt;
 
@@ -76,8 +80,14 @@ public final class CsvFormat implements FileFormat {
   }
 
   @Override
-  public void readRange(
-      ObjectMetadata file, long start, long end, List<Field> columns, BatchConsumer output) {
+  public SplitReader openReader(List<FileRead> reads, MemoryReservation memory) {
+    Iterator<FileRead> remainingReads = reads.iterator();
+    return output -> readRange(remainingReads.next(), output);
+  }
+
+  private void readRange(FileRead read, BatchConsumer output) {
+    ObjectMetadata file = read.file();
+    List<Field> columns = read.columns();
     Preamble preamble = readPreamble(file, columns);
     if (preamble.fieldNames.isEmpty()) {
       return;
@@ -88,7 +98,7 @@ public final class CsvFormat implements FileFormat {
     CsvBoundaries boundaries =
         new CsvBoundaries(
             dialect, position -> files.openFile(file, position), preamble.endPosition);
-    try (TextInput input = boundaries.openAtRecord(start)) {
+    try (TextInput input = boundaries.openAtRecord(read.start())) {
       CsvTokenizer tokenizer = new CsvTokenizer(dialect, input);
 
       files.readRecords(
@@ -96,7 +106,9 @@ public final class CsvFormat implements FileFormat {
           input,
           batch,
           output,
-          () -> input.getPosition() < end && parseRecord(tokenizer, preamble, fieldIndexes, batch));
+          () ->
+              input.getPosition() < read.end()
+                  && parseRecord(tokenizer, preamble, fieldIndexes, batch));
     }
   }
 

@@ -1,7 +1,8 @@
 package dev.keelson.connectors.file;
 
-import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.api.connector.SplitReader;
 import dev.keelson.columnar.Field;
+import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectUpload;
 import java.util.List;
@@ -31,12 +32,10 @@ public interface FileFormat {
     return false;
   }
 
-  /** Announces a later {@link #readRange} with the same arguments. */
-  default void prefetchRange(ObjectMetadata file, long start, long end, List<Field> columns) {}
-
-  /** Emits {@code columns} of the rows of a {@link FileRange}. */
-  void readRange(
-      ObjectMetadata file, long start, long end, List<Field> columns, BatchConsumer output);
+  /**
+   * Opens a reader whose splits are {@code reads}. It accounts for its buffers in {@code memory}.
+   */
+  SplitReader openReader(List<FileRead> reads, MemoryReservation memory);
 
   /** Throws if the format cannot store one of {@code columns}. */
   void validateWritableColumns(List<Field> columns);

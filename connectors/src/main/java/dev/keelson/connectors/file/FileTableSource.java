@@ -3,16 +3,19 @@ package dev.keelson.connectors.file;
 import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import dev.keelson.api.connector.Split;
+import dev.keelson.api.connector.SplitReader;
 import dev.keelson.api.connector.TableSource;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.connectors.IntegerTypes;
 import dev.keelson.connectors.Messages;
+import dev.keelson.connectors.io.FixedReservation;
 import dev.keelson.connectors.proto.FileSplit;
 import dev.keelson.connectors.proto.PartitionValue;
 import dev.keelson.protocol.plan.Expression;
@@ -74,33 +77,48 @@ public final class FileTableSource implements TableSource.Bounded {
   }
 
   @Override
-  public void prefetchSplit(ByteString descriptor, int[] columns) {
-    FileSplit split = Messages.parseMessage(FileSplit.parser(), descriptor);
-    format.prefetchRange(
+  public void readSplit(ByteString descriptor, int[] columns, BatchConsumer output) {
+    try (SplitReader reader = openSplits(List.of(descriptor), columns, new FixedReservation())) {
+      reader.readNextSplit(output);
+    }
+  }
+
+  @Override
+  public SplitReader openSplits(
+      List<ByteString> descriptors, int[] columns, MemoryReservation memory) {
+    List<FileSplit> splits = Messages.parseMessages(FileSplit.parser(), descriptors);
+    SplitReader storedRows =
+        format.openReader(
+            splits.stream().map(split -> createRead(split, columns)).toList(), memory);
+    Iterator<FileSplit> remainingSplits = splits.iterator();
+    return new SplitReader() {
+      @Override
+      public void readNextSplit(BatchConsumer output) {
+        List<PartitionValue> partitionValues = remainingSplits.next().getPartitionValuesList();
+        List<Optional<Column>> constants =
+            Arrays.stream(columns)
+                .mapToObj(
+                    index -> PartitionPaths.findConstant(partitionValues, getColumns().get(index)))
+                .toList();
+        storedRows.readNextSplit(
+            partitionValues.isEmpty()
+                ? output
+                : batch -> output.addBatch(addConstants(batch, constants)));
+      }
+
+      @Override
+      public void close() {
+        storedRows.close();
+      }
+    };
+  }
+
+  private FileRead createRead(FileSplit split, int[] columns) {
+    return new FileRead(
         getObject(split),
         split.getStart(),
         split.getEnd(),
         selectStoredColumns(columns, split.getPartitionValuesList()));
-  }
-
-  @Override
-  public void readSplit(ByteString descriptor, int[] columns, BatchConsumer output) {
-    FileSplit split = Messages.parseMessage(FileSplit.parser(), descriptor);
-    List<PartitionValue> partitionValues = split.getPartitionValuesList();
-    List<Field> storedColumns = selectStoredColumns(columns, partitionValues);
-    List<Optional<Column>> constants =
-        Arrays.stream(columns)
-            .mapToObj(
-                index -> PartitionPaths.findConstant(partitionValues, getColumns().get(index)))
-            .toList();
-    format.readRange(
-        getObject(split),
-        split.getStart(),
-        split.getEnd(),
-        storedColumns,
-        storedColumns.size() == columns.length
-            ? output
-            : batch -> output.addBatch(addConstants(batch, constants)));
   }
 
   /** Returns the width of the range of an integer or date column in a sample of the files. */

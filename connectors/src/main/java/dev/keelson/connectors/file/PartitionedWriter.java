@@ -6,8 +6,10 @@ import dev.keelson.columnar.BatchCodec;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.BatchDecoder;
 import dev.keelson.columnar.ByteReader;
+import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.RowKeys;
+import dev.keelson.connectors.io.FixedReservation;
 import dev.keelson.connectors.proto.PartitionValue;
 import dev.keelson.connectors.proto.StagedFile;
 import dev.keelson.storage.ObjectStore;
@@ -25,8 +27,12 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionedWriter implements SinkWriter {
   private static final long TARGET_FILE_BYTES = 256 << 20;
   private static final int BLOCK_OVERHEAD_BYTES = 32;
-  private static final long MAX_BUFFERED_BYTES =
-      Math.min(Runtime.getRuntime().maxMemory() / 16, 128 << 20);
+  private static final long MAX_BUFFERED_BYTES = 128 << 20;
+
+  /**
+   * Buffered even if the reservation refuses it, because each flush writes a file per partition.
+   */
+  private static final long MIN_BUFFERED_BYTES = 4 << 20;
 
   private final ObjectStore store;
   private final FileFormat format;
@@ -39,6 +45,7 @@ public final class PartitionedWriter implements SinkWriter {
   private final Map<ByteString, Partition> partitions = new LinkedHashMap<>();
   private final List<StagedFile> completedFiles = new ArrayList<>();
   private @Nullable DataFileWriter openFile;
+  private MemoryReservation memory = new FixedReservation();
   private long bufferedBytes;
   private long fileCount;
 
@@ -65,6 +72,11 @@ public final class PartitionedWriter implements SinkWriter {
   }
 
   @Override
+  public void setMemoryReservation(MemoryReservation reservation) {
+    memory = reservation;
+  }
+
+  @Override
   public void addBatch(RowBatch batch) {
     if (batch.getRowCount() == 0) {
       return;
@@ -75,7 +87,8 @@ public final class PartitionedWriter implements SinkWriter {
       return;
     }
     bufferRows(batch);
-    if (bufferedBytes >= MAX_BUFFERED_BYTES) {
+    if (bufferedBytes >= MAX_BUFFERED_BYTES
+        || (!memory.tryResize(bufferedBytes) && bufferedBytes >= MIN_BUFFERED_BYTES)) {
       flushPartitions();
     }
   }
@@ -99,6 +112,7 @@ public final class PartitionedWriter implements SinkWriter {
     if (openFile != null) {
       openFile.close();
     }
+    memory.close();
   }
 
   private void bufferRows(RowBatch batch) {
@@ -133,6 +147,7 @@ public final class PartitionedWriter implements SinkWriter {
     }
     partitions.clear();
     bufferedBytes = 0;
+    memory.resize(0);
   }
 
   private void writeRows(List<PartitionValue> partitionValues, RowBatch rows) {

@@ -39,6 +39,11 @@ public final class RangeInput extends InputStream {
     ownsBuffer = false;
   }
 
+  /** Returns the size of the buffer, unless the caller owns it. */
+  public int getRetainedBytes() {
+    return ownsBuffer ? buffer.length : 0;
+  }
+
   public long getRemainingBytes() {
     return endPosition - fetchPosition + (limit - offset);
   }

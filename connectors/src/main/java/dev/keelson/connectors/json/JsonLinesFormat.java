@@ -1,13 +1,16 @@
 package dev.keelson.connectors.json;
 
+import dev.keelson.api.connector.SplitReader;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.text.ByteSearch;
 import dev.keelson.connectors.TableOptions;
 import dev.keelson.connectors.file.FileFormat;
 import dev.keelson.connectors.file.FileRange;
+import dev.keelson.connectors.file.FileRead;
 import dev.keelson.connectors.file.FormatWriter;
 import dev.keelson.connectors.file.RangeFilter;
 import dev.keelson.connectors.text.TextFiles;
@@ -15,6 +18,7 @@ import dev.keelson.connectors.text.TextInput;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUpload;
+import java.util.Iterator;
 import java.util.List;
 
 /** Files with one JSON object per line. Blank lines are skipped. */
@@ -55,9 +59,15 @@ public final class JsonLinesFormat implements FileFormat {
   }
 
   @Override
-  public void readRange(
-      ObjectMetadata file, long start, long end, List<Field> columns, BatchConsumer output) {
-    JsonDecoder decoder = new JsonDecoder(columns);
+  public SplitReader openReader(List<FileRead> reads, MemoryReservation memory) {
+    Iterator<FileRead> remainingReads = reads.iterator();
+    return output -> readRange(remainingReads.next(), output);
+  }
+
+  private void readRange(FileRead read, BatchConsumer output) {
+    ObjectMetadata file = read.file();
+    long start = read.start();
+    JsonDecoder decoder = new JsonDecoder(read.columns());
     try (TextInput input = files.openFile(file, Math.max(0, start - 1))) {
       try {
         // A byte order mark belongs to the first line, and so to the first range.
@@ -69,7 +79,7 @@ public final class JsonLinesFormat implements FileFormat {
       } catch (KeelsonException e) {
         throw files.addLocation(file, input.getPosition(), e);
       }
-      long limit = start == 0 ? Math.max(end, input.getPosition() + 1) : end;
+      long limit = start == 0 ? Math.max(read.end(), input.getPosition() + 1) : read.end();
       files.readRecords(
           file,
           input,

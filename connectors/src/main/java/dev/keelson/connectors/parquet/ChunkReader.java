@@ -62,6 +62,10 @@ final class ChunkReader implements AutoCloseable {
     return leaf;
   }
 
+  long getRetainedBytes() {
+    return (long) pageBuffer.length + input.getRetainedBytes();
+  }
+
   boolean hasEntries() {
     return remainingEntryCount > 0 || unopenedEntryCount > 0;
   }

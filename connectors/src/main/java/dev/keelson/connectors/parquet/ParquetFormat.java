@@ -1,15 +1,19 @@
 package dev.keelson.connectors.parquet;
 
+import dev.keelson.api.connector.SplitReader;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.connectors.TableOptions;
 import dev.keelson.connectors.file.FileFormat;
 import dev.keelson.connectors.file.FileRange;
+import dev.keelson.connectors.file.FileRead;
 import dev.keelson.connectors.file.FormatWriter;
 import dev.keelson.connectors.file.RangeFilter;
 import dev.keelson.connectors.file.ValueRange;
+import dev.keelson.connectors.io.FixedReservation;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUpload;
@@ -23,13 +27,13 @@ import org.apache.parquet.format.CompressionCodec;
 /** Parquet files. A byte range has the row groups whose midpoints are in it. */
 public final class ParquetFormat implements FileFormat {
   private final ObjectStore store;
-  private final RowGroupPrefetcher prefetcher;
+
   private final CompressionCodec codec;
   private final boolean allowsMissingColumns;
 
   private ParquetFormat(ObjectStore store, CompressionCodec codec, boolean allowsMissingColumns) {
     this.store = store;
-    this.prefetcher = new RowGroupPrefetcher(store);
+
     this.codec = codec;
     this.allowsMissingColumns = allowsMissingColumns;
   }
@@ -88,26 +92,12 @@ public final class ParquetFormat implements FileFormat {
   }
 
   @Override
-  public void readRange(
-      ObjectMetadata file, long start, long end, List<Field> columns, BatchConsumer output) {
-    ParquetFooter footer = ParquetFooter.readFooter(store, file);
-    columns.forEach(column -> validateColumn(footer, column));
-    long position = start;
-    for (int index : footer.findRowGroups(start, end)) {
-      RowGroupBytes bytes = prefetcher.takeBytes(file, position, end, columns);
-      position = footer.getMidpoint(index) + 1;
-      if (!footer.findRowGroups(position, end).isEmpty()) {
-        prefetcher.startFetch(file, position, end, columns);
-      }
-      try (RowGroupReader reader = new RowGroupReader(store, footer, index, bytes)) {
-        reader.readColumns(columns, output);
-      }
-    }
-  }
-
-  @Override
-  public void prefetchRange(ObjectMetadata file, long start, long end, List<Field> columns) {
-    prefetcher.startFetch(file, start, end, columns);
+  public SplitReader openReader(List<FileRead> reads, MemoryReservation memory) {
+    return new ParquetScan(
+        store,
+        reads,
+        entry -> entry.columns().forEach(column -> validateColumn(entry.footer(), column)),
+        memory);
   }
 
   @Override
@@ -124,7 +114,11 @@ public final class ParquetFormat implements FileFormat {
   }
 
   public void readFile(ObjectMetadata file, List<Field> columns, BatchConsumer output) {
-    readRange(file, 0, Long.MAX_VALUE, columns, output);
+    try (SplitReader reader =
+        openReader(
+            List.of(new FileRead(file, 0, Long.MAX_VALUE, columns)), new FixedReservation())) {
+      reader.readNextSplit(output);
+    }
   }
 
   @Override

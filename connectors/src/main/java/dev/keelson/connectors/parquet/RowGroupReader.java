@@ -15,23 +15,28 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.parquet.format.ColumnMetaData;
+import org.jspecify.annotations.Nullable;
 
 /** Reads some columns of one row group, holding one page of each in memory. */
 final class RowGroupReader implements AutoCloseable {
   private static final long TARGET_BATCH_BYTES = 2 << 20;
   private static final int LOCAL_READ_AHEAD_BYTES = 64 * 1024;
   private static final long REMOTE_READ_AHEAD_BYTES =
-      Math.min(Runtime.getRuntime().maxMemory() / 12, 64 << 20);
+      Math.min(Runtime.getRuntime().maxMemory() / 16, 16 << 20);
 
   private final ObjectStore store;
   private final ParquetFooter footer;
   private final int rowGroupIndex;
-  private final RowGroupBytes bytes;
+  private final @Nullable FetchedChunks fetchedChunks;
   private final List<ChunkReader> chunks = new ArrayList<>();
 
-  /** Takes ownership of {@code bytes}. */
-  RowGroupReader(ObjectStore store, ParquetFooter footer, int rowGroupIndex, RowGroupBytes bytes) {
-    this.bytes = bytes;
+  /** Without {@code fetchedChunks}, the reader requests the pages as it needs them. */
+  RowGroupReader(
+      ObjectStore store,
+      ParquetFooter footer,
+      int rowGroupIndex,
+      @Nullable FetchedChunks fetchedChunks) {
+    this.fetchedChunks = fetchedChunks;
     this.store = store;
     this.footer = footer;
     this.rowGroupIndex = rowGroupIndex;
@@ -47,7 +52,7 @@ final class RowGroupReader implements AutoCloseable {
     for (Field column : columns) {
       readers.add(runForColumn(column, 0, () -> createReader(column, isRemote, byteCount)));
     }
-    if (isRemote && bytes.isEmpty()) {
+    if (isRemote && fetchedChunks == null) {
       ParallelRequests.runInParallel(chunks, ChunkReader::prefetchBytes);
     }
     int batchRowCount =
@@ -64,10 +69,17 @@ final class RowGroupReader implements AutoCloseable {
     }
   }
 
+  long getRetainedBytes() {
+    long byteCount = 0;
+    for (ChunkReader chunk : chunks) {
+      byteCount += chunk.getRetainedBytes();
+    }
+    return byteCount;
+  }
+
   @Override
   public void close() {
     chunks.forEach(ChunkReader::close);
-    bytes.close();
   }
 
   private ColumnReader createReader(Field column, boolean isRemote, long totalBytes) {
@@ -87,8 +99,11 @@ final class RowGroupReader implements AutoCloseable {
     double share = Math.min(1, (double) metadata.getTotal_uncompressed_size() / totalBytes);
     int readAheadBytes =
         Math.max(LOCAL_READ_AHEAD_BYTES, isRemote ? (int) (share * REMOTE_READ_AHEAD_BYTES) : 0);
+    ByteRange range = ParquetFooter.getRange(metadata);
     RangeInput input =
-        bytes.openChunk(store, footer.file(), ParquetFooter.getRange(metadata), readAheadBytes);
+        fetchedChunks != null
+            ? fetchedChunks.openChunk(range)
+            : new RangeInput(store, footer.file(), range.start(), range.end(), readAheadBytes);
     ChunkReader chunk = new ChunkReader(input, metadata, leaf.node(), leaf.type());
     chunks.add(chunk);
     return chunk;

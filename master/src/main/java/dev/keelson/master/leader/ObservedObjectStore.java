@@ -24,6 +24,12 @@ record ObservedObjectStore(ObjectStore delegate, Consumer<String> readListener)
   }
 
   @Override
+  public List<ObjectMetadata> listObjectsAfter(String directoryUri, String startUri) {
+    readListener.accept(directoryUri);
+    return delegate.listObjectsAfter(directoryUri, startUri);
+  }
+
+  @Override
   public Optional<byte[]> readObject(String uri) {
     readListener.accept(uri);
     return delegate.readObject(uri);

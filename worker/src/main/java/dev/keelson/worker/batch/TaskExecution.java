@@ -1,5 +1,9 @@
 package dev.keelson.worker.batch;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.keelson.api.connector.SinkWriter;
+import dev.keelson.api.connector.SplitReader;
 import dev.keelson.api.connector.TableSource;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.RowBatch;
@@ -158,23 +162,24 @@ final class TaskExecution implements AttemptBody {
       exchangeWriters.put(nodeIndex, writer);
       operator = writer;
     } else {
-      operator =
-          assignment.getSkipsSinks() ? new SkippedSink() : createSinkOperator(node, nodeIndex);
+      operator = assignment.getSkipsSinks() ? new SkippedSink() : createSinkOperator(specification);
     }
     return stage.getIsNondeterministic() ? digest.wrapOperator(nodeIndex, operator) : operator;
   }
 
-  private Operator createSinkOperator(PlanNode node, int nodeIndex) {
-    String name = writerName + "-n" + nodeIndex;
+  private Operator createSinkOperator(OperatorSpecification specification) {
+    PlanNode node = specification.node();
+    String name = writerName + "-n" + specification.nodeIndex();
     return switch (node.getKindCase()) {
-      case SINK ->
-          new SinkOperator(
-              node.getSink().getSinkIndex(),
-              services
-                  .connectors()
-                  .createSink(node.getSink().getSink())
-                  .createWriter(getJobId(), name),
-              result::addSinkOutputs);
+      case SINK -> {
+        SinkWriter writer =
+            services
+                .connectors()
+                .createSink(node.getSink().getSink())
+                .createWriter(getJobId(), name);
+        writer.setMemoryReservation(specification.context().createReservation("Table writer"));
+        yield new SinkOperator(node.getSink().getSinkIndex(), writer, result::addSinkOutputs);
+      }
       case RESULT ->
           new ResultWriter(
               node.getResult().getResultIndex(),
@@ -205,27 +210,32 @@ final class TaskExecution implements AttemptBody {
         assignment.getTask().getSplitsList().stream()
             .filter(split -> split.getNodeIndex() == nodeIndex)
             .toList();
-    for (int index = 0; index < splits.size(); index++) {
-      ScanSplit split = splits.get(index);
-      if (index + 1 < splits.size()) {
-        source.prefetchSplit(splits.get(index + 1).getSplit(), columns);
+    try (SplitReader reader =
+        source.openSplits(
+            splits.stream().map(ScanSplit::getSplit).toList(),
+            columns,
+            requireNonNull(context).createReservation("Table reader"))) {
+      for (ScanSplit split : splits) {
+        readNextSplit(
+            reader,
+            split.getDescription().isEmpty()
+                ? "table " + scan.getTable().getName()
+                : split.getDescription(),
+            output);
       }
-      String description =
-          split.getDescription().isEmpty()
-              ? "table " + scan.getTable().getName()
-              : split.getDescription();
-      long[] rowCount = {0};
-      source.readSplit(
-          split.getSplit(),
-          columns,
-          batch -> {
-            scanPosition =
-                new ScanPosition(description, rowCount[0], rowCount[0] + batch.getRowCount());
-            rowCount[0] += batch.getRowCount();
-            output.addBatch(batch);
-            scanPosition = null;
-          });
     }
+  }
+
+  private void readNextSplit(SplitReader reader, String description, BatchConsumer output) {
+    long[] rowCount = {0};
+    reader.readNextSplit(
+        batch -> {
+          scanPosition =
+              new ScanPosition(description, rowCount[0], rowCount[0] + batch.getRowCount());
+          rowCount[0] += batch.getRowCount();
+          output.addBatch(batch);
+          scanPosition = null;
+        });
   }
 
   private String getJobId() {
