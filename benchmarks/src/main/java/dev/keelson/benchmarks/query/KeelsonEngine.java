@@ -1,0 +1,51 @@
+package dev.keelson.benchmarks.query;
+
+import dev.keelson.api.client.JobState;
+import dev.keelson.api.client.JobStatus;
+import dev.keelson.api.client.KeelsonClient;
+import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.testservices.TpchData;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Submits each query as a job, so its time includes planning, the master log and the result. */
+final class KeelsonEngine implements QueryEngine {
+  private final KeelsonClient client;
+  private final StringBuilder declarations = new StringBuilder();
+
+  KeelsonEngine(KeelsonClient client, Path dataDirectory) {
+    this.client = client;
+    for (String table : TpchData.listTableNames()) {
+      declarations.append(
+          "CREATE TABLE %s WITH ('connector' = 'filesystem', 'format' = 'parquet', 'path' = %s);%n"
+              .formatted(table, TpchData.quotePath(dataDirectory.resolve(table))));
+    }
+  }
+
+  @Override
+  public String getName() {
+    return "Keelson";
+  }
+
+  @Override
+  public List<String> queryValues(String sql) {
+    String jobId = client.submitJob(SubmitJobRequest.forScript(declarations + sql));
+    JobStatus status = client.waitForJob(jobId, _ -> {});
+    if (status.state() != JobState.SUCCEEDED) {
+      throw new IllegalStateException(
+          "Job %s ended as %s: %s".formatted(jobId, status.state(), status.error()));
+    }
+    List<String> values = new ArrayList<>();
+    client.readResult(
+        jobId,
+        page ->
+            page.rows().forEach(row -> row.forEach(value -> values.add(String.valueOf(value)))));
+    return values;
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}
