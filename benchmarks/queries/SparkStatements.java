@@ -35,7 +35,8 @@ public final class SparkStatements {
             .config("spark.sql.cbo.enabled", true)
             .config("spark.sql.cbo.joinReorder.enabled", true)
             .config("spark.sql.optimizer.runtime.bloomFilter.creationSideThreshold", "100m")
-            .config("spark.sql.optimizer.runtime.bloomFilter.applicationSideScanSizeThreshold", "1g")
+            .config(
+                "spark.sql.optimizer.runtime.bloomFilter.applicationSideScanSizeThreshold", "1g")
             .config("spark.sql.windowExec.buffer.in.memory.threshold", 1 << 20)
             .config("spark.sql.artifact.isolation.enabled", false)
             .config("spark.sql.codegen.useIdInClassName", false)

@@ -123,6 +123,7 @@ public final class ExpressionCompiler {
           case "and", "or" -> compileLogical(name.equals("and"), operands);
           case "case" -> new CaseEvaluator(type, operands);
           case "coalesce" -> compileCoalesce(type, operands);
+          case "true_or_failing" -> new TolerantEvaluator(operands.getFirst());
           case "in" -> compileIn(operands, types);
           default -> bindCall(name, type, operands, types);
         };

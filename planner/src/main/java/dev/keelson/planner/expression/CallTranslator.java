@@ -38,6 +38,8 @@ public final class CallTranslator {
       Set.of(
           "concat",
           "concat_ws",
+          "format_string",
+          "named_struct",
           "hash64",
           "array",
           "map",
@@ -48,6 +50,25 @@ public final class CallTranslator {
           "json_array",
           "json_value",
           "json_query");
+
+  /** The arguments that, as in Spark, may be a timestamp's text. */
+  private static final Map<String, List<Integer>> TIMESTAMP_ARGUMENTS =
+      Map.ofEntries(
+          Map.entry("add_months", List.of(0)),
+          Map.entry("at_time_zone", List.of(0)),
+          Map.entry("convert_timezone", List.of(2)),
+          Map.entry("date_add", List.of(0)),
+          Map.entry("date_field", List.of(1)),
+          Map.entry("date_format", List.of(0)),
+          Map.entry("date_part", List.of(1)),
+          Map.entry("date_sub", List.of(0)),
+          Map.entry("day", List.of(0)),
+          Map.entry("from_utc_timestamp", List.of(0)),
+          Map.entry("months_between", List.of(0, 1)),
+          Map.entry("next_day", List.of(0)),
+          Map.entry("to_utc_timestamp", List.of(0)),
+          Map.entry("unix_timestamp", List.of(0)));
+
   private static final long MICROS_PER_DAY = TimeUnit.DAYS.toMicros(1);
 
   private final long submissionTimeMicros;
@@ -129,9 +150,8 @@ public final class CallTranslator {
       case SAFE_CAST -> applyPrecision(call, createCall("try_cast", type, arguments.getFirst()));
       case CASE -> translateCase(type, arguments);
       case COALESCE, NVL -> createCall("coalesce", type, Coercions.castAll(arguments, type));
-      case LEAST, LEAST_PG -> createCall("least", type, Coercions.castAll(arguments, type));
-      case GREATEST, GREATEST_PG ->
-          createCall("greatest", type, Coercions.castAll(arguments, type));
+      case LEAST, LEAST_PG -> translateExtremum("least", type, arguments);
+      case GREATEST, GREATEST_PG -> translateExtremum("greatest", type, arguments);
       case NULLIF ->
           translateCase(
               type,
@@ -146,6 +166,23 @@ public final class CallTranslator {
               : translateFunction(
                   call.getOperator().getName().toLowerCase(Locale.ROOT), type, arguments);
     };
+  }
+
+  private static Expression translateExtremum(
+      String name, TypeDescriptor type, List<Expression> arguments) {
+    List<Expression> keys =
+        Coercions.castAll(arguments, type).stream().map(Coercions::toReversibleKey).toList();
+    return Coercions.fromReversibleKey(createCall(name, keys.getFirst().getType(), keys), type);
+  }
+
+  private static List<Expression> parseTimestamps(String name, List<Expression> arguments) {
+    List<Expression> result = new ArrayList<>(arguments);
+    for (int index : TIMESTAMP_ARGUMENTS.getOrDefault(name, List.of())) {
+      if (index < result.size() && result.get(index).getType().equals(Expressions.VARCHAR)) {
+        result.set(index, createCast(result.get(index), TypeCodec.encodeType(DataType.TIMESTAMP)));
+      }
+    }
+    return result;
   }
 
   /** A NULL literal has no type that a kernel could accept, and makes most functions NULL. */
@@ -166,8 +203,12 @@ public final class CallTranslator {
   }
 
   private Expression translateFunction(
-      String name, TypeDescriptor type, List<Expression> arguments) {
+      String name, TypeDescriptor type, List<Expression> operands) {
+    List<Expression> arguments = parseTimestamps(name, operands);
     return switch (name) {
+      case "date_field" -> createCall("extract", type, arguments);
+      case "at_time_zone" -> createCall("timezone", type, arguments.reversed());
+      case "pmod" -> translatePositiveModulo(type, arguments);
       case "not like", "not ilike", "not similar to", "not rlike" ->
           createCall("not", type, createCall(name.substring("not ".length()), type, arguments));
       case "current_timestamp", "localtimestamp", "now" ->
@@ -240,6 +281,20 @@ public final class CallTranslator {
   private static Expression translateModulo(List<Expression> arguments) {
     List<Expression> operands = Coercions.castToCommonType(arguments);
     return createCall("modulo", operands.getFirst().getType(), operands);
+  }
+
+  /** A negative remainder is increased by the divisor. */
+  private static Expression translatePositiveModulo(
+      TypeDescriptor type, List<Expression> arguments) {
+    Expression remainder = createCast(translateModulo(arguments), type);
+    Expression divisor = createCast(arguments.getLast(), type);
+    Expression zero = Expressions.createLiteral(0, Expressions.INTEGER);
+    return createCall(
+        "case",
+        type,
+        createComparison(SqlKind.LESS_THAN, remainder, zero),
+        createCall("modulo", type, createCall("add", type, remainder, divisor), divisor),
+        remainder);
   }
 
   private static Expression translateCase(TypeDescriptor type, List<Expression> arguments) {

@@ -50,14 +50,18 @@ public final class Coercions {
         : Expressions.createCall("order_key", TypeCodec.encodeType(DataType.VARBINARY), key);
   }
 
-  /** Refuses an ARRAY, a MAP or a ROW, whose bytes do not sort in the SQL order. */
-  public static Expression checkOrderable(Expression key) {
-    if (key.getType().getFieldsCount() > 0) {
-      throw new KeelsonException(
-          ErrorCode.UNSUPPORTED,
-          "An aggregate function cannot order values of type %s".formatted(getType(key)));
-    }
-    return key;
+  /** Like {@link #toOrderKey}, and {@link #fromReversibleKey} restores the value. */
+  public static Expression toReversibleKey(Expression value) {
+    Expression key = toOrderKey(value);
+    return key.equals(value)
+        ? value
+        : Expressions.createCall("attach_value", key.getType(), key, value);
+  }
+
+  public static Expression fromReversibleKey(Expression key, TypeDescriptor valueType) {
+    return valueType.getFieldsCount() == 0
+        ? key
+        : Expressions.createCall("detach_value", valueType, key);
   }
 
   public static List<Expression> castAll(List<Expression> operands, TypeDescriptor type) {

@@ -7,9 +7,12 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Function;
 import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.sql.SqlCallBinding;
+import org.apache.calcite.sql.SqlIntervalQualifier;
 import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlOperatorBinding;
 import org.apache.calcite.sql.type.ReturnTypes;
@@ -36,16 +39,19 @@ final class LibraryFunctions {
     library.addFunctions(DataType.VARCHAR, "regexp_extract regexp_substr regexp_replace");
     library.addFunctions(DataType.VARCHAR, "md5 sha1 sha256 hex to_hex to_base64 uuid");
     library.addFunctions(DataType.VARBINARY, "from_hex unhex from_base64");
-    library.addFunctions(DataType.DATE, "to_date make_date date_add date_sub add_months");
+    library.addFunctions(DataType.DATE, "to_date make_date date_add date_sub add_months next_day");
     library.addFunctions(
         DataType.TIMESTAMP,
         "now to_timestamp make_timestamp timestamp_seconds timestamp_millis timestamp_micros");
     library.addFunctions(
         DataType.TIMESTAMP, "from_utc_timestamp to_utc_timestamp convert_timezone");
-    library.addFunctions(2, deriveType(LibraryFunctions::deriveTimeZoneType), "timezone");
+    library.addFunctions(2, deriveType(types -> deriveTimeZoneType(types.get(1))), "timezone");
+    library.addFunctions(
+        2, deriveType(types -> deriveTimeZoneType(types.getFirst())), "at_time_zone");
+    library.addFunctions(2, LibraryFunctions::inferFieldType, "date_part");
     library.addFunctions(2, ReturnTypes.ARG1, "date_trunc");
     library.addFunctions(
-        DataType.BIGINT, "date_part day unix_timestamp unix_seconds unix_millis unix_micros");
+        DataType.BIGINT, "date_field day unix_timestamp unix_seconds unix_millis unix_micros");
     library.addFunctions(DataType.VARCHAR, "date_format to_char dayname monthname");
     library.addFunctions(
         DataType.VARCHAR, "get_json_object json_extract_string to_json array_join array_to_string");
@@ -76,7 +82,27 @@ final class LibraryFunctions {
             types -> DataType.ofArray(new DataType(TypeKind.ROW, 0, 0, getFields(types, 0)))),
         "map_entries");
     library.addFunctions(2, deriveType(LibraryFunctions::deriveMapType), "map_from_arrays");
-    library.addFunctions(1, ReturnTypes.ARG0, "substr left right trunc shiftleft shiftright");
+    library.addFunctions(
+        1, ReturnTypes.ARG0, "substr left right trunc shiftleft shiftright array_compact");
+    library.addFunctions(2, ReturnTypes.ARG0, "sort_array slice array_remove");
+    library.addFunctions(
+        2, binding -> inferConcatenatedType(binding, -1), "array_intersect array_except");
+    library.addFunctions(1, deriveType(types -> getFields(types, 0).getFirst().type()), "flatten");
+    library.addFunctions(DataType.BOOLEAN, "arrays_overlap");
+    library.addFunctions(2, LibraryFunctions::inferRowType, "named_struct");
+    library.addFunctions(DataType.ofArray(DataType.VARCHAR), "regexp_extract_all");
+    library.addFunctions(
+        DataType.VARCHAR,
+        "substring_index format_number format_string parse_url url_encode url_decode bin");
+    library.addFunctions(DataType.VARCHAR, "sha224 sha384 sha512 decode");
+    library.addFunctions(DataType.VARBINARY, "encode");
+    library.addFunctions(DataType.INTEGER, "levenshtein");
+    library.addFunctions(DataType.BIGINT, "crc32 div width_bucket");
+    library.addFunctions(DataType.DOUBLE, "log1p expm1 hypot nanvl months_between");
+    library.addFunctions(2, ReturnTypes.LEAST_RESTRICTIVE, "pmod");
+    library.addFunctions(1, LibraryFunctions::inferRoundedType, "bround");
+    DataType textArray = DataType.ofArray(DataType.VARCHAR);
+    library.addFunctions(deriveMapType(List.of(textArray, textArray)), "str_to_map");
     return library.functions;
   }
 
@@ -124,6 +150,46 @@ final class LibraryFunctions {
     return TypeMapping.TYPE_FACTORY.createArrayType(commonType, -1);
   }
 
+  /** The stored value of a field with a fraction is a number of microseconds. */
+  private static RelDataType inferFieldType(SqlOperatorBinding binding) {
+    return TypeMapping.toCalciteType(
+        switch (getName(binding, 0).toUpperCase(Locale.ROOT)) {
+          case "EPOCH" -> DataType.ofDecimal(18, 6);
+          case "SECOND", "SECONDS" -> DataType.ofDecimal(8, 6);
+          case "MILLISECOND", "MILLISECONDS" -> DataType.ofDecimal(8, 3);
+          default -> DataType.BIGINT;
+        });
+  }
+
+  /** The operands are pairs of a name and a value. */
+  private static RelDataType inferRowType(SqlOperatorBinding binding) {
+    if (binding.getOperandCount() % 2 != 0) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_SQL, "NAMED_STRUCT expects pairs of a name and a value");
+    }
+    List<Field> fields = new ArrayList<>();
+    for (int index = 0; index < binding.getOperandCount(); index += 2) {
+      fields.add(
+          new Field(
+              getName(binding, index), TypeMapping.toDataType(binding.getOperandType(index + 1))));
+    }
+    return TypeMapping.toRowType(fields);
+  }
+
+  /** Returns an operand that must be a string literal or a time unit. */
+  private static String getName(SqlOperatorBinding binding, int index) {
+    if (binding instanceof SqlCallBinding call
+        && call.operand(index) instanceof SqlIntervalQualifier unit) {
+      return Convertlets.getUnitName(unit);
+    }
+    if (!binding.isOperandLiteral(index, false)) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_SQL,
+          "Argument %d of %s must be a string literal".formatted(index + 1, binding.getOperator()));
+    }
+    return String.valueOf(binding.getOperandLiteralValue(index, String.class));
+  }
+
   private static SqlReturnTypeInference deriveType(Function<List<DataType>, DataType> rule) {
     return binding ->
         TypeMapping.toCalciteType(
@@ -131,10 +197,8 @@ final class LibraryFunctions {
                 binding.collectOperandTypes().stream().map(TypeMapping::toDataType).toList()));
   }
 
-  private static DataType deriveTimeZoneType(List<DataType> types) {
-    return types.get(1).kind() == TypeKind.TIMESTAMP_TZ
-        ? DataType.TIMESTAMP
-        : DataType.TIMESTAMP_TZ;
+  private static DataType deriveTimeZoneType(DataType type) {
+    return type.kind() == TypeKind.TIMESTAMP_TZ ? DataType.TIMESTAMP : DataType.TIMESTAMP_TZ;
   }
 
   private static DataType deriveMapType(List<DataType> types) {

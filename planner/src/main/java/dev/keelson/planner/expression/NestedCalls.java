@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -25,6 +26,27 @@ final class NestedCalls {
     return switch (name) {
       case "array", "map", "row" ->
           Expressions.createCall(name, type, castComponents(type, arguments));
+      case "named_struct" ->
+          translateCall(
+              "row",
+              type,
+              IntStream.range(0, arguments.size() / 2)
+                  .mapToObj(index -> arguments.get(2 * index + 1))
+                  .toList());
+      case "array_intersect", "array_except" ->
+          Expressions.createCall(name, type, Coercions.castAll(arguments, type));
+      case "arrays_overlap" -> translateOverlap(Coercions.castToCommonType(arguments));
+      case "array_remove" ->
+          Expressions.createCall(
+              name,
+              type,
+              arguments.getFirst(),
+              Expressions.createCast(arguments.getLast(), type.getFields(0).getType()));
+      case "concat_ws" ->
+          Expressions.createCall(
+              name,
+              type,
+              arguments.stream().map(value -> joinElements(value, arguments.getFirst())).toList());
       case "item", "element_at" -> translateItem(type, arguments);
       case "array_contains", "array_position", "map_contains_key" ->
           translateSearch(name, type, arguments);
@@ -44,6 +66,28 @@ final class NestedCalls {
           translateJsonConstructor(name.equals("json_object"), arguments);
       default -> Expressions.createCall(name, type, arguments);
     };
+  }
+
+  private static Expression translateOverlap(List<Expression> arrays) {
+    return hasValues(
+        Expressions.createCall("array_intersect", arrays.getFirst().getType(), arrays));
+  }
+
+  private static Expression hasValues(Expression array) {
+    Expression values = Expressions.createCall("array_compact", array.getType(), array);
+    return Expressions.compareWithInteger(
+        "greater", Expressions.createCall("cardinality", Expressions.INTEGER, values), 0);
+  }
+
+  /** CONCAT_WS takes the elements of an array as arguments. */
+  private static Expression joinElements(Expression value, Expression separator) {
+    return Coercions.getType(value).kind() == TypeKind.ARRAY
+        ? createText(
+            "case",
+            hasValues(value),
+            createText("array_join", value, separator),
+            Expressions.createNull(Expressions.VARCHAR))
+        : value;
   }
 
   /** Returns the fields of a row constructor or of a cast of one, and otherwise none. */

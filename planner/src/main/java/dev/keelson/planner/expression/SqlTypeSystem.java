@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class SqlTypeSystem extends RelDataTypeSystemImpl {
   static final int MICROSECOND_PRECISION = 6;
   private static final int MIN_QUOTIENT_SCALE = 6;
+  private static final int MIN_PRODUCT_SCALE = 18;
   private static final int MAX_PRECISION = DataType.MAX_DECIMAL_PRECISION;
 
   @Override
@@ -73,6 +74,21 @@ final class SqlTypeSystem extends RelDataTypeSystemImpl {
   public RelDataType deriveCovarType(
       RelDataTypeFactory factory, RelDataType left, RelDataType right) {
     return createType(factory, left, SqlTypeName.DOUBLE);
+  }
+
+  /** A product is exact up to 18 fractional digits. Further ones yield to its integer digits. */
+  @Override
+  public @Nullable RelDataType deriveDecimalMultiplyType(
+      RelDataTypeFactory factory, RelDataType left, RelDataType right) {
+    RelDataType type = super.deriveDecimalMultiplyType(factory, left, right);
+    if (type == null || type.getPrecision() < MAX_PRECISION) {
+      return type;
+    }
+    int integerDigitCount =
+        left.getPrecision() - left.getScale() + right.getPrecision() - right.getScale();
+    int maxScale = Math.max(MIN_PRODUCT_SCALE, MAX_PRECISION - integerDigitCount);
+    return factory.createSqlType(
+        SqlTypeName.DECIMAL, MAX_PRECISION, Math.min(type.getScale(), maxScale));
   }
 
   /** Keeps all integer digits, and at least six fractional digits. */

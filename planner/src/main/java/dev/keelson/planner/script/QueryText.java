@@ -7,7 +7,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -18,6 +17,15 @@ import org.jspecify.annotations.Nullable;
 public final class QueryText {
   /** Calcite cannot parse a GROUPS frame, so it gets a ROWS frame with this last ORDER BY key. */
   public static final String GROUPS_FRAME_MARKER = "$groups frame";
+
+  /** {@code a AT TIME ZONE b} becomes {@code a * 'marker' * b}, which has a similar precedence. */
+  public static final String TIME_ZONE_MARKER = "$at time zone";
+
+  /** {@code a DIV b} becomes {@code a * 'marker' * b}. */
+  public static final String DIV_MARKER = "$div";
+
+  /** The only key of {@code GROUP BY ALL}. */
+  public static final String ALL_KEYS_MARKER = "$all keys";
 
   private static final Set<String> FRAME_BOUND_WORDS = Set.of("PRECEDING", "FOLLOWING", "CURRENT");
 
@@ -55,12 +63,12 @@ public final class QueryText {
         typeDepth = Math.min(typeDepth, isCastStack.size());
       }
       boolean isName =
-          isWordIn(token, RESERVED_NAMES)
+          Tokens.isWordIn(token, RESERVED_NAMES)
               && isCastStack.size() < typeDepth
               && !previous.matches(":")
               && !previous.matches("RETURNING")
               && next.kind() != Kind.STRING
-              && !isWordIn(next, KEYWORD_SUCCESSORS);
+              && !Tokens.isWordIn(next, KEYWORD_SUCCESSORS);
       // Calcite reserves UUID as a type name, and accepts it as a function name only in quotes.
       boolean isUuidCall = token.matches("UUID") && next.matches("(");
       tokens.add(isName || isUuidCall ? quoteWord(token) : rewriteToken(sourceTokens, index));
@@ -72,11 +80,11 @@ public final class QueryText {
     Token token = tokens.get(index);
     // In a frame, one of the next tokens is a part of its first bound.
     if (token.matches("GROUPS")
-        && !isWordIn(
+        && !Tokens.isWordIn(
             tokens.get(Math.min(index + 1, tokens.size() - 1)),
             Set.of("ROWS", "RANGE", "ASC", "DESC", ","))
         && tokens.subList(index, Math.min(index + 4, tokens.size())).stream()
-            .anyMatch(next -> isWordIn(next, FRAME_BOUND_WORDS))) {
+            .anyMatch(next -> Tokens.isWordIn(next, FRAME_BOUND_WORDS))) {
       return token.withSqlText(", '%s' ROWS ".formatted(GROUPS_FRAME_MARKER));
     }
     if (token.kind() == Kind.STRING && index > 0 && tokens.get(index - 1).matches("INTERVAL")) {
@@ -96,11 +104,6 @@ public final class QueryText {
   private static Token quoteWord(Token word) {
     return word.withSqlText(
         '"' + word.value() + '"' + word.sqlText().substring(word.value().length()));
-  }
-
-  private static boolean isWordIn(Token token, Set<String> words) {
-    return (token.kind() == Kind.WORD || token.kind() == Kind.SYMBOL)
-        && words.contains(token.value().toUpperCase(Locale.ROOT));
   }
 
   public String getSql() {

@@ -100,7 +100,9 @@ public final class StatementParser {
 
   private Statement parseCreate() {
     boolean isReplacing = cursor.accept("OR", "REPLACE");
-    cursor.accept("TEMPORARY");
+    if (!cursor.accept("TEMPORARY")) {
+      cursor.accept("TEMP");
+    }
     if (cursor.accept("TABLE")) {
       ConflictPolicy policy = parseConflictPolicy(isReplacing);
       Token name = cursor.readIdentifier();

@@ -119,6 +119,11 @@ final class TokenCursor {
     if (isAtStatementEnd()) {
       throw createSyntaxError("a query");
     }
+    return new QueryText(DialectSyntax.rewriteTokens(readStatementTokens()));
+  }
+
+  /** Consumes the rest of the statement, and returns each token with its trailing white space. */
+  List<Token> readStatementTokens() {
     List<Token> queryTokens = new ArrayList<>();
     while (!isAtStatementEnd()) {
       int startIndex = index;
@@ -127,7 +132,7 @@ final class TokenCursor {
       tokens.subList(startIndex, index).forEach(part -> text.append(part.sqlText()));
       queryTokens.add(token.withSqlText(text.toString()));
     }
-    return new QueryText(queryTokens);
+    return queryTokens;
   }
 
   /** Does not quote a string, which may be a password. */

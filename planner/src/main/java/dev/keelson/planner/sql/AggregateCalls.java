@@ -10,11 +10,13 @@ import dev.keelson.planner.logical.Nodes;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.TypeDescriptor;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.SqlAggFunction;
+import org.apache.calcite.sql.SqlKind;
 
 /** Maps Calcite's aggregate and window functions to the engine's. */
 final class AggregateCalls {
@@ -54,15 +56,37 @@ final class AggregateCalls {
           .build();
     }
     String name = ALIASES.getOrDefault(sqlName, sqlName);
-    if (name.equals("min") || name.equals("max")) {
-      argumentColumns.forEach(Coercions::checkOrderable);
-    }
     var argumentTypes = TypeCodec.decodeTypes(Expressions.getTypes(argumentColumns));
     if (!(isOverWindow && WindowOperator.isWindowFunction(name))
         && !AggregateFunctions.isSupported(name, argumentTypes)) {
       throw RelTranslator.createUnsupportedError(
           "The aggregate function %s of %s".formatted(sqlName, argumentTypes));
     }
-    return Nodes.createAggregateCall(name, TypeMapping.toDescriptor(resultType), argumentColumns);
+    TypeDescriptor type =
+        isExtremum(function)
+            ? argumentColumns.getFirst().getType()
+            : TypeMapping.toDescriptor(resultType);
+    return Nodes.createAggregateCall(name, type, argumentColumns);
+  }
+
+  /** Replaces the arguments that {@code function} compares by keys whose bytes have their order. */
+  static List<Expression> encodeArguments(SqlAggFunction function, List<Expression> arguments) {
+    if (isExtremum(function)) {
+      return List.of(Coercions.toReversibleKey(arguments.getFirst()));
+    }
+    return function.getName().matches("(MIN|MAX)_BY|ARG_(MIN|MAX)")
+        ? List.of(arguments.getFirst(), Coercions.toOrderKey(arguments.getLast()))
+        : arguments;
+  }
+
+  /** Returns the value of a call from its result on {@linkplain #encodeArguments keys}. */
+  static Expression decodeResult(SqlAggFunction function, RelDataType type, Expression result) {
+    return isExtremum(function)
+        ? Coercions.fromReversibleKey(result, TypeMapping.toDescriptor(type))
+        : result;
+  }
+
+  private static boolean isExtremum(SqlAggFunction function) {
+    return function.getKind() == SqlKind.MIN || function.getKind() == SqlKind.MAX;
   }
 }

@@ -3,6 +3,7 @@ package dev.keelson.planner.sql;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.execution.aggregation.AggregateFunctions;
+import dev.keelson.planner.expression.Coercions;
 import dev.keelson.planner.expression.TypeMapping;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
@@ -17,6 +18,7 @@ import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.protocol.plan.TypeDescriptor;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.calcite.rel.RelFieldCollation;
 import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.util.ImmutableBitSet;
@@ -28,6 +30,10 @@ final class AggregateTranslator {
 
   private final Aggregate aggregate;
   private final Domain domain;
+
+  /** The fields of the aggregate's input, then the order keys of its nested values. */
+  private final List<Expression> fields;
+
   private final LogicalNode input;
   private final List<Integer> keyColumns;
   private final List<AggregateCall> calls = new ArrayList<>();
@@ -35,7 +41,10 @@ final class AggregateTranslator {
   AggregateTranslator(RelTranslator translator, Aggregate aggregate, Domain domain) {
     this.aggregate = aggregate;
     this.domain = domain;
-    this.input = translator.translateRelation(aggregate.getInput(), domain);
+    LogicalNode rows = translator.translateRelation(aggregate.getInput(), domain);
+    this.fields =
+        new ArrayList<>(
+            rows.getColumns().subList(0, aggregate.getInput().getRowType().getFieldCount()));
     this.keyColumns = aggregate.getGroupSet().asList();
     for (var call : aggregate.getAggCallList()) {
       if (!isGroupingCall(call)) {
@@ -45,6 +54,8 @@ final class AggregateTranslator {
                 .reportErrors(call.getParserPosition(), () -> translateCall(call)));
       }
     }
+    this.input =
+        rows.addProject(Nodes.concatenate(fields, domain.getDomainColumns(rows.getColumns())));
   }
 
   /** An empty grouping set is a separate aggregation, because it has a row for empty input. */
@@ -83,7 +94,12 @@ final class AggregateTranslator {
       // A percentile aggregates the column of its WITHIN GROUP clause.
       argumentColumns.addAll(call.getCollation().getKeys());
     }
-    List<Expression> arguments = argumentColumns.stream().map(input::getColumn).toList();
+    List<Expression> arguments =
+        AggregateCalls.encodeArguments(
+                call.getAggregation(), argumentColumns.stream().map(fields::get).toList())
+            .stream()
+            .map(this::addField)
+            .toList();
     AggregateCall.Builder result =
         AggregateCalls.createCall(call.getAggregation(), call.getType(), arguments, false)
             .toBuilder();
@@ -92,10 +108,17 @@ final class AggregateTranslator {
     if (call.hasFilter()) {
       result.setFilterColumn(call.filterArg);
     }
-    call.getCollation()
-        .getFieldCollations()
-        .forEach(key -> result.addOrder(RelTranslator.translateKey(key, input)));
+    for (RelFieldCollation key : call.getCollation().getFieldCollations()) {
+      Expression column = addField(Coercions.toOrderKey(fields.get(key.getFieldIndex())));
+      result.addOrder(
+          RelTranslator.createSortKey(
+              column.getColumnIndex(), key.getDirection(), key.nullDirection));
+    }
     return result.build();
+  }
+
+  private Expression addField(Expression value) {
+    return Expressions.createColumn(Nodes.findOrAdd(fields, value), value.getType());
   }
 
   private LogicalNode aggregateAllRows() {
@@ -185,7 +208,8 @@ final class AggregateTranslator {
           isGroupingCall(call)
               ? computeGrouping(
                   call.getArgList(), TypeMapping.toDescriptor(call.getType()), sets, setIndex)
-              : remainingResults.next());
+              : AggregateCalls.decodeResult(
+                  call.getAggregation(), call.getType(), remainingResults.next()));
     }
     return outputs;
   }

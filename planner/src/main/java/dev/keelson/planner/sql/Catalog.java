@@ -7,6 +7,7 @@ import dev.keelson.execution.expression.function.UserFunction;
 import dev.keelson.planner.expression.OperatorTable;
 import dev.keelson.planner.expression.TypeMapping;
 import dev.keelson.planner.expression.UserOperators;
+import dev.keelson.planner.script.FunctionAliases;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,11 +28,20 @@ public final class Catalog {
       CalciteConnectionConfig.DEFAULT.set(CalciteConnectionProperty.CASE_SENSITIVE, "false");
   private static final Map<String, DataType> TYPE_ALIASES =
       Map.of(
-          "string", DataType.VARCHAR,
-          "text", DataType.VARCHAR,
-          "bytes", DataType.VARBINARY,
-          "timestamptz", DataType.TIMESTAMP_TZ,
-          "timestamp_ltz", DataType.TIMESTAMP_TZ);
+          "string",
+          DataType.VARCHAR,
+          "text",
+          DataType.VARCHAR,
+          "long",
+          DataType.BIGINT,
+          "timestamp_ntz",
+          DataType.TIMESTAMP,
+          "bytes",
+          DataType.VARBINARY,
+          "timestamptz",
+          DataType.TIMESTAMP_TZ,
+          "timestamp_ltz",
+          DataType.TIMESTAMP_TZ);
 
   private final Map<String, Relation> relations = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
@@ -59,7 +69,7 @@ public final class Catalog {
   }
 
   public SqlOperator putFunction(String name, String className) {
-    if (OperatorTable.isBuiltIn(name)) {
+    if (OperatorTable.isBuiltIn(name) || FunctionAliases.isAlias(name)) {
       throw new KeelsonException(
           ErrorCode.INVALID_SQL, name + " is the name of a built-in function");
     }

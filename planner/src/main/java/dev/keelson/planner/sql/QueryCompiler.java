@@ -117,6 +117,7 @@ public final class QueryCompiler {
             query, new RexTranslator(query, submissionTimeMicros, catalog.getUserClassLoader()));
     try {
       SqlNode parsedQuery = SqlParser.create(query.getSql(), PARSER_CONFIG).parseQuery();
+      MarkerSyntax.rewriteMarkers(parsedQuery, catalog.getOperators());
       SemiJoinSyntax.rewriteJoins(parsedQuery);
       WindowFilterSyntax.rewriteFilters(parsedQuery);
       return compiler.compileWithViews(parsedQuery, name, catalog);

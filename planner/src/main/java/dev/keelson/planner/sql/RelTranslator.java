@@ -252,11 +252,6 @@ final class RelTranslator {
         .longValue();
   }
 
-  static SortKey translateKey(RelFieldCollation key, LogicalNode input) {
-    Coercions.checkOrderable(input.getColumn(key.getFieldIndex()));
-    return createSortKey(key.getFieldIndex(), key.getDirection(), key.nullDirection);
-  }
-
   /** By default NULL is the largest value. */
   static SortKey createSortKey(
       int columnIndex,

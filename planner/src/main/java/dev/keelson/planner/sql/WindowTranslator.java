@@ -104,7 +104,10 @@ final class WindowTranslator {
       int columnIndex = scope.getNode().getColumnCount();
       scope.setNode(Nodes.createWindow(scope.getNode(), window));
       for (Call call : group) {
-        scope.putComputedValue(call.over(), scope.getNode().getColumn(columnIndex++));
+        RexOver over = call.over();
+        Expression result = scope.getNode().getColumn(columnIndex++);
+        scope.putComputedValue(
+            over, AggregateCalls.decodeResult(over.getAggOperator(), over.getType(), result));
       }
     }
   }
@@ -158,7 +161,9 @@ final class WindowTranslator {
         AggregateCalls.createCall(
             over.getAggOperator(),
             over.getType(),
-            arguments.stream().map(this::addColumn).toList(),
+            AggregateCalls.encodeArguments(over.getAggOperator(), arguments).stream()
+                .map(this::addColumn)
+                .toList(),
             true);
     WindowCall call =
         WindowCall.newBuilder()

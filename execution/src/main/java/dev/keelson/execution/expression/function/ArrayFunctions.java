@@ -11,12 +11,11 @@ import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.LongColumnBuilder;
 import dev.keelson.columnar.NestedValues;
 import dev.keelson.columnar.RowBatches;
+import dev.keelson.columnar.TypeKind;
 import dev.keelson.columnar.ValueOrder;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,9 +39,13 @@ final class ArrayFunctions {
       case "array_slice" -> NestedKernels.transformNested(call, "Aii", ArrayFunctions::writeSlice);
       case "array_reverse" ->
           NestedKernels.transformNested(call, "A", ArrayFunctions::writeReversed);
-      case "array_distinct" ->
-          NestedKernels.transformNested(call, "A", ArrayFunctions::writeDistinct);
-      case "array_sort" -> bindSort(call);
+      case "slice" -> NestedKernels.transformNested(call, "Aii", ArrayFunctions::writeCountedSlice);
+      case "flatten" ->
+          call.resultType().kind() == TypeKind.ARRAY
+              ? NestedKernels.transformNested(call, "A", ArrayFunctions::writeFlattened)
+              : null;
+      case "array_sort" -> bindSort(call, false);
+      case "sort_array" -> bindSort(call, true);
       case "array_concat" -> bindConcatenation(call);
       case "array_zip" -> bindZip(call);
       case "array_join", "array_to_string" -> bindJoin(call);
@@ -71,8 +74,8 @@ final class ArrayFunctions {
   }
 
   /** Returns the flip mask of the elements, which must have an order. */
-  private static long getFlipMask(CallSignature call) {
-    call.checkArguments("A");
+  private static long getFlipMask(CallSignature call, String pattern) {
+    call.checkArguments(pattern);
     DataType elementType = call.getType(0).fields().getFirst().type();
     if (Types.isNested(elementType)) {
       throw call.createUnsupportedError();
@@ -81,7 +84,7 @@ final class ArrayFunctions {
   }
 
   private static Kernel bindExtremum(CallSignature call, int sign) {
-    long flipMask = getFlipMask(call);
+    long flipMask = getFlipMask(call, "A");
     return NestedKernels.readNested(
         call,
         "A",
@@ -105,31 +108,47 @@ final class ArrayFunctions {
         });
   }
 
-  private static Comparator<Integer> createEntryComparator(Column elements, long flipMask) {
-    return Comparator.<Integer, Boolean>comparing(elements::isNull)
-        .thenComparing(
-            (left, right) -> ValueOrder.compareValues(elements, left, elements, right, flipMask));
-  }
-
-  private static Kernel bindSort(CallSignature call) {
-    long flipMask = getFlipMask(call);
+  /** ARRAY_SORT puts NULL last. In SORT_ARRAY(array, isAscending), NULL is the smallest value. */
+  private static Kernel bindSort(CallSignature call, boolean hasDirection) {
+    String pattern = hasDirection ? "Ab" : "A";
+    long flipMask = getFlipMask(call, pattern);
     return NestedKernels.transformNested(
         call,
-        "A",
-        (nested, _, row, output) ->
-            IntStream.range(nested.getStart(row), nested.getEnd(row))
-                .boxed()
-                .sorted(createEntryComparator(nested.getField(0), flipMask))
-                .forEach(entry -> nested.writeEntry(entry, output)));
+        pattern,
+        (nested, arguments, row, output) -> {
+          Column elements = nested.getField(0);
+          Comparator<Integer> order =
+              Comparator.<Integer, Boolean>comparing(
+                      entry -> elements.isNull(entry) != hasDirection)
+                  .thenComparing(
+                      (left, right) ->
+                          ValueOrder.compareValues(elements, left, elements, right, flipMask));
+          boolean isDescending = hasDirection && RowKernels.getLong(arguments[1], row) == 0;
+          IntStream.range(nested.getStart(row), nested.getEnd(row))
+              .boxed()
+              .sorted(isDescending ? order.reversed() : order)
+              .forEach(entry -> nested.writeEntry(entry, output));
+        });
   }
 
-  private static void writeDistinct(
+  /** Takes a start, which counts from the end if it is negative, and a length. */
+  private static void writeCountedSlice(
       NestedColumn nested, Column[] arguments, int row, ByteWriter output) {
-    Set<Integer> written = new TreeSet<>(createEntryComparator(nested.getField(0), 0));
+    long position = RowKernels.getLong(arguments[1], row);
+    long start = position < 0 ? nested.getLength(row) + position : position - 1;
+    if (start >= 0 && start < nested.getLength(row)) {
+      int first = nested.getStart(row) + (int) start;
+      int count = Math.clamp(RowKernels.getLong(arguments[2], row), 0, nested.getEnd(row) - first);
+      nested.writeEntries(first, first + count, output);
+    }
+  }
+
+  /** An array is the concatenation of its elements' bytes. A NULL array is empty. */
+  private static void writeFlattened(
+      NestedColumn nested, Column[] arguments, int row, ByteWriter output) {
+    Slice array = new Slice();
     for (int entry = nested.getStart(row); entry < nested.getEnd(row); entry++) {
-      if (written.add(entry)) {
-        nested.writeEntry(entry, output);
-      }
+      array.readRow(nested.getField(0), entry).writeTo(output);
     }
   }
 

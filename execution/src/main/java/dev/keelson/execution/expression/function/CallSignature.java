@@ -78,9 +78,9 @@ public record CallSignature(
 
   /**
    * Checks the arguments against {@code pattern}, which has one letter per parameter: {@code s} for
-   * VARCHAR or VARBINARY, {@code i} for an integer, {@code n} for a number, {@code t} for a date or
-   * time, {@code A}, {@code M} and {@code R} for ARRAY, MAP and ROW, {@code a} for any type.
-   * Parameters after {@code [} are optional.
+   * VARCHAR or VARBINARY, {@code b} for BOOLEAN, {@code i} for an integer, {@code n} for a number,
+   * {@code t} for a date or time, {@code A}, {@code M} and {@code R} for ARRAY, MAP and ROW, {@code
+   * a} for any type. Parameters after {@code [} are optional.
    */
   void checkArguments(String pattern) {
     String letters = pattern.replace("[", "");
@@ -94,6 +94,7 @@ public record CallSignature(
           switch (letters.charAt(index)) {
             case 's' -> Types.isString(type);
             case 'i' -> Types.isInteger(type);
+            case 'b' -> type.kind() == TypeKind.BOOLEAN;
             case 'n' -> Types.isNumeric(type);
             case 't' -> Types.isDateTime(type);
             case 'A' -> type.kind() == TypeKind.ARRAY;

@@ -6,7 +6,12 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.TypeKind;
+import java.time.DayOfWeek;
 import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
+import java.time.temporal.TemporalAdjusters;
+import java.util.Locale;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Functions of dates, times and timestamps. */
@@ -38,6 +43,8 @@ final class DateTimeFunctions {
           CastFunctions.castArguments(
               call, DataType.DATE, RowKernels.mapLongs(DateTimeFunctions::findLastDay));
 
+      case "months_between" -> bindMonthsBetween(call);
+      case "next_day" -> bindNextDay(call);
       case "date_trunc" -> bindRounding(call, false);
       default -> null;
     };
@@ -103,9 +110,60 @@ final class DateTimeFunctions {
 
   private static Kernel bindField(CallSignature call, String pattern, String field) {
     call.checkArguments(pattern);
-    return CastFunctions.narrowResult(
-        call,
-        RowKernels.mapLongs(DateTimeFields.findExtractor(field, call.argumentTypes().getLast())));
+    DataType type = call.argumentTypes().getLast();
+    if (call.resultType().kind() != TypeKind.DECIMAL) {
+      return CastFunctions.narrowResult(
+          call, RowKernels.mapLongs(DateTimeFields.findExtractor(field, type)));
+    }
+    // The stored value of a field with a fraction is a number of microseconds.
+    LongUnaryOperator microseconds = DateTimeFields.findExtractor("MICROSECOND", type);
+    long scale = type.kind() == TypeKind.DATE ? TimeUnit.MICROS_PER_DAY : 1;
+    return RowKernels.mapLongs(
+        field.equalsIgnoreCase("EPOCH") ? value -> Math.multiplyExact(value, scale) : microseconds);
+  }
+
+  private static Kernel bindMonthsBetween(CallSignature call) {
+    call.checkArguments("tt");
+    return CastFunctions.castArguments(
+        call, DataType.TIMESTAMP, RowKernels.mapLongPairs(DateTimeFunctions::countMonths));
+  }
+
+  /** A partial month has 31 days, and the result has eight fractional digits, as in Spark. */
+  private static long countMonths(long endMicros, long startMicros) {
+    LocalDate end = TimeUnit.toDate(endMicros);
+    LocalDate start = TimeUnit.toDate(startMicros);
+    double months =
+        (double) ChronoUnit.MONTHS.between(start.withDayOfMonth(1), end.withDayOfMonth(1));
+    boolean areLastDays =
+        end.getDayOfMonth() == end.lengthOfMonth()
+            && start.getDayOfMonth() == start.lengthOfMonth();
+    if (!areLastDays && end.getDayOfMonth() != start.getDayOfMonth()) {
+      long micros = TimeUnit.getMicrosOfMonth(endMicros) - TimeUnit.getMicrosOfMonth(startMicros);
+      months += (double) micros / (31 * TimeUnit.MICROS_PER_DAY);
+    }
+    return LongColumn.encodeDouble(Math.rint(months * 1e8) / 1e8);
+  }
+
+  private static Kernel bindNextDay(CallSignature call) {
+    ArgumentCache<DayOfWeek> days = new ArgumentCache<>(call, 1, DateTimeFunctions::parseWeekday);
+    long scale = DateTimeArithmetic.getMicroScale(call.getType(0));
+    return call.bindLongs(
+        "ts",
+        (arguments, row) ->
+            TimeUnit.toDate(Math.multiplyExact(RowKernels.getLong(arguments[0], row), scale))
+                .with(TemporalAdjusters.next(days.getValue(arguments, row)))
+                .toEpochDay());
+  }
+
+  private static DayOfWeek parseWeekday(String name) {
+    for (DayOfWeek day : DayOfWeek.values()) {
+      if (name.length() >= 2 && day.name().startsWith(name.toUpperCase(Locale.ROOT))) {
+        return day;
+      }
+    }
+    throw new KeelsonException(
+        ErrorCode.INVALID_ARGUMENT,
+        "The day of the week is '%s'; expected an English name such as Mon".formatted(name));
   }
 
   private static Kernel bindDifference(CallSignature call) {

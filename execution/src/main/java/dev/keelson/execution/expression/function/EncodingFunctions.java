@@ -8,6 +8,8 @@ import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowHasher;
 import dev.keelson.columnar.TypeKind;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
@@ -16,6 +18,7 @@ import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /** Hashes, random values, and hexadecimal and Base64 text. */
@@ -28,6 +31,16 @@ final class EncodingFunctions {
       case "md5" -> bindDigest(call, "MD5");
       case "sha1" -> bindDigest(call, "SHA-1");
       case "sha256" -> bindDigest(call, "SHA-256");
+      case "sha224" -> bindDigest(call, "SHA-224");
+      case "sha384" -> bindDigest(call, "SHA-384");
+      case "sha512" -> bindDigest(call, "SHA-512");
+      case "crc32" -> call.bindLongs("s", EncodingFunctions::computeChecksum);
+      case "bin" ->
+          call.bindBytes(
+              "i",
+              (arguments, row, output) ->
+                  output.appendString(Long.toBinaryString(RowKernels.getLong(arguments[0], row))));
+      case "encode", "decode" -> bindTranscoder(call, call.functionName().equals("encode"));
       case "to_hex" -> bindHex(call, HexFormat.of());
       case "hex" -> bindHex(call, HexFormat.of().withUpperCase());
       case "from_hex", "unhex" -> bindDecoder(call, text -> HexFormat.of().parseHex(text));
@@ -51,6 +64,29 @@ final class EncodingFunctions {
 
   private static byte[] getBytes(Column[] arguments, int row) {
     return ((BytesColumn) arguments[0]).getBytes(row);
+  }
+
+  private static long computeChecksum(Column[] arguments, int row) {
+    CRC32 checksum = new CRC32();
+    checksum.update(getBytes(arguments, row));
+    return checksum.getValue();
+  }
+
+  /** A character that the character set lacks, or an invalid byte, is replaced. */
+  private static Kernel bindTranscoder(CallSignature call, boolean isEncoding) {
+    call.checkArguments("ss");
+    String name = call.getConstantString(1);
+    if (!name.matches("(?i)US-ASCII|ISO-8859-1|UTF-8|UTF-16(BE|LE)?")) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The character set is '%s'; expected US-ASCII, ISO-8859-1, UTF-8, UTF-16, UTF-16BE or UTF-16LE"
+              .formatted(name));
+    }
+    Charset source = isEncoding ? StandardCharsets.UTF_8 : Charset.forName(name);
+    Charset target = isEncoding ? Charset.forName(name) : StandardCharsets.UTF_8;
+    return RowKernels.writeBytes(
+        (arguments, row, output) ->
+            output.appendBytes(new String(getBytes(arguments, row), source).getBytes(target)));
   }
 
   private static Column hashArguments(Column[] arguments, int rowCount) {

@@ -25,6 +25,8 @@ public final class FunctionLibrary {
           call -> DateTimeConversions.bindFunction(call),
           call -> NestedFunctions.bindFunction(call),
           call -> ArrayFunctions.bindFunction(call),
+          call -> ArraySetFunctions.bindFunction(call),
+          call -> TextFunctions.bindFunction(call),
           call -> JsonFunctions.bindFunction(call));
 
   private static final Set<String> NONDETERMINISTIC_NAMES =

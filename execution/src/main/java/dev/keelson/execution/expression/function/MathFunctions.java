@@ -1,5 +1,6 @@
 package dev.keelson.execution.expression.function;
 
+import dev.keelson.columnar.Column;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -24,6 +25,17 @@ final class MathFunctions {
       case "floor" -> bindRounding(call, RoundingMode.FLOOR);
       case "ceil", "ceiling" -> bindRounding(call, RoundingMode.CEILING);
       case "round" -> bindRounding(call, RoundingMode.HALF_UP);
+      case "bround" -> RoundingFunctions.bindRounding(call, RoundingMode.HALF_EVEN);
+      case "div" -> bindIntegers(call, MathFunctions::divideIntegers);
+      case "log1p" -> bindUnary(call, StrictMath::log1p);
+      case "expm1" -> bindUnary(call, StrictMath::expm1);
+      case "hypot" -> bindBinary(call, StrictMath::hypot);
+      case "nanvl" -> bindBinary(call, (value, other) -> Double.isNaN(value) ? other : value);
+      case "width_bucket" -> {
+        call.checkArguments("nnni");
+        yield CastFunctions.castArguments(
+            call, DataType.DOUBLE, RowKernels.computeLongs(MathFunctions::findBucket));
+      }
       case "truncate", "trunc" -> bindRounding(call, RoundingMode.DOWN);
       case "sign" -> bindUnary(call, Math::signum);
       case "sqrt" -> bindUnary(call, Math::sqrt);
@@ -68,6 +80,28 @@ final class MathFunctions {
     return Types.isNumeric(call.getType(0))
         ? RoundingFunctions.bindRounding(call, mode)
         : DateTimeFunctions.bindRounding(call, mode == RoundingMode.CEILING);
+  }
+
+  private static long divideIntegers(long dividend, long divisor) {
+    if (divisor == 0) {
+      throw Arithmetic.DIVIDE.createDivisionByZeroError(String.valueOf(dividend));
+    }
+    return Math.divideExact(dividend, divisor);
+  }
+
+  /** Takes a value, two bounds and a bucket count. Values outside get 0 and the count plus 1. */
+  private static long findBucket(Column[] arguments, int row) {
+    double start = RowKernels.getDouble(arguments[1], row);
+    double width = RowKernels.getDouble(arguments[2], row) - start;
+    double count = RowKernels.getDouble(arguments[3], row);
+    double position = count * (RowKernels.getDouble(arguments[0], row) - start) / width;
+    if (count < 1 || width == 0 || Double.isNaN(position)) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_ARGUMENT,
+          "width_bucket has %s buckets over a width of %s; expected at least 1, a width other than 0, and no NaN"
+              .formatted(count, width));
+    }
+    return (long) Math.clamp(Math.floor(position) + 1, 0, count + 1);
   }
 
   private static double checkPositive(double value) {

@@ -41,6 +41,8 @@ final class NestedFunctions {
                   ((LongColumnBuilder) output)
                       .appendLong(findEntry(nested, arguments[1], row) >= 0 ? 1 : 0));
       case "order_key" -> new OrderKeyKernel(call.getType(0));
+      case "attach_value" -> OrderKeyKernel.bindAttachment(call);
+      case "detach_value" -> OrderKeyKernel.bindDetachment(call);
       case "map_keys" -> bindMapField(call, 0);
       case "map_values" -> bindMapField(call, 1);
       case "map_entries" -> bindMapEntries(call);

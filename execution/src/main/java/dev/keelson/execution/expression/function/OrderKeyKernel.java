@@ -5,6 +5,7 @@ import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Int128Column;
+import dev.keelson.columnar.LittleEndian;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.NestedValues;
 import dev.keelson.columnar.ValueOrder;
@@ -23,6 +24,36 @@ final class OrderKeyKernel implements Kernel {
 
   OrderKeyKernel(DataType type) {
     this.type = type;
+  }
+
+  /**
+   * Appends a value and its length to its key. No key is a prefix of another, so the order stays.
+   */
+  static Kernel bindAttachment(CallSignature call) {
+    Slice slice = new Slice();
+    return call.bindBytes(
+        "sa",
+        NestedKernels.toRowWriter(
+            (arguments, row, output) -> {
+              slice.readRow(arguments[0], row).writeTo(output);
+              slice.readRow(arguments[1], row).writeTo(output);
+              output.writeInt(slice.getLength());
+            }));
+  }
+
+  static Kernel bindDetachment(CallSignature call) {
+    Slice key = new Slice();
+    return call.bindBytes(
+        "s",
+        (arguments, row, output) -> {
+          int end = key.readRow(arguments[0], row).end - Integer.BYTES;
+          // In a dictionary, the entry that NULL rows refer to is empty.
+          if (end < key.start) {
+            output.appendNull();
+          } else {
+            output.appendBytes(key.data, end - LittleEndian.getInt(key.data, end), end);
+          }
+        });
   }
 
   @Override

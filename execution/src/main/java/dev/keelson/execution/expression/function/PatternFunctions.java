@@ -3,6 +3,7 @@ package dev.keelson.execution.expression.function;
 import dev.keelson.columnar.BytesColumnBuilder;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnBuilder;
+import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -47,6 +48,8 @@ final class PatternFunctions {
                   ((LongColumnBuilder) output).appendLong(matcher.results().count()));
       case "regexp_extract", "regexp_substr" ->
           bindRegex(call, "ss[i", getCompiler(call, 3), PatternFunctions::writeGroup);
+      case "regexp_extract_all" ->
+          bindRegex(call, "ss[i", getCompiler(call, 3), PatternFunctions::writeAllGroups);
       case "regexp_replace" -> bindReplace(call);
       default -> null;
     };
@@ -127,6 +130,22 @@ final class PatternFunctions {
     } else {
       ((BytesColumnBuilder) output).appendString(value);
     }
+  }
+
+  /** The default is the first group, if the expression has one. */
+  private static void writeAllGroups(
+      Matcher matcher, Column[] arguments, int row, ColumnBuilder output) {
+    long defaultGroup = Math.min(1, matcher.groupCount());
+    int group =
+        checkGroup(
+            matcher, arguments.length > 2 ? RowKernels.getLong(arguments[2], row) : defaultGroup);
+    ColumnValues.appendObject(
+        output,
+        DataType.ofArray(DataType.VARCHAR),
+        matcher
+            .results()
+            .map(match -> Objects.requireNonNullElse(match.group(group), ""))
+            .toList());
   }
 
   private static int checkGroup(Matcher matcher, long group) {

@@ -42,13 +42,13 @@ final class RoundingFunctions {
             Double.doubleToRawLongBits(Math.floor(Double.longBitsToDouble(input[rowIndex])));
       }
     } else {
+      boolean isNearest = mode == RoundingMode.HALF_UP || mode == RoundingMode.HALF_EVEN;
       for (int rowIndex = 0; rowIndex < values.length; rowIndex++) {
         double value = Double.longBitsToDouble(input[rowIndex]);
         boolean isCeiling = mode == RoundingMode.CEILING || value < 0;
         double directed = isCeiling ? Math.ceil(value) : Math.floor(value);
         // PostgreSQL rounds a floating-point tie to even.
-        values[rowIndex] =
-            LongColumn.encodeDouble(mode == RoundingMode.HALF_UP ? Math.rint(value) : directed);
+        values[rowIndex] = LongColumn.encodeDouble(isNearest ? Math.rint(value) : directed);
       }
     }
     return new LongColumn(values.length, values, column.getNulls());
@@ -90,7 +90,8 @@ final class RoundingFunctions {
       }
       digitCount = Math.min(scale, constant.getLong(0));
     }
-    if (digitCount < scale - DataType.MAX_LONG_DECIMAL_PRECISION) {
+    if (mode == RoundingMode.HALF_EVEN
+        || digitCount < scale - DataType.MAX_LONG_DECIMAL_PRECISION) {
       return exactKernel;
     }
     long divisor = Decimals.getPowerOfTen((int) (scale - digitCount));

@@ -38,7 +38,13 @@ enum TimeUnit {
 
   /** Accepts the singular and the plural in any case. */
   static TimeUnit parseUnit(String name) {
-    String upperName = name.toUpperCase(Locale.ROOT).replace("SQL_TSI_", "");
+    String upperName =
+        switch (name.toUpperCase(Locale.ROOT)) {
+          case "YYYY", "YY" -> "YEAR";
+          case "MM", "MON" -> "MONTH";
+          case "DD" -> "DAY";
+          case String other -> other.replace("SQL_TSI_", "");
+        };
     for (TimeUnit unit : values()) {
       if (upperName.equals(unit.name()) || upperName.equals(unit.name() + "S")) {
         return unit;
@@ -106,7 +112,7 @@ enum TimeUnit {
     return date.getYear() * 12L + date.getMonthValue() - 1;
   }
 
-  private static long getMicrosOfMonth(long micros) {
+  static long getMicrosOfMonth(long micros) {
     return toDate(micros).getDayOfMonth() * MICROS_PER_DAY + Math.floorMod(micros, MICROS_PER_DAY);
   }
 }
