@@ -21,7 +21,6 @@ import dev.keelson.systemtests.harness.ProcessCluster;
 import dev.keelson.systemtests.harness.ProxyNetwork;
 import dev.keelson.testservices.KafkaServer;
 import dev.keelson.testservices.PostgresServer;
-import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -154,7 +153,7 @@ public final class StreamBenchmark implements Callable<Integer> {
                 ProxyNetwork.Scope.NO_LINKS,
                 Map.of(KafkaBillingEndpoints.PASSWORD_VARIABLE, PostgresServer.PASSWORD))) {
       endpoints.setDeduplicated(isDeduplicated);
-      pinWorkers(cluster);
+      new WorkerProcesses(cluster).pinToCpus(workerCpus);
       if (backlogEventCount > 0) {
         measureBacklog(cluster, endpoints, kafka.getBootstrapServers());
       } else {
@@ -181,7 +180,7 @@ public final class StreamBenchmark implements Callable<Integer> {
     for (int run = 1; run <= runCount; run++) {
       endpoints.replaceTable();
       long startNanos = System.nanoTime();
-      double startCpuSeconds = measureCpuSeconds(cluster);
+      double startCpuSeconds = new WorkerProcesses(cluster).measureCpuSeconds();
       String jobId = client.submitJob(endpoints.createRequest(Duration.ofMillis(checkpointMillis)));
       while (endpoints.readVisibleEventCount() < events.getCountedEventCount()) {
         JobStatus job = client.pollJob(jobId, endpoints.getReadInterval());
@@ -190,7 +189,7 @@ public final class StreamBenchmark implements Callable<Integer> {
         }
       }
       double seconds = (System.nanoTime() - startNanos) / 1e9;
-      double cpuSeconds = measureCpuSeconds(cluster) - startCpuSeconds;
+      double cpuSeconds = new WorkerProcesses(cluster).measureCpuSeconds() - startCpuSeconds;
       String state = describeState(client, jobId);
       client.stopJob(jobId);
       client.waitForJob(jobId, _ -> {});
@@ -231,7 +230,7 @@ public final class StreamBenchmark implements Callable<Integer> {
           remainingTime = remainingTime.minus(REPORT_INTERVAL);
         }
         cluster.restoreAllNodes();
-        pinWorkers(cluster);
+        new WorkerProcesses(cluster).pinToCpus(workerCpus);
       }
       stream.finishAndVerify();
       output.println("totals correct");
@@ -247,7 +246,7 @@ public final class StreamBenchmark implements Callable<Integer> {
             fault == FaultKind.KILL_LEADER
                 ? cluster.getLeaderId()
                 : getStreamStatus(cluster.getClient(), stream.getJobId()).workerIds().getFirst());
-    double startCpuSeconds = measureCpuSeconds(cluster);
+    double startCpuSeconds = new WorkerProcesses(cluster).measureCpuSeconds();
     long startNanos = System.nanoTime();
     if (fault == FaultKind.PAUSE_WORKER) {
       cluster.pauseNodes(victim);
@@ -259,7 +258,7 @@ public final class StreamBenchmark implements Callable<Integer> {
     Thread.sleep(time.minusNanos(System.nanoTime() - startNanos));
     long endNanos = System.nanoTime();
     double coreCount =
-        (measureCpuSeconds(cluster) - startCpuSeconds) * 1e9 / (endNanos - startNanos);
+        (new WorkerProcesses(cluster).measureCpuSeconds() - startCpuSeconds) * 1e9 / (endNanos - startNanos);
     stream.waitUntilVisible(stream.getAppendedEventCount());
     Percentiles lag = stream.measureLag(startNanos, endNanos);
     output.printf(
@@ -285,29 +284,5 @@ public final class StreamBenchmark implements Callable<Integer> {
 
   private static StreamStatus getStreamStatus(KeelsonClient client, String jobId) {
     return Objects.requireNonNull(client.getJob(jobId).stream());
-  }
-
-  private void pinWorkers(ProcessCluster cluster) throws IOException, InterruptedException {
-    for (ProcessHandle worker :
-        workerCpus == null ? List.<ProcessHandle>of() : listWorkerProcesses(cluster)) {
-      new ProcessBuilder("taskset", "-acp", workerCpus, String.valueOf(worker.pid()))
-          .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-          .start()
-          .waitFor();
-    }
-  }
-
-  private static double measureCpuSeconds(ProcessCluster cluster) {
-    return listWorkerProcesses(cluster).stream()
-        .flatMap(process -> process.info().totalCpuDuration().stream())
-        .mapToDouble(duration -> duration.toMillis() / 1e3)
-        .sum();
-  }
-
-  private static List<ProcessHandle> listWorkerProcesses(ProcessCluster cluster) {
-    return cluster.getLocalCluster().getDefinition().nodes().stream()
-        .filter(node -> !node.hasMasterRole())
-        .flatMap(node -> cluster.getLocalCluster().getProcess(node.id()).findProcess().stream())
-        .toList();
   }
 }

@@ -1,0 +1,64 @@
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.apache.flink.configuration.Configuration;
+import org.apache.flink.table.api.EnvironmentSettings;
+import org.apache.flink.table.api.TableEnvironment;
+import org.apache.flink.table.api.TableResult;
+
+/**
+ * The peer of benchmarks/stream-operators. It runs each script that standard input names on a Flink
+ * cluster in this process, and prints the wall and CPU seconds from the submission to the job's end.
+ */
+public final class FlinkSqlRunner {
+  public static void main(String[] arguments) throws Exception {
+    BufferedReader input =
+        new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
+    for (String line = input.readLine(); line != null; line = input.readLine()) {
+      runScript(Path.of(line));
+    }
+    System.exit(0);
+  }
+
+  private static void runScript(Path script) throws Exception {
+    TableEnvironment tables =
+        TableEnvironment.create(
+            EnvironmentSettings.newInstance()
+                .withConfiguration(createConfiguration(script.resolveSibling("flink-checkpoints")))
+                .build());
+    TableResult result = null;
+    for (String statement : Files.readString(script).strip().split(";")) {
+      result = tables.executeSql(statement);
+    }
+    long startNanos = System.nanoTime();
+    long startCpuNanos = measureCpuNanos();
+    result.await();
+    System.out.println(
+        (System.nanoTime() - startNanos) / 1e9 + " " + (measureCpuNanos() - startCpuNanos) / 1e9);
+  }
+
+  private static Configuration createConfiguration(Path checkpointDirectory) {
+    return Configuration.fromMap(
+        Map.ofEntries(
+            Map.entry("parallelism.default", "4"),
+            Map.entry("rest.bind-address", "127.0.0.1"),
+            Map.entry("jobmanager.bind-host", "127.0.0.1"),
+            Map.entry("taskmanager.bind-host", "127.0.0.1"),
+            Map.entry("restart-strategy.type", "none"),
+            Map.entry("execution.checkpointing.interval", "1s"),
+            Map.entry("execution.checkpointing.dir", checkpointDirectory.toUri().toString()),
+            Map.entry("pipeline.object-reuse", "true"),
+            Map.entry("table.exec.sink.upsert-materialize", "NONE"),
+            Map.entry("table.exec.mini-batch.enabled", "true"),
+            Map.entry("table.exec.mini-batch.allow-latency", "1s"),
+            Map.entry("table.exec.mini-batch.size", "50000"),
+            Map.entry("table.optimizer.agg-phase-strategy", "TWO_PHASE")));
+  }
+
+  private static long measureCpuNanos() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+  }
+}
