@@ -26,7 +26,16 @@ final class BarrierSchedule {
   /** The delay of an execution's first barrier, which lets the sources connect and read. */
   private static final long FIRST_BARRIER_DELAY_MILLIS = 100;
 
-  private record Barrier(long checkpointId, long startTimeMillis) {}
+  private static final class Barrier {
+    final long checkpointId;
+    final long startTimeMillis;
+    long decisionTimeMillis = Long.MAX_VALUE;
+
+    Barrier(long checkpointId, long startTimeMillis) {
+      this.checkpointId = checkpointId;
+      this.startTimeMillis = startTimeMillis;
+    }
+  }
 
   private final long intervalMillis;
   private final Deque<Barrier> unpublishedBarriers = new ArrayDeque<>();
@@ -37,6 +46,10 @@ final class BarrierSchedule {
 
   private long lastStartTimeMillis;
   private long publishedStartTimeMillis;
+  private long publicationTimeMillis;
+
+  /** The time that the sinks took for the last checkpoint. */
+  private long publicationDurationMillis;
 
   /** How many more barriers start after the shortest period. */
   private int earlyBarrierCount;
@@ -53,11 +66,32 @@ final class BarrierSchedule {
   }
 
   boolean isBarrierDue(long nowMillis) {
-    return nowMillis - lastStartTimeMillis >= getPeriodMillis();
+    return nowMillis - lastStartTimeMillis >= getPeriodMillis()
+        && !wouldWaitForSinks(nowMillis);
+  }
+
+  /**
+   * Returns whether a checkpoint that starts now would be decided before the sinks have the previous
+   * one. Its wait would add to the lag of its own events, without shortening that of later ones.
+   */
+  private boolean wouldWaitForSinks(long nowMillis) {
+    Barrier previous = unpublishedBarriers.peekLast();
+    if (previous == null || previous.decisionTimeMillis > nowMillis) {
+      return false;
+    }
+    long sinksFreeTimeMillis =
+        Math.max(previous.decisionTimeMillis, publicationTimeMillis) + publicationDurationMillis;
+    return nowMillis + (previous.decisionTimeMillis - previous.startTimeMillis) < sinksFreeTimeMillis;
+  }
+
+  void recordDecision(long nowMillis) {
+    if (!unpublishedBarriers.isEmpty()) {
+      unpublishedBarriers.getLast().decisionTimeMillis = nowMillis;
+    }
   }
 
   void recordBarrier(long checkpointId, long nowMillis) {
-    unpublishedBarriers.removeIf(barrier -> barrier.checkpointId() >= checkpointId);
+    unpublishedBarriers.removeIf(barrier -> barrier.checkpointId >= checkpointId);
     unpublishedBarriers.addLast(new Barrier(checkpointId, nowMillis));
     lastStartTimeMillis = nowMillis;
     earlyBarrierCount = Math.max(0, earlyBarrierCount - 1);
@@ -65,8 +99,11 @@ final class BarrierSchedule {
 
   void recordPublication(long checkpointId, long nowMillis) {
     while (!unpublishedBarriers.isEmpty()
-        && unpublishedBarriers.getFirst().checkpointId() <= checkpointId) {
-      long startTimeMillis = unpublishedBarriers.removeFirst().startTimeMillis();
+        && unpublishedBarriers.getFirst().checkpointId <= checkpointId) {
+      Barrier barrier = unpublishedBarriers.removeFirst();
+      publicationDurationMillis = Math.max(0, nowMillis - Math.max(barrier.decisionTimeMillis, publicationTimeMillis));
+      publicationTimeMillis = nowMillis;
+      long startTimeMillis = barrier.startTimeMillis;
       double decay =
           Math.pow(
               0.5, (startTimeMillis - publishedStartTimeMillis) / PEAK_DURATION_HALF_LIFE_MILLIS);

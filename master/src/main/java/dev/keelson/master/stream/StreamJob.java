@@ -190,6 +190,7 @@ final class StreamJob {
         || decided.getExecution().equals(checkpoint.getExecution())) {
       restartPolicy.recordProgress();
     }
+    schedule.recordDecision(nowMillis);
     tracer.recordDecision(checkpointId, nowMillis);
     checkpoint = decided;
     pendingDecision = null;
