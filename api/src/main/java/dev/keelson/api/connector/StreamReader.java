@@ -1,5 +1,6 @@
 package dev.keelson.api.connector;
 
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
 import java.time.Duration;
@@ -16,10 +17,21 @@ public interface StreamReader extends AutoCloseable {
    */
   int pollRecords(Duration timeout, BatchConsumer output);
 
-  /** Returns, for each of this reader's partitions, the position after the emitted rows. */
+  /** Locates a row of the batch that {@link #pollRecords} is emitting, if the source can tell. */
+  default Optional<RecordLocation> locateRow(int rowIndex) {
+    return Optional.empty();
+  }
+
+  /**
+   * Returns, for each of this reader's partitions, the position after the emitted rows. An empty
+   * position, which one call returns, removes a partition from the checkpoints.
+   */
   Map<String, ByteString> getPositions();
 
-  /** Returns the number of records that are known to be unread, if the source can tell. */
+  /**
+   * Returns the number of records that are known to be unread, if the source can tell. Zero lets
+   * event time advance, so an unreachable source returns nothing instead.
+   */
   OptionalLong getBacklog();
 
   @Override

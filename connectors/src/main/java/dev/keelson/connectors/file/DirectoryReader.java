@@ -1,5 +1,6 @@
 package dev.keelson.connectors.file;
 
+import dev.keelson.api.connector.RecordLocation;
 import com.google.protobuf.ByteString;
 import dev.keelson.api.connector.MalformedRecordHandler;
 import dev.keelson.api.connector.StreamReader;
@@ -60,13 +61,20 @@ final class DirectoryReader implements StreamReader {
   }
 
   @Override
+  public Optional<RecordLocation> locateRow(int rowIndex) {
+    return Optional.of(decoder.locateEvent(rowIndex));
+  }
+
+  @Override
   public Map<String, ByteString> getPositions() {
-    return Map.copyOf(positions);
+    Map<String, ByteString> result = Map.copyOf(positions);
+    positions.values().removeIf(ByteString::isEmpty);
+    return result;
   }
 
   @Override
   public OptionalLong getBacklog() {
-    return hasFinishedScan ? OptionalLong.of(0) : OptionalLong.empty();
+    return hasFinishedScan && !scanner.isStalled() ? OptionalLong.of(0) : OptionalLong.empty();
   }
 
   @Override
@@ -75,6 +83,10 @@ final class DirectoryReader implements StreamReader {
   }
 
   private int decodeChunk(DirectoryScanner.Chunk chunk, BatchConsumer output) {
+    if (chunk.isDeletion()) {
+      positions.put(chunk.name(), ByteString.EMPTY);
+      return 0;
+    }
     List<PartitionValue> partitionValues = PartitionPaths.parseDirectories(chunk.name());
     BatchConsumer rows =
         partitionValues.isEmpty()

@@ -1,5 +1,6 @@
 package dev.keelson.connectors.file;
 
+import java.util.Set;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchCodec;
 import dev.keelson.columnar.ErrorCode;
@@ -38,6 +39,12 @@ final class DirectoryScanner implements AutoCloseable {
   /** How long an incomplete last line may stay unchanged before it counts as malformed. */
   private static final Duration INCOMPLETE_LINE_TIMEOUT = Duration.ofMinutes(1);
 
+  /** A file is forgotten once this many scans in a row have found other files, but not it. */
+  private static final int DELETION_SCAN_COUNT = 10;
+
+  /** A scan that is this late makes the backlog unknown. */
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(2);
+
   /** Follows the chunks of every complete scan. */
   static final Chunk END_OF_SCAN = new Chunk("", new byte[0], 0, FilePosition.getDefaultInstance());
 
@@ -46,14 +53,24 @@ final class DirectoryScanner implements AutoCloseable {
   private final BlockingQueue<Chunk> chunks = new ArrayBlockingQueue<>(QUEUE_CAPACITY);
   private final Thread thread;
   private volatile @Nullable RuntimeException failure;
+  private volatile long scanEndNanos = System.nanoTime();
 
   // Only the scanner's thread accesses these. The positions are those after the queued chunks.
   private final Map<String, FilePosition> positions = new HashMap<>();
+  private final Map<String, Integer> missingScanCounts = new HashMap<>();
   private final Map<ObjectMetadata, Long> incompleteSinceNanos = new HashMap<>();
 
   /** Whole lines of a file, in {@code bytes[0..length)}, and the file's position after them. */
   @SuppressWarnings("ArrayRecordComponent") // Chunks are never compared.
-  record Chunk(String name, byte[] bytes, int length, FilePosition position) {}
+  record Chunk(String name, byte[] bytes, int length, FilePosition position) {
+    static Chunk createDeletion(String name) {
+      return new Chunk(name, new byte[0], 0, FilePosition.getDefaultInstance());
+    }
+
+    boolean isDeletion() {
+      return !name.isEmpty() && position.equals(FilePosition.getDefaultInstance());
+    }
+  }
 
   DirectoryScanner(
       MonitoredDirectory directory,
@@ -74,6 +91,10 @@ final class DirectoryScanner implements AutoCloseable {
     return Optional.ofNullable(chunks.poll(timeout.toNanos(), TimeUnit.NANOSECONDS));
   }
 
+  boolean isStalled() {
+    return System.nanoTime() - scanEndNanos > directory.interval().plus(STALL_TIMEOUT).toNanos();
+  }
+
   @Override
   public void close() {
     thread.interrupt();
@@ -84,6 +105,7 @@ final class DirectoryScanner implements AutoCloseable {
       while (true) {
         try {
           scanDirectory();
+          scanEndNanos = System.nanoTime();
           chunks.put(END_OF_SCAN);
         } catch (KeelsonException e) {
           if (e.getErrorCode() != ErrorCode.SERVICE_UNAVAILABLE) {
@@ -118,6 +140,7 @@ final class DirectoryScanner implements AutoCloseable {
             throw createChangedError(name, "deleted", position);
           }
         });
+    forgetDeletedFiles(files.keySet());
     incompleteSinceNanos
         .keySet()
         .removeIf(
@@ -129,6 +152,20 @@ final class DirectoryScanner implements AutoCloseable {
       if (!position.getCompletedVersion().equals(getVersion(file.getValue()))
           && (file.getValue().length() > 0 || position.getOffset() > 0)) {
         readNewLines(file.getKey(), file.getValue(), position);
+      }
+    }
+  }
+
+  /** An empty listing proves nothing: an unmounted directory would be read again after its return. */
+  private void forgetDeletedFiles(Set<String> listedNames) throws InterruptedException {
+    missingScanCounts.keySet().removeAll(listedNames);
+    for (String name : List.copyOf(positions.keySet())) {
+      if (!listedNames.isEmpty()
+          && !listedNames.contains(name)
+          && missingScanCounts.merge(name, 1, Integer::sum) == DELETION_SCAN_COUNT) {
+        missingScanCounts.remove(name);
+        positions.remove(name);
+        chunks.put(Chunk.createDeletion(name));
       }
     }
   }

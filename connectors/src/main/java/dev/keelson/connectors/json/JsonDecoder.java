@@ -1,5 +1,7 @@
 package dev.keelson.connectors.json;
 
+import dev.keelson.api.connector.RecordLocation;
+import dev.keelson.columnar.RowBatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Lists;
@@ -38,6 +40,10 @@ public final class JsonDecoder {
 
   /** Per column, the number of the last record that had it. */
   private final long[] lastRecordNumbers;
+
+  // By row of the current batch. Only a stream allocates them.
+  private String[] eventPartitions = new String[0];
+  private long[] eventOffsets = new long[0];
 
   private long recordNumber;
   private byte[] paddedCopy = BufferPool.EMPTY_BUFFER;
@@ -93,6 +99,12 @@ public final class JsonDecoder {
       long offset,
       MalformedRecordHandler handler,
       BatchConsumer output) {
+    if (eventOffsets.length == 0) {
+      eventPartitions = new String[RowBatch.TARGET_ROW_COUNT];
+      eventOffsets = new long[RowBatch.TARGET_ROW_COUNT];
+    }
+    eventPartitions[batch.getRowIndex()] = partition;
+    eventOffsets[batch.getRowIndex()] = offset;
     try {
       decodeRecord(bytes, start, end);
     } catch (KeelsonException e) {
@@ -100,6 +112,11 @@ public final class JsonDecoder {
           partition, offset, Arrays.copyOfRange(bytes, start, end), e.getMessage());
     }
     batch.flushIfFull(output);
+  }
+
+  /** Locates a row that {@link #decodeEvent} has added to the batch that is being emitted. */
+  public RecordLocation locateEvent(int rowIndex) {
+    return new RecordLocation(eventPartitions[rowIndex], eventOffsets[rowIndex]);
   }
 
   private void decodeObject(byte[] bytes, int start, int end) {

@@ -1,5 +1,7 @@
 package dev.keelson.connectors.kafka;
 
+import dev.keelson.api.connector.RecordLocation;
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import dev.keelson.api.connector.StreamReader;
 import dev.keelson.columnar.BatchConsumer;
@@ -59,6 +61,11 @@ final class KafkaStreamReader implements StreamReader {
       }
     }
     return reader.pollRecords(timeout, Long.MAX_VALUE, output);
+  }
+
+  @Override
+  public Optional<RecordLocation> locateRow(int rowIndex) {
+    return Optional.of(reader.locateRow(rowIndex));
   }
 
   @Override

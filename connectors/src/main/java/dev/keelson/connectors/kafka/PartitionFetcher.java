@@ -55,6 +55,7 @@ final class PartitionFetcher implements AutoCloseable {
     final TopicPartition partition;
     long fetchOffset;
     long stableOffset = -1;
+    long responseTimeNanos = System.nanoTime();
     Optional<Integer> lastFetchedEpoch = Optional.empty();
     boolean isInFlight;
 
@@ -92,6 +93,12 @@ final class PartitionFetcher implements AutoCloseable {
    */
   long getStableOffset(TopicPartition partition) {
     return requireNonNull(partitions.get(partition.partition())).stableOffset;
+  }
+
+  /** Returns whether a partition may have records beyond its stable offset, for lack of a response. */
+  boolean hasSilentPartition() {
+    long limitNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(2L * IDLE_WAIT_MILLIS);
+    return partitions.values().stream().anyMatch(state -> state.responseTimeNanos - limitNanos < 0);
   }
 
   /** Returns the queue of fetched batches, from which the caller removes what it has read. */
@@ -250,6 +257,7 @@ final class PartitionFetcher implements AutoCloseable {
       return false;
     }
     state.stableOffset = data.lastStableOffset();
+    state.responseTimeNanos = System.nanoTime();
     FetchedBatches batches = new FetchedBatches(state.partition, state.fetchOffset, data);
     RecordBatch last = batches.getLastBatch();
     if (last != null) {

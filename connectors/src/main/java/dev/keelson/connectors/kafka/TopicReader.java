@@ -1,5 +1,6 @@
 package dev.keelson.connectors.kafka;
 
+import dev.keelson.api.connector.RecordLocation;
 import dev.keelson.api.connector.MalformedRecordHandler;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Field;
@@ -51,6 +52,10 @@ final class TopicReader implements AutoCloseable {
     fetcher.addPartition(partition, offset);
   }
 
+  RecordLocation locateRow(int rowIndex) {
+    return decoder.locateEvent(rowIndex);
+  }
+
   OptionalLong getBacklog() {
     long backlog = 0;
     for (Map.Entry<TopicPartition, Long> entry : nextOffsets.entrySet()) {
@@ -60,7 +65,7 @@ final class TopicReader implements AutoCloseable {
       }
       backlog += Math.max(0, stableOffset - entry.getValue());
     }
-    return OptionalLong.of(backlog);
+    return backlog == 0 && fetcher.hasSilentPartition() ? OptionalLong.empty() : OptionalLong.of(backlog);
   }
 
   /** Emits fetched records whose offsets are below {@code endOffset}, and returns their count. */

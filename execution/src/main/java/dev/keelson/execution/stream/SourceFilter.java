@@ -1,5 +1,8 @@
 package dev.keelson.execution.stream;
 
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import dev.keelson.api.connector.RecordLocation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.api.connector.MalformedRecordHandler;
@@ -29,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * earlier than the horizon goes to the dead-letter table; without one, it fails the job.
  */
 public final class SourceFilter implements BatchConsumer, MalformedRecordHandler {
-  /** The columns of a dead-letter table. A late record has no partition and offset. */
+  /** The columns of a dead-letter table. */
   public static final List<Field> DEAD_LETTER_COLUMNS =
       List.of(
           new Field("source_table", DataType.VARCHAR),
@@ -50,12 +53,14 @@ public final class SourceFilter implements BatchConsumer, MalformedRecordHandler
   private final int deadLetterIndex;
   private final RowBatchBuilder deadLetters = RowBatchBuilder.forTypes(DEAD_LETTER_TYPES, 0);
 
+  private IntFunction<Optional<RecordLocation>> rowLocator = _ -> Optional.empty();
   private long horizonMicros = NO_TIME;
   private long latestTimeMicros = NO_TIME;
 
   /** The value of {@code latestTimeMicros} when the reader last had no backlog. */
   private long completeTimeMicros = NO_TIME;
 
+  private long activeTimeNanos = System.nanoTime();
   private boolean hasBacklog = true;
   private boolean hasReadSinceSnapshot;
   private long deadLetterCount;
@@ -89,6 +94,11 @@ public final class SourceFilter implements BatchConsumer, MalformedRecordHandler
 
   public SourceNode getSource() {
     return source;
+  }
+
+  /** {@code rowLocator} locates a row of the batch that is being added. */
+  public void setRowLocator(IntFunction<Optional<RecordLocation>> rowLocator) {
+    this.rowLocator = rowLocator;
   }
 
   public void setHorizon(long horizonMicros) {
@@ -136,22 +146,22 @@ public final class SourceFilter implements BatchConsumer, MalformedRecordHandler
               + "="
               + ColumnValues.getText(column.type(), batch.getColumn(index), rowIndex));
     }
-    addDeadLetter(null, null, record.toString().getBytes(UTF_8), reason);
+    addDeadLetter("late", rowLocator.apply(rowIndex).orElse(null), record.toString().getBytes(UTF_8), reason);
   }
 
   @Override
   public void handleRecord(String partition, long offset, byte[] record, String reason) {
-    addDeadLetter(partition, offset, record, reason);
+    addDeadLetter("malformed", new RecordLocation(partition, offset), record, reason);
   }
 
   private void addDeadLetter(
-      @Nullable String partition, @Nullable Long offset, byte[] record, String reason) {
+      String kind, @Nullable RecordLocation location, byte[] record, String reason) {
     String tableName = source.getTable().getName();
+    String partition = location == null ? null : location.partition();
+    Long offset = location == null ? null : location.offset();
     if (deadLetterIndex == NO_NODE) {
       String description =
-          partition == null
-              ? "a late record"
-              : "a malformed record in partition %s at offset %d".formatted(partition, offset);
+          "a %s record%s".formatted(kind, location == null ? "" : " in partition %s at offset %d".formatted(partition, offset));
       throw new KeelsonException(
           ErrorCode.MALFORMED_INPUT,
           "Table %s has %s: %s. Set 'stream.dead-letter-table' to keep such records and continue"
@@ -173,6 +183,9 @@ public final class SourceFilter implements BatchConsumer, MalformedRecordHandler
   public void recordPoll(int recordCount, OptionalLong backlog) {
     hasReadSinceSnapshot |= recordCount > 0;
     hasBacklog = backlog.isEmpty() || backlog.getAsLong() > 0;
+    if (hasBacklog || recordCount > 0) {
+      activeTimeNanos = System.nanoTime();
+    }
     if (!hasBacklog) {
       completeTimeMicros = latestTimeMicros;
     }
@@ -192,6 +205,10 @@ public final class SourceFilter implements BatchConsumer, MalformedRecordHandler
     if (source.hasTimeColumn()) {
       EventTimeProgress.Builder progress = snapshot.getEventTimeBuilder();
       progress.setSourceId(source.getSourceId()).setIsIdle(!hasBacklog && !hasReadSinceSnapshot);
+      progress.setHasTimedOut(
+          progress.getIsIdle()
+              && source.getIdleTimeoutMillis() > 0
+              && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - activeTimeNanos) >= source.getIdleTimeoutMillis());
       if (completeTimeMicros != NO_TIME) {
         progress.setHorizonMicros(completeTimeMicros - source.getHorizonDelayMicros());
       }

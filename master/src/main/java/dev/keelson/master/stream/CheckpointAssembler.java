@@ -94,7 +94,7 @@ public final class CheckpointAssembler {
         listEndedDirectories(previous.getExecution(), execution.getId()));
   }
 
-  /** A partition that no reader reports, as while its server is down, keeps its position. */
+  /** A partition that no reader reports, as while its server is down, keeps its position. An empty position removes it. */
   private List<SourcePositions> mergeSources(
       StreamCheckpoint previous, List<TaskSnapshot> snapshots) {
     List<SourcePositions> parts = new ArrayList<>(previous.getSourcesList());
@@ -109,6 +109,11 @@ public final class CheckpointAssembler {
       sources
           .computeIfAbsent(part.getSourceId(), _ -> SourcePositions.newBuilder())
           .mergeFrom(part);
+    }
+    for (SourcePositions.Builder source : sources.values()) {
+      List.copyOf(source.getPositionsMap().keySet()).stream()
+          .filter(name -> source.getPositionsOrThrow(name).isEmpty())
+          .forEach(source::removePositions);
     }
     return sources.values().stream().map(SourcePositions.Builder::build).toList();
   }

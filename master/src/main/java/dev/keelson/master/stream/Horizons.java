@@ -9,7 +9,7 @@ import java.util.stream.Collectors;
 
 /**
  * Advances a job's event-time horizon, which never decreases. A source's horizon is the earliest of
- * its active readers, or the latest if all are idle, and the job's is the earliest of its sources.
+ * its active readers, or the latest if all are idle, and the job's is the earliest of its sources that have not timed out, or the latest if all have.
  */
 final class Horizons {
   private static final long UNKNOWN = Long.MIN_VALUE;
@@ -30,13 +30,15 @@ final class Horizons {
                 Math.max(
                     previous.getHorizonsBySourceOrDefault(sourceId, UNKNOWN),
                     combineReaders(readers))));
+    Map<String, Long> horizons = next.getHorizonsBySourceMap();
+    long sourcesMicros =
+        readersBySource.entrySet().stream()
+            .filter(source -> !source.getValue().stream().allMatch(EventTimeProgress::getHasTimedOut))
+            .mapToLong(source -> horizons.getOrDefault(source.getKey(), UNKNOWN))
+            .min()
+            .orElseGet(() -> horizons.values().stream().reduce(UNKNOWN, Math::max));
     long horizonMicros =
-        Math.max(
-            previous.hasHorizonMicros() ? previous.getHorizonMicros() : UNKNOWN,
-            next.getHorizonsBySourceMap().values().stream()
-                .mapToLong(Long::longValue)
-                .min()
-                .orElse(UNKNOWN));
+        Math.max(previous.hasHorizonMicros() ? previous.getHorizonMicros() : UNKNOWN, sourcesMicros);
     if (horizonMicros != UNKNOWN) {
       next.setHorizonMicros(horizonMicros);
     }

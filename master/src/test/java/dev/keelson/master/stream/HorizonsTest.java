@@ -35,6 +35,20 @@ final class HorizonsTest {
         .isEqualTo(50);
   }
 
+  @Test
+  void ignoresSourceThatHasTimedOut() {
+    assertThat(advanceHorizon(createReader("a", 50L, false), markTimeout(createReader("b", null, true))))
+        .isEqualTo(50);
+    assertThat(advanceHorizon(createReader("a", 90L, true), createReader("b", 60L, false)))
+        .isEqualTo(60);
+    assertThat(advanceHorizon(markTimeout(createReader("a", 90L, true)), markTimeout(createReader("b", 60L, true))))
+        .isEqualTo(90);
+  }
+
+  private static TaskSnapshot markTimeout(TaskSnapshot reader) {
+    return reader.toBuilder().setEventTime(reader.getEventTime().toBuilder().setHasTimedOut(true)).build();
+  }
+
   private Long advanceHorizon(TaskSnapshot... snapshots) {
     StreamCheckpoint.Builder next = StreamCheckpoint.newBuilder();
     Horizons.advanceHorizons(checkpoint, List.of(snapshots), next);

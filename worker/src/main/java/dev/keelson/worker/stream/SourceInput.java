@@ -61,6 +61,7 @@ final class SourceInput implements TaskInput {
                     .getTaskCount(task.getStageId()),
                 findPositions(deployment, source.getSourceId()),
                 filter);
+    filter.setRowLocator(reader::locateRow);
   }
 
   private static Map<String, ByteString> findPositions(StreamDeployment deployment, String id) {
