@@ -11,7 +11,8 @@ import org.apache.flink.table.api.TableResult;
 
 /**
  * The peer of benchmarks/stream-operators. It runs each script that standard input names on a Flink
- * cluster in this process, and prints the wall and CPU seconds from the submission to the job's end.
+ * cluster in this process, and prints the wall and CPU seconds from the submission to the job's
+ * end.
  */
 public final class FlinkSqlRunner {
   public static void main(String[] arguments) throws Exception {

@@ -11,6 +11,7 @@ import dev.keelson.execution.stream.state.InlineLimits;
 import dev.keelson.execution.stream.state.KeyGroupRange;
 import dev.keelson.execution.stream.state.KeyedStateStore;
 import dev.keelson.execution.stream.state.KeyedStateStore.KeyExpiry;
+import dev.keelson.execution.stream.state.KeyedStateStore.ValueExpiry;
 import dev.keelson.execution.stream.state.StateFiles;
 import dev.keelson.execution.stream.state.StateKeys;
 import dev.keelson.protocol.control.StateFile;
@@ -123,7 +124,7 @@ public final class KeyedStateBenchmark {
 
     /** Returns the size of the checkpoint, once it is durable. */
     long takeCheckpoint() {
-      List<StateFile> files = store.takeSnapshot(KeyExpiry.NEVER).join();
+      List<StateFile> files = store.takeSnapshot(KeyExpiry.NEVER, ValueExpiry.NEVER).join();
       checkpoint.stream()
           .filter(file -> !files.contains(file))
           .forEach(file -> objectStore.deleteObject(file.getUri()));

@@ -35,7 +35,9 @@ record OrderTopics(String bootstrapServers, int orderCount) {
   String defineTables(boolean isBounded) {
     String time = "t TIMESTAMP(3), WATERMARK FOR t AS t - INTERVAL '2' SECOND";
     return defineTable(
-            "orders", "id BIGINT, user_id BIGINT, item_id BIGINT, amount BIGINT, " + time, isBounded)
+            "orders",
+            "id BIGINT, user_id BIGINT, item_id BIGINT, amount BIGINT, " + time,
+            isBounded)
         + defineTable("payments", "order_id BIGINT, amount BIGINT, " + time, isBounded)
         + defineTable("items", "id BIGINT, weight BIGINT", true);
   }
@@ -69,16 +71,22 @@ record OrderTopics(String bootstrapServers, int orderCount) {
     try (KafkaProducer<byte[], byte[]> producer =
         new KafkaProducer<>(
             Map.of(
-                "bootstrap.servers", bootstrapServers,
-                "compression.type", "lz4",
-                "batch.size", 128 << 10,
-                "linger.ms", 100,
-                "max.in.flight.requests.per.connection", 1),
+                "bootstrap.servers",
+                bootstrapServers,
+                "compression.type",
+                "lz4",
+                "batch.size",
+                128 << 10,
+                "linger.ms",
+                100,
+                "max.in.flight.requests.per.connection",
+                1),
             new ByteArraySerializer(),
             new ByteArraySerializer())) {
       SplittableRandom random = new SplittableRandom(1);
       for (int id = 1; id <= ITEM_COUNT; id++) {
-        sendRecord(producer, "items", id, "{\"id\":" + id + ",\"weight\":" + random.nextInt(100) + "}");
+        sendRecord(
+            producer, "items", id, "{\"id\":" + id + ",\"weight\":" + random.nextInt(100) + "}");
       }
       for (int id = 0; id < orderCount; id++) {
         sendOrder(producer, id, random);
@@ -89,9 +97,12 @@ record OrderTopics(String bootstrapServers, int orderCount) {
   private void sendOrder(KafkaProducer<byte[], byte[]> producer, int id, SplittableRandom random) {
     long timeMillis = id / ORDERS_PER_MILLISECOND + random.nextInt(1000);
     String order =
-        "{\"id\":" + id
-            + ",\"user_id\":" + (long) Math.pow(USER_COUNT, random.nextDouble())
-            + ",\"item_id\":" + (long) Math.pow(ITEM_COUNT, random.nextDouble())
+        "{\"id\":"
+            + id
+            + ",\"user_id\":"
+            + (long) Math.pow(USER_COUNT, random.nextDouble())
+            + ",\"item_id\":"
+            + (long) Math.pow(ITEM_COUNT, random.nextDouble())
             + formatRemainder(timeMillis, random);
     sendRecord(producer, "orders", id, order);
     if (random.nextInt(100) < 5) {
@@ -105,8 +116,11 @@ record OrderTopics(String bootstrapServers, int orderCount) {
   }
 
   private static String formatRemainder(long timeMillis, SplittableRandom random) {
-    return ",\"amount\":" + random.nextInt(10_000) + ",\"t\":\""
-        + TIME_FORMAT.format(START_TIME.plus(timeMillis, ChronoUnit.MILLIS)) + "\"}";
+    return ",\"amount\":"
+        + random.nextInt(10_000)
+        + ",\"t\":\""
+        + TIME_FORMAT.format(START_TIME.plus(timeMillis, ChronoUnit.MILLIS))
+        + "\"}";
   }
 
   private void sendRecord(

@@ -258,7 +258,9 @@ public final class StreamBenchmark implements Callable<Integer> {
     Thread.sleep(time.minusNanos(System.nanoTime() - startNanos));
     long endNanos = System.nanoTime();
     double coreCount =
-        (new WorkerProcesses(cluster).measureCpuSeconds() - startCpuSeconds) * 1e9 / (endNanos - startNanos);
+        (new WorkerProcesses(cluster).measureCpuSeconds() - startCpuSeconds)
+            * 1e9
+            / (endNanos - startNanos);
     stream.waitUntilVisible(stream.getAppendedEventCount());
     Percentiles lag = stream.measureLag(startNanos, endNanos);
     output.printf(

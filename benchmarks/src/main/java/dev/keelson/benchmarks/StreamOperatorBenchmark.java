@@ -78,7 +78,10 @@ public final class StreamOperatorBenchmark implements Callable<Integer> {
               + " and then prints a line of wall and CPU seconds.")
   private @Nullable String peerCommand;
 
-  @Option(names = "--worker-cpus", paramLabel = "LIST", description = "A taskset list to pin the workers to.")
+  @Option(
+      names = "--worker-cpus",
+      paramLabel = "LIST",
+      description = "A taskset list to pin the workers to.")
   private @Nullable String workerCpus;
 
   private final PrintWriter output = new PrintWriter(System.out, true, UTF_8);
@@ -132,7 +135,8 @@ public final class StreamOperatorBenchmark implements Callable<Integer> {
         for (String name : names) {
           measureQuery(
               name,
-              new QueryJob(queries.getProperty(name), topics, cluster, database, postgres.getJdbcUrl()),
+              new QueryJob(
+                  queries.getProperty(name), topics, cluster, database, postgres.getJdbcUrl()),
               peer,
               directory.resolve("peer.sql"));
         }
@@ -168,7 +172,8 @@ public final class StreamOperatorBenchmark implements Callable<Integer> {
 
   private static String formatTimings(List<Timing> timings) {
     return "%s s, CPU %s s"
-        .formatted(formatValues(timings, Timing::seconds), formatValues(timings, Timing::cpuSeconds));
+        .formatted(
+            formatValues(timings, Timing::seconds), formatValues(timings, Timing::cpuSeconds));
   }
 
   private static String formatValues(List<Timing> timings, ToDoubleFunction<Timing> value) {
@@ -181,11 +186,16 @@ public final class StreamOperatorBenchmark implements Callable<Integer> {
 
   /** A job that writes the row count and a checksum of {@code query} to a PostgreSQL table. */
   private record QueryJob(
-      String query, OrderTopics topics, ProcessCluster cluster, Connection database, String jdbcUrl) {
+      String query,
+      OrderTopics topics,
+      ProcessCluster cluster,
+      Connection database,
+      String jdbcUrl) {
     List<Long> runBatch() throws SQLException {
       KeelsonClient client = cluster.getClient();
       JobStatus job =
-          client.waitForJob(client.submitJob(SubmitJobRequest.forScript(prepareRun(true))), _ -> {});
+          client.waitForJob(
+              client.submitJob(SubmitJobRequest.forScript(prepareRun(true))), _ -> {});
       if (job.state() != JobState.SUCCEEDED) {
         throw CommandException.createFailure(JobReport.formatOutcome(job));
       }
@@ -213,7 +223,8 @@ public final class StreamOperatorBenchmark implements Callable<Integer> {
       }
       Timing timing =
           new Timing(
-              (System.nanoTime() - startNanos) / 1e9, workers.measureCpuSeconds() - startCpuSeconds);
+              (System.nanoTime() - startNanos) / 1e9,
+              workers.measureCpuSeconds() - startCpuSeconds);
       client.stopJob(jobId);
       client.waitForJob(jobId, _ -> {});
       verifyResult("Keelson", expected);
@@ -237,7 +248,8 @@ public final class StreamOperatorBenchmark implements Callable<Integer> {
     private String prepareRun(boolean isBounded) throws SQLException {
       try (Statement statement = database.createStatement()) {
         statement.execute("DROP TABLE IF EXISTS totals");
-        statement.execute("CREATE TABLE totals (id INT PRIMARY KEY, row_count BIGINT, total BIGINT)");
+        statement.execute(
+            "CREATE TABLE totals (id INT PRIMARY KEY, row_count BIGINT, total BIGINT)");
       }
       return topics.defineTables(isBounded)
           + """

@@ -50,6 +50,41 @@ final class StreamLargeStateTest {
     }
   }
 
+  /** The rows of the one key exceed what an operator reads at once and what its buffers hold. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT 1, SUM(a.id * n) FROM a JOIN (SELECT COUNT(k) AS n FROM b) ON a.k >= n - 9",
+        "SELECT 1, SUM(id * n) FROM (SELECT a.id, n, MAX(n) OVER () AS m FROM a, (SELECT COUNT(k) AS n FROM b) WHERE a.k >= n - 9) WHERE m = n"
+      })
+  void updatesKeyWhoseRowsSpill(String query) throws IOException {
+    Random random = new Random(4096);
+    long rowCount = 3L * ROW_COUNT;
+    String sink =
+        "CREATE TABLE sink (one INT, total BIGINT, PRIMARY KEY (one) NOT ENFORCED) WITH ('connector' = 'delta', 'path' = 'sink');";
+    JobPlan plan =
+        LocalJobRunner.planScript(
+            new EventTables(directory, random).defineTables(true)
+                + sink
+                + "INSERT INTO sink "
+                + query,
+            Map.of(),
+            directory);
+    try (LocalStreamRunner runner = new LocalStreamRunner(plan, directory, random)) {
+      for (int start = 0; start < rowCount; start += RowBatch.TARGET_ROW_COUNT) {
+        runner.addRows("a", createRows(start, RowBatch.TARGET_ROW_COUNT));
+      }
+      for (long count = 1; count <= 2; count++) {
+        runner.addRows("b", createRows(0, 1));
+        runner.takeCheckpoint();
+
+        assertThat(runner.getCommittedRows(0).getFirst().getLast())
+            .isEqualTo(count * rowCount * (rowCount - 1) / 2);
+        runner.restart(plan);
+      }
+    }
+  }
+
   /** Returns the first two columns of the tables, which are all that the job reads. */
   private static RowBatch createRows(int startId, int rowCount) {
     long[] ids = LongStream.range(startId, (long) startId + rowCount).toArray();

@@ -136,6 +136,8 @@ final class StreamPlanTest {
   @ValueSource(
       strings = {
         "SELECT k, COUNT(*) FROM TABLE(SESSION(TABLE a, DESCRIPTOR(t), DESCRIPTOR(k), INTERVAL '1' SECOND)) GROUP BY k, window_start, window_end",
+        "SELECT 1, COUNT(*) FROM TABLE(SESSION(TABLE a PARTITION BY id, DESCRIPTOR(t), INTERVAL '1' SECOND)) GROUP BY id, window_end",
+        "SELECT k, COUNT(*) OVER (PARTITION BY id ORDER BY t RANGE INTERVAL '9' SECOND PRECEDING) FROM a",
         "SELECT k, COUNT(*) OVER (PARTITION BY k ORDER BY t RANGE INTERVAL '9' SECOND PRECEDING) FROM a"
       })
   void dropsRowsThatNoWindowNeeds(String query) throws IOException {

@@ -1,10 +1,10 @@
 package dev.keelson.api.connector;
 
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** Reads some partitions of an unbounded table. One thread calls it. */

@@ -1,8 +1,8 @@
 package dev.keelson.connectors.file;
 
-import dev.keelson.api.connector.RecordLocation;
 import com.google.protobuf.ByteString;
 import dev.keelson.api.connector.MalformedRecordHandler;
+import dev.keelson.api.connector.RecordLocation;
 import dev.keelson.api.connector.StreamReader;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Column;

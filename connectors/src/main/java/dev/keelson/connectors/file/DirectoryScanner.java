@@ -1,6 +1,5 @@
 package dev.keelson.connectors.file;
 
-import java.util.Set;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchCodec;
 import dev.keelson.columnar.ErrorCode;
@@ -18,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -156,7 +156,9 @@ final class DirectoryScanner implements AutoCloseable {
     }
   }
 
-  /** An empty listing proves nothing: an unmounted directory would be read again after its return. */
+  /**
+   * An empty listing proves nothing: an unmounted directory would be read again after its return.
+   */
   private void forgetDeletedFiles(Set<String> listedNames) throws InterruptedException {
     missingScanCounts.keySet().removeAll(listedNames);
     for (String name : List.copyOf(positions.keySet())) {

@@ -1,17 +1,17 @@
 package dev.keelson.connectors.json;
 
-import dev.keelson.api.connector.RecordLocation;
-import dev.keelson.columnar.RowBatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Lists;
 import dev.keelson.api.connector.MalformedRecordHandler;
+import dev.keelson.api.connector.RecordLocation;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.BytesDictionary;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.TableColumns;
 import dev.keelson.connectors.io.BufferPool;
 import dev.keelson.connectors.text.BatchParser;

@@ -1,8 +1,7 @@
 package dev.keelson.connectors.kafka;
 
-import dev.keelson.api.connector.RecordLocation;
-import java.util.Optional;
 import com.google.protobuf.ByteString;
+import dev.keelson.api.connector.RecordLocation;
 import dev.keelson.api.connector.StreamReader;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ErrorCode;
@@ -12,6 +11,7 @@ import dev.keelson.connectors.proto.KafkaRange;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.IntPredicate;
 import org.apache.kafka.common.TopicPartition;

@@ -95,7 +95,9 @@ final class PartitionFetcher implements AutoCloseable {
     return requireNonNull(partitions.get(partition.partition())).stableOffset;
   }
 
-  /** Returns whether a partition may have records beyond its stable offset, for lack of a response. */
+  /**
+   * Returns whether a partition may have records beyond its stable offset, for lack of a response.
+   */
   boolean hasSilentPartition() {
     long limitNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(2L * IDLE_WAIT_MILLIS);
     return partitions.values().stream().anyMatch(state -> state.responseTimeNanos - limitNanos < 0);

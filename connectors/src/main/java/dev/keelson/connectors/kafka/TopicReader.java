@@ -1,7 +1,7 @@
 package dev.keelson.connectors.kafka;
 
-import dev.keelson.api.connector.RecordLocation;
 import dev.keelson.api.connector.MalformedRecordHandler;
+import dev.keelson.api.connector.RecordLocation;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.RowBatch;
@@ -65,7 +65,9 @@ final class TopicReader implements AutoCloseable {
       }
       backlog += Math.max(0, stableOffset - entry.getValue());
     }
-    return backlog == 0 && fetcher.hasSilentPartition() ? OptionalLong.empty() : OptionalLong.of(backlog);
+    return backlog == 0 && fetcher.hasSilentPartition()
+        ? OptionalLong.empty()
+        : OptionalLong.of(backlog);
   }
 
   /** Emits fetched records whose offsets are below {@code endOffset}, and returns their count. */

@@ -5,7 +5,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.FragmentRunner;
 import dev.keelson.execution.OperatorContext;
@@ -32,13 +31,13 @@ final class BodyFragment {
         fragment, 0, context, _ -> (_, batch) -> output.addBatch(batch), null);
   }
 
-  void evaluateBody(List<List<RowBatch>> inputs, BatchConsumer output) {
+  void evaluateBody(List<RowSource> inputs, BatchConsumer output) {
     try (FragmentRunner runner = createRunner(output)) {
       runner.runToCompletion(
           (nodeIndex, leaf) -> {
             int inputIndex =
                 fragment.getNodes(nodeIndex).getExchangeRead().getExchange().getNodeIndex();
-            inputs.get(inputIndex).forEach(batch -> RowBatches.emitInPieces(batch, leaf));
+            inputs.get(inputIndex).emitRows(batch -> RowBatches.emitInPieces(batch, leaf));
           });
     }
   }

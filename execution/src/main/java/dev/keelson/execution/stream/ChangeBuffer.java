@@ -5,49 +5,101 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.hash.GroupTable;
-import java.util.ArrayList;
+import dev.keelson.execution.memory.PartitionedSpill;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Sums the weights of equal rows, so that an insertion and a deletion cancel each other. */
+/**
+ * Sums the weights of equal rows, so that an insertion and a deletion cancel each other. Beyond a
+ * fixed size it divides the rows among spill files.
+ */
 final class ChangeBuffer {
-  private final GroupTable rows;
+  private static final long MAX_MEMORY_BYTES = 2 * RowBuffer.MAX_MEMORY_BYTES;
+
+  private final List<DataType> types;
+  private final SpillScope scope;
+  private final int spillLevel;
+  private GroupTable rows;
   private long[] weights = new long[0];
+  private @Nullable PartitionedSpill spill;
 
   /** Creates a buffer of rows of {@code types}, which do not include the weight. */
-  ChangeBuffer(List<DataType> types) {
-    rows = new GroupTable(types);
+  ChangeBuffer(List<DataType> types, SpillScope scope) {
+    this(types, scope, 0);
+  }
+
+  private ChangeBuffer(List<DataType> types, SpillScope scope, int spillLevel) {
+    this.types = types;
+    this.scope = scope;
+    this.spillLevel = spillLevel;
+    this.rows = new GroupTable(types);
+  }
+
+  boolean isEmpty() {
+    return rows.getGroupCount() == 0 && spill == null;
   }
 
   /** Adds rows that end with their weights. */
   void addChanges(RowBatch changes) {
-    RowBatches.emitInPieces(
-        changes,
-        piece -> {
-          int[] groupIndexes = new int[piece.getRowCount()];
-          rows.findOrAddGroups(Changes.removeWeights(piece), groupIndexes);
-          if (weights.length < rows.getGroupCount()) {
-            weights = Arrays.copyOf(weights, 2 * rows.getGroupCount());
-          }
-          long[] pieceWeights = Changes.getWeights(piece);
-          for (int rowIndex = 0; rowIndex < groupIndexes.length; rowIndex++) {
-            weights[groupIndexes[rowIndex]] += pieceWeights[rowIndex];
-          }
-        });
+    RowBatches.emitInPieces(changes, this::addPiece);
   }
 
   void addRows(RowBatch batch, long weight) {
     addChanges(Changes.addWeights(batch, weight));
   }
 
+  private void addPiece(RowBatch changes) {
+    int[] groupIndexes = new int[changes.getRowCount()];
+    rows.findOrAddGroups(Changes.removeWeights(changes), groupIndexes);
+    if (weights.length < rows.getGroupCount()) {
+      weights = Arrays.copyOf(weights, 2 * rows.getGroupCount());
+    }
+    long[] addedWeights = Changes.getWeights(changes);
+    for (int rowIndex = 0; rowIndex < groupIndexes.length; rowIndex++) {
+      weights[groupIndexes[rowIndex]] += addedWeights[rowIndex];
+    }
+    if (rows.getRetainedBytes() > MAX_MEMORY_BYTES
+        && rows.getGroupCount() > PartitionedSpill.PARTITION_COUNT
+        && spillLevel < PartitionedSpill.LEVEL_COUNT) {
+      spillRows();
+    }
+  }
+
+  private PartitionedSpill spillRows() {
+    if (spill == null) {
+      spill = scope.createPartitions(types, spillLevel);
+    }
+    for (int start = 0; start < rows.getGroupCount(); start += RowBatch.TARGET_ROW_COUNT) {
+      int count = Math.min(RowBatch.TARGET_ROW_COUNT, rows.getGroupCount() - start);
+      spill.addBatch(
+          Changes.addWeights(
+              rows.getKeys(start, count), Arrays.copyOfRange(weights, start, start + count)));
+    }
+    rows = new GroupTable(types);
+    weights = new long[0];
+    return spill;
+  }
+
   /** Returns the rows whose total weight has the sign of {@code weight}, that many times each. */
-  List<RowBatch> getRows(long weight) {
-    List<RowBatch> batches = new ArrayList<>();
-    emitRows(weight, batches::add);
-    return batches;
+  RowSource getRows(long weight) {
+    return output -> emitRows(weight, output);
   }
 
   void emitRows(long weight, BatchConsumer output) {
+    if (spill == null) {
+      emitRowsInMemory(weight, output);
+      return;
+    }
+    PartitionedSpill partitions = spillRows();
+    for (int index = 0; index < PartitionedSpill.PARTITION_COUNT; index++) {
+      ChangeBuffer partition = new ChangeBuffer(types, scope, spillLevel + 1);
+      partitions.getFile(index).readBatches().forEachRemaining(partition::addChanges);
+      partition.emitRows(weight, output);
+    }
+  }
+
+  private void emitRowsInMemory(long weight, BatchConsumer output) {
     int[] groupIndexes = new int[RowBatch.TARGET_ROW_COUNT];
     int count = 0;
     for (int groupIndex = 0; groupIndex < rows.getGroupCount(); groupIndex++) {

@@ -10,6 +10,7 @@ import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.Operator;
+import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.OperatorSpecification;
 import dev.keelson.execution.hash.GroupTable;
 import dev.keelson.execution.stream.state.KeyedStateStore;
@@ -29,6 +30,7 @@ final class FinalizeOperator implements Operator {
   private final KeyedStateStore store;
   private final LongSupplier horizonMicros;
   private final BatchConsumer output;
+  private final OperatorContext context;
 
   /** No stored row is final at an earlier horizon. The restored rows are unknown until a scan. */
   private long nextFinalTimeMicros = Long.MIN_VALUE + 1;
@@ -38,6 +40,7 @@ final class FinalizeOperator implements Operator {
     this.types = specification.outputTypes();
     this.bound = specification.node().getStream().getKeyExpiry();
     this.store = store;
+    this.context = specification.context();
     this.horizonMicros = horizonMicros;
     this.output = specification.output();
   }
@@ -92,9 +95,11 @@ final class FinalizeOperator implements Operator {
     }
     RowBatch finalRows = rows.gather(finalIndexes, 0, finalCount);
     StateKeys keys = StateKeys.encodeKeys(finalRows);
-    ChangeBuffer result = new ChangeBuffer(types);
-    result.addChanges(Changes.addWeights(finalRows, readCounts(keys)));
-    result.emitRows(Changes.INSERTION, output);
+    try (SpillScope scope = new SpillScope(context)) {
+      ChangeBuffer result = new ChangeBuffer(types, scope);
+      result.addChanges(Changes.addWeights(finalRows, readCounts(keys)));
+      result.emitRows(Changes.INSERTION, output);
+    }
     store.writeValues(
         keys, (BytesColumn) RowBatches.createNullColumn(ColumnLayout.BYTES, finalCount));
   }

@@ -5,18 +5,18 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.Operator;
+import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.OperatorSpecification;
 import dev.keelson.execution.stream.StoredInput.KeySet;
+import dev.keelson.execution.stream.StoredInput.Selection;
 import dev.keelson.execution.stream.state.KeyedStateStore;
 import dev.keelson.execution.stream.state.StateKeys;
 import dev.keelson.protocol.plan.IncrementalNode;
 import dev.keelson.protocol.plan.TimeBound;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * and window functions are all this operator, so a stream has the semantics of the batch code.
  *
  * <p>It buffers changes and applies those of one input at a time: it reads the stored rows of the
- * changed keys, evaluates the body before and after the change, and emits the difference.
+ * changed keys, evaluates the body before and after the change, and emits the difference. A key
+ * whose rows exceed memory is read in pieces, and the buffers spill.
  */
 final class IncrementalOperator implements Operator {
   /** Keeps the tables of one evaluation in the cache, and little work for the barrier. */
@@ -52,6 +53,7 @@ final class IncrementalOperator implements Operator {
   private final @Nullable BodyFragment reducer;
   private final List<DataType> outputTypes;
   private final BatchConsumer output;
+  private final OperatorContext context;
   private final MemoryReservation reservation;
   private final LongSupplier horizonMicros;
 
@@ -72,14 +74,15 @@ final class IncrementalOperator implements Operator {
             : new BodyFragment(node.getReducer(), specification.context());
     outputTypes = specification.outputTypes();
     output = specification.output();
-    reservation = specification.context().createReservation("The rows of the changed keys");
+    context = specification.context();
+    reservation = context.createReservation("The buffered changes");
     for (IncrementalNode.Input definition : node.getInputsList()) {
       List<DataType> types = specification.inputTypes().get(inputs.size());
       StoredInput stored =
           new StoredInput(
               definition.getIsChanging() ? Changes.removeWeightType(types) : types,
               definition.getKeyColumnsList().stream().mapToInt(Integer::intValue).toArray(),
-              state::openStore);
+              state);
       inputs.add(new Input(definition, stored));
     }
     if (inputs.size() == 1 && node.getInputs(0).getKeyColumnsCount() == 0) {
@@ -94,7 +97,7 @@ final class IncrementalOperator implements Operator {
     input.pendingRowCount += batch.getRowCount();
     input.pendingBytes += batch.getRetainedBytes();
     if (input.pendingRowCount >= input.pendingRowLimit
-        || !reservation.tryResize(inputs.stream().mapToLong(each -> each.pendingBytes).sum())) {
+        || !reservation.tryResize(getPendingBytes())) {
       applyChanges(input);
     }
   }
@@ -104,11 +107,15 @@ final class IncrementalOperator implements Operator {
     inputs.reversed().forEach(this::applyChanges);
   }
 
+  private long getPendingBytes() {
+    return inputs.stream().mapToLong(input -> input.pendingBytes).sum();
+  }
+
   private void emitInitialResult() {
     if (startMarker != null) {
       StateKeys key = StateKeys.encodeKeys(StoredInput.createConstantKeys(1));
       if (startMarker.addAbsentKeys(key, new int[1]) == 1) {
-        body.evaluateBody(List.of(List.of()), rows -> emitRows(rows, Changes.INSERTION));
+        body.evaluateBody(List.of(RowSource.EMPTY), rows -> emitRows(rows, Changes.INSERTION));
       }
       startMarker = null;
     }
@@ -122,46 +129,59 @@ final class IncrementalOperator implements Operator {
     input.pendingRowCount = 0;
     input.pendingBytes = 0;
     if (input.definition.getIsChanging()) {
-      ChangeBuffer changes = new ChangeBuffer(input.stored.getTypes());
-      insertions.forEach(changes::addChanges);
-      insertions = changes.getRows(Changes.INSERTION);
-      deletions = changes.getRows(Changes.DELETION);
+      try (SpillScope scope = new SpillScope(context)) {
+        ChangeBuffer changes = new ChangeBuffer(input.stored.getTypes(), scope);
+        insertions.forEach(changes::addChanges);
+        insertions = changes.getRows(Changes.INSERTION).collectBatches();
+        deletions = changes.getRows(Changes.DELETION).collectBatches();
+      }
     }
     if (!insertions.isEmpty() || !deletions.isEmpty()) {
       input.pendingRowLimit =
           Math.max(MIN_PENDING_ROW_LIMIT, evaluateKeys(input, insertions, deletions));
     }
+    reservation.resize(Math.min(reservation.getReservedBytes(), getPendingBytes()));
   }
 
   /**
    * Applies changes, some keys at a time if necessary. Returns the count of stored rows it read.
    */
   private long evaluateKeys(Input input, List<RowBatch> insertions, List<RowBatch> deletions) {
-    KeySet keys = input.stored.collectKeys(concatenateLists(insertions, deletions));
-    List<List<RowBatch>> rows = new ArrayList<>();
-    for (Input other : inputs) {
-      boolean isUnused = other == input && input.definition.getIsLinear();
-      Optional<List<RowBatch>> storedRows =
-          isUnused ? Optional.of(List.of()) : other.stored.readRows(keys);
-      if (storedRows.isEmpty()) {
+    KeySet keys =
+        input.stored.collectKeys(
+            RowSource.ofBatches(insertions).concatenateRows(RowSource.ofBatches(deletions)));
+    try (SpillScope scope = new SpillScope(context)) {
+      List<Selection> selections =
+          inputs.stream().map(each -> each.stored.selectLists(keys, scope)).toList();
+      Selection changed = selections.get(inputs.indexOf(input));
+      List<Selection> readSelections =
+          selections.stream()
+              .filter(each -> each != changed || !input.definition.getIsLinear())
+              .toList();
+      if (readSelections.stream().anyMatch(Selection::needsSplit)) {
         return evaluateHalf(input, keys, insertions, deletions, true)
             + evaluateHalf(input, keys, insertions, deletions, false);
       }
-      rows.add(storedRows.get());
+      long readRowCount = readSelections.stream().mapToLong(Selection::getRowCount).sum();
+      List<RowSource> rows = new ArrayList<>();
+      selections.forEach(
+          each -> rows.add(readSelections.contains(each) ? each.readRows() : RowSource.EMPTY));
+      if (input.definition.getIsLinear()) {
+        evaluateChange(rows, input, deletions, Changes.DELETION);
+        evaluateChange(rows, input, insertions, Changes.INSERTION);
+        changed.appendChanges(insertions, deletions);
+        return readRowCount;
+      }
+      RowSource newRows =
+          computeNewRows(input, rows.get(inputs.indexOf(input)), insertions, deletions, scope);
+      RowSource neededRows = emitDifference(rows, input, newRows, scope);
+      if (deletions.isEmpty() && reducer == null && !storesBodyOutput()) {
+        changed.appendChanges(insertions, deletions);
+      } else {
+        changed.replaceRows(neededRows);
+      }
+      return readRowCount;
     }
-    List<RowBatch> readBatches = rows.stream().flatMap(List::stream).toList();
-    reservation.resize(readBatches.stream().mapToLong(RowBatch::getRetainedBytes).sum());
-    if (input.definition.getIsLinear()) {
-      evaluateChange(rows, input, deletions, Changes.DELETION);
-      evaluateChange(rows, input, insertions, Changes.INSERTION);
-      input.stored.appendChanges(keys, insertions, deletions);
-    } else {
-      List<RowBatch> oldRows = rows.get(inputs.indexOf(input));
-      List<RowBatch> newRows = computeNewRows(input, oldRows, insertions, deletions);
-      input.stored.replaceRows(keys, emitDifference(rows, input, newRows));
-    }
-    reservation.resize(0);
-    return readBatches.stream().mapToLong(RowBatch::getRowCount).sum();
   }
 
   private long evaluateHalf(
@@ -177,72 +197,84 @@ final class IncrementalOperator implements Operator {
   }
 
   private void evaluateChange(
-      List<List<RowBatch>> rows, Input input, List<RowBatch> change, long weight) {
+      List<RowSource> rows, Input input, List<RowBatch> change, long weight) {
     if (!change.isEmpty()) {
-      rows.set(inputs.indexOf(input), change);
+      rows.set(inputs.indexOf(input), RowSource.ofBatches(change));
       body.evaluateBody(rows, result -> emitRows(result, weight));
     }
   }
 
-  private List<RowBatch> computeNewRows(
-      Input input, List<RowBatch> oldRows, List<RowBatch> insertions, List<RowBatch> deletions) {
-    List<RowBatch> newRows = concatenateLists(oldRows, insertions);
+  private RowSource computeNewRows(
+      Input input,
+      RowSource oldRows,
+      List<RowBatch> insertions,
+      List<RowBatch> deletions,
+      SpillScope scope) {
+    RowSource newRows = oldRows.concatenateRows(RowSource.ofBatches(insertions));
     if (!deletions.isEmpty()) {
-      ChangeBuffer buffer = new ChangeBuffer(input.stored.getTypes());
-      newRows.forEach(batch -> buffer.addRows(batch, Changes.INSERTION));
+      ChangeBuffer buffer = new ChangeBuffer(input.stored.getTypes(), scope);
+      newRows.emitRows(batch -> buffer.addRows(batch, Changes.INSERTION));
       deletions.forEach(batch -> buffer.addRows(batch, Changes.DELETION));
       newRows = buffer.getRows(Changes.INSERTION);
     }
     if (reducer == null) {
       return newRows;
     }
-    List<RowBatch> reducedRows = new ArrayList<>();
-    reducer.evaluateBody(List.of(newRows), reducedRows::add);
+    RowBuffer reducedRows = new RowBuffer(input.stored.getTypes(), scope);
+    reducer.evaluateBody(List.of(newRows), reducedRows);
     return reducedRows;
   }
 
   /** Returns the rows of {@code newRows} that later changes may need. */
-  private List<RowBatch> emitDifference(
-      List<List<RowBatch>> rows, Input input, List<RowBatch> newRows) {
-    ChangeBuffer difference = new ChangeBuffer(Changes.removeWeightType(outputTypes));
+  private RowSource emitDifference(
+      List<RowSource> rows, Input input, RowSource newRows, SpillScope scope) {
+    ChangeBuffer difference = new ChangeBuffer(Changes.removeWeightType(outputTypes), scope);
     body.evaluateBody(rows, result -> difference.addRows(result, Changes.DELETION));
+    boolean hasOldResult = !difference.isEmpty();
     rows.set(inputs.indexOf(input), newRows);
-    List<RowBatch> unexpiredRows = new ArrayList<>();
+    int[] inputColumns = IntStream.range(0, input.stored.getTypes().size()).toArray();
+    RowBuffer outputRows = new RowBuffer(input.stored.getTypes(), scope);
     body.evaluateBody(
         rows,
         result -> {
-          difference.addRows(result, Changes.INSERTION);
-          if (node.hasRowExpiry()) {
-            unexpiredRows.add(selectUnexpiredRows(result, input.stored.getTypes().size()));
+          if (hasOldResult) {
+            difference.addRows(result, Changes.INSERTION);
+          } else {
+            emitRows(result, Changes.INSERTION);
+          }
+          if (storesBodyOutput()) {
+            RowBatch needed =
+                node.hasRowExpiry() ? removeExpiredRows(result, node.getRowExpiry()) : result;
+            outputRows.addBatch(needed.selectColumns(inputColumns));
           }
         });
     // Deletions go first, so that no consumer sees two rows of a unique key.
     difference.emitRows(Changes.DELETION, result -> emitRows(result, Changes.DELETION));
     difference.emitRows(Changes.INSERTION, result -> emitRows(result, Changes.INSERTION));
-    return node.hasRowExpiry() ? unexpiredRows : newRows;
+    if (reducer != null && node.hasListExpiry()) {
+      return output ->
+          newRows.emitRows(
+              batch -> output.addBatch(removeExpiredRows(batch, node.getListExpiry())));
+    }
+    return storesBodyOutput() ? outputRows : newRows;
   }
 
-  private RowBatch selectUnexpiredRows(RowBatch result, int inputColumnCount) {
-    TimeBound expiry = node.getRowExpiry();
-    long[] times = result.getLongColumn(expiry.getColumnIndex()).getValues();
+  private boolean storesBodyOutput() {
+    return node.hasRowExpiry() || node.getIsBodyReducing();
+  }
+
+  private RowBatch removeExpiredRows(RowBatch rows, TimeBound expiry) {
+    long[] times = rows.getLongColumn(expiry.getColumnIndex()).getValues();
+    long horizon = horizonMicros.getAsLong();
     int[] rowIndexes =
-        IntStream.range(0, result.getRowCount())
-            .filter(
-                row ->
-                    OperatorState.computeExpiryMicros(expiry, times[row])
-                        > horizonMicros.getAsLong())
+        IntStream.range(0, rows.getRowCount())
+            .filter(row -> OperatorState.computeExpiryMicros(expiry, times[row]) > horizon)
             .toArray();
-    return result
-        .selectColumns(IntStream.range(0, inputColumnCount).toArray())
-        .gather(rowIndexes, 0, rowIndexes.length);
+    return rows.gather(rowIndexes, 0, rowIndexes.length);
   }
 
   private void emitRows(RowBatch rows, long weight) {
     output.addBatch(node.getIsOutputChanging() ? Changes.addWeights(rows, weight) : rows);
-  }
-
-  private static List<RowBatch> concatenateLists(List<RowBatch> first, List<RowBatch> second) {
-    return Stream.concat(first.stream(), second.stream()).toList();
   }
 
   @Override

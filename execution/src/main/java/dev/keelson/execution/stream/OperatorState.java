@@ -4,7 +4,9 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.stream.state.KeyedStateStore;
 import dev.keelson.execution.stream.state.KeyedStateStore.KeyExpiry;
+import dev.keelson.execution.stream.state.KeyedStateStore.ValueExpiry;
 import dev.keelson.execution.stream.state.RowCodec;
+import dev.keelson.execution.stream.state.RowListState;
 import dev.keelson.protocol.control.OperatorSnapshot;
 import dev.keelson.protocol.control.StateFile;
 import dev.keelson.protocol.plan.StreamNode;
@@ -16,7 +18,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** The stores of one stateful operator in one task, named by the order in which it opens them. */
 final class OperatorState implements AutoCloseable {
-  private record NamedStore(String id, List<DataType> keyTypes, KeyedStateStore store) {}
+  private record NamedStore(
+      String id, List<DataType> keyTypes, List<DataType> rowTypes, KeyedStateStore store) {}
 
   private final StreamNode node;
   private final StateEnvironment environment;
@@ -35,6 +38,15 @@ final class OperatorState implements AutoCloseable {
   }
 
   KeyedStateStore openStore(List<DataType> keyTypes) {
+    return openStore(keyTypes, List.of());
+  }
+
+  /** The last of {@code rowTypes} is the weight. */
+  RowListState openLists(List<DataType> keyTypes, List<DataType> rowTypes) {
+    return new RowListState(openStore(keyTypes, rowTypes), rowTypes);
+  }
+
+  private KeyedStateStore openStore(List<DataType> keyTypes, List<DataType> rowTypes) {
     String id = node.getOperatorId() + "/" + stores.size();
     List<StateFile> files =
         environment.checkpoint().getOperatorsList().stream()
@@ -48,7 +60,7 @@ final class OperatorState implements AutoCloseable {
             files,
             context.createReservation("The state of operator " + id),
             environment.executor());
-    stores.add(new NamedStore(id, keyTypes, store));
+    stores.add(new NamedStore(id, keyTypes, rowTypes, store));
     return store;
   }
 
@@ -59,7 +71,8 @@ final class OperatorState implements AutoCloseable {
   private CompletableFuture<OperatorSnapshot> takeSnapshot(NamedStore named, long horizonMicros) {
     return named
         .store()
-        .takeSnapshot(createExpiry(named.keyTypes(), horizonMicros))
+        .takeSnapshot(
+            createExpiry(named.keyTypes(), horizonMicros), createListExpiry(named, horizonMicros))
         .thenApply(
             files ->
                 OperatorSnapshot.newBuilder().setOperatorId(named.id()).addAllFiles(files).build());
@@ -74,6 +87,18 @@ final class OperatorState implements AutoCloseable {
       OptionalLong time = RowCodec.readLong(keyTypes, bound.getColumnIndex(), data, start);
       return time.isPresent() && computeExpiryMicros(bound, time.getAsLong()) <= horizonMicros;
     };
+  }
+
+  private ValueExpiry createListExpiry(NamedStore named, long horizonMicros) {
+    if (!node.getIncremental().hasListExpiry() || named.rowTypes().isEmpty()) {
+      return ValueExpiry.NEVER;
+    }
+    TimeBound bound = node.getIncremental().getListExpiry();
+    return RowListState.createExpiry(
+        named.keyTypes(),
+        named.rowTypes(),
+        bound.getColumnIndex(),
+        time -> computeExpiryMicros(bound, time) <= horizonMicros);
   }
 
   @Override

@@ -1,11 +1,9 @@
 package dev.keelson.execution.stream;
 
-import java.util.concurrent.TimeUnit;
-import java.util.function.IntFunction;
-import dev.keelson.api.connector.RecordLocation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.api.connector.MalformedRecordHandler;
+import dev.keelson.api.connector.RecordLocation;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
@@ -25,6 +23,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.StringJoiner;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,7 +146,8 @@ public final class SourceFilter implements BatchConsumer, MalformedRecordHandler
               + "="
               + ColumnValues.getText(column.type(), batch.getColumn(index), rowIndex));
     }
-    addDeadLetter("late", rowLocator.apply(rowIndex).orElse(null), record.toString().getBytes(UTF_8), reason);
+    addDeadLetter(
+        "late", rowLocator.apply(rowIndex).orElse(null), record.toString().getBytes(UTF_8), reason);
   }
 
   @Override
@@ -161,7 +162,12 @@ public final class SourceFilter implements BatchConsumer, MalformedRecordHandler
     Long offset = location == null ? null : location.offset();
     if (deadLetterIndex == NO_NODE) {
       String description =
-          "a %s record%s".formatted(kind, location == null ? "" : " in partition %s at offset %d".formatted(partition, offset));
+          "a %s record%s"
+              .formatted(
+                  kind,
+                  location == null
+                      ? ""
+                      : " in partition %s at offset %d".formatted(partition, offset));
       throw new KeelsonException(
           ErrorCode.MALFORMED_INPUT,
           "Table %s has %s: %s. Set 'stream.dead-letter-table' to keep such records and continue"
@@ -208,7 +214,8 @@ public final class SourceFilter implements BatchConsumer, MalformedRecordHandler
       progress.setHasTimedOut(
           progress.getIsIdle()
               && source.getIdleTimeoutMillis() > 0
-              && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - activeTimeNanos) >= source.getIdleTimeoutMillis());
+              && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - activeTimeNanos)
+                  >= source.getIdleTimeoutMillis());
       if (completeTimeMicros != NO_TIME) {
         progress.setHorizonMicros(completeTimeMicros - source.getHorizonDelayMicros());
       }

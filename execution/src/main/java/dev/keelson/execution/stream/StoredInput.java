@@ -1,72 +1,61 @@
 package dev.keelson.execution.stream;
 
+import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.hash.GroupTable;
-import dev.keelson.execution.stream.state.KeyedStateStore;
+import dev.keelson.execution.memory.BatchSizes;
 import dev.keelson.execution.stream.state.RowListState;
+import dev.keelson.execution.stream.state.RowLists;
 import dev.keelson.execution.stream.state.StateKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** The multiset of rows that one input of an {@link IncrementalOperator} holds, by key. */
 final class StoredInput {
-  /** Bounds the memory of one evaluation, except for a single key. */
-  static final int MAX_READ_ROW_COUNT = 1 << 17;
-
   /** A set of distinct keys, in the forms that grouping and the state store need. */
   record KeySet(GroupTable table, RowBatch columns, StateKeys encoded) {}
 
   private final List<DataType> types;
   private final int[] keyColumns;
   private final List<DataType> keyTypes;
-  private final RowListState lists;
+  private final RowListState state;
 
-  /**
-   * Creates the input's state.
-   *
-   * @param types without the weight
-   * @param stores opens the store for the given key types
-   */
-  StoredInput(
-      List<DataType> types, int[] keyColumns, Function<List<DataType>, KeyedStateStore> stores) {
+  /** Opens the input's state. {@code types} do not include the weight. */
+  StoredInput(List<DataType> types, int[] keyColumns, OperatorState operatorState) {
     this.types = types;
     this.keyColumns = keyColumns;
     this.keyTypes =
         keyColumns.length == 0
             ? List.of(DataType.BIGINT)
             : Arrays.stream(keyColumns).mapToObj(types::get).toList();
-    this.lists = new RowListState(stores.apply(keyTypes), Changes.addWeightType(types));
+    this.state = operatorState.openLists(keyTypes, Changes.addWeightType(types));
   }
 
   List<DataType> getTypes() {
     return types;
   }
 
-  /** Returns the keys of {@code batches}. Without key columns, that is always the one key. */
-  KeySet collectKeys(List<RowBatch> batches) {
-    if (keyColumns.length == 0) {
-      return createKeySet(List.of(createConstantKeys(1)));
-    }
-    return createKeySet(batches.stream().map(this::selectKeys).toList());
+  /** Returns the keys of {@code rows}. Without key columns, that is always the one key. */
+  KeySet collectKeys(RowSource rows) {
+    return keyColumns.length == 0
+        ? createKeySet(output -> output.addBatch(createConstantKeys(1)))
+        : createKeySet(output -> rows.emitRows(batch -> output.addBatch(selectKeys(batch))));
   }
 
-  private KeySet createKeySet(List<RowBatch> keyBatches) {
+  private KeySet createKeySet(RowSource keyRows) {
     GroupTable table = new GroupTable(keyTypes);
-    keyBatches.forEach(keys -> table.findOrAddGroups(keys, new int[keys.getRowCount()]));
+    keyRows.emitRows(keys -> table.findOrAddGroups(keys, new int[keys.getRowCount()]));
     RowBatch columns = table.getKeys(0, table.getGroupCount());
     return new KeySet(table, columns, StateKeys.encodeKeys(columns));
   }
 
-  /** Returns the rows of {@code keys}, or nothing if they are too many to read at once. */
-  Optional<List<RowBatch>> readRows(KeySet keys) {
-    return lists.readRows(keys.encoded(), MAX_READ_ROW_COUNT).map(this::consolidateChanges);
+  Selection selectLists(KeySet keys, SpillScope scope) {
+    return new Selection(keys, state.openLists(keys.encoded()), scope);
   }
 
   /** Returns the rows whose keys are in the first half of {@code keys}, or those in the second. */
@@ -87,58 +76,15 @@ final class StoredInput {
     return half;
   }
 
-  private List<RowBatch> consolidateChanges(RowBatch changes) {
-    if (changes.getRowCount() == 0) {
-      return List.of();
-    }
-    if (Arrays.stream(Changes.getWeights(changes), 0, changes.getRowCount())
-        .allMatch(weight -> weight == Changes.INSERTION)) {
-      return List.of(Changes.removeWeights(changes));
-    }
-    ChangeBuffer buffer = new ChangeBuffer(types);
-    buffer.addChanges(changes);
-    return buffer.getRows(Changes.INSERTION);
-  }
-
-  /** Makes {@code rows} the only rows of {@code keys}. */
-  void replaceRows(KeySet keys, List<RowBatch> rows) {
-    writeRows(keys, rows, List.of(), true);
-  }
-
-  /** Applies changes to {@code keys} without reading their rows, except to drop deleted ones. */
-  void appendChanges(KeySet keys, List<RowBatch> insertions, List<RowBatch> deletions) {
-    int[] redundantIndexes = writeRows(keys, insertions, deletions, false);
-    if (redundantIndexes.length > 0) {
-      compactRows(keys.columns().gather(redundantIndexes, 0, redundantIndexes.length));
-    }
-  }
-
-  private void compactRows(RowBatch distinctKeys) {
-    KeySet keys = createKeySet(List.of(distinctKeys));
-    Optional<List<RowBatch>> rows = readRows(keys);
-    if (rows.isPresent()) {
-      replaceRows(keys, rows.get());
+  private void compactRows(RowBatch distinctKeys, SpillScope scope) {
+    Selection selection = selectLists(createKeySet(output -> output.addBatch(distinctKeys)), scope);
+    if (!selection.needsSplit()) {
+      selection.replaceRows(selection.readRows());
       return;
     }
     int middle = distinctKeys.getRowCount() / 2;
-    compactRows(distinctKeys.slice(0, middle));
-    compactRows(distinctKeys.slice(middle, distinctKeys.getRowCount() - middle));
-  }
-
-  private int[] writeRows(
-      KeySet keys, List<RowBatch> insertions, List<RowBatch> deletions, boolean replacesRows) {
-    List<RowBatch> parts = new ArrayList<>();
-    insertions.forEach(rows -> parts.add(Changes.addWeights(rows, Changes.INSERTION)));
-    deletions.forEach(rows -> parts.add(Changes.addWeights(rows, Changes.DELETION)));
-    RowBatch changes =
-        parts.isEmpty()
-            ? RowBatches.createEmpty(Changes.addWeightType(types))
-            : RowBatches.concatenate(parts);
-    int[] keyIndexes = new int[changes.getRowCount()];
-    if (keyIndexes.length > 0) {
-      keys.table().findGroups(selectKeys(changes), keyIndexes);
-    }
-    return lists.writeRows(keys.encoded(), changes, keyIndexes, replacesRows);
+    compactRows(distinctKeys.slice(0, middle), scope);
+    compactRows(distinctKeys.slice(middle, distinctKeys.getRowCount() - middle), scope);
   }
 
   private RowBatch selectKeys(RowBatch rows) {
@@ -149,5 +95,93 @@ final class StoredInput {
 
   static RowBatch createConstantKeys(int rowCount) {
     return new RowBatch(rowCount, new LongColumn(rowCount, new long[rowCount], null));
+  }
+
+  /** The rows of some keys, during one evaluation. */
+  final class Selection {
+    private final KeySet keys;
+    private final RowLists lists;
+    private final SpillScope scope;
+
+    private Selection(KeySet keys, RowLists lists, SpillScope scope) {
+      this.keys = keys;
+      this.lists = lists;
+      this.scope = scope;
+    }
+
+    /** Returns whether there are several keys, and together they have too many rows for memory. */
+    boolean needsSplit() {
+      return lists.isLarge() && keys.encoded().getKeyCount() > 1;
+    }
+
+    long getRowCount() {
+      return lists.getRowCount();
+    }
+
+    /** Unless some rows cancel each other, the result is valid only until the next write. */
+    RowSource readRows() {
+      if (lists.hasRetractions()) {
+        ChangeBuffer buffer = new ChangeBuffer(types, scope);
+        lists.emitRows(buffer::addChanges);
+        return buffer.getRows(Changes.INSERTION);
+      }
+      RowSource rows =
+          output -> lists.emitRows(batch -> output.addBatch(Changes.removeWeights(batch)));
+      return lists.isLarge() ? rows : RowSource.ofBatches(rows.collectBatches());
+    }
+
+    /** Makes {@code rows} the only rows of the keys. */
+    void replaceRows(RowSource rows) {
+      ListWriter writer = new ListWriter(true);
+      rows.emitRows(batch -> writer.addBatch(Changes.addWeights(batch, Changes.INSERTION)));
+      writer.writeBatches();
+    }
+
+    /** Applies changes without reading the keys' rows, except to drop deleted ones. */
+    void appendChanges(List<RowBatch> insertions, List<RowBatch> deletions) {
+      ListWriter writer = new ListWriter(false);
+      insertions.forEach(rows -> writer.addBatch(Changes.addWeights(rows, Changes.INSERTION)));
+      deletions.forEach(rows -> writer.addBatch(Changes.addWeights(rows, Changes.DELETION)));
+      writer.writeBatches();
+      int[] redundantIndexes = deletions.isEmpty() ? new int[0] : lists.listRedundantKeys();
+      if (redundantIndexes.length > 0) {
+        compactRows(keys.columns().gather(redundantIndexes, 0, redundantIndexes.length), scope);
+      }
+    }
+
+    /** Writes weighted rows in pieces of bounded size. */
+    private final class ListWriter implements BatchConsumer {
+      private final List<RowBatch> batches = new ArrayList<>();
+      private long byteCount;
+      private boolean replacesLists;
+
+      ListWriter(boolean replacesLists) {
+        this.replacesLists = replacesLists;
+      }
+
+      @Override
+      public void addBatch(RowBatch changes) {
+        if (byteCount > BatchSizes.MAX_BATCH_BYTES) {
+          writeBatches();
+        }
+        batches.add(changes);
+        byteCount += BatchSizes.computeCopyBytes(changes);
+      }
+
+      void writeBatches() {
+        RowBatch changes =
+            batches.isEmpty()
+                ? RowBatches.createEmpty(Changes.addWeightType(types))
+                : RowBatches.concatenate(batches);
+        int[] keyIndexes = new int[changes.getRowCount()];
+        if (keyIndexes.length > 0) {
+          keys.table().findGroups(selectKeys(changes), keyIndexes);
+        }
+        lists.writeRows(changes, keyIndexes, replacesLists);
+        batches.clear();
+        byteCount = 0;
+        replacesLists = false;
+      }
+    }
   }
 }

@@ -2,13 +2,15 @@ package dev.keelson.execution.window;
 
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.LongColumn;
+import dev.keelson.execution.ColumnIndexes;
 import dev.keelson.protocol.plan.WindowCall;
 import java.util.Set;
 
 /**
  * The bounds of a row's session: the longest run of rows, in the order of a time that is never
  * NULL, in which each is at most a gap later than its predecessor. A session ends one gap after its
- * last row. The argument is the time, and the offset of the frame's end is the gap.
+ * last row. The argument is the time, and the offset of the frame's end is the gap. With a second
+ * argument and no gap, each row is an interval that ends there.
  */
 public final class SessionFunction implements WindowFunction {
   public static final String START_NAME = "session_start";
@@ -18,6 +20,7 @@ public final class SessionFunction implements WindowFunction {
   private final boolean isStart;
   private final long gapMicros;
   private final RowCursor times;
+  private final int endArgumentIndex;
   private int sessionEndIndex;
   private long resultMicros;
 
@@ -26,7 +29,10 @@ public final class SessionFunction implements WindowFunction {
     gapMicros = call.getFrameEnd().getOffset().getLiteral().getLongValue();
     times =
         new RowCursor(
-            window.getRows(), new int[] {call.getFunction().getArgumentColumns(0)}, batch -> batch);
+            window.getRows(),
+            ColumnIndexes.toArray(call.getFunction().getArgumentColumnsList()),
+            batch -> batch);
+    endArgumentIndex = call.getFunction().getArgumentColumnsCount() - 1;
   }
 
   @Override
@@ -42,16 +48,16 @@ public final class SessionFunction implements WindowFunction {
   }
 
   private void findNextSession(int partitionEnd) {
-    long startMicros = readTime(sessionEndIndex);
+    long startMicros = readTime(sessionEndIndex, 0);
     long endMicros = startMicros;
-    while (sessionEndIndex < partitionEnd && readTime(sessionEndIndex) <= endMicros) {
-      endMicros = readTime(sessionEndIndex++) + gapMicros;
+    while (sessionEndIndex < partitionEnd && readTime(sessionEndIndex, 0) <= endMicros) {
+      endMicros = Math.max(endMicros, readTime(sessionEndIndex++, endArgumentIndex) + gapMicros);
     }
     resultMicros = isStart ? startMicros : endMicros;
   }
 
-  private long readTime(int rowIndex) {
+  private long readTime(int rowIndex, int argumentIndex) {
     int batchIndex = times.seekRow(rowIndex);
-    return times.getBatch().getLongColumn(0).getLong(batchIndex);
+    return times.getBatch().getLongColumn(argumentIndex).getLong(batchIndex);
   }
 }

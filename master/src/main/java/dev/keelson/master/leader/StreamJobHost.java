@@ -22,6 +22,8 @@ import dev.keelson.protocol.log.JobOutcome;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.plan.JobPlan;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.StreamNode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -79,6 +81,9 @@ final class StreamJobHost {
         new StreamJobDefinition(
             jobId, plan, directory, checkpoint, publishedCheckpointId, isRecovered),
         loop.getNowMillis());
+    if (!isRecovered) {
+      warnAboutUnboundedState(jobId, plan);
+    }
     if (job.getIsStopRequested()) {
       requestStop(jobId);
     }
@@ -93,6 +98,29 @@ final class StreamJobHost {
                 checkpointId -> streamLoop.execute(() -> handlePublication(jobId, checkpointId)));
           }
         });
+  }
+
+  private void warnAboutUnboundedState(String jobId, JobPlan plan) {
+    List<StreamNode> nodes =
+        plan.getStream().getStagesList().stream()
+            .flatMap(stage -> stage.getFragment().getNodesList().stream())
+            .map(PlanNode::getStream)
+            .toList();
+    List<String> operatorIds =
+        nodes.stream()
+            .filter(node -> !node.hasKeyExpiry() && !node.getIncremental().hasListExpiry())
+            .map(StreamNode::getOperatorId)
+            .filter(id -> !id.isEmpty())
+            .toList();
+    if (!operatorIds.isEmpty()
+        && nodes.stream().anyMatch(node -> node.getSource().hasTimeColumn())) {
+      context
+          .log()
+          .appendWarning(
+              jobId,
+              "The state of the operators %s never expires, because none of their keys is an event time"
+                  .formatted(operatorIds));
+    }
   }
 
   synchronized void removeJob(String jobId) {

@@ -66,13 +66,13 @@ final class BarrierSchedule {
   }
 
   boolean isBarrierDue(long nowMillis) {
-    return nowMillis - lastStartTimeMillis >= getPeriodMillis()
-        && !wouldWaitForSinks(nowMillis);
+    return nowMillis - lastStartTimeMillis >= getPeriodMillis() && !wouldWaitForSinks(nowMillis);
   }
 
   /**
-   * Returns whether a checkpoint that starts now would be decided before the sinks have the previous
-   * one. Its wait would add to the lag of its own events, without shortening that of later ones.
+   * Returns whether a checkpoint that starts now would be decided before the sinks have the
+   * previous one. Its wait would add to the lag of its own events, without shortening that of later
+   * ones.
    */
   private boolean wouldWaitForSinks(long nowMillis) {
     Barrier previous = unpublishedBarriers.peekLast();
@@ -81,7 +81,8 @@ final class BarrierSchedule {
     }
     long sinksFreeTimeMillis =
         Math.max(previous.decisionTimeMillis, publicationTimeMillis) + publicationDurationMillis;
-    return nowMillis + (previous.decisionTimeMillis - previous.startTimeMillis) < sinksFreeTimeMillis;
+    return nowMillis + (previous.decisionTimeMillis - previous.startTimeMillis)
+        < sinksFreeTimeMillis;
   }
 
   void recordDecision(long nowMillis) {
@@ -101,7 +102,8 @@ final class BarrierSchedule {
     while (!unpublishedBarriers.isEmpty()
         && unpublishedBarriers.getFirst().checkpointId <= checkpointId) {
       Barrier barrier = unpublishedBarriers.removeFirst();
-      publicationDurationMillis = Math.max(0, nowMillis - Math.max(barrier.decisionTimeMillis, publicationTimeMillis));
+      publicationDurationMillis =
+          Math.max(0, nowMillis - Math.max(barrier.decisionTimeMillis, publicationTimeMillis));
       publicationTimeMillis = nowMillis;
       long startTimeMillis = barrier.startTimeMillis;
       double decay =

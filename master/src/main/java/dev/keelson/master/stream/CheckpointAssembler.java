@@ -94,7 +94,10 @@ public final class CheckpointAssembler {
         listEndedDirectories(previous.getExecution(), execution.getId()));
   }
 
-  /** A partition that no reader reports, as while its server is down, keeps its position. An empty position removes it. */
+  /**
+   * A partition that no reader reports, as while its server is down, keeps its position. An empty
+   * position removes it.
+   */
   private List<SourcePositions> mergeSources(
       StreamCheckpoint previous, List<TaskSnapshot> snapshots) {
     List<SourcePositions> parts = new ArrayList<>(previous.getSourcesList());

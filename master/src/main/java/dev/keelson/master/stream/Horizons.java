@@ -9,7 +9,8 @@ import java.util.stream.Collectors;
 
 /**
  * Advances a job's event-time horizon, which never decreases. A source's horizon is the earliest of
- * its active readers, or the latest if all are idle, and the job's is the earliest of its sources that have not timed out, or the latest if all have.
+ * its active readers, or the latest if all are idle, and the job's is the earliest of its sources
+ * that have not timed out, or the latest if all have.
  */
 final class Horizons {
   private static final long UNKNOWN = Long.MIN_VALUE;
@@ -33,12 +34,14 @@ final class Horizons {
     Map<String, Long> horizons = next.getHorizonsBySourceMap();
     long sourcesMicros =
         readersBySource.entrySet().stream()
-            .filter(source -> !source.getValue().stream().allMatch(EventTimeProgress::getHasTimedOut))
+            .filter(
+                source -> !source.getValue().stream().allMatch(EventTimeProgress::getHasTimedOut))
             .mapToLong(source -> horizons.getOrDefault(source.getKey(), UNKNOWN))
             .min()
             .orElseGet(() -> horizons.values().stream().reduce(UNKNOWN, Math::max));
     long horizonMicros =
-        Math.max(previous.hasHorizonMicros() ? previous.getHorizonMicros() : UNKNOWN, sourcesMicros);
+        Math.max(
+            previous.hasHorizonMicros() ? previous.getHorizonMicros() : UNKNOWN, sourcesMicros);
     if (horizonMicros != UNKNOWN) {
       next.setHorizonMicros(horizonMicros);
     }

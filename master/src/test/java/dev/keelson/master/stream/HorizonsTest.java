@@ -37,16 +37,23 @@ final class HorizonsTest {
 
   @Test
   void ignoresSourceThatHasTimedOut() {
-    assertThat(advanceHorizon(createReader("a", 50L, false), markTimeout(createReader("b", null, true))))
+    assertThat(
+            advanceHorizon(
+                createReader("a", 50L, false), markTimeout(createReader("b", null, true))))
         .isEqualTo(50);
     assertThat(advanceHorizon(createReader("a", 90L, true), createReader("b", 60L, false)))
         .isEqualTo(60);
-    assertThat(advanceHorizon(markTimeout(createReader("a", 90L, true)), markTimeout(createReader("b", 60L, true))))
+    assertThat(
+            advanceHorizon(
+                markTimeout(createReader("a", 90L, true)),
+                markTimeout(createReader("b", 60L, true))))
         .isEqualTo(90);
   }
 
   private static TaskSnapshot markTimeout(TaskSnapshot reader) {
-    return reader.toBuilder().setEventTime(reader.getEventTime().toBuilder().setHasTimedOut(true)).build();
+    return reader.toBuilder()
+        .setEventTime(reader.getEventTime().toBuilder().setHasTimedOut(true))
+        .build();
   }
 
   private Long advanceHorizon(TaskSnapshot... snapshots) {

@@ -182,7 +182,7 @@ final class AggregatePlanner {
     return totals.addProject(outputs);
   }
 
-  private static StreamRelation aggregatePartially(
+  static StreamRelation aggregatePartially(
       StreamRelation input, List<Integer> keys, List<AggregateCall> partialCalls) {
     return new StreamRelation(
         AggregateSteps.createStep(Step.PARTIAL, input.node(), keys, partialCalls),

@@ -17,6 +17,7 @@ import dev.keelson.protocol.plan.ScanNode;
 import dev.keelson.protocol.plan.SortNode;
 import dev.keelson.protocol.plan.StreamNode;
 import dev.keelson.protocol.plan.TimeBound;
+import dev.keelson.protocol.plan.TypeDescriptor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -36,10 +37,21 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
   private final Sources sources;
   private final Map<String, LogicalNode> sourceNodes;
   private final boolean usesHorizon;
+
+  /**
+   * False only resumes a checkpoint that has the sessions' rows; see journal/stream-operators.md.
+   */
+  private final boolean aggregatesSessions;
+
   private final TimeBounds timeBounds;
   private final OperatorIds operatorIds;
 
-  RelationPlanner(Sources sources, Map<String, LogicalNode> sourceNodes, boolean usesHorizon) {
+  RelationPlanner(
+      Sources sources,
+      Map<String, LogicalNode> sourceNodes,
+      boolean usesHorizon,
+      boolean aggregatesSessions) {
+    this.aggregatesSessions = aggregatesSessions;
     this.sources = sources;
     this.sourceNodes = sourceNodes;
     this.usesHorizon = usesHorizon;
@@ -128,11 +140,30 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
 
   private StreamRelation planUnnest(LogicalNode node) {
     StreamRelation input = getResult(node.getInput(0));
-    if (input.isChanging()) {
-      throw createUnsupportedError(node, "UNNEST or a table function on rows that can be updated");
+    int arrayColumn = node.getInput(0).getColumnCount() - 1;
+    List<Integer> partitioning =
+        input.mapPartitioning(column -> column < arrayColumn ? column : -1);
+    if (!input.isChanging()) {
+      return new StreamRelation(
+          new LogicalNode(node.getOperator(), List.of(input.node())), false, partitioning);
     }
+    // The array must be the last column, so the weight moves before it and back to the end.
+    List<Integer> otherColumns = Nodes.listRange(0, arrayColumn);
+    LogicalNode rows =
+        input
+            .node()
+            .selectColumns(Nodes.concatenate(otherColumns, List.of(arrayColumn + 1, arrayColumn)));
+    List<TypeDescriptor> types = new ArrayList<>(node.getTypes());
+    types.add(arrayColumn, Expressions.BIGINT);
+    LogicalNode elements =
+        LogicalNode.create(
+            PlanNode.newBuilder().setUnnest(node.getOperator().getUnnest()), types, rows);
     return new StreamRelation(
-        new LogicalNode(node.getOperator(), List.of(input.node())), false, null);
+        elements.selectColumns(
+            Nodes.concatenate(
+                otherColumns, List.of(arrayColumn + 1, arrayColumn + 2, arrayColumn))),
+        true,
+        partitioning);
   }
 
   private StreamRelation planUnion(LogicalNode node) {
@@ -153,10 +184,29 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
     if (rewritten.isPresent()) {
       return getResult(rewritten.get());
     }
+    Optional<SessionPlanner> sessions =
+        SessionPlanner.matchAggregate(node)
+            .filter(
+                match ->
+                    aggregatesSessions && !getResult(match.getWindow().getInput(0)).isChanging());
+    if (sessions.isPresent()) {
+      return planSessions(node, sessions.get());
+    }
     List<Integer> keyColumns = node.getOperator().getAggregate().getKeyColumnsList();
     StreamNode.Builder operator =
         createOperator("aggregate", node, timeBounds.findKeyExpiry(node.getInput(0), keyColumns));
     return new AggregatePlanner(node, operator).planAggregate(getResult(node.getInput(0)));
+  }
+
+  private StreamRelation planSessions(LogicalNode aggregate, SessionPlanner sessions) {
+    LogicalNode window = sessions.getWindow();
+    Optional<TimeBound> keyExpiry =
+        timeBounds.findKeyExpiry(
+            window.getInput(0), window.getOperator().getWindow().getPartitionColumnsList());
+    return sessions.planSessions(
+        createOperator("session", aggregate, keyExpiry),
+        getResult(window.getInput(0)),
+        timeBounds.findOrderBound(window).filter(_ -> usesHorizon));
   }
 
   /** A table has no order, so only a limit has an effect. */
@@ -176,9 +226,7 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
   }
 
   private StreamRelation planTopRank(LogicalNode node) {
-    LogicalNode reducer =
-        Bodies.detachNode(node).selectColumns(Nodes.listRange(0, node.getColumnCount() - 1));
-    return planPartitions(node, node.getOperator().getTopRank().getPartitionColumnsList(), reducer);
+    return planPartitions(node, node.getOperator().getTopRank().getPartitionColumnsList(), null);
   }
 
   /**
@@ -196,6 +244,13 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
         .findRowExpiry(node)
         .filter(_ -> usesHorizon)
         .ifPresent(operator.getIncrementalBuilder()::setRowExpiry);
+    timeBounds
+        .findListExpiry(node)
+        .filter(_ -> usesHorizon)
+        .ifPresent(operator.getIncrementalBuilder()::setListExpiry);
+    operator
+        .getIncrementalBuilder()
+        .setIsBodyReducing(node.getKind() == PlanNode.KindCase.TOP_RANK && !input.isChanging());
     return Bodies.maintainBody(
         operator,
         input,

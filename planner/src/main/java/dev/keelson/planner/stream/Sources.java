@@ -13,6 +13,7 @@ import dev.keelson.protocol.plan.StreamNode;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.protocol.planner.PinnedSplit;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -82,9 +83,10 @@ final class Sources {
    *
    * @param retentionMicros how long state outlives the watermark; empty if it is kept forever
    * @param keepsLateRecords whether late records go to a dead-letter table, with all their columns
+   * @param idleTimeout when a table without records stops holding the horizon back; zero for never
    */
   Map<String, LogicalNode> createSourceNodes(
-      OptionalLong retentionMicros, boolean keepsLateRecords) {
+      OptionalLong retentionMicros, boolean keepsLateRecords, Duration idleTimeout) {
     Map<String, LogicalNode> nodes = new LinkedHashMap<>();
     scansByTable.forEach(
         (name, scans) -> {
@@ -100,6 +102,7 @@ final class Sources {
 
             source
                 .setTimeColumn(columns.headSet(timeColumn).size())
+                .setIdleTimeoutMillis(idleTimeout.toMillis())
                 .setHorizonDelayMicros(
                     table.getWatermarkDelayMicros() + retentionMicros.getAsLong());
           }

@@ -85,9 +85,17 @@ public final class StreamPlanner {
 
   private SinkPlanner createSinkPlanner(OptionalLong retentionMicros) {
     Map<String, LogicalNode> sourceNodes =
-        sources.createSourceNodes(retentionMicros, deadLetterSink.isPresent());
+        sources.createSourceNodes(
+            retentionMicros,
+            deadLetterSink.isPresent(),
+            parseDuration(options.getOrDefault(JobOptions.IDLE_TIMEOUT, "0 s")));
     return new SinkPlanner(
-        sources, new RelationPlanner(sources, sourceNodes, retentionMicros.isPresent()));
+        sources,
+        new RelationPlanner(
+            sources,
+            sourceNodes,
+            retentionMicros.isPresent(),
+            !"rows".equals(options.get(JobOptions.SESSION_STATE))));
   }
 
   private OptionalLong findRetentionMicros() {

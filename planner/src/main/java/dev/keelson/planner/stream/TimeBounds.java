@@ -5,6 +5,7 @@ import dev.keelson.execution.window.SessionFunction;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.logical.TimeShift;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
@@ -12,6 +13,7 @@ import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.protocol.plan.TimeBound;
 import dev.keelson.protocol.plan.TopRankNode;
+import dev.keelson.protocol.plan.WindowCall;
 import dev.keelson.protocol.plan.WindowNode;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -88,6 +90,7 @@ final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
               operator.getExpand().getProjectionsList().stream()
                   .map(project -> projectBounds(node.getInput(0), project))
                   .toList());
+      case UNNEST -> retainBounds(node, Nodes.listRange(0, node.getInput(0).getColumnCount() - 1));
       case UNION -> intersectBounds(node.getInputs().stream().map(this::getResult).toList());
       case AGGREGATE ->
           selectBounds(getResult(node.getInput(0)), operator.getAggregate().getKeyColumnsList());
@@ -109,11 +112,24 @@ final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
     if (lookbackMicros.isEmpty()) {
       return chooseTightest(findSessionBounds(node));
     }
+    return findListExpiry(node);
+  }
+
+  /**
+   * Returns a bound on the input of a window. A partition whose rows have all passed it is unused.
+   */
+  Optional<TimeBound> findListExpiry(LogicalNode node) {
+    List<WindowCall> calls = node.getOperator().getWindow().getCallsList();
+    OptionalLong reachMicros =
+        SessionPlanner.isSessionWindow(node)
+            ? OptionalLong.of(SessionPlanner.getGapMicros(node))
+            : WindowReach.findLookbackMicros(calls);
     return findOrderBound(node)
+        .filter(_ -> reachMicros.isPresent())
         .map(
             bound ->
                 bound.toBuilder()
-                    .setOffsetMicros(bound.getOffsetMicros() + lookbackMicros.getAsLong())
+                    .setOffsetMicros(bound.getOffsetMicros() + reachMicros.getAsLong())
                     .build());
   }
 
@@ -141,7 +157,7 @@ final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
   }
 
   /** Returns the bound of a window's first order column, if that order is ascending. */
-  private Optional<TimeBound> findOrderBound(LogicalNode node) {
+  Optional<TimeBound> findOrderBound(LogicalNode node) {
     return node.getOperator().getWindow().getOrderList().stream()
         .findFirst()
         .filter(key -> !key.getIsDescending())

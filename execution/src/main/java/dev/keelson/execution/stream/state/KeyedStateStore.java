@@ -34,12 +34,20 @@ public final class KeyedStateStore implements AutoCloseable {
     boolean isExpired(byte[] data, int start);
   }
 
+  /** Tells whether the entry with the given key and value is equivalent to an absent one. */
+  @FunctionalInterface
+  public interface ValueExpiry {
+    ValueExpiry NEVER = (_, _, _, _) -> false;
+
+    boolean isExpired(byte[] data, int keyStart, int valueStart, int end);
+  }
+
   private final RunSet runs;
   private final MemoryReservation reservation;
   private MemTable memTable = new MemTable();
 
   /**
-   * Opens the store, and waits until the files that it needs are on the local disk.
+   * Opens the store. Large files that are not on the local disk are downloaded in the background.
    *
    * @param checkpointFiles the operator's files in the restored checkpoint, of all tasks
    * @param executor runs each write, upload and merge on a thread of its own
@@ -107,9 +115,18 @@ public final class KeyedStateStore implements AutoCloseable {
 
   /** Sets the value of each key. NULL removes the key. */
   public void writeValues(StateKeys keys, BytesColumn values) {
+    writeValues(keys, values, new BitSet());
+  }
+
+  /**
+   * As {@link #writeValues(StateKeys, BytesColumn)}, except for the keys at {@code skippedIndexes}.
+   */
+  void writeValues(StateKeys keys, BytesColumn values, BitSet skippedIndexes) {
     prepareAccess(keys);
     memTable.addDirtyRanges(keys);
-    for (int keyIndex = 0; keyIndex < keys.getKeyCount(); keyIndex++) {
+    for (int keyIndex = skippedIndexes.nextClearBit(0);
+        keyIndex < keys.getKeyCount();
+        keyIndex = skippedIndexes.nextClearBit(keyIndex + 1)) {
       int length = values.isNull(keyIndex) ? Entry.TOMBSTONE : values.getLength(keyIndex);
       int slotIndex = memTable.findSlot(keys, keyIndex);
       memTable.putEntry(
@@ -139,9 +156,14 @@ public final class KeyedStateStore implements AutoCloseable {
    *
    * @return the files that hold the contents, oldest first, once they are durable
    */
-  public CompletableFuture<List<StateFile>> takeSnapshot(KeyExpiry expiry) {
+  public CompletableFuture<List<StateFile>> takeSnapshot(
+      KeyExpiry keyExpiry, ValueExpiry valueExpiry) {
     flushMemTable();
-    return runs.takeSnapshot(entry -> expiry.isExpired(entry.data, entry.keyStart));
+    return runs.takeSnapshot(
+        entry -> keyExpiry.isExpired(entry.data, entry.keyStart),
+        entry ->
+            entry.isTombstone
+                || valueExpiry.isExpired(entry.data, entry.keyStart, entry.valueStart, entry.end));
   }
 
   /** Copies the entries of {@code keys} that only the runs have into the memory table. */

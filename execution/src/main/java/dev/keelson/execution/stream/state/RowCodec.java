@@ -81,20 +81,24 @@ public final class RowCodec {
   public static OptionalLong readLong(
       List<DataType> types, int columnIndex, byte[] data, int start) {
     ByteReader input = new ByteReader(data, start, data.length);
-    for (int index = 0; index < columnIndex; index++) {
+    skipValues(types.subList(0, columnIndex), input);
+    int tag = input.readUnsignedByte();
+    return tag == NULL_TAG ? OptionalLong.empty() : OptionalLong.of(readWord(tag, input));
+  }
+
+  static void skipValues(List<DataType> types, ByteReader input) {
+    for (DataType type : types) {
       int tag = input.readUnsignedByte();
       if (tag != NULL_TAG) {
         long word = readWord(tag, input);
         input.skipBytes(
-            switch (types.get(index).getLayout()) {
+            switch (type.getLayout()) {
               case LONG -> 0;
               case INT128 -> input.readUnsignedByte();
               case BYTES -> word;
             });
       }
     }
-    int tag = input.readUnsignedByte();
-    return tag == NULL_TAG ? OptionalLong.empty() : OptionalLong.of(readWord(tag, input));
   }
 
   private static void appendValue(ByteReader input, ColumnBuilder builder) {

@@ -76,8 +76,7 @@ final class RunSet implements AutoCloseable {
                 CompletableFuture.supplyAsync(() -> files.copyInlineRun(file, range), executor)));
       } else {
         CompletableFuture<SortedRun> run =
-            CompletableFuture.supplyAsync(
-                () -> files.restoreRun(file, range, this::checkOpen), executor);
+            CompletableFuture.supplyAsync(() -> files.restoreRun(file, range, executor), executor);
         members.add(new Member(run, run));
       }
     }
@@ -92,7 +91,7 @@ final class RunSet implements AutoCloseable {
     members.add(member);
   }
 
-  /** Waits until every run is on the local disk, so that the memory table can be dropped. */
+  /** Waits until every run is readable, so that the memory table can be dropped. */
   void evictRuns() {
     for (Member member : members) {
       awaitRun(member.written);
@@ -108,7 +107,7 @@ final class RunSet implements AutoCloseable {
         .toList();
   }
 
-  /** Waits until every run is on the local disk, and returns them, newest first. */
+  /** Waits until every run is readable, and returns them, newest first. */
   List<SortedRun> awaitRuns() {
     return members.reversed().stream().map(member -> awaitRun(member.written)).toList();
   }
@@ -118,12 +117,14 @@ final class RunSet implements AutoCloseable {
    * decided.
    *
    * @param isExpired selects the entries that merges may drop
+   * @param isAbsent selects the entries that only serve to hide older entries of their keys
    */
-  CompletableFuture<List<StateFile>> takeSnapshot(Predicate<Entry> isExpired) {
+  CompletableFuture<List<StateFile>> takeSnapshot(
+      Predicate<Entry> isExpired, Predicate<Entry> isAbsent) {
     replacedRuns.forEach(run -> StateFiles.deleteLocalFile(run.getPath()));
     replacedRuns.clear();
     List.copyOf(merges).forEach(this::installIfFinished);
-    startMerge(isExpired);
+    startMerge(isExpired, isAbsent);
     List<Member> snapshot = List.copyOf(members);
     return Futures.combineResults(snapshot.stream().map(member -> member.written).toList())
         .thenCompose(
@@ -153,7 +154,7 @@ final class RunSet implements AutoCloseable {
   }
 
   /** Merges some of the newest runs. A long merge of older runs does not hold this up. */
-  private void startMerge(Predicate<Entry> isExpired) {
+  private void startMerge(Predicate<Entry> isExpired, Predicate<Entry> isAbsent) {
     int endIndex = 0;
     while (endIndex < members.size() && isDurable(members.get(endIndex))) {
       endIndex++;
@@ -176,10 +177,7 @@ final class RunSet implements AutoCloseable {
     inputs.forEach(member -> member.isMerging = true);
     List<SortedRun> runs = inputs.reversed().stream().map(input -> input.written.join()).toList();
     RunLayout layout = RunLayout.planMerge(keyGroups, runs, Long::sum);
-    // A tombstone is needed for as long as an older run may have its key.
-    boolean dropsTombstones = startIndex == 0;
-    Predicate<Entry> isDropped =
-        entry -> (dropsTombstones && entry.isTombstone) || isExpired.test(entry);
+    Predicate<Entry> isDropped = startIndex == 0 ? isAbsent.or(isExpired) : isExpired;
     merges.add(new Merge(inputs, startWrite(layout, () -> mergeRuns(runs, isDropped))));
   }
 

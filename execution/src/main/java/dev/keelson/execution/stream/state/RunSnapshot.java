@@ -20,7 +20,7 @@ final class RunSnapshot {
   /** Bounds the input of the merges, as a multiple of {@link InlineLimits#maxBytes}. */
   private static final int MAX_MERGE_INPUT_FACTOR = 32;
 
-  /** A run on the local disk, and its upload. */
+  /** A readable run, and its upload. */
   record Part(SortedRun run, CompletableFuture<?> upload) {}
 
   private final List<Part> parts;
@@ -37,6 +37,7 @@ final class RunSnapshot {
   }
 
   CompletableFuture<List<StateFile>> describeRuns() {
+    parts.forEach(part -> part.run().checkDownload());
     return CompletableFuture.allOf(
             parts.stream().map(Part::upload).toArray(CompletableFuture<?>[]::new))
         .completeOnTimeout(

@@ -31,6 +31,7 @@ final class SortedRun implements AutoCloseable {
   private final String uri;
   private final Path path;
   private final FileChannel channel;
+  private final @Nullable StateDownload download;
   private final long byteCount;
   private final KeyGroupRange keyGroups;
   private final RunLayout layout;
@@ -44,15 +45,23 @@ final class SortedRun implements AutoCloseable {
   private @Nullable Arena arena;
   private MemorySegment index = MemorySegment.NULL;
 
-  /** Takes ownership of {@code channel}. */
-  SortedRun(String uri, Path path, FileChannel channel, KeyGroupRange keyGroups)
+  /**
+   * Takes ownership of {@code channel}. {@code download} fills it, unless it is already complete.
+   */
+  SortedRun(
+      String uri,
+      Path path,
+      FileChannel channel,
+      KeyGroupRange keyGroups,
+      @Nullable StateDownload download)
       throws IOException {
     this.uri = uri;
     this.path = path;
     this.channel = channel;
     this.keyGroups = keyGroups;
+    this.download = download;
     try {
-      byteCount = channel.size();
+      byteCount = download == null ? channel.size() : download.getByteCount();
       byte[] header = new byte[RunLayout.HEADER_BYTES];
       readFully(0, header, 0, header.length);
       layout = RunLayout.decodeHeader(header, uri);
@@ -172,6 +181,9 @@ final class SortedRun implements AutoCloseable {
   @SuppressWarnings("MustBeClosedChecker") // The arena is closed with this run.
   private MemorySegment mapIndex() {
     if (arena == null) {
+      if (download != null) {
+        download.fetchRange(0, layout.getBucketsOffset());
+      }
       verifySection(RunLayout.HEADER_BYTES, layout.getDirectoryOffset(), layout.filterChecksum());
       verifyDirectory();
       arena = Arena.ofConfined();
@@ -216,6 +228,9 @@ final class SortedRun implements AutoCloseable {
 
   private void readFully(long position, byte[] target, int offset, int length) {
     ByteBuffer buffer = ByteBuffer.wrap(target, offset, length);
+    if (download != null && download.readMissingRange(position, buffer.slice())) {
+      return;
+    }
     try {
       while (buffer.hasRemaining()) {
         if (channel.read(buffer, position + buffer.position() - offset) < 0) {
@@ -229,8 +244,22 @@ final class SortedRun implements AutoCloseable {
 
   /** Deletes the local copy, so that the next execution downloads the file again. */
   private KeelsonException discardCorruptCopy(String part) {
+    discardPartialCopy();
     StateFiles.deleteLocalFile(path);
     return RunLayout.createCorruptionError(uri, part);
+  }
+
+  private void discardPartialCopy() {
+    if (download != null) {
+      download.discardPartialCopy();
+    }
+  }
+
+  /** Throws if the download of the local copy has failed. */
+  void checkDownload() {
+    if (download != null) {
+      download.checkFailure();
+    }
   }
 
   EntryCursor openCursor() {
@@ -243,6 +272,7 @@ final class SortedRun implements AutoCloseable {
   @Override
   public void close() {
     try (channel) {
+      discardPartialCopy();
       if (arena != null) {
         arena.close();
       }

@@ -12,14 +12,13 @@ import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUpload;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.UUID;
+import java.util.concurrent.Executor;
 
 /**
  * Creates state files on the local disk, and copies them to and from durable storage. A file has
@@ -30,8 +29,6 @@ import java.util.UUID;
  */
 public record StateFiles(
     Path localDirectory, ObjectStore objectStore, String directoryUri, InlineLimits inlineLimits) {
-  private static final int DOWNLOAD_CHUNK_BYTES = 4 << 20;
-
   private interface ContentWriter {
     void writeContent(FileChannel channel) throws IOException;
   }
@@ -69,7 +66,7 @@ public record StateFiles(
         writer.writeContent(channel);
       }
       return new SortedRun(
-          directoryUri + "/" + name, path, FileChannel.open(path, READ), keyGroups);
+          directoryUri + "/" + name, path, FileChannel.open(path, READ), keyGroups, null);
     } catch (IOException e) {
       throw createDiskError(path, e);
     }
@@ -88,21 +85,20 @@ public record StateFiles(
     }
   }
 
-  /** Opens the local copy of {@code file}, which it downloads first if there is none. */
-  SortedRun restoreRun(StateFile file, KeyGroupRange keyGroups, Runnable cancellationCheck) {
+  /** Opens the local copy of {@code file}, or starts to download one on {@code executor}. */
+  SortedRun restoreRun(StateFile file, KeyGroupRange keyGroups, Executor executor) {
     Path path = localDirectory.resolve(getFileName(file.getUri()));
     try {
       try {
         FileChannel channel = FileChannel.open(path, READ);
         if (channel.size() == file.getByteCount()) {
-          return new SortedRun(file.getUri(), path, channel, keyGroups);
+          return new SortedRun(file.getUri(), path, channel, keyGroups, null);
         }
         channel.close();
       } catch (NoSuchFileException _) {
         // There is no local copy.
       }
-      return new SortedRun(
-          file.getUri(), path, downloadFile(file, path, cancellationCheck), keyGroups);
+      return startDownload(file, path, keyGroups, executor);
     } catch (IOException e) {
       throw createDiskError(path, e);
     } catch (KeelsonException e) {
@@ -113,8 +109,8 @@ public record StateFiles(
     }
   }
 
-  private FileChannel downloadFile(StateFile file, Path path, Runnable cancellationCheck)
-      throws IOException {
+  private SortedRun startDownload(
+      StateFile file, Path path, KeyGroupRange keyGroups, Executor executor) throws IOException {
     ObjectMetadata object =
         objectStore
             .getMetadata(file.getUri())
@@ -128,25 +124,22 @@ public record StateFiles(
     }
     // Tasks of one worker may download the same file at once, after a change of parallelism.
     Path temporaryPath = localDirectory.resolve(UUID.randomUUID() + ".download");
-    try (FileChannel channel = createLocalFile(temporaryPath)) {
-      ByteBuffer chunk = ByteBuffer.allocate((int) Math.min(DOWNLOAD_CHUNK_BYTES, object.length()));
-      for (long position = 0; position < object.length(); position += chunk.capacity()) {
-        cancellationCheck.run();
-        chunk.clear().limit((int) Math.min(chunk.capacity(), object.length() - position));
-        objectStore.readRange(object, position, chunk);
-        chunk.flip();
-        while (chunk.hasRemaining()) {
-          channel.write(chunk);
-        }
-      }
+    FileChannel channel = createLocalFile(temporaryPath);
+    StateDownload download = new StateDownload(objectStore, object, channel, temporaryPath, path);
+    boolean isSmall = object.length() <= StateDownload.BLOCK_BYTES;
+    if (isSmall) {
+      download.downloadFile();
     }
-    Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
-    return FileChannel.open(path, READ);
+    SortedRun run = new SortedRun(file.getUri(), path, channel, keyGroups, download);
+    if (!isSmall) {
+      executor.execute(download::downloadFile);
+    }
+    return run;
   }
 
   private FileChannel createLocalFile(Path path) throws IOException {
     Files.createDirectories(localDirectory);
-    return FileChannel.open(path, CREATE, TRUNCATE_EXISTING, WRITE);
+    return FileChannel.open(path, CREATE, TRUNCATE_EXISTING, READ, WRITE);
   }
 
   static void deleteLocalFile(Path path) {

@@ -13,6 +13,7 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowHasher;
 import dev.keelson.execution.TaskContext;
 import dev.keelson.execution.stream.state.KeyedStateStore.KeyExpiry;
+import dev.keelson.execution.stream.state.KeyedStateStore.ValueExpiry;
 import dev.keelson.protocol.control.StateFile;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectStores;
@@ -109,7 +110,8 @@ final class KeyedStateStoreTest {
         }
         checkpoint =
             stores.stream()
-                .flatMap(store -> store.takeSnapshot(KeyExpiry.NEVER).join().stream())
+                .flatMap(
+                    store -> store.takeSnapshot(KeyExpiry.NEVER, ValueExpiry.NEVER).join().stream())
                 .toList();
       }
       stores.forEach(KeyedStateStore::close);
@@ -128,11 +130,13 @@ final class KeyedStateStoreTest {
     try (KeyedStateStore store =
         openStore("local", ALL_KEY_GROUPS, List.of(), backgroundSteps::addLast)) {
       addKeys(store, 0, 10_000);
-      CompletableFuture<List<StateFile>> first = store.takeSnapshot(KeyExpiry.NEVER);
+      CompletableFuture<List<StateFile>> first =
+          store.takeSnapshot(KeyExpiry.NEVER, ValueExpiry.NEVER);
       assertThat(addKeys(store, 9_990, 10_010)).isEqualTo(10);
       assertThat(first).isNotDone();
       runSteps(backgroundSteps);
-      CompletableFuture<List<StateFile>> second = store.takeSnapshot(KeyExpiry.NEVER);
+      CompletableFuture<List<StateFile>> second =
+          store.takeSnapshot(KeyExpiry.NEVER, ValueExpiry.NEVER);
       runSteps(backgroundSteps);
 
       assertThat(second.join()).hasSize(2).startsWith(first.join().getFirst());
@@ -158,10 +162,11 @@ final class KeyedStateStoreTest {
             (BytesColumn)
                 ColumnValues.createColumn(
                     DataType.VARCHAR, Collections.nCopies(keys.length, "v" + version)));
-        included = store.takeSnapshot(KeyExpiry.NEVER).join();
+        included = store.takeSnapshot(KeyExpiry.NEVER, ValueExpiry.NEVER).join();
       }
       addKeys(store, 1000, 40_000);
-      CompletableFuture<List<StateFile>> large = store.takeSnapshot(KeyExpiry.NEVER);
+      CompletableFuture<List<StateFile>> large =
+          store.takeSnapshot(KeyExpiry.NEVER, ValueExpiry.NEVER);
 
       assertThat(directory.resolve("durable")).doesNotExist();
       assertThat(included).singleElement().matches(file -> !file.getContent().isEmpty());
@@ -172,7 +177,7 @@ final class KeyedStateStoreTest {
 
     inlineLimits = InlineLimits.NONE;
     try (KeyedStateStore restored = openStore("other", ALL_KEY_GROUPS, included, Runnable::run)) {
-      List<StateFile> uploaded = restored.takeSnapshot(KeyExpiry.NEVER).join();
+      List<StateFile> uploaded = restored.takeSnapshot(KeyExpiry.NEVER, ValueExpiry.NEVER).join();
       assertThat(uploaded).singleElement().matches(file -> file.getContent().isEmpty());
       assertThat(readValues(restored, keys)).containsOnly("v19");
     }
@@ -189,7 +194,8 @@ final class KeyedStateStoreTest {
             store
                 .takeSnapshot(
                     (data, offset) ->
-                        RowCodec.readLong(KEY_TYPES, 0, data, offset).orElseThrow() < horizon)
+                        RowCodec.readLong(KEY_TYPES, 0, data, offset).orElseThrow() < horizon,
+                    ValueExpiry.NEVER)
                 .join();
       }
 
@@ -207,7 +213,7 @@ final class KeyedStateStoreTest {
     List<StateFile> files;
     try (KeyedStateStore store = openStore("local", ALL_KEY_GROUPS, List.of(), Runnable::run)) {
       addKeys(store, 0, 500);
-      files = store.takeSnapshot(KeyExpiry.NEVER).join();
+      files = store.takeSnapshot(KeyExpiry.NEVER, ValueExpiry.NEVER).join();
     }
     Path copy =
         directory.resolve("local").resolve(StateFiles.getFileName(files.getFirst().getUri()));
@@ -224,11 +230,45 @@ final class KeyedStateStoreTest {
   }
 
   @Test
+  void readsLargeFileBeforeItsDownloadStarts() {
+    List<StateFile> files;
+    long[] keys = LongStream.range(0, 2000).toArray();
+    List<String> values = LongStream.of(keys).mapToObj(key -> key + "x".repeat(5000)).toList();
+    try (KeyedStateStore store = openStore("local", ALL_KEY_GROUPS, List.of(), Runnable::run)) {
+      store.writeValues(
+          encodeKeys(keys), (BytesColumn) ColumnValues.createColumn(DataType.VARCHAR, values));
+      files = store.takeSnapshot(KeyExpiry.NEVER, ValueExpiry.NEVER).join();
+    }
+    Path copy =
+        directory.resolve("other").resolve(StateFiles.getFileName(files.getFirst().getUri()));
+    Deque<Runnable> downloads = new ArrayDeque<>();
+    Executor deferDownloads =
+        step -> {
+          if (step instanceof CompletableFuture.AsynchronousCompletionTask) {
+            step.run();
+          } else {
+            downloads.add(step);
+          }
+        };
+
+    try (KeyedStateStore store = openStore("other", ALL_KEY_GROUPS, files, deferDownloads)) {
+      assertThat(readValues(store, keys)).isEqualTo(values);
+      assertThat(scanKeys(store)).hasSize(keys.length);
+      assertThat(store.takeSnapshot(KeyExpiry.NEVER, ValueExpiry.NEVER).join()).isEqualTo(files);
+      assertThat(copy).doesNotExist();
+
+      runSteps(downloads);
+      assertThat(copy)
+          .hasSameBinaryContentAs(directory.resolve("local").resolve(copy.getFileName()));
+    }
+  }
+
+  @Test
   void restoresFromLocalCopyWithoutDurableStorage() {
     List<StateFile> files;
     try (KeyedStateStore store = openStore("local", ALL_KEY_GROUPS, List.of(), Runnable::run)) {
       addKeys(store, 0, 500);
-      files = store.takeSnapshot(KeyExpiry.NEVER).join();
+      files = store.takeSnapshot(KeyExpiry.NEVER, ValueExpiry.NEVER).join();
     }
     objectStore.deleteObject(files.getFirst().getUri());
 

@@ -7,10 +7,12 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.TaskContext;
 import dev.keelson.execution.stream.state.KeyedStateStore.KeyExpiry;
+import dev.keelson.execution.stream.state.KeyedStateStore.ValueExpiry;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -60,13 +62,16 @@ final class RowListStateTest {
     for (int start = 0; start < 50_000; start += 500) {
       writeRows(start, 500, 1, false);
     }
-    var _ = store.takeSnapshot(KeyExpiry.NEVER);
+    var _ = store.takeSnapshot(KeyExpiry.NEVER, ValueExpiry.NEVER);
 
     writeRows(50_000, 1, 1, false);
 
-    assertThat(store.takeSnapshot(KeyExpiry.NEVER).join().getLast().getByteCount())
+    assertThat(
+            store.takeSnapshot(KeyExpiry.NEVER, ValueExpiry.NEVER).join().getLast().getByteCount())
         .isLessThan(1000);
-    assertThat(Set.copyOf(ColumnValues.getRows(TYPES, lists.readRows(KEY, 0).orElseThrow())))
+    List<List<Object>> rows = new ArrayList<>();
+    lists.openLists(KEY).emitRows(batch -> rows.addAll(ColumnValues.getRows(TYPES, batch)));
+    assertThat(Set.copyOf(rows))
         .isEqualTo(Set.copyOf(ColumnValues.getRows(TYPES, createRows(0, 50_001, 1))));
   }
 
@@ -82,7 +87,9 @@ final class RowListStateTest {
   }
 
   private int[] writeRows(int start, int count, long weight, boolean replacesList) {
-    return lists.writeRows(KEY, createRows(start, count, weight), new int[count], replacesList);
+    RowLists list = lists.openLists(KEY);
+    list.writeRows(createRows(start, count, weight), new int[count], replacesList);
+    return list.listRedundantKeys();
   }
 
   private static RowBatch createRows(int start, int count, long weight) {
