@@ -2,11 +2,19 @@ package dev.keelson.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.keelson.api.client.ApiError;
+import dev.keelson.api.client.ApiJson;
+import dev.keelson.api.client.JobStatus;
+import dev.keelson.api.client.KeelsonClient;
+import dev.keelson.api.client.ResultPage;
+import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.api.client.SubmitJobResponse;
 import dev.keelson.cli.client.JobCommand;
 import dev.keelson.cli.client.NodeCommand;
 import dev.keelson.cli.client.RunCommand;
 import dev.keelson.cli.client.SqlCommand;
 import dev.keelson.cli.cluster.ClusterCommand;
+import dev.keelson.cli.cluster.ClusterDefinition;
 import dev.keelson.cli.cluster.OptimizeCommand;
 import dev.keelson.cli.node.MasterCommand;
 import dev.keelson.cli.node.MemorySize;
@@ -14,14 +22,18 @@ import dev.keelson.cli.node.WorkerCommand;
 import dev.keelson.cli.security.CredentialsCommand;
 import dev.keelson.protocol.transport.NodeAddress;
 import java.io.PrintWriter;
+import java.net.URI;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.ServiceLoader;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -47,11 +59,27 @@ public final class KeelsonCommand {
   private KeelsonCommand() {}
 
   public static void main(String[] arguments) {
+    if (arguments.length > 0 && Set.of("run", "sql", "job", "node").contains(arguments[0])) {
+      Thread.ofPlatform().name("client-warmup").daemon().start(KeelsonCommand::prepareClient);
+    }
     System.exit(
         execute(
             new PrintWriter(System.out, false, UTF_8),
             new PrintWriter(System.err, true, UTF_8),
             arguments));
+  }
+
+  /** Initializes the JSON codecs and the HTTP client while picocli, which is as slow, starts. */
+  private static void prepareClient() {
+    ApiJson.prepareCodecs(ClusterDefinition.class);
+    new KeelsonClient(List.of(URI.create("http://localhost")), "").close();
+    Stream.of(
+            SubmitJobRequest.class,
+            SubmitJobResponse.class,
+            ApiError.class,
+            JobStatus.class,
+            ResultPage.class)
+        .forEach(ApiJson::prepareCodecs);
   }
 
   /** Runs one command and returns its exit status. */

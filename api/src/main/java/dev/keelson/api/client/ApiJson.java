@@ -14,6 +14,15 @@ public final class ApiJson {
 
   private ApiJson() {}
 
+  /**
+   * Builds the codecs of {@code type}, which otherwise delays its first use by tens of
+   * milliseconds.
+   */
+  public static void prepareCodecs(Class<?> type) {
+    var _ = MAPPER.readerFor(type);
+    var _ = MAPPER.writerFor(type);
+  }
+
   public static byte[] encode(Object value) {
     try {
       return MAPPER.writeValueAsBytes(value);

@@ -52,6 +52,16 @@ public final class JvmOptions {
           "-XX:FreqInlineSize=120",
           "-XX:InlineSmallCode=1000");
 
+  /**
+   * A master runs most of its code a few times per job, and would interpret it for hundreds of
+   * jobs. journal/leader.md has the gain.
+   */
+  private static final List<String> EARLY_COMPILER_OPTIONS =
+      List.of(
+          "-XX:Tier0InvokeNotifyFreqLog=3",
+          "-XX:Tier3InvocationThreshold=16",
+          "-XX:Tier3MinInvocationThreshold=8");
+
   private JvmOptions() {}
 
   /**
@@ -85,6 +95,7 @@ public final class JvmOptions {
             "-XX:+UseG1GC",
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:ActiveProcessorCount=" + Math.min(4, Runtime.getRuntime().availableProcessors())));
+    options.addAll(EARLY_COMPILER_OPTIONS);
     return appendRoleOptions(options, NodeStatus.MASTER_ROLE, NodeStatus.MASTER_ROLE);
   }
 
