@@ -4,13 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.keelson.api.client.ClientException;
 import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.cli.CommandException;
 import dev.keelson.cli.KeelsonCommand;
 import dev.keelson.cli.client.ConnectionOptions;
-import dev.keelson.cli.cluster.ClusterSettings;
-import dev.keelson.cli.node.JvmOptions;
-import dev.keelson.cli.node.MemorySize;
 import dev.keelson.cli.output.JobReport;
 import dev.keelson.examples.JobRunner;
 import dev.keelson.examples.galvor.GalvorJobs;
@@ -19,6 +17,7 @@ import dev.keelson.examples.nightrun.BillingEndpoints;
 import dev.keelson.examples.nightrun.Fault;
 import dev.keelson.examples.nightrun.NightRun;
 import dev.keelson.examples.nightrun.NightRunReport;
+import dev.keelson.examples.nightrun.PeriodicTask;
 import dev.keelson.storage.ObjectUris;
 import dev.keelson.systemtests.harness.DuckDbOracle;
 import dev.keelson.systemtests.harness.FaultInjector;
@@ -62,7 +61,7 @@ import picocli.CommandLine.Spec;
     showDefaultValues = true,
     description = {
       "Runs the nightly batch beside the Kafka-to-PostgreSQL billing stream and periodic small jobs, first without and then with the fault schedule. Verifies every result and prints the figures.",
-      "Starts a local cluster, Kafka and PostgreSQL, except those that options name."
+      "Starts a local cluster, Kafka and PostgreSQL, except those that options name. --events-per-second 0 runs without the stream."
     })
 public final class NightRunBenchmark implements Callable<Integer> {
   private static final double MIN_RATE_FRACTION = 0.95;
@@ -71,6 +70,9 @@ public final class NightRunBenchmark implements Callable<Integer> {
   @Spec
   @SuppressWarnings("NullAway.Init")
   private CommandSpec spec;
+
+  @Mixin private LocalClusterOptions localCluster = new LocalClusterOptions(8);
+  @Mixin private StreamLoadOptions load = new StreamLoadOptions(2000);
 
   @Option(names = "--scans", paramLabel = "N", description = "The size of the input to generate.")
   private long scanCount = 20_000_000;
@@ -135,18 +137,6 @@ public final class NightRunBenchmark implements Callable<Integer> {
           "Also recompute the invoices of a sample of customers with DuckDB. Works at any size; costs one more job.")
   private boolean useSampleOracle;
 
-  @Option(
-      names = "--events-per-second",
-      paramLabel = "N",
-      description = "The stream's rate; 0 runs without the stream.")
-  private int eventsPerSecond = 300_000;
-
-  @Option(
-      names = "--checkpoint-millis",
-      paramLabel = "N",
-      description = "The stream's checkpoint interval.")
-  private long checkpointMillis = 2000;
-
   @Option(names = "--kafka", paramLabel = "HOST:PORT", description = "An existing Kafka cluster.")
   private @Nullable String bootstrapServers;
 
@@ -168,25 +158,6 @@ public final class NightRunBenchmark implements Callable<Integer> {
       paramLabel = "NAME",
       description = "The user of the existing database.")
   private String databaseUser = PostgresServer.USERNAME;
-
-  @Option(
-      names = "--workers",
-      paramLabel = "N",
-      description = "The local cluster's worker count. It has a rack per worker, up to 15.")
-  private int workerCount = 8;
-
-  @Option(names = "--slots", paramLabel = "N", description = "Slots per local worker.")
-  private int slotCount = 2;
-
-  @Option(names = "--memory", paramLabel = "SIZE", description = "Memory per local worker.")
-  private MemorySize workerMemory = MemorySize.parse(JvmOptions.DEFAULT_MEMORY);
-
-  @Option(
-      names = "--directory",
-      paramLabel = "DIR",
-      description =
-          "A new directory for the local cluster, which keeps its logs. Default: a temporary one.")
-  private @Nullable Path clusterDirectory;
 
   @Mixin private ConnectionOptions connection = new ConnectionOptions();
 
@@ -211,7 +182,7 @@ public final class NightRunBenchmark implements Callable<Integer> {
     if (connection.hasCluster()
         && (data == null
             || (faultCommand == null && !skipFaults)
-            || (eventsPerSecond > 0 && jdbcUrl == null))) {
+            || (load.eventsPerSecond > 0 && jdbcUrl == null))) {
       throw CommandException.createUsageError(
           "An existing cluster needs --data; --fault-command or --no-faults; and --postgres or --events-per-second 0");
     }
@@ -235,26 +206,19 @@ public final class NightRunBenchmark implements Callable<Integer> {
         jdbcUrl == null
             ? PostgresServer.PASSWORD
             : System.getenv().getOrDefault(KafkaBillingEndpoints.PASSWORD_VARIABLE, "");
-    BillingEndpoints endpoints = eventsPerSecond == 0 ? null : createBillingEndpoints(password);
+    BillingEndpoints endpoints =
+        load.eventsPerSecond == 0 ? null : createBillingEndpoints(password);
     KeelsonClient client;
     FaultInjector injector;
     if (connection.hasCluster()) {
       client = register(connection.createClient());
       injector = new CommandFaultInjector(Objects.requireNonNullElse(faultCommand, ""));
     } else {
-      output.printf(
-          "Starting 3 masters and %d workers with %d slots and %s each.%n",
-          workerCount, slotCount, workerMemory);
-      ClusterSettings settings =
-          ClusterSettings.create(3, workerCount)
-              .withWorkerSize(slotCount, workerMemory)
-              .withRackCount(Math.min(workerCount, 15));
+      output.println("Starting " + localCluster.describeCluster() + ".");
       ProcessCluster cluster =
           register(
-              new ProcessCluster(
-                  Objects.requireNonNullElse(
-                      clusterDirectory, temporaryDirectory.resolve("cluster")),
-                  settings,
+              localCluster.startCluster(
+                  temporaryDirectory,
                   ProxyNetwork.Scope.MASTER_LINKS,
                   Map.of(KafkaBillingEndpoints.PASSWORD_VARIABLE, password)));
       client = cluster.getClient();
@@ -271,6 +235,15 @@ public final class NightRunBenchmark implements Callable<Integer> {
     }
     List<Fault> faults =
         skipFaults ? List.of() : FaultSchedule.createFaults(client, injector, faultKinds, seed);
+    FaultObserver observer = new FaultObserver(client.getCluster());
+    boolean observesFaults = connection.hasCluster() && !skipFaults;
+    if (observesFaults) {
+      register(
+          new PeriodicTask(
+              "fault observer",
+              FaultObserver.SAMPLE_INTERVAL,
+              () -> sampleCluster(client, observer)));
+    }
     NightRunReport report =
         new NightRun(
                 inputUri,
@@ -278,19 +251,19 @@ public final class NightRunBenchmark implements Callable<Integer> {
                 batchOptions,
                 warmupRunCount,
                 endpoints,
-                eventsPerSecond,
-                Duration.ofMillis(checkpointMillis),
+                load.eventsPerSecond,
+                Duration.ofMillis(load.checkpointMillis),
                 Duration.ofSeconds(5),
                 faults,
                 seed)
             .execute(client, output::println, job -> JobReport.printDetails(job, output));
     report.print(output);
     if (report.measurements().stream()
-        .anyMatch(run -> run.eventsPerSecond() < MIN_RATE_FRACTION * eventsPerSecond)) {
+        .anyMatch(run -> run.eventsPerSecond() < MIN_RATE_FRACTION * load.eventsPerSecond)) {
       output.printf(
           Locale.ROOT,
           "Warning: the producer did not reach %,d events/s, so the stream's figures are for a lower load.%n",
-          eventsPerSecond);
+          load.eventsPerSecond);
     }
     verifyBatch(
         new JobRunner(client),
@@ -301,7 +274,24 @@ public final class NightRunBenchmark implements Callable<Integer> {
       throw CommandException.createFailure(
           "The run does not count, because a fault missed the job; use more --scans");
     }
+    if (observesFaults) {
+      output.println(observer.describeObservations());
+      List<FaultSchedule.Kind> unobservedKinds = observer.listUnobservedFaults(faultKinds);
+      if (!unobservedKinds.isEmpty()) {
+        throw CommandException.createFailure(
+            "The run does not count, because the cluster did not notice the faults "
+                + unobservedKinds);
+      }
+    }
     return 0;
+  }
+
+  private static void sampleCluster(KeelsonClient client, FaultObserver observer) {
+    try {
+      observer.addSample(client.getCluster());
+    } catch (ClientException _) {
+      // There is no leader; a later sample shows the new one.
+    }
   }
 
   private BillingEndpoints createBillingEndpoints(String password)

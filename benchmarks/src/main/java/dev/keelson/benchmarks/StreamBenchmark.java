@@ -9,9 +9,6 @@ import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.api.client.StreamStatus;
 import dev.keelson.cli.CommandException;
 import dev.keelson.cli.KeelsonCommand;
-import dev.keelson.cli.cluster.ClusterSettings;
-import dev.keelson.cli.node.JvmOptions;
-import dev.keelson.cli.node.MemorySize;
 import dev.keelson.cli.output.JobReport;
 import dev.keelson.examples.galvor.ScanEvents;
 import dev.keelson.examples.nightrun.BillingStream;
@@ -35,6 +32,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The command behind {@code benchmarks/stream-run}. */
@@ -59,6 +57,9 @@ public final class StreamBenchmark implements Callable<Integer> {
     KILL_LEADER
   }
 
+  @Mixin private LocalClusterOptions localCluster = new LocalClusterOptions(2);
+  @Mixin private StreamLoadOptions load = new StreamLoadOptions(1000);
+
   @Option(names = "--deduplicate", description = "Run the view that ignores retransmissions.")
   private boolean isDeduplicated;
 
@@ -81,9 +82,6 @@ public final class StreamBenchmark implements Callable<Integer> {
           "A shell command to run after each backlog run, with KAFKA and TOPIC in its environment.")
   private @Nullable String peerCommand;
 
-  @Option(names = "--events-per-second", paramLabel = "N", description = "The steady rate.")
-  private int eventsPerSecond = 300_000;
-
   @Option(
       names = "--seconds",
       paramLabel = "N",
@@ -97,29 +95,11 @@ public final class StreamBenchmark implements Callable<Integer> {
       description = "A sequence of ${COMPLETION-CANDIDATES}.")
   private List<FaultKind> faults = List.of(FaultKind.NONE);
 
-  @Option(names = "--checkpoint-millis", paramLabel = "N", description = "The checkpoint interval.")
-  private long checkpointMillis = 1000;
-
-  @Option(
-      names = "--workers",
-      paramLabel = "N",
-      description = "The worker count; each has two slots.")
-  private int workerCount = 2;
-
-  @Option(names = "--memory", paramLabel = "SIZE", description = "Memory per worker.")
-  private MemorySize workerMemory = MemorySize.parse(JvmOptions.DEFAULT_MEMORY);
-
   @Option(
       names = "--worker-cpus",
       paramLabel = "LIST",
       description = "A taskset list to pin the workers to.")
   private @Nullable String workerCpus;
-
-  @Option(
-      names = "--directory",
-      paramLabel = "DIR",
-      description = "A new directory for the cluster. Default: a temporary one.")
-  private @Nullable Path clusterDirectory;
 
   private final PrintWriter output = new PrintWriter(System.out, true, UTF_8);
 
@@ -147,9 +127,8 @@ public final class StreamBenchmark implements Callable<Integer> {
                 PostgresServer.USERNAME,
                 PostgresServer.PASSWORD);
         ProcessCluster cluster =
-            new ProcessCluster(
-                Objects.requireNonNullElse(clusterDirectory, temporaryDirectory),
-                ClusterSettings.create(3, workerCount).withWorkerSize(2, workerMemory),
+            localCluster.startCluster(
+                temporaryDirectory,
                 ProxyNetwork.Scope.NO_LINKS,
                 Map.of(KafkaBillingEndpoints.PASSWORD_VARIABLE, PostgresServer.PASSWORD))) {
       endpoints.setDeduplicated(isDeduplicated);
@@ -181,7 +160,8 @@ public final class StreamBenchmark implements Callable<Integer> {
       endpoints.replaceTable();
       long startNanos = System.nanoTime();
       double startCpuSeconds = new WorkerProcesses(cluster).measureCpuSeconds();
-      String jobId = client.submitJob(endpoints.createRequest(Duration.ofMillis(checkpointMillis)));
+      String jobId =
+          client.submitJob(endpoints.createRequest(Duration.ofMillis(load.checkpointMillis)));
       while (endpoints.readVisibleEventCount() < events.getCountedEventCount()) {
         JobStatus job = client.pollJob(jobId, endpoints.getReadInterval());
         if (job.state().isTerminal()) {
@@ -218,8 +198,8 @@ public final class StreamBenchmark implements Callable<Integer> {
         BillingStream.start(
             cluster.getClient(),
             endpoints,
-            Duration.ofMillis(checkpointMillis),
-            eventsPerSecond,
+            Duration.ofMillis(load.checkpointMillis),
+            load.eventsPerSecond,
             1)) {
       Thread.sleep(WARMUP_TIME);
       for (FaultKind fault : faults) {

@@ -59,7 +59,7 @@ public record BatchRun(
           log.accept(
               String.format(
                   Locale.ROOT,
-                  "  at %.1f s and %.0f%%: %s",
+                  "  requested at %.1f s and %.0f%%: %s",
                   (System.nanoTime() - startTimeNanos) / 1e9,
                   100 * progress,
                   fault.description()));
