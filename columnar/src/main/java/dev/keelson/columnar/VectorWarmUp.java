@@ -32,12 +32,15 @@ final class VectorWarmUp {
 
   /** Returns whether the vector loops are compiled, and counts the values that wait for that. */
   static boolean isReady(int valueCount) {
+    if (isCompiled) {
+      return true;
+    }
     if (!hasStarted.get()
         && (scalarValueCount += valueCount) > MIN_SCALAR_VALUE_COUNT
         && !hasStarted.getAndSet(true)) {
       Thread.ofPlatform().daemon().name("vector-warm-up").start(VectorWarmUp::runRounds);
     }
-    return isCompiled;
+    return false;
   }
 
   private static void runRounds() {

@@ -35,15 +35,23 @@ final class MergedWindow {
     for (Segment segment : segments) {
       int endPartition = firstPartition + width;
       int entry = segment.findEntry(firstPartition);
+      // Consecutive entries with several partitions each become one read of the file.
+      int firstMixedEntry = entry;
       for (int start; (start = segment.getPartitionStart(entry)) < endPartition; entry++) {
-        boolean isMixed = segment.getPartitionStart(entry + 1) - start > 1;
-        segment.appendEntries(
-            entry, entry + 1, isMixed ? mixedBlocks : partitions[start - firstPartition]);
+        if (segment.getPartitionStart(entry + 1) - start == 1) {
+          segment.appendEntries(firstMixedEntry, entry, mixedBlocks);
+          segment.appendEntries(entry, entry + 1, partitions[start - firstPartition]);
+          firstMixedEntry = entry + 1;
+        }
       }
+      segment.appendEntries(firstMixedEntry, entry, mixedBlocks);
     }
     Splitter splitter = new Splitter();
     BlockReader.decodeRows(mixedBlocks, splitter::addRows);
     splitter.encodeRun();
+    if (splitter.scatterer != null) {
+      splitter.scatterer.releaseBuffers();
+    }
     for (SliceData partition : partitions) {
       memoryBytes += CHUNK_OVERHEAD_BYTES * (2L + partition.getChunks().size());
     }

@@ -15,8 +15,13 @@ import org.jspecify.annotations.Nullable;
  * {@link #finishFile} deletes what it wrote. Failures are {@code LOCAL_DISK_FAILURE}s.
  */
 public final class OutputFileWriter implements AutoCloseable {
+  /** A buffer of this size stays in the processor's cache. */
+  private static final int FLUSH_BYTES = 256 << 10;
+
+  private static final int MAX_PACKED_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 512, FLUSH_BYTES, 2 << 20);
   private static final ThreadLocal<ByteBuffer> BUFFERS =
-      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(256 << 10));
+      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(MAX_PACKED_BYTES));
 
   private final Path path;
   private final @Nullable PackFile pack;
@@ -30,6 +35,7 @@ public final class OutputFileWriter implements AutoCloseable {
   OutputFileWriter(Path path, @Nullable PackFile pack) {
     this.path = path;
     this.pack = pack;
+    buffer.limit(pack == null ? FLUSH_BYTES : MAX_PACKED_BYTES);
   }
 
   /** Appends {@code bytes[start..end)}. */
@@ -96,7 +102,7 @@ public final class OutputFileWriter implements AutoCloseable {
       for (buffer.flip(); buffer.hasRemaining(); ) {
         fileBytes += channel.write(buffer);
       }
-      buffer.clear();
+      buffer.clear().limit(FLUSH_BYTES);
       return channel;
     } catch (IOException e) {
       throw LocalDisk.createFailure("write", path, e);

@@ -13,20 +13,32 @@ import java.util.concurrent.ExecutionException;
  * a time, and caches it for the tasks that read the neighboring partitions. Thread-safe.
  */
 final class PartitionMerger {
+  private static final int MAX_GROUPS_PER_WINDOW = 4;
+  private static final int MIN_CACHED_WINDOW_COUNT = 16;
+
   /** The grouped segments of one exchange that are answered together. */
   static final class SegmentSet {
     private final List<Segment> segments;
     private final int hashCode;
     private final int partitionCount;
-    private final int windowWidth;
+    private final int groupWidth;
+    private final long byteCount;
 
     SegmentSet(List<Segment> segments) {
       this.segments = segments;
       this.hashCode = segments.hashCode();
       this.partitionCount = segments.getFirst().getPartitionCount();
       long rowCount = segments.stream().mapToLong(Segment::getRowCount).sum();
-      this.windowWidth =
+      this.byteCount = segments.stream().mapToLong(Segment::getByteCount).sum();
+      this.groupWidth =
           PartitionGrouping.computeGroupWidth(partitionCount, rowCount / segments.size());
+    }
+
+    /** Returns the partitions per window. A wider one takes fewer reads of each file. */
+    int computeWindowWidth(long maxWindowBytes) {
+      long fittingCount = maxWindowBytes * partitionCount / Math.max(1, byteCount);
+      return Integer.highestOneBit(
+          Math.clamp(fittingCount, groupWidth, MAX_GROUPS_PER_WINDOW * groupWidth));
     }
 
     @Override
@@ -40,11 +52,14 @@ final class PartitionMerger {
     }
   }
 
-  private record WindowKey(SegmentSet set, int firstPartition) {}
+  private record WindowKey(SegmentSet set, int firstPartition, int width) {}
 
   private final Cache<WindowKey, MergedWindow> windows;
 
+  private final long maxWindowBytes;
+
   PartitionMerger(long cacheBytes) {
+    maxWindowBytes = cacheBytes / MIN_CACHED_WINDOW_COUNT;
     windows =
         CacheBuilder.newBuilder()
             .concurrencyLevel(1)
@@ -61,8 +76,9 @@ final class PartitionMerger {
    */
   void appendPartitions(SegmentSet set, int start, int end, SliceData target) {
     int boundedEnd = Math.min(end, set.partitionCount);
-    for (int first = start & -set.windowWidth; first < boundedEnd; first += set.windowWidth) {
-      WindowKey key = new WindowKey(set, first);
+    int width = set.computeWindowWidth(maxWindowBytes);
+    for (int first = start & -width; first < boundedEnd; first += width) {
+      WindowKey key = new WindowKey(set, first, Math.min(width, set.partitionCount - first));
       MergedWindow window = getWindow(key);
       window.appendPartitions(start, boundedEnd, target);
       if (window.isConsumed()) {
@@ -73,10 +89,10 @@ final class PartitionMerger {
   }
 
   private MergedWindow getWindow(WindowKey key) {
-    SegmentSet set = key.set();
-    int width = Math.min(set.windowWidth, set.partitionCount - key.firstPartition());
+
     try {
-      return windows.get(key, () -> new MergedWindow(set.segments, key.firstPartition(), width));
+      return windows.get(
+          key, () -> new MergedWindow(key.set().segments, key.firstPartition(), key.width()));
     } catch (ExecutionException | UncheckedExecutionException e) {
       Throwable cause = e.getCause() == null ? e : e.getCause();
       Throwables.throwIfUnchecked(cause);

@@ -88,7 +88,12 @@ final class RowScatterer {
   /** Frees the arrays that are kept for reuse. No rows may be buffered. */
   void releaseBuffers() {
     destinations = new int[0];
-    columns.replaceAll(column -> column instanceof WordBuffer ? new WordBuffer() : column);
+    for (int index = 0; index < columns.size(); index++) {
+      if (columns.get(index) instanceof WordBuffer words) {
+        WordArrayPool.releaseArray(words.lowWords);
+        columns.set(index, new WordBuffer());
+      }
+    }
   }
 
   private static boolean @Nullable [] scatterNulls(
@@ -133,12 +138,12 @@ final class RowScatterer {
     public Column scatterRows(int[] positions, int rowCount) {
       boolean isWide = sources.getFirst() instanceof Int128Column;
       if (lowWords.length < rowCount) {
-        lowWords = new long[rowCount + rowCount / 16];
+        WordArrayPool.releaseArray(lowWords);
+        lowWords = WordArrayPool.acquireArray(rowCount);
         highWords = new long[isWide ? lowWords.length : 0];
-      } else {
-        // Sequential stores load the array into the cache faster than the scattered ones would.
-        Arrays.fill(lowWords, 0, rowCount, 0);
       }
+      // Sequential stores load the array into the cache faster than the scattered ones would.
+      Arrays.fill(lowWords, 0, rowCount, 0);
       int offset = 0;
       for (Column source : sources) {
         int count = source.getRowCount();
