@@ -23,6 +23,14 @@ public final class Faults {
     }
   }
 
+  /** Returns its argument after a sleep. */
+  public static final class Delay implements ScalarFunction {
+    public long evaluate(long value, long millis) throws InterruptedException {
+      Thread.sleep(millis);
+      return value;
+    }
+  }
+
   /** Returns its argument, except that it misbehaves for one value. */
   public static final class Poison implements ScalarFunction {
     public long evaluate(long value, long poisonedValue, String behavior) {

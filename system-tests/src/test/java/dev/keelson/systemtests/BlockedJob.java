@@ -15,22 +15,27 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * A job with three stages whose last one blocks every slot, so that a fault hits it late. One
- * worker is a sixth of its cluster, and a rack a third.
+ * worker is a sixth of its cluster, and a rack a third. {@code -Dkeelson.test.rack-size} enlarges
+ * the racks.
  */
 final class BlockedJob {
-  static final List<String> RACK_IDS = List.of("worker-1", "worker-4");
-
-  private static final int WORKER_COUNT = 6;
+  private static final int RACK_SIZE = Integer.getInteger("keelson.test.rack-size", 2);
+  private static final int RACK_COUNT = 3;
+  static final List<String> RACK_IDS =
+      IntStream.range(0, RACK_SIZE)
+          .mapToObj(index -> "worker-" + (1 + index * RACK_COUNT))
+          .toList();
   static final ClusterSettings SETTINGS =
-      ClusterSettings.create(1, WORKER_COUNT)
+      ClusterSettings.create(1, RACK_COUNT * RACK_SIZE)
           .withWorkerSize(1, MemorySize.parse("512m"))
-          .withRackCount(3);
-
+          .withRackCount(RACK_COUNT);
   private static final String QUERY =
       """
       CREATE TABLE numbers WITH ('connector' = 'range', 'end' = '8000000');
@@ -48,33 +53,40 @@ final class BlockedJob {
   /** Returns when all slots are blocked. {@code declarations} come from {@link FaultFunctions}. */
   BlockedJob(ProcessCluster cluster, String declarations, Path directory, String checkpointMode)
       throws IOException, InterruptedException {
-    this.cluster = cluster;
-    earlyBarrier = Files.createTempDirectory(directory, "early");
-    lateBarrier = Files.createTempDirectory(directory, "late");
-    openBarrier(earlyBarrier);
-    jobId =
-        cluster
-            .getClient()
-            .submitJob(
-                SubmitJobRequest.forScript(declarations + QUERY)
-                    .withOptions(
-                        Map.of(
-                            "early",
-                            earlyBarrier.toString(),
-                            "late",
-                            lateBarrier.toString(),
-                            "batch.shuffle.partitions",
-                            "200",
-                            "batch.lineage-checkpoint.mode",
-                            checkpointMode,
-                            "batch.lineage-checkpoint.min-recomputation-seconds",
-                            "0")));
+    this(cluster, declarations, directory, Map.of("batch.lineage-checkpoint.mode", checkpointMode));
     waitUntil(
         "all slots are blocked",
         () -> {
           assertThat(getStatus().error()).isNull();
-          return listBlockedWorkerIds(lateBarrier).size() == WORKER_COUNT;
+          return listBlockedWorkerIds(lateBarrier).size()
+              == cluster.getLocalCluster().getDefinition().listWorkers().size();
         });
+  }
+
+  private BlockedJob(
+      ProcessCluster cluster, String declarations, Path directory, Map<String, String> options)
+      throws IOException {
+    this.cluster = cluster;
+    earlyBarrier = Files.createTempDirectory(directory, "early");
+    lateBarrier = Files.createTempDirectory(directory, "late");
+    openBarrier(earlyBarrier);
+    Map<String, String> allOptions = new HashMap<>(options);
+    allOptions.put("early", earlyBarrier.toString());
+    allOptions.put("late", lateBarrier.toString());
+    allOptions.put("batch.shuffle.partitions", String.valueOf(100 * RACK_SIZE));
+    allOptions.put("batch.lineage-checkpoint.min-recomputation-seconds", "0");
+    jobId =
+        cluster
+            .getClient()
+            .submitJob(SubmitJobRequest.forScript(declarations + QUERY).withOptions(allOptions));
+  }
+
+  /** Returns without waiting for the last stage. */
+  static BlockedJob submitJob(
+      ProcessCluster cluster, String declarations, Path directory, String checkpointMode)
+      throws IOException {
+    return new BlockedJob(
+        cluster, declarations, directory, Map.of("batch.lineage-checkpoint.mode", checkpointMode));
   }
 
   JobStatus getStatus() {
@@ -85,17 +97,20 @@ final class BlockedJob {
     openBarrier(lateBarrier);
   }
 
-  /** Unblocks the last stage, and destroys a worker while it reruns a task of the second stage. */
-  void destroyRecomputingWorker() throws IOException, InterruptedException {
+  /** Unblocks the last stage, and returns once a rerun of a task of the second stage is blocked. */
+  void blockRecomputation() throws IOException, InterruptedException {
     Files.delete(earlyBarrier.resolve("open"));
     unblockLastStage();
-    waitUntil("a recomputation is blocked", () -> !listBlockedWorkerIds(earlyBarrier).isEmpty());
-    cluster.destroyNodes(listBlockedWorkerIds(earlyBarrier).subList(0, 1));
-    openBarrier(earlyBarrier);
+    waitUntil("a recomputation is blocked", () -> !listRecomputingWorkerIds().isEmpty());
+  }
+
+  List<String> listRecomputingWorkerIds() {
+    return listBlockedWorkerIds(earlyBarrier);
   }
 
   /** Waits for the job's end and checks its result. */
   TaskTotals finishJob() throws IOException {
+    openBarrier(earlyBarrier);
     openBarrier(lateBarrier);
     JobStatus job = cluster.getClient().waitForJob(jobId, _ -> {});
     assertThat(job.error()).isNull();

@@ -15,7 +15,10 @@ import java.util.spi.ToolProvider;
 final class FaultFunctions {
   private FaultFunctions() {}
 
-  /** Returns the statements that declare {@code barrier(value, directory)} and {@code poison}. */
+  /**
+   * Returns the statements that declare {@code barrier(value, directory)}, {@code delay} and {@code
+   * poison}.
+   */
   static String buildDeclarations(Path directory) throws IOException {
     Path source = Files.createDirectories(directory).resolve("Faults.java");
     try (InputStream input = FaultFunctions.class.getResourceAsStream("/functions/Faults.java")) {
@@ -35,7 +38,8 @@ final class FaultFunctions {
     return """
         ADD JAR '%s';
         CREATE FUNCTION barrier AS 'example.Faults$Barrier';
-        CREATE FUNCTION poison AS 'example.Faults$Poison';
+        CREATE FUNCTION delay AS 'example.Faults$Delay';
+    CREATE FUNCTION poison AS 'example.Faults$Poison';
         """
         .formatted(jar);
   }

@@ -52,6 +52,7 @@ final class PrefixCheckedStream implements AutoCloseable {
   private final AtomicReference<Exception> sendFailure = new AtomicReference<>();
   private final PeriodicTask appender;
   private final PeriodicTask reader;
+  private Duration checkpointInterval = Duration.ofMillis(500);
 
   /** The count, sum and distinct count of each partition and group, over the visible prefixes. */
   private final long[][][] expectedTotals = new long[PARTITION_COUNT][GROUP_COUNT][3];
@@ -94,7 +95,7 @@ final class PrefixCheckedStream implements AutoCloseable {
   SubmitJobRequest createRequest(String statements) {
     return SubmitJobRequest.forScript(
         """
-        SET 'execution.checkpointing.interval' = '500 ms';
+        SET 'execution.checkpointing.interval' = '%d ms';
         CREATE TABLE events (p INT, id BIGINT) WITH ('connector' = 'kafka', 'topic' = '%s',
           'properties.bootstrap.servers' = '%s', 'scan.startup.mode' = 'earliest-offset', 'format' = 'json');
         CREATE TABLE totals (p INT, g INT, n BIGINT, total BIGINT, d BIGINT, PRIMARY KEY (p, g) NOT ENFORCED) WITH (
@@ -102,6 +103,7 @@ final class PrefixCheckedStream implements AutoCloseable {
         %s
         """
             .formatted(
+                checkpointInterval.toMillis(),
                 name,
                 kafka.getBootstrapServers(),
                 postgres.getJdbcUrl(),
@@ -113,6 +115,23 @@ final class PrefixCheckedStream implements AutoCloseable {
 
   SubmitJobRequest createRequest() {
     return createRequest("INSERT INTO totals " + TOTALS_QUERY.formatted("events"));
+  }
+
+  void setCheckpointInterval(Duration interval) {
+    checkpointInterval = interval;
+  }
+
+  /** Returns a number of events that Kafka has acknowledged. */
+  long flushEvents() {
+    long count = IntStream.range(0, PARTITION_COUNT).mapToLong(appendedCounts::get).sum();
+    producer.flush();
+    // The appender counts an event just before it sends it.
+    return count - 1;
+  }
+
+  /** Reads the table now, unlike {@link #getVisibleCount}. */
+  long readVisibleCount() throws SQLException {
+    return Arrays.stream(readTotals()).flatMap(Arrays::stream).mapToLong(group -> group[0]).sum();
   }
 
   void setStalled(int partition, boolean isStalled) {

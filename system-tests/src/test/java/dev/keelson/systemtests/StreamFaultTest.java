@@ -12,7 +12,6 @@ import dev.keelson.cli.cluster.ClusterSettings;
 import dev.keelson.cli.node.MemorySize;
 import dev.keelson.examples.demo.FileBillingEndpoints;
 import dev.keelson.examples.nightrun.BillingStream;
-import dev.keelson.systemtests.harness.KafkaBillingEndpoints;
 import dev.keelson.systemtests.harness.ProcessCluster;
 import dev.keelson.systemtests.harness.ProxyNetwork;
 import dev.keelson.testservices.KafkaServer;
@@ -24,7 +23,6 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Statement;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -42,12 +40,10 @@ import org.junit.jupiter.params.provider.ValueSource;
  * sink only ever shows growing prefixes of the input.
  */
 final class StreamFaultTest {
-  private static final Duration OUTAGE_TIME =
-      Duration.ofSeconds(Long.getLong("keelson.test.outage-seconds", 5));
-
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   static Path directory;
 
+  private static ServiceCluster services;
   private static MinioServer minio;
   private static KafkaServer kafka;
   private static PostgresServer postgres;
@@ -59,29 +55,21 @@ final class StreamFaultTest {
 
   @BeforeAll
   static void startServers() throws Exception {
-    minio = MinioServer.start();
-    kafka = KafkaServer.start();
-    postgres = PostgresServer.start();
-    Map<String, String> environment = new HashMap<>(minio.getClientEnvironment());
-    environment.put(KafkaBillingEndpoints.PASSWORD_VARIABLE, PostgresServer.PASSWORD);
-    ClusterSettings settings =
-        ClusterSettings.create(3, 3)
-            .withWorkerSize(2, MemorySize.parse("512m"))
-            .withStorageUri("s3://" + MinioServer.BUCKET + "/cluster");
-    cluster =
-        new ProcessCluster(
-            directory.resolve("cluster"), settings, ProxyNetwork.Scope.MASTER_LINKS, environment);
-    client = cluster.getClient();
+    services =
+        new ServiceCluster(
+            directory,
+            ClusterSettings.create(3, 3).withWorkerSize(2, MemorySize.parse("512m")),
+            ProxyNetwork.Scope.MASTER_LINKS);
+    minio = services.minio;
+    kafka = services.kafka;
+    postgres = services.postgres;
+    cluster = services.cluster;
+    client = services.client;
   }
 
   @AfterAll
   static void stopServers() throws Exception {
-    try (MinioServer _ = minio;
-        KafkaServer _ = kafka;
-        PostgresServer _ = postgres;
-        ProcessCluster _ = cluster) {
-      // Closes those that were started.
-    }
+    services.close();
   }
 
   @BeforeEach
@@ -162,18 +150,18 @@ final class StreamFaultTest {
 
     postgres.kill();
     waitForCause("sinks");
-    Thread.sleep(OUTAGE_TIME);
+    Thread.sleep(FaultDurations.OUTAGE);
     postgres.restart();
     stream.waitUntilCaughtUp();
     kafka.kill();
     long checkpointId = getStatus().checkpointId();
-    Thread.sleep(OUTAGE_TIME);
+    Thread.sleep(FaultDurations.OUTAGE);
     stream.waitUntil(() -> getStatus().checkpointId() > checkpointId + 2);
     kafka.restart();
     stream.waitUntilCaughtUp();
     assertThat(getStatus().restartCount()).isZero();
     minio.kill();
-    Thread.sleep(OUTAGE_TIME);
+    Thread.sleep(FaultDurations.OUTAGE);
     minio.restart();
     stream.waitUntilCaughtUp();
 
@@ -185,7 +173,10 @@ final class StreamFaultTest {
     stream.setStalled(0, true);
     startJob(stream.createRequest());
 
-    Thread.sleep(OUTAGE_TIME);
+    long startNanos = System.nanoTime();
+    do {
+      stream.waitUntilCaughtUp();
+    } while (System.nanoTime() - startNanos < FaultDurations.STALL.toNanos());
     stream.waitUntilCaughtUp();
     stream.setStalled(0, false);
     stream.waitUntilCaughtUp();
@@ -209,7 +200,10 @@ final class StreamFaultTest {
                 """
                     + PrefixCheckedStream.TOTALS_QUERY.formatted("slow")));
 
-    for (int commitCount = 0; commitCount < 3; commitCount++) {
+    long startNanos = System.nanoTime();
+    for (int commitCount = 0;
+        commitCount < 3 || System.nanoTime() - startNanos < FaultDurations.STALL.toNanos();
+        commitCount++) {
       long visibleCount = stream.getVisibleCount();
       stream.waitUntil(() -> stream.getVisibleCount() > visibleCount);
     }

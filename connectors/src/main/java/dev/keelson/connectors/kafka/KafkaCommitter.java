@@ -96,6 +96,11 @@ final class KafkaCommitter implements SinkCommitter {
             nextRenewalNanos = System.nanoTime() + RENEWAL_INTERVAL.toNanos();
           }
         });
+    if (!commit.isStream()) {
+      // The broker writes the commit markers after its reply. The next transaction waits for them,
+      // so a job that follows sees the records.
+      fenceTable();
+    }
   }
 
   /**

@@ -27,7 +27,9 @@ public final class KafkaConnector implements Connector {
   @Override
   public TableSource createSource(TableDefinition table, ConnectorContext context) {
     TableOptions options = new TableOptions(table, context);
-    return parseSource(new KafkaTable(options), TableColumns.getDeclaredColumns(table), options);
+    KafkaTable topic = new KafkaTable(options);
+    context.pins().pinTable(topic.toString());
+    return parseSource(topic, TableColumns.getDeclaredColumns(table), options);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.keelson.master.commit;
 
+import dev.keelson.api.connector.TablePins;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.ConnectorRegistry;
@@ -10,8 +11,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Lets a job that is pinning its inputs see all of another job's tables change, or none.
@@ -35,7 +38,26 @@ public final class ReadIsolation {
 
     private ReadSession() {}
 
-    /** Blocks while {@code uri} belongs to a table of a partly published commit. */
+    /** Returns {@code pins}, except that pinning a table begins a read of it. */
+    public TablePins observePins(TablePins pins) {
+      return new TablePins() {
+        @Override
+        public void pinTable(String tableIdentity) {
+          beginRead(tableIdentity);
+          pins.pinTable(tableIdentity);
+        }
+
+        @Override
+        public OptionalLong findOldestPinMillis(String tableIdentity) {
+          return pins.findOldestPinMillis(tableIdentity);
+        }
+      };
+    }
+
+    /**
+     * Blocks while {@code uri}, an object or a table identity, belongs to a partly published
+     * commit.
+     */
     public void beginRead(String uri) {
       synchronized (ReadIsolation.this) {
         long deadlineNanos = System.nanoTime() + readTimeout.toNanos();
@@ -70,10 +92,12 @@ public final class ReadIsolation {
       return;
     }
     List<String> paths =
-        job.getSubmission().getSinksList().stream()
-            .flatMap(sink -> sink.getTable().getOptionsMap().entrySet().stream())
-            .filter(option -> ConnectorRegistry.isPathOption(option.getKey()))
-            .map(Map.Entry::getValue)
+        Stream.concat(
+                job.getSubmission().getTableIdentitiesList().stream(),
+                job.getSubmission().getSinksList().stream()
+                    .flatMap(sink -> sink.getTable().getOptionsMap().entrySet().stream())
+                    .filter(option -> ConnectorRegistry.isPathOption(option.getKey()))
+                    .map(Map.Entry::getValue))
             .toList();
     while (sessions.stream()
         .flatMap(session -> session.readUris.stream())

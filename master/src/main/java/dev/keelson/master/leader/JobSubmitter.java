@@ -231,7 +231,9 @@ public final class JobSubmitter {
     try (ReadIsolation.ReadSession session = readIsolation.openSession()) {
       ObservedObjectStore store = new ObservedObjectStore(shared.objectStore(), session::beginRead);
       return ScriptPlanner.planScript(
-          script, new ConnectorContext(store, shared.storageUri(), shared.environment(), pins));
+          script,
+          new ConnectorContext(
+              store, shared.storageUri(), shared.environment(), session.observePins(pins)));
     } finally {
       planPermits.release();
     }

@@ -45,7 +45,11 @@ final class ResultRecorder {
       return;
     }
     stage.involvedWorkers.set(worker.index);
-    if (isNew && result.getKind() == Assignment.Kind.COMPUTE && task.exchangeRowCounts != null) {
+    // Two attempts of a moved task can both finish, although no output was lost.
+    if (isNew
+        && result.getKind() == Assignment.Kind.COMPUTE
+        && task.exchangeRowCounts != null
+        && task.isOutstanding()) {
       stage.statistics.recordRecomputation(result);
     }
     ScheduledStage.ReportedResult reported =

@@ -1,8 +1,10 @@
 package dev.keelson.master.stream;
 
+import dev.keelson.columnar.ErrorCode;
 import dev.keelson.master.stream.StreamAction.DecideCheckpoint;
 import dev.keelson.master.stream.StreamAction.SendCommand;
 import dev.keelson.master.stream.WorkerPool.Health;
+import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.StreamTopology;
 import dev.keelson.protocol.control.Barrier;
 import dev.keelson.protocol.control.ExecutionId;
@@ -15,8 +17,10 @@ import dev.keelson.protocol.control.TaskSnapshot;
 import dev.keelson.protocol.control.WorkerDescriptor;
 import dev.keelson.protocol.plan.Failure;
 import dev.keelson.protocol.plan.StreamSettings;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -61,8 +65,8 @@ final class StreamJob {
   private @Nullable Execution execution;
   private StreamPlacement lastPlacement = StreamPlacement.getDefaultInstance();
 
-  /** The worker that a peer could not reach in the previous execution, or an empty string. */
-  private String unreachableWorkerId = "";
+  // The workers that had a full disk or a broken path since the job last made progress.
+  private final Set<String> avoidedWorkerIds = new HashSet<>();
 
   private long executionCount;
   private long startTimeMillis;
@@ -172,7 +176,11 @@ final class StreamJob {
     }
     execution.addReport(report);
     if (report.hasFailure()) {
-      unreachableWorkerId = report.getUnreachableWorkerId();
+      if (FailureCodec.getErrorCode(report.getFailure()) == ErrorCode.LOCAL_DISK_FAILURE) {
+        avoidedWorkerIds.add(workerId);
+      } else if (!report.getUnreachableWorkerId().isEmpty()) {
+        avoidedWorkerIds.add(report.getUnreachableWorkerId());
+      }
       failure = restartPolicy.recordTaskFailure(report.getFailure(), nowMillis).orElse(null);
       restartExecution(
           "a task on worker %s failed: %s".formatted(workerId, report.getFailure().getMessage()),
@@ -189,6 +197,7 @@ final class StreamJob {
     if (decided.getRecordCount() > checkpoint.getRecordCount()
         || decided.getExecution().equals(checkpoint.getExecution())) {
       restartPolicy.recordProgress();
+      avoidedWorkerIds.clear();
     }
     schedule.recordDecision(nowMillis);
     tracer.recordDecision(checkpointId, nowMillis);
@@ -264,8 +273,7 @@ final class StreamJob {
             .setSequenceNumber(++executionCount)
             .build();
     Execution started =
-        setExecution(id, workers.choosePlacement(slotCount, lastPlacement, unreachableWorkerId));
-    unreachableWorkerId = "";
+        setExecution(id, workers.choosePlacement(slotCount, lastPlacement, avoidedWorkerIds));
     broadcastCommand(
         started,
         StreamCommand.newBuilder()

@@ -106,12 +106,13 @@ final class WorkerPool {
    * previous} if it can, because that worker has local copies of its state. The others go to the
    * least reserved workers, beyond their slot counts if necessary. Requires a usable worker.
    *
-   * @param avoidedWorkerId gets no slot unless it is the only usable worker
+   * @param avoidedWorkerIds get no slot unless no other worker is usable
    */
-  StreamPlacement choosePlacement(int slotCount, StreamPlacement previous, String avoidedWorkerId) {
+  StreamPlacement choosePlacement(
+      int slotCount, StreamPlacement previous, Set<String> avoidedWorkerIds) {
     List<WorkerDescriptor> candidates = listUsableWorkers();
-    if (candidates.size() > 1) {
-      candidates.removeIf(worker -> worker.getWorkerId().equals(avoidedWorkerId));
+    if (candidates.stream().anyMatch(worker -> !avoidedWorkerIds.contains(worker.getWorkerId()))) {
+      candidates.removeIf(worker -> avoidedWorkerIds.contains(worker.getWorkerId()));
     }
     Map<String, Integer> slotCounts = new HashMap<>(reservedSlotCounts);
     Comparator<WorkerDescriptor> byLoad =

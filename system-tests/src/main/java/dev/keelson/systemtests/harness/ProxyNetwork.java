@@ -1,13 +1,19 @@
 package dev.keelson.systemtests.harness;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.keelson.cli.cluster.NodeDefinition;
 import dev.keelson.cli.cluster.NodeNetwork;
 import dev.keelson.testservices.LoopbackPorts;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Routes the links between local nodes through {@link TcpProxy}s, so that each can be blocked. */
 public final class ProxyNetwork implements NodeNetwork, AutoCloseable {
@@ -27,7 +33,13 @@ public final class ProxyNetwork implements NodeNetwork, AutoCloseable {
   /** The connections that {@code sourceId} opens to {@code targetId}. */
   public record Link(String sourceId, String targetId) {}
 
+  // The node id in a serialized HandshakeRequest, between the tags of fields 3 and 4.
+  private static final Pattern CLIENT_ID =
+      Pattern.compile("\\x1a.(worker-\\d+)\\x20", Pattern.DOTALL);
+
   private final Scope scope;
+  // Guarded by this network's monitor.
+  private final Set<Link> blockedWorkerPairs = new HashSet<>();
   private final Map<Link, TcpProxy> proxies = new ConcurrentHashMap<>();
   private final Map<String, Integer> workerPorts = new ConcurrentHashMap<>();
 
@@ -70,12 +82,56 @@ public final class ProxyNetwork implements NodeNetwork, AutoCloseable {
     selected.forEach(proxy -> proxy.setBlocked(blocked));
   }
 
+  /** Blocks the connections that one worker opens to another, but not the opposite ones. */
+  public synchronized void blockWorkerPair(String sourceId, String targetId) {
+    if (scope != Scope.ALL_LINKS) {
+      throw new IllegalStateException("scope is %s; expected ALL_LINKS".formatted(scope));
+    }
+    blockedWorkerPairs.add(new Link(sourceId, targetId));
+  }
+
+  public synchronized void unblockWorkerPairs() {
+    blockedWorkerPairs.clear();
+    notifyAll();
+  }
+
+  private synchronized void waitUntilUnblocked(Link pair) throws InterruptedException {
+    while (blockedWorkerPairs.contains(pair)) {
+      wait();
+    }
+  }
+
   private int getProxyPort(Link link, int targetPort) {
-    return proxies.computeIfAbsent(link, _ -> new TcpProxy(targetPort)).getPort();
+    return proxies
+        .computeIfAbsent(link, _ -> new TcpProxy(targetPort, () -> new PairFilter(link)))
+        .getPort();
+  }
+
+  /** Learns a connection's source from its handshake, and stops it while that pair is blocked. */
+  private final class PairFilter implements TcpProxy.ChunkFilter {
+    private volatile Link pair;
+
+    PairFilter(Link link) {
+      pair = link;
+    }
+
+    @Override
+    public boolean acceptChunk(boolean isFromClient, byte[] buffer, int length)
+        throws InterruptedException {
+      if (isFromClient && pair.sourceId().equals(ANY_WORKER)) {
+        Matcher matcher = CLIENT_ID.matcher(new String(buffer, 0, length, ISO_8859_1));
+        if (matcher.find()) {
+          pair = new Link(matcher.group(1), pair.targetId());
+        }
+      }
+      waitUntilUnblocked(pair);
+      return true;
+    }
   }
 
   @Override
   public void close() throws IOException {
+    unblockWorkerPairs();
     for (TcpProxy proxy : proxies.values()) {
       proxy.close();
     }

@@ -84,10 +84,17 @@ public final class StorageProxy implements AutoCloseable {
 
   /** Stops the next PUT of an object whose key starts with {@code keyPrefix}. */
   public Breakpoint addBreakpoint(String keyPrefix, Phase phase) {
+    return addBreakpoint("PUT", Pattern.quote(keyPrefix), phase);
+  }
+
+  /**
+   * Stops the next request with the HTTP {@code method} for a key whose start matches {@code
+   * keyRegex}.
+   */
+  public Breakpoint addBreakpoint(String method, String keyRegex, Phase phase) {
     Breakpoint breakpoint =
         new Breakpoint(
-            Pattern.compile("PUT /%s/%s".formatted(MinioServer.BUCKET, Pattern.quote(keyPrefix))),
-            phase);
+            Pattern.compile("%s /%s/%s".formatted(method, MinioServer.BUCKET, keyRegex)), phase);
     breakpoints.add(breakpoint);
     return breakpoint;
   }

@@ -1,6 +1,7 @@
 package dev.keelson.worker.control;
 
 import com.google.protobuf.Parser;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.control.Heartbeat;
 import dev.keelson.protocol.control.MasterMessage;
 import dev.keelson.protocol.control.Registration;
@@ -44,6 +45,7 @@ public final class LeaderSession implements AutoCloseable {
   private @Nullable Handler handler;
   private @Nullable ControlLink link;
   private volatile boolean isRegistered;
+  private long unstoredEpoch;
 
   public LeaderSession(
       String workerId,
@@ -85,7 +87,7 @@ public final class LeaderSession implements AutoCloseable {
   }
 
   private void handleLeader(NodeAddress address, long epoch) {
-    if (handler == null || !stateFile.acceptEpoch(epoch) || (link != null && link.epoch == epoch)) {
+    if (handler == null || !tryAcceptEpoch(epoch) || (link != null && link.epoch == epoch)) {
       return;
     }
     disconnect();
@@ -101,6 +103,19 @@ public final class LeaderSession implements AutoCloseable {
                 newLink.runIfCurrent(this::disconnect);
               }
             });
+  }
+
+  /** While the disk is full, the worker obeys no new leader and tries again with each heartbeat. */
+  private boolean tryAcceptEpoch(long epoch) {
+    try {
+      return stateFile.acceptEpoch(epoch);
+    } catch (KeelsonException e) {
+      if (unstoredEpoch != epoch) {
+        unstoredEpoch = epoch;
+        logger.error("Cannot register with the leader of epoch {}: {}", epoch, e.getMessage());
+      }
+      return false;
+    }
   }
 
   private void disconnect() {

@@ -1,0 +1,241 @@
+package dev.keelson.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.api.client.JobState;
+import dev.keelson.api.client.KeelsonClient;
+import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.cli.cluster.ClusterSettings;
+import dev.keelson.cli.node.MemorySize;
+import dev.keelson.systemtests.harness.KafkaBillingEndpoints;
+import dev.keelson.systemtests.harness.ProcessCluster;
+import dev.keelson.systemtests.harness.ProxyNetwork;
+import dev.keelson.systemtests.harness.StorageProxy.Breakpoint;
+import dev.keelson.systemtests.harness.StorageProxy.Phase;
+import dev.keelson.testservices.MinioServer;
+import dev.keelson.testservices.PostgresServer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * A service is down while a batch job reads or commits. The job reads S3 and Kafka, and writes S3,
+ * Kafka and PostgreSQL.
+ */
+@Timeout(300)
+class BatchOutageTest {
+  private static final int ROW_COUNT = 200_000;
+  private static final String KAFKA_TABLE =
+      """
+      CREATE TABLE %s (id BIGINT) WITH ('connector' = 'kafka', 'topic' = '%s', 'properties.bootstrap.servers' = '%s',
+        'format' = 'json', 'scan.startup.mode' = 'earliest-offset', 'scan.bounded.mode' = 'latest-offset');
+      """;
+  private static final String DELTA_TABLE =
+      "CREATE TABLE %s (id BIGINT) WITH ('connector' = 'delta', 'path' = 's3://%s/%s');";
+  private static final List<String> WORKER_IDS = List.of("worker-1", "worker-2");
+
+  enum Service {
+    STORAGE,
+    KAFKA,
+    POSTGRES
+  }
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  static Path directory;
+
+  private static ServiceCluster services;
+  private static ProcessCluster cluster;
+  private static KeelsonClient client;
+
+  private static String inputTables;
+
+  @BeforeAll
+  static void startServers() throws Exception {
+
+    services =
+        new ServiceCluster(
+            directory,
+            ClusterSettings.create(1, 2).withWorkerSize(2, MemorySize.parse("512m")),
+            ProxyNetwork.Scope.NO_LINKS);
+    cluster = services.cluster;
+    client = services.client;
+
+    services.kafka.createTopic("input", 4);
+    inputTables =
+        declareKafkaTable("kafka_input", "input")
+            + DELTA_TABLE.formatted("delta_input", MinioServer.BUCKET, "input");
+    cluster
+        .getRunner()
+        .runJob(
+            SubmitJobRequest.forScript(
+                inputTables
+                    + """
+        CREATE TABLE numbers WITH ('connector' = 'range', 'end' = '%d');
+        INSERT INTO kafka_input SELECT id FROM numbers; INSERT INTO delta_input SELECT id FROM numbers
+        """
+                        .formatted(ROW_COUNT)));
+  }
+
+  @AfterAll
+  static void stopServers() throws Exception {
+    services.close();
+  }
+
+  @AfterEach
+  void restoreCluster() throws IOException {
+
+    services.restoreCluster();
+  }
+
+  private final String name = "output_" + UUID.randomUUID().toString().replace("-", "");
+
+  @ParameterizedTest
+  @EnumSource(names = {"STORAGE", "KAFKA"})
+  void tasksOutlastAnOutage(Service service) throws Exception {
+    cluster.pauseNodes(WORKER_IDS);
+    String jobId = submitJob();
+
+    stopService(service);
+    cluster.resumeNodes(WORKER_IDS);
+    restartServiceAfterOutage(service, jobId);
+
+    assertOutputsHoldInputOnce(jobId);
+  }
+
+  /** The Delta table is published first, so the others are down after the decision. */
+  @ParameterizedTest
+  @EnumSource
+  void commitOutlastsAnOutage(Service service) throws Exception {
+    Breakpoint publication =
+        services.storage.addBreakpoint(name + "/_delta_log/0", Phase.BEFORE_WRITE);
+    String jobId = submitJob();
+    publication.waitUntilReached();
+
+    stopService(service);
+    publication.dropConnection();
+    restartServiceAfterOutage(service, jobId);
+
+    assertOutputsHoldInputOnce(jobId);
+  }
+
+  @Test
+  void readerOfKafkaWaitsForACommitThatHasChangedAnotherTable() throws Exception {
+    Breakpoint publication =
+        services.storage.addBreakpoint(name + "/_delta_log/0", Phase.AFTER_WRITE);
+    String jobId = submitJob();
+    publication.waitUntilReached();
+
+    CompletableFuture<List<List<String>>> read =
+        CompletableFuture.supplyAsync(
+            () ->
+                cluster
+                    .getRunner()
+                    .runQuery(declareOutputTables() + "SELECT COUNT(*) FROM kafka_output"));
+    runHealthyJobs(Duration.ofSeconds(2));
+    publication.forwardRequest();
+
+    assertThat(read.get()).containsExactly(List.of(String.valueOf(ROW_COUNT)));
+    assertOutputsHoldInputOnce(jobId);
+  }
+
+  private String submitJob() throws SQLException {
+    services.kafka.createTopic(name, 2);
+    try (Connection connection = services.postgres.openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE TABLE %s (id BIGINT)".formatted(name));
+    }
+    return client.submitJob(
+        SubmitJobRequest.forScript(
+            inputTables
+                + declareOutputTables()
+                + """
+        CREATE TABLE postgres_output (id BIGINT) WITH (
+          'connector' = 'jdbc', 'url' = '%s', 'table-name' = '%s', 'username' = '%s', 'password' = '${env:%s}');
+        CREATE VIEW matches AS SELECT id FROM delta_input JOIN kafka_input USING (id);
+        INSERT INTO delta_output SELECT id FROM matches;
+        INSERT INTO kafka_output SELECT id FROM matches;
+        INSERT INTO postgres_output SELECT id FROM matches
+        """
+                    .formatted(
+                        services.postgres.getJdbcUrl(),
+                        name,
+                        PostgresServer.USERNAME,
+                        KafkaBillingEndpoints.PASSWORD_VARIABLE)));
+  }
+
+  private static void stopService(Service service) throws IOException {
+    switch (service) {
+      case STORAGE -> services.minio.kill();
+      case KAFKA -> services.kafka.kill();
+      case POSTGRES -> services.postgres.kill();
+    }
+  }
+
+  private static void restartServiceAfterOutage(Service service, String jobId) throws Exception {
+    try {
+      runHealthyJobs(FaultDurations.OUTAGE);
+      assertThat(client.getJob(jobId).state()).isIn(JobState.RUNNING, JobState.COMMITTING);
+    } finally {
+      switch (service) {
+        case STORAGE -> services.minio.restart();
+        case KAFKA -> services.kafka.restart();
+        case POSTGRES -> services.postgres.restart();
+      }
+    }
+  }
+
+  private static void runHealthyJobs(Duration duration) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (System.nanoTime() - startNanos < duration.toNanos()) {
+      assertThat(
+              cluster
+                  .getRunner()
+                  .runQuery(
+                      "CREATE TABLE numbers WITH ('connector' = 'range', 'end' = '100000'); SELECT COUNT(DISTINCT id % 1000) FROM numbers"))
+          .containsExactly(List.of("1000"));
+      Thread.sleep(200);
+    }
+  }
+
+  private void assertOutputsHoldInputOnce(String jobId) throws SQLException {
+    assertThat(client.waitForJob(jobId, _ -> {}).error()).isNull();
+    String query = "SELECT COUNT(*), COUNT(DISTINCT id) FROM ";
+    List<String> expectedRow = List.of(String.valueOf(ROW_COUNT), String.valueOf(ROW_COUNT));
+    for (String table : List.of("delta_output", "kafka_output")) {
+      assertThat(cluster.getRunner().runQuery(declareOutputTables() + query + table))
+          .as(table)
+          .containsExactly(expectedRow);
+    }
+    try (Connection connection = services.postgres.openConnection();
+        Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery(query + name)) {
+      rows.next();
+      assertThat(List.of(rows.getString(1), rows.getString(2))).isEqualTo(expectedRow);
+    }
+  }
+
+  private String declareOutputTables() {
+    return DELTA_TABLE.formatted("delta_output", MinioServer.BUCKET, name)
+        + declareKafkaTable("kafka_output", name);
+  }
+
+  private static String declareKafkaTable(String tableName, String topic) {
+    return KAFKA_TABLE.formatted(tableName, topic, services.kafka.getBootstrapServers());
+  }
+}

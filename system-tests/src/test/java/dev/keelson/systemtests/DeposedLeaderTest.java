@@ -1,0 +1,137 @@
+package dev.keelson.systemtests;
+
+import static dev.keelson.systemtests.harness.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.api.client.JobState;
+import dev.keelson.api.client.KeelsonClient;
+import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.cli.cluster.ClusterSettings;
+import dev.keelson.cli.node.MemorySize;
+import dev.keelson.systemtests.harness.ProcessCluster;
+import dev.keelson.systemtests.harness.ProxyNetwork;
+import dev.keelson.systemtests.harness.StorageProxy.Breakpoint;
+import dev.keelson.systemtests.harness.StorageProxy.Phase;
+import dev.keelson.testservices.MinioServer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A deposed leader keeps scheduling and deleting. {@link CommitFaultTest} covers its commits. */
+@Timeout(180)
+class DeposedLeaderTest {
+  private static final List<String> WORKER_IDS = List.of("worker-1", "worker-2", "worker-3");
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  static Path directory;
+
+  private static ServiceCluster services;
+  private static ProcessCluster cluster;
+  private static KeelsonClient client;
+  private static String declarations;
+
+  @BeforeAll
+  static void startServers() throws Exception {
+
+    services =
+        new ServiceCluster(
+            directory,
+            ClusterSettings.create(3, 3).withWorkerSize(1, MemorySize.parse("512m")),
+            ProxyNetwork.Scope.ALL_LINKS);
+    cluster = services.cluster;
+    client = services.client;
+    declarations = FaultFunctions.buildDeclarations(directory.resolve("functions"));
+  }
+
+  @AfterAll
+  static void stopServers() throws Exception {
+    services.close();
+  }
+
+  @AfterEach
+  void restoreCluster() throws IOException {
+
+    services.restoreCluster();
+  }
+
+  @Test
+  void workersRejectALeaderThatNeverStepsDown() throws Exception {
+    String oldLeaderId = cluster.getLeaderId();
+    long oldEpoch = client.getCluster().epoch();
+    cluster.killNodes(List.of(oldLeaderId));
+    BlockedJob job = new BlockedJob(cluster, declarations, directory, "off");
+    Predicate<ProxyNetwork.Link> isSuccessorLink = selectWorkerLinks(cluster.getLeaderId());
+
+    try (StaleLeader staleLeader =
+        new StaleLeader(cluster.getLocalCluster(), oldLeaderId, oldEpoch, job.getStatus().id())) {
+      cluster.getNetwork().setBlocked(isSuccessorLink, true);
+      // A restarted worker knows the successor's epoch only from its disk.
+      cluster.restartNode("worker-1");
+      waitUntil(
+          "all workers have had several replies",
+          () -> WORKER_IDS.stream().allMatch(id -> staleLeader.getHeartbeatCount(id) >= 5));
+      cluster.getNetwork().setBlocked(isSuccessorLink, false);
+      cluster
+          .getLocalCluster()
+          .waitUntilAlive(cluster.getLocalCluster().getDefinition().listWorkers());
+
+      assertThat(job.finishJob().recomputedTaskCount()).isZero();
+      assertThat(staleLeader.getRegisteredWorkerIds()).isEmpty();
+    }
+  }
+
+  /** The network holds back the leader's assignments and a deletion until its successor works. */
+  @Test
+  void delayedAssignmentsAndDeletionsDoNoHarm() throws Exception {
+    String table =
+        "CREATE TABLE ids (id BIGINT) WITH ('connector' = 'delta', 'path' = 's3://%s/ids');"
+            .formatted(MinioServer.BUCKET);
+    try (PrefixCheckedStream stream = services.createStream()) {
+      String streamJobId = services.startStreamJob(stream, Map.of());
+      Breakpoint deletion =
+          services.storage.addBreakpoint(
+              "DELETE", "cluster/jobs/" + streamJobId, Phase.BEFORE_WRITE);
+      deletion.waitUntilReached();
+      String oldLeaderId = cluster.getLeaderId();
+      long oldEpoch = client.getCluster().epoch();
+      cluster.getNetwork().setBlocked(selectWorkerLinks(oldLeaderId), true);
+      String batchJobId =
+          client.submitJob(
+              SubmitJobRequest.forScript(
+                  table
+                      + "CREATE TABLE numbers WITH ('connector' = 'range', 'end' = '1000000'); INSERT INTO ids SELECT id FROM numbers"));
+
+      cluster.pauseNodes(List.of(oldLeaderId));
+      cluster.isolateMaster(oldLeaderId);
+      waitUntil("another master leads", () -> client.getCluster().epoch() > oldEpoch);
+      assertThat(client.waitForJob(batchJobId, _ -> {}).state()).isEqualTo(JobState.SUCCEEDED);
+      stream.waitUntilCaughtUp();
+      cluster.resumeNodes(List.of(oldLeaderId));
+      cluster.getNetwork().setBlocked(selectWorkerLinks(oldLeaderId), false);
+      deletion.forwardRequest();
+      stream.waitUntilCaughtUp();
+
+      // Without local copies, the restore reads every state file from storage.
+      cluster.destroyNodes(WORKER_IDS);
+      cluster.reconnectMaster(oldLeaderId);
+      cluster.restoreAllNodes();
+      stream.waitUntilCaughtUp();
+      assertThat(
+              cluster.getRunner().runQuery(table + "SELECT COUNT(*), COUNT(DISTINCT id) FROM ids"))
+          .containsExactly(List.of("1000000", "1000000"));
+    }
+  }
+
+  private static Predicate<ProxyNetwork.Link> selectWorkerLinks(String masterId) {
+    return link -> WORKER_IDS.contains(link.sourceId()) && link.targetId().equals(masterId);
+  }
+}

@@ -1,0 +1,176 @@
+package dev.keelson.systemtests;
+
+import static dev.keelson.systemtests.harness.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.api.client.JobState;
+import dev.keelson.api.client.JobStatus;
+import dev.keelson.api.client.KeelsonClient;
+import dev.keelson.api.client.NodeStatus;
+import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.cli.cluster.ClusterSettings;
+import dev.keelson.cli.node.MemorySize;
+import dev.keelson.systemtests.harness.ProcessCluster;
+import dev.keelson.systemtests.harness.ProxyNetwork;
+import dev.keelson.systemtests.harness.SmallDisk;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Fills the disk of a worker or of the leader while jobs run. */
+@Timeout(180)
+class FullDiskTest {
+  private static final List<String> NODE_IDS =
+      List.of("master-1", "master-2", "master-3", "worker-1", "worker-2", "worker-3");
+  private static final Map<String, SmallDisk> disks = new HashMap<>();
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  static Path directory;
+
+  private static ServiceCluster services;
+  private static ProcessCluster cluster;
+  private static KeelsonClient client;
+  private static String declarations;
+
+  @BeforeAll
+  static void startServers() throws Exception {
+    for (String nodeId : NODE_IDS) {
+      disks.put(nodeId, new SmallDisk(directory.resolve("cluster/nodes").resolve(nodeId)));
+    }
+    services =
+        new ServiceCluster(
+            directory,
+            ClusterSettings.create(3, 3).withWorkerSize(1, MemorySize.parse("512m")),
+            ProxyNetwork.Scope.NO_LINKS);
+    cluster = services.cluster;
+    client = services.client;
+    declarations = FaultFunctions.buildDeclarations(directory.resolve("functions"));
+  }
+
+  @AfterAll
+  static void stopServers() throws Exception {
+    try (ServiceCluster _ = services) {
+      for (SmallDisk disk : disks.values()) {
+        disk.close();
+      }
+    }
+  }
+
+  @AfterEach
+  void restoreCluster() throws IOException {
+    for (String nodeId : NODE_IDS) {
+      freeDisk(nodeId);
+    }
+    // A restart ends a worker's exclusion.
+    cluster.killNodes(NODE_IDS.subList(3, 6));
+    services.restoreCluster();
+  }
+
+  @Test
+  void batchJobAvoidsAFullWorker() throws Exception {
+    BlockedJob job = new BlockedJob(cluster, declarations, directory, "storage");
+
+    fillDisk("worker-1");
+
+    assertThat(job.finishJob().failedAttemptCount()).isPositive();
+    assertThat(client.getJobLog(job.getStatus().id()).toString())
+        .contains("LOCAL_DISK_FAILURE", disks.get("worker-1").getErrorMessage());
+  }
+
+  /** The worker cannot persist the new epoch, so it cannot register until there is space. */
+  @Test
+  void fullWorkerRejoinsAfterAFailoverOnceItHasSpace() throws Exception {
+    BlockedJob job = new BlockedJob(cluster, declarations, directory, "off");
+
+    fillDisk("worker-1");
+    cluster.killNodes(List.of(cluster.getLeaderId()));
+    job.finishJob();
+    freeDisk("worker-1");
+
+    waitUntil(
+        "worker-1 is alive",
+        () ->
+            client.getCluster().nodes().stream()
+                .anyMatch(
+                    node ->
+                        node.id().equals("worker-1")
+                            && node.state().equals(NodeStatus.ALIVE_STATE)));
+  }
+
+  @Test
+  void batchJobNamesTheCauseWhenAllDisksAreFull() throws Exception {
+    BlockedJob job = new BlockedJob(cluster, declarations, directory, "off");
+    for (String workerId : NODE_IDS.subList(3, 6)) {
+      fillDisk(workerId);
+    }
+
+    job.unblockLastStage();
+
+    JobStatus status = client.waitForJob(job.getStatus().id(), _ -> {});
+    assertThat(status.error().code()).isEqualTo("LOCAL_DISK_FAILURE");
+    assertThat(status.error().message()).contains(disks.get("worker-1").getErrorMessage());
+  }
+
+  @Test
+  void streamJobContinuesWhenItsWorkerIsFull() throws Exception {
+    try (PrefixCheckedStream stream = services.createStream()) {
+      String jobId = services.startStreamJob(stream, Map.of());
+
+      fillDisk(client.getJob(jobId).stream().workerIds().getFirst());
+
+      for (int count = 0; count < 10; count++) {
+        stream.waitUntilCaughtUp();
+      }
+      assertThat(client.getJob(jobId).state()).isEqualTo(JobState.RUNNING);
+    }
+  }
+
+  /** The log's current segment is preallocated, so large submissions have to use it up. */
+  @Test
+  void anotherMasterLeadsWhenTheLeaderIsFull() throws Exception {
+    String leaderId = cluster.getLeaderId();
+    String text = "x".repeat(50_000);
+    List<String> jobIds = new ArrayList<>();
+    try (PrefixCheckedStream stream = services.createStream()) {
+      services.startStreamJob(stream, Map.of());
+
+      fillDisk(leaderId);
+      while (cluster.getLeaderId().equals(leaderId)) {
+        jobIds.add(
+            client.submitJob(SubmitJobRequest.forScript("SELECT '%s' AS text".formatted(text))));
+      }
+
+      assertThat(jobIds)
+          .map(jobId -> client.waitForJob(jobId, _ -> {}).state())
+          .containsOnly(JobState.SUCCEEDED);
+      stream.waitUntilCaughtUp();
+
+      // With a second master gone, the quorum needs the one whose last write was torn.
+      freeDisk(leaderId);
+      cluster.restartNode(leaderId);
+      cluster.restoreAllNodes();
+      stream.waitUntilCaughtUp();
+      cluster.killNodes(
+          NODE_IDS.subList(0, 3).stream().filter(id -> !id.equals(leaderId)).limit(1).toList());
+      stream.waitUntilCaughtUp();
+    }
+  }
+
+  private static void fillDisk(String nodeId) throws IOException {
+    disks.get(nodeId).fillDisk(cluster.getLocalCluster().getProcess(nodeId));
+  }
+
+  private static void freeDisk(String nodeId) throws IOException {
+    disks.get(nodeId).freeDisk(cluster.getLocalCluster().getProcess(nodeId));
+  }
+}
