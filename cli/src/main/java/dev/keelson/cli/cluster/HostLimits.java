@@ -51,6 +51,16 @@ final class HostLimits {
         "/proc/meminfo",
         "MemAvailable:\\s+(\\d+)",
         IDLE_NODE_KIBIBYTES * startingNodeCount);
+    checkLimit(
+        "the control group's memory.max",
+        "/sys/fs/cgroup/memory.max",
+        "(\\d+)",
+        (IDLE_NODE_KIBIBYTES << 10) * startingNodeCount);
+    checkLimit(
+        "fs.epoll.max_user_watches",
+        "/proc/sys/fs/epoll/max_user_watches",
+        "(\\d+)",
+        (long) DESCRIPTORS_PER_PEER * settings.workerCount() * startingNodeCount);
   }
 
   /** A limit that {@code file} does not state is treated as absent. */

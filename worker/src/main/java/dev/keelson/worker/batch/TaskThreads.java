@@ -146,6 +146,7 @@ final class TaskThreads implements AutoCloseable {
       while (!tryPostOutcome(outcome, failure)) {
         LockSupport.parkNanos(OUT_OF_MEMORY_RETRY_NANOS);
       }
+      currentThread.exitIfAbandoned();
     }
 
     /** Returns false while another task exhausts the heap; a lost outcome would keep the slot. */
@@ -177,6 +178,12 @@ final class TaskThreads implements AutoCloseable {
       }
     }
 
+    private synchronized void abandonThread() {
+      if (thread != null) {
+        thread.abandonThread();
+      }
+    }
+
     private void finishRun(AttemptOutcome outcome) {
       if (!runs.remove(this)) {
         abandonedCount--;
@@ -198,6 +205,7 @@ final class TaskThreads implements AutoCloseable {
             "Abandoning a task thread that ignores its termination{}", body.describePosition());
         runs.remove(this);
         abandonedCount++;
+        abandonThread();
         Failure failure =
             timeoutFailure != null
                 ? timeoutFailure

@@ -1,13 +1,33 @@
 package dev.keelson.worker.runtime;
 
+import org.jspecify.annotations.Nullable;
+
 /** A thread that runs tasks, and that can be terminated inside user code. */
 public final class TaskThread extends Thread {
+  /** Gives a thread about a tenth of the CPU time of a competing thread of normal priority. */
+  private static final int LOW_NICE_INCREMENT = 10;
+
+  /** Linux limits the result to its lowest priority, about a 70th of the normal one. */
+  private static final int ABANDONED_NICE_INCREMENT = 40;
+
   private volatile boolean isTerminating;
+  private volatile boolean isAbandoned;
+  private volatile @Nullable ThreadPriority priority;
   private boolean hasLowPriority;
 
   public TaskThread(Runnable body, String name) {
     super(body, name);
     setDaemon(true);
+  }
+
+  @Override
+  public void run() {
+    priority = new ThreadPriority();
+    try {
+      super.run();
+    } catch (TerminationError _) {
+      // See exitIfAbandoned.
+    }
   }
 
   /** Called by each loop iteration of user code; see {@link UserClassLoader}. */
@@ -33,7 +53,27 @@ public final class TaskThread extends Thread {
   public void lowerPriority() {
     if (!hasLowPriority) {
       hasLowPriority = true;
-      ThreadPriority.lowerCurrentThread();
+      increaseNiceValue(LOW_NICE_INCREMENT);
+    }
+  }
+
+  /** Leaves this thread, whose task does not return, only the CPU time that others do not use. */
+  public void abandonThread() {
+    isAbandoned = true;
+    increaseNiceValue(ABANDONED_NICE_INCREMENT);
+  }
+
+  /** Ends the current thread, which must be this one, if its priority is unfit for other tasks. */
+  public void exitIfAbandoned() {
+    if (isAbandoned) {
+      throw new TerminationError();
+    }
+  }
+
+  private void increaseNiceValue(int increment) {
+    ThreadPriority current = priority;
+    if (current != null) {
+      current.increaseNiceValue(increment);
     }
   }
 

@@ -2,41 +2,60 @@ package dev.keelson.worker.runtime;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Sets the operating system's priority of a thread, which {@link Thread#setPriority} does not. */
+/**
+ * The operating system's priority of one thread, which {@link Thread#setPriority} does not change.
+ * Only Linux has a nice value per thread, so this does nothing elsewhere. Thread-safe.
+ */
 final class ThreadPriority {
   private static final Logger logger = LoggerFactory.getLogger(ThreadPriority.class);
+  private static final int PRIO_PROCESS = 0;
+  private static final int NO_THREAD_ID = -1;
 
-  /** Gives a thread about a tenth of the CPU time of a competing thread of normal priority. */
-  private static final int NICE_INCREMENT = 10;
+  private final int threadId = findCurrentThreadId();
 
-  private ThreadPriority() {}
+  /** Refers to the calling thread. */
+  ThreadPriority() {}
+
+  private static int findCurrentThreadId() {
+    try {
+      return Integer.parseInt(
+          String.valueOf(Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName()));
+    } catch (IOException | UnsupportedOperationException e) {
+      return NO_THREAD_ID;
+    }
+  }
 
   /**
-   * Lowers the priority of the calling thread for the rest of its life. Only Linux has a nice value
-   * per thread, so this does nothing elsewhere.
+   * Adds to the nice value, for the rest of the thread's life. Each 3 about halve its CPU share.
    */
-  static void lowerCurrentThread() {
-    if (!"Linux".equals(System.getProperty("os.name"))) {
+  void increaseNiceValue(int increment) {
+    if (threadId == NO_THREAD_ID) {
       return;
     }
     try {
-      Linker linker = Linker.nativeLinker();
-      MethodHandle nice =
-          linker.downcallHandle(
-              linker.defaultLookup().findOrThrow("nice"),
-              FunctionDescriptor.of(JAVA_INT, JAVA_INT));
-      var _ = (int) nice.invokeExact(NICE_INCREMENT);
+      MethodHandle getPriority =
+          findFunction("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
+      MethodHandle setPriority =
+          findFunction(
+              "setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+      int niceValue = (int) getPriority.invokeExact(PRIO_PROCESS, threadId);
+      var _ = (int) setPriority.invokeExact(PRIO_PROCESS, threadId, niceValue + increment);
     } catch (Throwable e) {
-      logger.warn(
-          "Cannot lower the priority of thread {}: {}",
-          Thread.currentThread().getName(),
-          e.toString());
+      logger.warn("Cannot lower the priority of thread {}: {}", threadId, e.toString());
     }
+  }
+
+  private static MethodHandle findFunction(String name, FunctionDescriptor signature) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
   }
 }

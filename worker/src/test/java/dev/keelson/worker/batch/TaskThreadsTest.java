@@ -23,11 +23,13 @@ class TaskThreadsTest {
   @Test
   void abandonsRunThatIgnoresInterruptsAndPassesOnItsLateOutcome() throws Exception {
     Semaphore permit = new Semaphore(0);
+    CompletableFuture<Thread> taskThread = new CompletableFuture<>();
     try (TaskThreads threads = new TaskThreads(loop, () -> false);
         loop) {
       startRun(
           threads,
           () -> {
+            taskThread.complete(Thread.currentThread());
             permit.acquireUninterruptibly();
             return SUCCESS;
           });
@@ -40,6 +42,7 @@ class TaskThreadsTest {
       permit.release();
       assertThat(lateOutcome.get()).isEqualTo(SUCCESS);
       assertThat(threads.getAbandonedCount()).isZero();
+      assertThat(taskThread.get().join(Duration.ofSeconds(30))).isTrue();
     }
   }
 

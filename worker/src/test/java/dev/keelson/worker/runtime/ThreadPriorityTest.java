@@ -14,10 +14,10 @@ import org.junit.jupiter.api.condition.OS;
 @EnabledOnOs(OS.LINUX)
 final class ThreadPriorityTest {
   @Test
-  void lowersOnlyCallingThread() throws Exception {
+  void lowersOnlyItsOwnThread() throws Exception {
     int initialNiceValue = readNiceValue();
     try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
-      thread.execute(ThreadPriority::lowerCurrentThread);
+      thread.submit(ThreadPriority::new).get().increaseNiceValue(10);
 
       assertThat(thread.submit(ThreadPriorityTest::readNiceValue).get())
           .isEqualTo(Math.min(19, initialNiceValue + 10));
