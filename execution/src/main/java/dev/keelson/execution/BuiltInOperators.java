@@ -11,6 +11,7 @@ import dev.keelson.execution.expression.UnnestOperator;
 import dev.keelson.execution.expression.ValuesOperator;
 import dev.keelson.execution.join.JoinOperator;
 import dev.keelson.execution.join.SharedJoinBuilds;
+import dev.keelson.execution.sort.HeadOperator;
 import dev.keelson.execution.sort.RangeIndexOperator;
 import dev.keelson.execution.sort.SortOperator;
 import dev.keelson.execution.sort.TopRankOperator;
@@ -32,7 +33,7 @@ final class BuiltInOperators {
   }
 
   static Operator createOperator(
-      OperatorSpecification specification, @Nullable SharedJoinBuilds sharedBuilds) {
+      OperatorSpecification specification, int taskIndex, @Nullable SharedJoinBuilds sharedBuilds) {
     PlanNode node = specification.node();
     List<List<DataType>> inputTypes = specification.inputTypes();
     OperatorContext context = specification.context();
@@ -51,6 +52,7 @@ final class BuiltInOperators {
           new TopRankOperator(node.getTopRank(), inputTypes.getFirst(), context, output);
       case RANGE_INDEX ->
           new RangeIndexOperator(node.getRangeIndex(), inputTypes.getFirst(), context, output);
+      case HEAD -> new HeadOperator(node.getHead(), taskIndex, output);
       case UNION -> (_, batch) -> output.addBatch(batch);
 
       default ->

@@ -1,12 +1,15 @@
 package dev.keelson.execution;
 
 import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.join.SharedJoinBuilds;
 import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.ProfileNode;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -25,6 +28,7 @@ public final class FragmentRunner implements AutoCloseable {
   private final OperatorContext context;
   private final List<RunningNode> nodes = new ArrayList<>();
   private final BitSet activeLeaves = new BitSet();
+  private final NodeTimer timer;
 
   /**
    * Creates the operators. It may wait for another task to finish a shared join build.
@@ -42,6 +46,7 @@ public final class FragmentRunner implements AutoCloseable {
     this.fragment = fragment;
     this.taskIndex = taskIndex;
     this.context = context;
+    this.timer = new NodeTimer(fragment);
     for (PlanNode node : fragment.getNodesList()) {
       node.getInputNodesList().forEach(inputNode -> nodes.get(inputNode).isTerminal = false);
       nodes.add(new RunningNode(nodes.size(), node));
@@ -64,7 +69,8 @@ public final class FragmentRunner implements AutoCloseable {
       OperatorFactory externalOperators,
       @Nullable SharedJoinBuilds sharedBuilds) {
     List<Integer> inputNodes = node.plan.getInputNodesList();
-    activeLeaves.set(node.index, inputNodes.isEmpty());
+    timer.switchTo(node.index);
+    activeLeaves.set(node.index, inputNodes.isEmpty() && !node.plan.hasProfile());
     if (inputNodes.isEmpty() && !node.plan.hasValues()) {
       return;
     }
@@ -77,7 +83,7 @@ public final class FragmentRunner implements AutoCloseable {
             node.index, node.plan, inputTypes, node.outputTypes, context, node);
     Operator operator =
         BuiltInOperators.isBuiltIn(node.plan)
-            ? BuiltInOperators.createOperator(specification, sharedBuilds)
+            ? BuiltInOperators.createOperator(specification, taskIndex, sharedBuilds)
             : externalOperators.createOperator(specification);
     node.operator = operator;
     for (int inputIndex = 0; inputIndex < inputNodes.size(); inputIndex++) {
@@ -91,11 +97,56 @@ public final class FragmentRunner implements AutoCloseable {
   /** Reads the leaves that the task needs, join builds first, and finishes every operator. */
   public void runToCompletion(LeafReader leafReader) {
     for (int leafIndex : LeafOrder.sortLeaves(fragment, activeLeaves)) {
+      timer.switchTo(leafIndex);
       if (!nodes.get(leafIndex).plan.hasValues()) {
-        leafReader.readLeaf(leafIndex, nodes.get(leafIndex));
+        readLeaf(leafReader, nodes.get(leafIndex));
       }
       finishLeaf(leafIndex);
     }
+    nodes.stream().filter(node -> node.plan.hasProfile()).forEach(this::emitProfile);
+  }
+
+  private static void readLeaf(LeafReader leafReader, RunningNode leaf) {
+    try {
+      leafReader.readLeaf(
+          leaf.index,
+          batch -> {
+            leaf.addBatch(batch);
+            if (leaf.plan.hasScan() && !leaf.isOutputNeeded()) {
+              throw new EndOfScanException();
+            }
+          });
+    } catch (EndOfScanException _) {
+      // The remaining rows cannot change the task's output.
+    }
+  }
+
+  private void emitProfile(RunningNode leaf) {
+    ProfileNode profile = leaf.plan.getProfile();
+    List<List<@Nullable Object>> rows = new ArrayList<>();
+    for (RunningNode node : nodes.subList(0, profile.getLabelsCount())) {
+      RunningNode counted = node.isTerminal ? nodes.get(node.plan.getInputNodes(0)) : node;
+      rows.add(
+          List.of(
+              (long) profile.getStageId(),
+              (long) node.index,
+              profile.getLabels(node.index),
+              counted.outputRowCount,
+              timer.getNanos(node.index)));
+    }
+    leaf.addBatch(ColumnValues.createBatch(leaf.outputTypes, rows));
+    leaf.finishOutput();
+  }
+
+  /**
+   * Returns conjuncts over the table of scan {@code nodeIndex} that its useful rows satisfy. They
+   * come from the keys of the join builds that have ended.
+   */
+  public List<Expression> listScanConditions(int nodeIndex) {
+    RunningNode scan = nodes.get(nodeIndex);
+    return scan.listKeyFilters().stream()
+        .map(filter -> filter.createCondition(scan.plan.getScan()))
+        .toList();
   }
 
   /** Pushes a batch of leaf {@code leafIndex} through the operators. */
@@ -145,6 +196,11 @@ public final class FragmentRunner implements AutoCloseable {
     }
   }
 
+  /** Unwinds a leaf's reader. */
+  private static final class EndOfScanException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   private record Edge(RunningNode consumer, Operator operator, int inputIndex) {}
 
   /** A plan node with its operator. As a consumer it receives that operator's output. */
@@ -172,8 +228,35 @@ public final class FragmentRunner implements AutoCloseable {
       }
       outputRowCount += batch.getRowCount();
       for (Edge edge : consumers) {
+        int caller = timer.switchTo(edge.consumer().index);
         edge.operator().addBatch(edge.inputIndex(), batch);
+        timer.switchTo(caller);
       }
+    }
+
+    boolean isOutputNeeded() {
+      for (Edge edge : consumers) {
+        RunningNode consumer = edge.consumer();
+        if (consumer.plan.hasProject() && !consumer.isTerminal
+            ? consumer.isOutputNeeded()
+            : edge.operator().needsMoreRows()) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    /** Returns the filters that the only consumer, or an operator after it, has for the output. */
+    List<KeyFilter> listKeyFilters() {
+      if (consumers.size() != 1 || consumers.getFirst().inputIndex() != 0) {
+        return List.of();
+      }
+      RunningNode consumer = consumers.getFirst().consumer();
+      List<KeyFilter> filters = new ArrayList<>(consumers.getFirst().operator().getKeyFilters());
+      for (KeyFilter filter : consumer.listKeyFilters()) {
+        filter.mapToInput(consumer.plan, outputTypes.size()).ifPresent(filters::add);
+      }
+      return filters;
     }
 
     void finishOutput() {
@@ -184,6 +267,7 @@ public final class FragmentRunner implements AutoCloseable {
       List<Edge> edges = List.copyOf(consumers);
       consumers.clear();
       for (Edge edge : edges) {
+        timer.switchTo(edge.consumer().index);
         edge.operator().finishInput(edge.inputIndex());
         if (--edge.consumer().openInputCount == 0) {
           edge.consumer().finishOutput();

@@ -1,6 +1,7 @@
 package dev.keelson.execution;
 
 import dev.keelson.columnar.RowBatch;
+import java.util.List;
 
 /**
  * One node of a running fragment. It pushes its output to the {@code BatchConsumer} that it was
@@ -16,6 +17,16 @@ public interface Operator extends AutoCloseable {
   /** Returns false for an input that is never read or ended, such as a join build that exists. */
   default boolean isInputNeeded(int inputIndex) {
     return true;
+  }
+
+  /** Returns false once no further input row can change the output. */
+  default boolean needsMoreRows() {
+    return true;
+  }
+
+  /** Returns filters that each row of input 0 passes unless it has no effect on the output. */
+  default List<KeyFilter> getKeyFilters() {
+    return List.of();
   }
 
   /** Ends one input. When the last input ends, the operator emits everything that it holds. */

@@ -6,16 +6,19 @@ import dev.keelson.api.connector.ConnectorContext;
 import dev.keelson.api.connector.TableSource;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowHasher;
 import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.execution.FragmentRunner;
-import dev.keelson.execution.Operator;
-import dev.keelson.execution.OperatorSpecification;
+import dev.keelson.execution.OperatorFactory;
 import dev.keelson.execution.TaskContext;
+import dev.keelson.execution.join.SharedJoinBuilds;
+import dev.keelson.execution.memory.MemoryManager;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.PlanPrinter;
+import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.ExchangeId;
 import dev.keelson.protocol.plan.ExchangeSlice;
 import dev.keelson.protocol.plan.ExchangeStatistics;
@@ -36,6 +39,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -90,6 +95,9 @@ final class LocalJobRunner {
   private final Map<Integer, List<List<Object>>> results = new HashMap<>();
   private final Map<Integer, List<List<Object>>> sinks = new HashMap<>();
 
+  private final List<Stage> stages = new ArrayList<>();
+  private boolean injectsFailures;
+
   private LocalJobRunner(Path directory, ClusterShape cluster, long seed) {
     this.directory = directory;
     this.cluster = cluster;
@@ -126,6 +134,7 @@ final class LocalJobRunner {
       String script, Path directory, PlanConfiguration configuration, long seed) {
     LocalJobRunner runner = new LocalJobRunner(directory, configuration.getCluster(), seed);
     JobPlan plan = planScript(script, configuration.getOptions(), directory);
+    runner.injectsFailures = configuration.injectsFailures();
     if (!configuration.distortsSizes()) {
       return runner.runJob(plan, UnaryOperator.identity());
     }
@@ -136,7 +145,6 @@ final class LocalJobRunner {
   }
 
   private JobResult runJob(JobPlan plan, UnaryOperator<ExchangeStatistics> reportStatistics) {
-    List<Stage> stages = new ArrayList<>();
     List<Stage> pendingStages = new ArrayList<>();
     List<ExchangeStatistics> statistics = new ArrayList<>();
     ByteString state = plan.getBatchPlannerState();
@@ -192,22 +200,103 @@ final class LocalJobRunner {
             .mapToObj(nodeIndex -> createExchangeId(stage, nodeIndex))
             .toList();
     outputIds.forEach(id -> exchanges.put(id, new ArrayList<>()));
-    for (int index = 0; index < stage.getTasksCount(); index++) {
-      int taskIndex = index;
-      try (TaskContext taskContext =
-              TaskContext.createStandalone(cluster.taskMemoryBytesPerSlot(), directory);
-          FragmentRunner runner =
-              new FragmentRunner(
-                  stage.getFragment(),
-                  taskIndex,
-                  taskContext,
-                  specification -> createOutput(stage, taskIndex, specification),
-                  null)) {
-        runner.runToCompletion(
-            (nodeIndex, output) -> readLeaf(stage, stage.getTasks(taskIndex), nodeIndex, output));
+    // The tasks share their broadcast tables, as those of one worker do.
+    try (SharedJoinBuilds sharedBuilds =
+        new SharedJoinBuilds(new MemoryManager(cluster.taskMemoryBytesPerSlot(), 1))) {
+      for (int taskIndex = 0; taskIndex < stage.getTasksCount(); taskIndex++) {
+        if (injectsFailures) {
+          recomputeRandomInput(stage);
+          failAttempt(stage, taskIndex, sharedBuilds);
+        }
+        commitAttempt(stage, taskIndex, sharedBuilds, true);
       }
     }
     return outputIds.stream().map(id -> measureExchange(stage, id)).toList();
+  }
+
+  /** Replaces one map output, so that the tasks of {@code stage} read different attempts of it. */
+  private void recomputeRandomInput(Stage stage) {
+    for (PlanNode node : stage.getFragment().getNodesList()) {
+      if (node.hasExchangeRead() && random.nextBoolean()) {
+        Stage producer = stages.get(node.getExchangeRead().getExchange().getStageId());
+        commitAttempt(producer, random.nextInt(producer.getTasksCount()), null, false);
+      }
+    }
+  }
+
+  /** Runs an attempt that fails at a random batch of its inputs or outputs, or after the last. */
+  private void failAttempt(Stage stage, int taskIndex, SharedJoinBuilds sharedBuilds) {
+    int[] remainingBatchCount = {random.nextInt(8)};
+    try {
+      runAttempt(
+          stage,
+          taskIndex,
+          sharedBuilds,
+          () -> {
+            if (remainingBatchCount[0]-- == 0) {
+              throw new CancellationException("injected failure");
+            }
+          });
+    } catch (CancellationException _) {
+      // The next attempt must find no trace of this one.
+    }
+  }
+
+  private void commitAttempt(
+      Stage stage, int taskIndex, SharedJoinBuilds sharedBuilds, boolean isFirstResult) {
+    Map<Integer, List<RowBatch>> outputs = runAttempt(stage, taskIndex, sharedBuilds, () -> {});
+    outputs.forEach(
+        (nodeIndex, batches) -> {
+          PlanNode node = stage.getFragment().getNodes(nodeIndex);
+          if (node.hasExchangeWrite()) {
+            List<Block> blocks = exchanges.get(createExchangeId(stage, nodeIndex));
+            blocks.removeIf(block -> block.mapIndex() == taskIndex);
+            batches.forEach(
+                batch -> blocks.addAll(partitionBatch(node.getExchangeWrite(), taskIndex, batch)));
+          } else if (isFirstResult) {
+            PlanNode input = stage.getFragment().getNodes(node.getInputNodes(0));
+            List<DataType> types = TypeCodec.decodeTypes(input.getOutputTypesList());
+            List<List<Object>> rows =
+                node.hasResult()
+                    ? results.computeIfAbsent(
+                        node.getResult().getResultIndex(), _ -> new ArrayList<>())
+                    : sinks.computeIfAbsent(node.getSink().getSinkIndex(), _ -> new ArrayList<>());
+            batches.forEach(batch -> rows.addAll(ColumnValues.getRows(types, batch)));
+          }
+        });
+  }
+
+  /** Returns the batches of each output node. {@code onBatch} precedes each input and output. */
+  private Map<Integer, List<RowBatch>> runAttempt(
+      Stage stage, int taskIndex, SharedJoinBuilds sharedBuilds, Runnable onBatch) {
+    Map<Integer, List<RowBatch>> outputs = new HashMap<>();
+    OperatorFactory outputFactory =
+        specification -> {
+          List<RowBatch> batches = new ArrayList<>();
+          outputs.put(specification.nodeIndex(), batches);
+          return (_, batch) -> {
+            onBatch.run();
+            batches.add(batch);
+          };
+        };
+    try (TaskContext taskContext =
+            TaskContext.createStandalone(cluster.taskMemoryBytesPerSlot(), directory);
+        FragmentRunner runner =
+            new FragmentRunner(
+                stage.getFragment(), taskIndex, taskContext, outputFactory, sharedBuilds)) {
+      runner.runToCompletion(
+          (nodeIndex, output) ->
+              readLeaf(
+                  stage,
+                  stage.getTasks(taskIndex),
+                  runner,
+                  nodeIndex,
+                  batch -> {
+                    onBatch.run();
+                    output.addBatch(batch);
+                  }));
+    }
+    return outputs;
   }
 
   private static ExchangeId createExchangeId(Stage stage, int nodeIndex) {
@@ -235,14 +324,17 @@ final class LocalJobRunner {
     return (partitionCount == 1 ? statistics : statistics.clearMapRowCounts()).build();
   }
 
-  private void readLeaf(Stage stage, Task task, int nodeIndex, BatchConsumer output) {
+  private void readLeaf(
+      Stage stage, Task task, FragmentRunner runner, int nodeIndex, BatchConsumer output) {
     PlanNode node = stage.getFragment().getNodes(nodeIndex);
     if (node.hasScan()) {
       TableSource.Bounded source =
           (TableSource.Bounded)
               new ConnectorRegistry(context).createSource(node.getScan().getTable());
+      Predicate<ByteString> canMatch =
+          source.createSplitFilter(runner.listScanConditions(nodeIndex));
       for (ScanSplit split : task.getSplitsList()) {
-        if (split.getNodeIndex() == nodeIndex) {
+        if (split.getNodeIndex() == nodeIndex && canMatch.test(split.getSplit())) {
           source.readSplit(split.getSplit(), Ints.toArray(node.getScan().getColumnsList()), output);
         }
       }
@@ -264,20 +356,6 @@ final class LocalJobRunner {
     }
     Collections.shuffle(blocks, random);
     blocks.forEach(block -> output.addBatch(block.batch()));
-  }
-
-  private Operator createOutput(Stage stage, int taskIndex, OperatorSpecification specification) {
-    PlanNode node = specification.node();
-    if (node.hasExchangeWrite()) {
-      List<Block> blocks = exchanges.get(createExchangeId(stage, specification.nodeIndex()));
-      return (_, batch) -> blocks.addAll(partitionBatch(node.getExchangeWrite(), taskIndex, batch));
-    }
-    List<List<Object>> rows =
-        node.hasResult()
-            ? results.computeIfAbsent(node.getResult().getResultIndex(), _ -> new ArrayList<>())
-            : sinks.computeIfAbsent(node.getSink().getSinkIndex(), _ -> new ArrayList<>());
-    return (_, batch) ->
-        rows.addAll(ColumnValues.getRows(specification.inputTypes().getFirst(), batch));
   }
 
   private static List<Block> partitionBatch(ExchangeWriteNode write, int mapIndex, RowBatch batch) {

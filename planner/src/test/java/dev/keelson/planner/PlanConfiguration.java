@@ -34,6 +34,11 @@ enum PlanConfiguration {
     return options;
   }
 
+  /** Returns whether each task fails once, and map outputs are recomputed while they are read. */
+  boolean injectsFailures() {
+    return this == BROADCAST_JOINS || this == SKEW_SPLITS || this == LOW_MEMORY;
+  }
+
   boolean distortsSizes() {
     return this == DISTORTED_SIZES;
   }

@@ -67,9 +67,18 @@ final class RandomQueryGenerator {
                     .formatted(
                         chooseView(),
                         choose(
-                            List.of("UNION", "UNION ALL", "UNION ALL", "INTERSECT", "EXCEPT ALL")),
+                            List.of(
+                                "UNION",
+                                "UNION ALL",
+                                "UNION ALL",
+                                "INTERSECT",
+                                "INTERSECT ALL",
+                                "EXCEPT",
+                                "EXCEPT ALL")),
                         chooseView()),
-            () -> "SELECT * FROM %s ORDER BY b DESC, a, c, s LIMIT 12".formatted(chooseView()));
+            () ->
+                "SELECT * FROM %s ORDER BY b DESC, a, c, s LIMIT 12 OFFSET %d"
+                    .formatted(chooseView(), random.nextInt(3)));
     return choose(generators).get();
   }
 
@@ -110,6 +119,12 @@ final class RandomQueryGenerator {
                 "SUM(c)",
                 "COUNT(*)",
                 "COUNT(DISTINCT c)",
+                "COUNT(DISTINCT c) + COUNT(DISTINCT s)",
+                "SUM(DISTINCT c) FILTER (WHERE b > 0) + COUNT(*)",
+                "MAX_BY(c, c * 100 + LENGTH(s))",
+                "CAST(2 * MEDIAN(c) AS BIGINT)",
+                "CAST(SUM(c * 0.25e0) * 4 AS BIGINT)",
+                "CAST(SUM(CAST(c AS DECIMAL(30, 20))) AS BIGINT)",
                 "MAX(c)",
                 "COUNT(s) FILTER (WHERE c > 1)"));
     return choose(
@@ -118,6 +133,7 @@ final class RandomQueryGenerator {
                 "SELECT a, b, %s AS c, s FROM %s GROUP BY s, b, a",
                 "SELECT a, COUNT(b) AS b, %s AS c, MAX(s) AS s FROM %s GROUP BY a",
                 "SELECT a, b, %s AS c, MIN(s) AS s FROM %s GROUP BY ROLLUP (b, a)",
+                "SELECT a, GROUPING(a, s) AS b, %s AS c, s FROM %s GROUP BY CUBE (a, s)",
                 "SELECT MIN(a) AS a, COUNT(b) AS b, %s AS c, MAX(s) AS s FROM %s"))
         .formatted(call, chooseView());
   }
@@ -132,6 +148,11 @@ final class RandomQueryGenerator {
                     "DENSE_RANK() OVER (%s ORDER BY b)",
                     "SUM(c) OVER (%s ORDER BY b)",
                     "MIN(c) OVER (%s)",
+                    "SUM(c) OVER (%1$s) + ROW_NUMBER() OVER (%1$s ORDER BY c, b, a, s)",
+                    "COUNT(s) OVER (%s)",
+                    "NTILE(3) OVER (%s ORDER BY c, b, a, s)",
+                    "MAX(c) OVER (%s ORDER BY a, b, c, s ROWS BETWEEN 2 PRECEDING AND 1 FOLLOWING)",
+                    "COUNT(c) OVER (%s ORDER BY b RANGE BETWEEN 1 PRECEDING AND 2 FOLLOWING)",
                     "LAG(c) OVER (%s ORDER BY a, b, s, c)"))
             .formatted(partition);
     return "SELECT * FROM (SELECT a, b, %s AS c, s FROM %s) x%s"
@@ -157,6 +178,8 @@ final class RandomQueryGenerator {
                     "x.a IN (SELECT y.b FROM %s)",
                     "x.b NOT IN (SELECT y.c FROM %s)",
                     "x.c >= (SELECT COUNT(*) FROM %s)",
+                    "x.b = (SELECT MAX(y.b) FROM %s)",
+                    "x.c < ANY (SELECT y.a FROM %s)",
                     "x.a > ALL (SELECT y.b FROM %s)"))
             .formatted(source);
     return choose(
@@ -186,10 +209,12 @@ final class RandomQueryGenerator {
 
   private String generateInteger(String alias) {
     String column = chooseColumn(alias);
-    return switch (random.nextInt(7)) {
+    return switch (random.nextInt(9)) {
       case 0 -> "COALESCE(%s, 2)".formatted(column);
       case 1 -> "(%s - %s)".formatted(column, chooseColumn(alias));
       case 2 -> "CASE WHEN %s > 1 THEN %s END".formatted(column, chooseColumn(alias));
+      case 3 -> "(6 / NULLIF(%s, 0))".formatted(column);
+      case 4 -> "LENGTH(SUBSTRING(%s.s, 1, 3) || %s)".formatted(alias, column);
       default -> column;
     };
   }

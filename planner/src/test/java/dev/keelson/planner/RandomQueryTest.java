@@ -10,7 +10,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** The system property {@code random.queries} sets how many seeds run. */
+/** The system properties {@code random.first-seed} and {@code random.queries} select the seeds. */
 class RandomQueryTest {
   private static DuckDbOracle oracle;
 
@@ -25,7 +25,8 @@ class RandomQueryTest {
   }
 
   static LongStream generateSeeds() {
-    return LongStream.range(0, Long.getLong("random.queries", 60));
+    long firstSeed = Long.getLong("random.first-seed", 0);
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("random.queries", 60));
   }
 
   @ParameterizedTest

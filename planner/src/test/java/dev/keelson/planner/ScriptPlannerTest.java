@@ -44,7 +44,7 @@ class ScriptPlannerTest {
           SELECT 1; SELECT * FROM nowhere             | INVALID_SQL    | 25 | 'nowhere' not found
           SELECT id, COUNT(*) FROM numbers            | INVALID_SQL    | 8  | not being grouped
           SELECT 1, COLLECT(id) FROM numbers          | UNSUPPORTED    | 11 | function collect
-          WITH RECURSIVE t AS (SELECT 1) SELECT 1     | UNSUPPORTED    | 16 | WITH RECURSIVE
+          WITH RECURSIVE t AS (SELECT 1 UNION SELECT 1, 2 FROM t) TABLE t | INVALID_SQL | 16 | second part
           SELECT 'abc                                 | SYNTAX_ERROR   | 8  | never closed
           SELECT 1 /* abc                             | SYNTAX_ERROR   | 10 | no closing
           SELECT 1 AS date, x                         | INVALID_SQL    | 19 | 'x' not found
@@ -72,6 +72,29 @@ class ScriptPlannerTest {
         .hasMessageStartingWith("line 3, column %d: ", column)
         .hasMessageContaining(reason);
     assertThat(error.getErrorCode()).isEqualTo(errorCode);
+  }
+
+  @Test
+  void refusesNullForNotNullColumn() {
+    String script =
+        NUMBERS
+            + "CREATE TABLE t (a BIGINT NOT NULL, b INT NULL)"
+            + DELTA
+            + ";INSERT INTO t SELECT NULLIF(id, %d), NULL FROM numbers";
+
+    assertThat(LocalJobRunner.runScript(script.formatted(9), directory).sinks().get(0)).hasSize(4);
+    assertThatThrownBy(() -> LocalJobRunner.runScript(script.formatted(2), directory))
+        .hasMessageContaining("Column t.a is declared NOT NULL");
+  }
+
+  @Test
+  void endsEndlessRecursion() {
+    assertThatThrownBy(
+            () ->
+                LocalJobRunner.runScript(
+                    "WITH RECURSIVE t(n) AS (SELECT 1 UNION ALL SELECT n FROM t) TABLE t",
+                    directory))
+        .hasMessage("WITH RECURSIVE t still gives rows after 1000 iterations");
   }
 
   @Test
@@ -240,7 +263,7 @@ class ScriptPlannerTest {
     assertThat(job.getRows())
         .extracting(List::getFirst)
         .containsExactly(
-            "#0 SCAN columns=[id] -- numbers",
+            "#0 SCAN numbers columns=[id] -- numbers",
             "#1 PROJECT(#0) where=[greater($0, 2)] output=[$0] -- numbers",
             "#2 SINK(#1) CREATE -- t");
     assertThat(job.plan().getSinksList()).isEmpty();

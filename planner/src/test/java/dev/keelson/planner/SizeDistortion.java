@@ -8,7 +8,10 @@ import dev.keelson.protocol.planner.PlannerState;
 import java.util.List;
 import java.util.Random;
 
-/** Replaces the sizes that the stage planner sees by random ones. No result may depend on them. */
+/**
+ * Replaces the sizes that the stage planner sees by random ones. No result may depend on them,
+ * except that a recursion ends at an empty exchange.
+ */
 final class SizeDistortion {
   private final Random random;
 
@@ -30,7 +33,7 @@ final class SizeDistortion {
   }
 
   ExchangeStatistics distortStatistics(ExchangeStatistics statistics) {
-    long rowCount = drawRowCount();
+    long rowCount = statistics.getRowCount() == 0 ? 0 : drawRowCount();
     List<Long> partitionRows = divideRows(rowCount, statistics.getPartitionRowCountsCount());
     return statistics.toBuilder()
         .setRowCount(partitionRows.stream().mapToLong(Long::longValue).sum())

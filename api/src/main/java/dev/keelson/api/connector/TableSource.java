@@ -9,6 +9,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 
 /**
  * A table to read. The planner uses one instance per table and job, and the instance pins the
@@ -28,6 +29,14 @@ public sealed interface TableSource {
      *     cannot match, and the engine still filters the rows.
      */
     List<Split> listSplits(int[] columns, List<Expression> conditions);
+
+    /**
+     * On a worker, returns a test that is false only for splits without a row that satisfies {@code
+     * conditions}, which are as in {@link #listSplits}. One thread calls the test.
+     */
+    default Predicate<ByteString> createSplitFilter(List<Expression> conditions) {
+      return _ -> true;
+    }
 
     /** Returns an estimated upper bound of a column's distinct count, if statistics give one. */
     default OptionalLong estimateDistinctCount(int column) {

@@ -22,11 +22,14 @@ import dev.keelson.protocol.plan.Expression;
 import dev.keelson.storage.ObjectMetadata;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** A bounded table of files in one format. Partition columns come from the files' locations. */
@@ -55,16 +58,7 @@ public final class FileTableSource implements TableSource.Bounded {
   @Override
   public List<Split> listSplits(int[] columns, List<Expression> conditions) {
     RangeFilter filter = new ConditionFilter(getColumns(), conditions);
-    List<DataFile> files =
-        listing
-            .get()
-            .listFiles(
-                values ->
-                    filter.canMatch(
-                        column ->
-                            PartitionPaths.findConstant(values, column)
-                                .map(ValueRange::ofConstant)
-                                .orElse(ValueRange.UNKNOWN)));
+    List<DataFile> files = listing.get().listFiles(values -> canPartitionMatch(values, filter));
     List<List<FileRange>> ranges =
         SplitPlanner.listRanges(
             format, files, filter, (file, fileFilter) -> listRanges(file, columns, fileFilter));
@@ -119,6 +113,32 @@ public final class FileTableSource implements TableSource.Bounded {
         split.getStart(),
         split.getEnd(),
         selectStoredColumns(columns, split.getPartitionValuesList()));
+  }
+
+  private static boolean canPartitionMatch(List<PartitionValue> values, RangeFilter filter) {
+    return filter.canMatch(
+        column ->
+            PartitionPaths.findConstant(values, column)
+                .map(ValueRange::ofConstant)
+                .orElse(ValueRange.UNKNOWN));
+  }
+
+  @Override
+  public Predicate<ByteString> createSplitFilter(List<Expression> conditions) {
+    RangeFilter filter = new ConditionFilter(getColumns(), conditions);
+    Map<String, List<FileRange>> rangesByUri = new HashMap<>();
+    return descriptor -> {
+      FileSplit split = Messages.parseMessage(FileSplit.parser(), descriptor);
+      DataFile file = new DataFile(getObject(split), split.getPartitionValuesList());
+      return canPartitionMatch(file.partitionValues(), filter)
+          && (!format.needsMetadataToSplit()
+              || rangesByUri
+                  .computeIfAbsent(split.getUri(), _ -> listRanges(file, new int[0], filter))
+                  .stream()
+                  .anyMatch(
+                      range ->
+                          range.start() >= split.getStart() && range.start() < split.getEnd()));
+    };
   }
 
   /** Returns the width of the range of an integer or date column in a sample of the files. */

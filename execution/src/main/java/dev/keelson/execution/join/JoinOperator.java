@@ -3,6 +3,7 @@ package dev.keelson.execution.join;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.KeyFilter;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.OperatorSpecification;
@@ -10,6 +11,7 @@ import dev.keelson.execution.expression.ExpressionCompiler;
 import dev.keelson.execution.expression.Filter;
 import dev.keelson.execution.memory.SpillableBuffer;
 import dev.keelson.protocol.plan.JoinNode;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,8 @@ public final class JoinOperator implements Operator {
   private @Nullable SpillableBuffer earlyProbeRows;
   private @Nullable JoinProber prober;
   private @Nullable SpilledJoin spilledJoin;
+  private List<KeySummary> keySummaries = List.of();
+  private List<KeyFilter> keyFilters = List.of();
   private boolean isBuildFinished;
   private int openInputCount = 2;
 
@@ -55,9 +59,13 @@ public final class JoinOperator implements Operator {
                 .compileFilter(schema.residualCondition);
     reservation = context.createReservation("Join");
     buildBuffer = new BuildBuffer(schema, reservation);
+    if (node.getIsBuildShared()) {
+      keySummaries = KeySummary.createSummaries(node, specification.inputTypes().get(BUILD_INPUT));
+    }
     if (sharedBuilds != null && node.getIsBuildShared()) {
       switch (sharedBuilds.claimTable(nodeIndex, context)) {
-        case SharedJoinBuilds.Available(JoinTable table) -> {
+        case SharedJoinBuilds.Available(JoinTable table, List<KeyFilter> filters) -> {
+          keyFilters = filters;
           prober = createProber(table);
           openInputCount--;
         }
@@ -81,8 +89,14 @@ public final class JoinOperator implements Operator {
   }
 
   @Override
+  public List<KeyFilter> getKeyFilters() {
+    return keyFilters;
+  }
+
+  @Override
   public void addBatch(int inputIndex, RowBatch batch) {
     if (inputIndex == BUILD_INPUT) {
+      keySummaries.forEach(summary -> summary.addBatch(batch));
       addBuildBatch(batch.selectColumns(schema.build.inputColumns));
     } else {
       addProbeBatch(batch.selectColumns(schema.probe.inputColumns));
@@ -129,11 +143,15 @@ public final class JoinOperator implements Operator {
 
   @Override
   public void finishInput(int inputIndex) {
-    isBuildFinished |= inputIndex == BUILD_INPUT;
+    if (inputIndex == BUILD_INPUT) {
+      isBuildFinished = true;
+      keyFilters =
+          keySummaries.stream().flatMap(summary -> summary.createFilter().stream()).toList();
+    }
     if (inputIndex == BUILD_INPUT && spilledJoin == null) {
       JoinTable table = buildBuffer.buildTable();
       if (claimedBuilds != null) {
-        claimedBuilds.publishTable(nodeIndex, table);
+        claimedBuilds.publishTable(nodeIndex, table, keyFilters);
         claimedBuilds = null;
       }
       prober = createProber(table);

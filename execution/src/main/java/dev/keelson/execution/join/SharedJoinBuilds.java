@@ -3,6 +3,7 @@ package dev.keelson.execution.join;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.execution.KeyFilter;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.memory.MemoryManager;
 import java.util.ArrayList;
@@ -25,7 +26,7 @@ public final class SharedJoinBuilds implements AutoCloseable {
   sealed interface Claim {}
 
   /** The table exists. */
-  record Available(JoinTable table) implements Claim {}
+  record Available(JoinTable table, List<KeyFilter> keyFilters) implements Claim {}
 
   /** The task builds the table in {@code reservation}, then publishes it or releases the claim. */
   record Claimed(MemoryReservation reservation) implements Claim {}
@@ -59,9 +60,9 @@ public final class SharedJoinBuilds implements AutoCloseable {
   }
 
   /** Ends a claim with its table, whose memory stays reserved until {@link #close}. */
-  synchronized void publishTable(int nodeIndex, JoinTable table) {
+  synchronized void publishTable(int nodeIndex, JoinTable table, List<KeyFilter> keyFilters) {
     tableReservations.add(removeClaim(nodeIndex));
-    states.put(nodeIndex, new Available(table));
+    states.put(nodeIndex, new Available(table, keyFilters));
     if (isClosed) {
       close();
     }

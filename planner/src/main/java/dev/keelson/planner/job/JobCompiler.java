@@ -25,6 +25,7 @@ import dev.keelson.planner.sql.Catalog;
 import dev.keelson.planner.sql.QueryCompiler;
 import dev.keelson.planner.sql.Relation.View;
 import dev.keelson.planner.stage.RemainingPlan;
+import dev.keelson.planner.stage.StageProfiles;
 import dev.keelson.planner.stream.StreamPlanner;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.JobPlan;
@@ -41,6 +42,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the statements of one script in order, and plans the job that they define. */
 public final class JobCompiler {
@@ -53,6 +55,7 @@ public final class JobCompiler {
   private final JobSettings.Builder settings = JobSettings.newBuilder();
   private final JobOutputs outputs;
   private final UserJars jars;
+  private @Nullable Token analyzedStatement;
 
   public JobCompiler(ScriptRequest request, ConnectorContext context) {
     this.request = request;
@@ -98,6 +101,10 @@ public final class JobCompiler {
       case Statement.CreateView view -> createView(view);
       case Statement.Insert insert -> insertRows(insert, target);
       case Statement.Select select -> target.addResult(compileQuery(select.query(), "query"));
+      case Statement.Explain explain when explain.isAnalysis() -> {
+        analyzedStatement = subject;
+        applyStatement(explain.statement(), target);
+      }
       case Statement.Explain explain -> target.addResult(explainStatement(explain.statement()));
       case Statement.AddJar _ -> {
         catalog.setUserClassLoader(
@@ -222,15 +229,33 @@ public final class JobCompiler {
     JobPlan.Builder job =
         JobPlan.newBuilder().setSettings(settings).addAllResults(outputs.getResults());
     outputs.applyPrimaryKeys();
-    if (plan.listNodes().stream()
-        .anyMatch(node -> scanSources.get(node) instanceof TableSource.Unbounded)) {
+    outputs.applyNotNullConstraints();
+    boolean isStream =
+        plan.listNodes().stream()
+            .anyMatch(node -> scanSources.get(node) instanceof TableSource.Unbounded);
+    if (analyzedStatement != null && (isStream || plan.roots().size() > 1)) {
+      throw analyzedStatement.createError(
+          ErrorCode.UNSUPPORTED,
+          "EXPLAIN ANALYZE expects bounded tables, and no other query or output in its script");
+    }
+    if (isStream) {
+      if (plan.listNodes().stream().anyMatch(node -> node.getOperator().hasRecursion())) {
+        throw new KeelsonException(ErrorCode.UNSUPPORTED, "A stream job cannot use WITH RECURSIVE");
+      }
       StreamPlanner planner =
           new StreamPlanner(
               plan, scanSources, splits, settings.getOptionsMap(), addDeadLetterSink());
       return job.setStream(planner.planStream()).addAllSinks(outputs.getSinks()).build();
     }
+    Optimizer.closeRecursions(plan);
     RemainingPlan state =
         new RemainingPlan(plan, splits, JobOptions.getStageOptions(settings.getOptionsMap()));
+    if (analyzedStatement != null) {
+      state.startAnalysis();
+      job.clearResults()
+          .addResultsBuilder()
+          .addAllColumns(TypeCodec.encodeFields(StageProfiles.RESULT_COLUMNS));
+    }
     return job.addAllSinks(outputs.getSinks()).setBatchPlannerState(state.encodeState()).build();
   }
 

@@ -207,4 +207,25 @@ final class JobOutputs {
       }
     }
   }
+
+  /** In an optimized plan, makes a NULL for a NOT NULL column fail the job. */
+  void applyNotNullConstraints() {
+    for (Sink sink : sinks.values()) {
+      TableDefinition table = sink.getDefinition().getTable();
+      LogicalNode rows = sink.node().getInput(0);
+      List<Expression> checks = new ArrayList<>();
+      for (int index = 0; index < table.getColumnsCount(); index++) {
+        String name = table.getColumns(index).getName();
+        if (table.getNotNullColumnsList().contains(name)) {
+          checks.add(
+              Expressions.createCall(
+                  "require_not_null",
+                  Expressions.BOOLEAN,
+                  rows.getColumn(index),
+                  Expressions.createString(table.getName() + "." + name)));
+        }
+      }
+      sink.node().setInput(0, rows.addFilter(checks));
+    }
+  }
 }

@@ -95,6 +95,17 @@ public final class Joins {
         .toList();
   }
 
+  /** Returns the semi or anti join on all columns, in which NULL matches NULL. */
+  public static LogicalNode filterByRows(JoinNode.Type type, LogicalNode probe, LogicalNode build) {
+    List<Expression> columns = listInputColumns(probe, build);
+    return createJoin(
+        type,
+        probe,
+        build,
+        createNullSafeEqualities(
+            probe.getColumns(), columns.subList(probe.getColumnCount(), columns.size())));
+  }
+
   public static boolean matchesNulls(JoinNode join, int keyIndex) {
     return join.getNullsMatchCount() > 0 && join.getNullsMatch(keyIndex);
   }

@@ -48,13 +48,18 @@ public final class PlanPrinter {
     return switch (node.getKind()) {
       case SCAN -> {
         var scan = operator.getScan();
-        yield printList(
-            "columns", scan.getColumnsList(), index -> scan.getTable().getColumns(index).getName());
+        yield " "
+            + scan.getTable().getName()
+            + printList(
+                "columns",
+                scan.getColumnsList(),
+                index -> scan.getTable().getColumns(index).getName());
       }
       case VALUES -> " rows=" + operator.getValues().getRowsCount();
       case PROJECT ->
           printExpressions("where", Nodes.listConjuncts(operator.getProject()))
               + printExpressions("output", operator.getProject().getProjectionsList());
+      case HEAD -> " limit=" + operator.getHead().getLimit();
       case EXPAND -> " sets=" + operator.getExpand().getProjectionsCount();
       case AGGREGATE ->
           " "

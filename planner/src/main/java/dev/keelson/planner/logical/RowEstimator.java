@@ -72,6 +72,9 @@ public final class RowEstimator {
   /** Returns the estimated fraction of rows that satisfy {@code condition}. */
   public static double estimateSelectivity(Expression condition) {
     List<Expression> arguments = Expressions.getArguments(condition);
+    if (Predicates.isTolerant(condition)) {
+      return estimateSelectivity(arguments.getFirst());
+    }
     return switch (condition.getCall().getFunctionName()) {
       case "and" ->
           arguments.stream()
@@ -108,6 +111,7 @@ public final class RowEstimator {
                 : Math.sqrt(GROUPS_PER_ROW);
         yield aggregate.getKeyColumnsCount() == 0 ? 1 : inputRows * fraction;
       }
+      case HEAD -> Math.min(inputRows, (double) operator.getHead().getLimit());
       case JOIN -> estimateJoinRows(node);
       case SORT -> {
         SortNode sort = operator.getSort();

@@ -70,6 +70,10 @@ final class ColumnPruning {
     BitSet inputs = new BitSet();
     switch (node.getKind()) {
       case SINK, RESULT -> inputs.set(0, firstInputCount);
+      case RECURSION, PARAMETER -> {
+        outputs.set(0, node.getColumnCount());
+        inputs.set(0, firstInputCount);
+      }
       case AGGREGATE -> outputs.set(0, operator.getAggregate().getKeyColumnsCount());
       case UNNEST -> {
         outputs.set(firstInputCount - 1, firstInputCount + 1);

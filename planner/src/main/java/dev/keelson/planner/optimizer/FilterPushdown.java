@@ -108,7 +108,8 @@ final class FilterPushdown {
     List<Expression> pushed = new ArrayList<>();
     List<Expression> retained = new ArrayList<>();
     for (Expression conjunct : Nodes.listConjuncts(project)) {
-      (Expressions.isDeterministic(conjunct) ? pushed : retained).add(conjunct);
+      boolean isGuarded = !retained.isEmpty() && Predicates.needsGuard(conjunct);
+      (Expressions.isDeterministic(conjunct) && !isGuarded ? pushed : retained).add(conjunct);
     }
     List<Expression> remaining = new ArrayList<>();
     for (Expression conjunct : conjuncts) {
@@ -116,7 +117,10 @@ final class FilterPushdown {
       int maxDepth =
           Math.max(
               NestingLimits.TARGET_EXPRESSION_DEPTH, NestingLimits.getMaxDepth(List.of(conjunct)));
+      boolean isGuarded =
+          !(retained.isEmpty() && remaining.isEmpty()) && Predicates.needsGuard(substituted);
       if (Expressions.isDeterministic(substituted)
+          && !isGuarded
           && NestingLimits.getMaxDepth(List.of(substituted)) <= maxDepth
           && substituted.getSerializedSize() <= MAX_CONJUNCT_BYTES + conjunct.getSerializedSize()) {
         pushed.addAll(Expressions.splitConjuncts(substituted));
@@ -139,6 +143,7 @@ final class FilterPushdown {
     List<Expression> remaining = new ArrayList<>();
     for (Expression conjunct : conjuncts) {
       if (!outputKeys.isEmpty()
+          && (remaining.isEmpty() || !Predicates.needsGuard(conjunct))
           && Expressions.findColumns(conjunct).stream().allMatch(outputKeys::contains)) {
         pushed.add(
             Expressions.remapColumns(

@@ -37,9 +37,9 @@ final class JoinConjuncts {
       if (type == JoinNode.Type.INNER) {
         condition.add(conjunct);
       } else if (readsOnly(conjunct, 0) && !Joins.emitsUnmatchedRows(type, 1)) {
-        inputConjuncts.get(0).add(conjunct);
+        pushFilter(original, 0);
       } else if (readsOnly(conjunct, 1) && !Joins.emitsUnmatchedRows(type, 0)) {
-        inputConjuncts.get(1).add(conjunct);
+        pushFilter(original, 1);
       } else {
         remainingConjuncts.add(original);
       }
@@ -117,14 +117,30 @@ final class JoinConjuncts {
             .anyMatch(argument -> propagatesNull(argument, inputIndex));
   }
 
+  private void pushFilter(Expression original, int inputIndex) {
+    Expression conjunct = mapToInputs(original);
+    boolean isGuarded =
+        Predicates.needsGuard(conjunct)
+            && (Joins.isFiltering(type) || !remainingConjuncts.isEmpty());
+    inputConjuncts.get(inputIndex).add(isGuarded ? Predicates.tolerateFailure(conjunct) : conjunct);
+    if (isGuarded) {
+      remainingConjuncts.add(original);
+    }
+  }
+
   private void pushCondition(int inputIndex) {
     for (Expression conjunct : List.copyOf(condition)) {
       if (!Expressions.isDeterministic(conjunct)) {
         continue;
       }
       if (readsOnly(conjunct, inputIndex)) {
-        condition.remove(conjunct);
-        inputConjuncts.get(inputIndex).add(conjunct);
+        boolean needsGuard = Predicates.needsGuard(conjunct);
+        inputConjuncts
+            .get(inputIndex)
+            .add(needsGuard ? Predicates.tolerateFailure(conjunct) : conjunct);
+        if (!needsGuard) {
+          condition.remove(conjunct);
+        }
       } else if (Expressions.isCall(conjunct, "or") && !readsOnly(conjunct, 1 - inputIndex)) {
         pushImpliedDisjunction(conjunct, inputIndex);
       }

@@ -5,6 +5,7 @@ import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.logical.Predicates;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
 import java.util.ArrayList;
@@ -102,6 +103,12 @@ final class JoinOrdering {
     List<Expression> condition =
         conjuncts.stream()
             .filter(term -> JoinGraph.containsAll(inputs, graph.findInputs(term)))
+            // Any of the joins may be what removes the rows for which such a filter fails.
+            .filter(
+                term ->
+                    inputs.cardinality() == graph.getInputs().size()
+                        || graph.findInputs(term).cardinality() > 1
+                        || !Predicates.needsGuard(term))
             .toList();
     conjuncts.removeAll(condition);
     LogicalNode join =

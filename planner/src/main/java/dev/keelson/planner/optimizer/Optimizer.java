@@ -3,6 +3,7 @@ package dev.keelson.planner.optimizer;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.logical.Recursions;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.SortKey;
 import java.util.HashSet;
@@ -42,9 +43,17 @@ public final class Optimizer {
       ColumnMasking.maskColumns(plan);
       ProjectMerging.mergeProjects(plan);
       NodeSharing.mergeEqualNodes(plan, statistics.get());
+      EarlyLimit.addHeads(plan);
     }
     plan.listNodes().forEach(NestingLimits::flattenExpressions);
     plan.listNodes().forEach(Optimizer::addTieBreakers);
+  }
+
+  /** Prepares each WITH RECURSIVE of a finished plan for the stage planner. */
+  public static void closeRecursions(LogicalPlan plan) {
+    plan.listNodes().stream()
+        .filter(node -> node.getOperator().hasRecursion())
+        .forEach(Recursions::closeRecursion);
   }
 
   private static void narrowPlan(LogicalPlan plan) {

@@ -42,8 +42,8 @@ public sealed interface Statement {
   /** A query whose rows go to the client. */
   record Select(Token subject, QueryText query) implements Statement {}
 
-  /** {@code EXPLAIN}, of a statement that has a query. */
-  record Explain(Token subject, Statement statement) implements Statement {}
+  /** {@code EXPLAIN [ANALYZE]}, of a statement that has a query. */
+  record Explain(Token subject, boolean isAnalysis, Statement statement) implements Statement {}
 
   /** {@code ADD JAR 'subject'}. */
   record AddJar(Token subject) implements Statement {}

@@ -80,18 +80,14 @@ public final class StatementParser {
   }
 
   private Statement parseExplain(Token start) {
-    if (cursor.isAt("ANALYZE")) {
-      throw start.createError(
-          ErrorCode.UNSUPPORTED,
-          "EXPLAIN ANALYZE is not supported; `keelson job status` shows each stage of a job");
-    }
+    boolean isAnalysis = cursor.accept("ANALYZE");
     cursor.accept("PLAN", "FOR");
     if (!cursor.isAt("EXPLAIN")) {
       Statement statement = parseStatement();
       if (statement instanceof Statement.Select
           || statement instanceof Statement.Insert
           || statement instanceof Statement.CreateTableAs) {
-        return new Statement.Explain(start, statement);
+        return new Statement.Explain(start, isAnalysis, statement);
       }
     }
     throw start.createError(

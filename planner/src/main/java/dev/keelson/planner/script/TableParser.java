@@ -87,6 +87,9 @@ final class TableParser {
             ErrorCode.INVALID_SQL, "Column %s is declared twice".formatted(name.value()));
       }
       columns.add(new Field(name.value(), parseType(0)));
+      if (parseNotNull()) {
+        table.addNotNullColumns(name.value());
+      }
       if (cursor.accept("PRIMARY", "KEY")) {
         setPrimaryKey(List.of(name));
       }
@@ -166,10 +169,14 @@ final class TableParser {
               throw name.createError(
                   ErrorCode.UNSUPPORTED, "Type %s is not supported".formatted(name.value()));
         };
-    if (!cursor.accept("NOT", "NULL")) {
-      cursor.accept("NULL");
+    if (depth > 0) {
+      parseNotNull();
     }
     return type;
+  }
+
+  private boolean parseNotNull() {
+    return !cursor.accept("NULL") && cursor.accept("NOT", "NULL");
   }
 
   private DataType parseDecimal(Token name) {

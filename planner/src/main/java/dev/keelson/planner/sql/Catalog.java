@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.calcite.config.CalciteConnectionConfig;
 import org.apache.calcite.config.CalciteConnectionProperty;
 import org.apache.calcite.jdbc.CalciteSchema;
@@ -46,6 +47,7 @@ public final class Catalog {
   private final Map<String, Relation> relations = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
   private final Map<String, SqlOperator> functions = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private AtomicLong lastRecursionId = new AtomicLong();
   private ClassLoader userClassLoader = Catalog.class.getClassLoader();
 
   public Optional<Relation> findRelation(String name) {
@@ -85,7 +87,13 @@ public final class Catalog {
     copy.relations.putAll(relations);
     copy.functions.putAll(functions);
     copy.userClassLoader = userClassLoader;
+    copy.lastRecursionId = lastRecursionId;
     return copy;
+  }
+
+  /** Returns a number above 0 that no other WITH RECURSIVE of the script has. */
+  long allocateRecursionId() {
+    return lastRecursionId.incrementAndGet();
   }
 
   SqlOperatorTable getOperators() {

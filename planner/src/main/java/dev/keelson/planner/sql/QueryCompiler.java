@@ -5,16 +5,25 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.SqlException;
+import dev.keelson.planner.expression.Coercions;
 import dev.keelson.planner.expression.Convertlets;
 import dev.keelson.planner.expression.ImplicitCasts;
 import dev.keelson.planner.expression.LibraryAggregates;
 import dev.keelson.planner.expression.RexTranslator;
 import dev.keelson.planner.expression.TypeMapping;
+import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.logical.Recursions;
 import dev.keelson.planner.script.QueryText;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.TypeDescriptor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.calcite.avatica.util.Casing;
 import org.apache.calcite.config.NullCollation;
 import org.apache.calcite.plan.RelOptCluster;
@@ -27,16 +36,20 @@ import org.apache.calcite.rel.metadata.ProxyingMetadataHandlerProvider;
 import org.apache.calcite.rel.metadata.RelMetadataQuery;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.runtime.CalciteContextException;
+import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlOrderBy;
+import org.apache.calcite.sql.SqlSetOperator;
 import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.SqlWithItem;
 import org.apache.calcite.sql.parser.SqlParseException;
 import org.apache.calcite.sql.parser.SqlParser;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.parser.babel.SqlBabelParserImpl;
+import org.apache.calcite.sql.util.SqlBasicVisitor;
 import org.apache.calcite.sql.validate.SqlConformance;
 import org.apache.calcite.sql.validate.SqlConformanceEnum;
 import org.apache.calcite.sql.validate.SqlDelegatingConformance;
@@ -135,11 +148,12 @@ public final class QueryCompiler {
     Catalog scope = catalog.copyCatalog();
     for (SqlNode element : with.withList) {
       SqlWithItem item = (SqlWithItem) element;
-      if (item.recursive.booleanValue()) {
-        throw createError(ErrorCode.UNSUPPORTED, item, "WITH RECURSIVE is not supported");
-      }
-      Relation.View view = compileWithViews(item.query, item.name.getSimple(), scope);
-      scope.putRelation(item.name.getSimple(), renameColumns(view, item));
+      String itemName = item.name.getSimple();
+      scope.putRelation(
+          itemName,
+          isRecursive(item)
+              ? compileRecursion(item, scope)
+              : renameColumns(compileWithViews(item.query, itemName, scope), item));
     }
     return compileWithViews(
         node instanceof SqlOrderBy orderBy
@@ -152,6 +166,62 @@ public final class QueryCompiler {
             : with.body,
         name,
         scope);
+  }
+
+  /** Under WITH RECURSIVE, an item is recursive only if it names itself. */
+  private static boolean isRecursive(SqlWithItem item) {
+    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    if (item.recursive.booleanValue()
+        && item.query instanceof SqlCall union
+        && union.getKind() == SqlKind.UNION) {
+      union
+          .operand(1)
+          .accept(
+              new SqlBasicVisitor<Boolean>() {
+                @Override
+                public Boolean visit(SqlIdentifier identifier) {
+                  return names.add(identifier.names.getFirst());
+                }
+              });
+    }
+    return names.contains(item.name.getSimple());
+  }
+
+  /** The first operand of the union determines the types, as in PostgreSQL. */
+  private Relation.View compileRecursion(SqlWithItem item, Catalog catalog) {
+    SqlCall union = (SqlCall) item.query;
+    String name = item.name.getSimple();
+    Relation.View anchor = renameColumns(compileWithViews(union.operand(0), name, catalog), item);
+    long recursionId = catalog.allocateRecursionId();
+    List<TypeDescriptor> types = anchor.node().getTypes();
+    LogicalNode newRows = Recursions.createParameter(recursionId, Recursions.NEW_ROWS, types);
+    Catalog scope = catalog.copyCatalog();
+    scope.putRelation(name, new Relation.View(anchor.columns(), newRows));
+    Relation.View step = compileWithViews(union.operand(1), name, scope);
+    if (!new LogicalPlan(List.of(step.node())).listNodes().contains(newRows)) {
+      throw createError(
+          ErrorCode.INVALID_SQL,
+          item,
+          "%s is the name of a recursive query, and of a column or an alias in it".formatted(name));
+    }
+    List<Expression> values = step.node().getColumns();
+    if (values.size() != types.size()
+        || !IntStream.range(0, types.size())
+            .allMatch(
+                index ->
+                    Coercions.isAssignable(
+                        step.columns().get(index).type(), anchor.columns().get(index).type()))) {
+      throw createError(
+          ErrorCode.INVALID_SQL,
+          item,
+          "The second part of %s has the columns %s; expected the types of %s"
+              .formatted(name, step.columns(), anchor.columns()));
+    }
+    values.replaceAll(value -> Expressions.createCast(value, types.get(value.getColumnIndex())));
+    LogicalNode stepRows = step.node().addProject(values);
+    boolean isDistinct = !((SqlSetOperator) union.getOperator()).isAll();
+    LogicalNode rows = Recursions.createRecursion(recursionId, anchor.node(), stepRows, isDistinct);
+    return new Relation.View(anchor.columns(), rows.setName(name));
   }
 
   private Relation.View renameColumns(Relation.View view, SqlWithItem item) {

@@ -10,6 +10,7 @@ import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.logical.Predicates;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.Literal;
@@ -32,6 +33,7 @@ import org.apache.calcite.rel.core.Filter;
 import org.apache.calcite.rel.core.Join;
 import org.apache.calcite.rel.core.JoinRelType;
 import org.apache.calcite.rel.core.Project;
+import org.apache.calcite.rel.core.RepeatUnion;
 import org.apache.calcite.rel.core.SetOp;
 import org.apache.calcite.rel.core.Sort;
 import org.apache.calcite.rel.core.TableFunctionScan;
@@ -97,6 +99,8 @@ final class RelTranslator {
         yield scope.projectRow(
             UnnestTranslator.unnestCollections(scope, collections, uncollect, false));
       }
+      case RepeatUnion _ ->
+          throw createUnsupportedError("WITH RECURSIVE in a subquery, instead of a view,");
       case Values values -> translateValues(values);
       case Project project -> translateProject(project, domain);
       case Filter filter -> {
@@ -122,14 +126,33 @@ final class RelTranslator {
     return new RowScope(this, translateRelation(input, domain), domain);
   }
 
-  /** Applies the conjuncts without subqueries first, which makes the subqueries' domains small. */
+  /**
+   * Applies the conjuncts without subqueries first, which makes the subqueries' domains small. One
+   * that may fail and follows a subquery is applied again at the end, and only then can fail.
+   */
   void applyConjuncts(RowScope scope, List<RexNode> conjuncts) {
-    List<Expression> simpleConjuncts =
-        scope.translateExpressions(conjuncts.stream().filter(term -> !hasSubquery(term)).toList());
+    List<RexNode> subqueryConjuncts = new ArrayList<>();
+    List<Expression> simpleConjuncts = new ArrayList<>();
+    List<RexNode> guardedConjuncts = new ArrayList<>();
+    for (RexNode conjunct : conjuncts) {
+      if (hasSubquery(conjunct)) {
+        subqueryConjuncts.add(conjunct);
+        continue;
+      }
+      Expression condition = scope.translateExpression(conjunct);
+      if (subqueryConjuncts.isEmpty() || !Predicates.needsGuard(condition)) {
+        simpleConjuncts.add(condition);
+      } else {
+        guardedConjuncts.add(conjunct);
+        if (Expressions.isDeterministic(condition)) {
+          simpleConjuncts.add(Predicates.tolerateFailure(condition));
+        }
+      }
+    }
     scope.setNode(scope.getNode().addFilter(simpleConjuncts));
-    conjuncts.stream()
-        .filter(RelTranslator::hasSubquery)
-        .forEach(conjunct -> new SubqueryTranslator(this, scope).applyConjunct(conjunct));
+    subqueryConjuncts.forEach(
+        conjunct -> new SubqueryTranslator(this, scope).applyConjunct(conjunct));
+    scope.setNode(scope.getNode().addFilter(scope.translateExpressions(guardedConjuncts)));
   }
 
   static boolean hasSubquery(RexNode expression) {
@@ -192,11 +215,7 @@ final class RelTranslator {
       // With ALL, the n-th copy of a row matches the n-th copy in the other input.
       LogicalNode probe = numberDuplicates(result, operation.all);
       LogicalNode build = numberDuplicates(input, operation.all);
-      List<Expression> columns = Joins.listInputColumns(probe, build);
-      List<Expression> equalities =
-          Joins.createNullSafeEqualities(
-              probe.getColumns(), columns.subList(probe.getColumnCount(), columns.size()));
-      result = Joins.createJoin(type, probe, build, equalities).selectColumns(allColumns);
+      result = Joins.filterByRows(type, probe, build).selectColumns(allColumns);
     }
     return result;
   }

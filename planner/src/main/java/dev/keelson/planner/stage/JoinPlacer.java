@@ -87,7 +87,7 @@ final class JoinPlacer {
     return plan.isMeasured(skipColumnSelection(node.getInput(inputIndex)));
   }
 
-  private static LogicalNode skipColumnSelection(LogicalNode input) {
+  static LogicalNode skipColumnSelection(LogicalNode input) {
     return Nodes.isColumnSelection(input) && input.getInput(0).getOperator().hasExchangeRead()
         ? input.getInput(0)
         : input;

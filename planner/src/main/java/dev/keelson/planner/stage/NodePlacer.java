@@ -5,6 +5,7 @@ import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.LogicalPlan.Edge;
 import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.logical.Recursions;
 import dev.keelson.planner.logical.RowEstimator;
 import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.JoinNode;
@@ -116,6 +117,11 @@ final class NodePlacer {
               : Optional.empty();
       case EXCHANGE_WRITE -> Optional.empty();
       case JOIN -> new JoinPlacer(this, plan, sizing, node).placeJoin();
+      case RECURSION -> {
+        LogicalNode newRows = node.getInput(Recursions.NEW_ROWS);
+        placeNode(newRows).ifPresent(_ -> requestStorage(newRows));
+        yield Optional.empty();
+      }
       case UNION -> placeUnion(node);
       case RANGE_INDEX -> placeRangeIndex(node);
       case AGGREGATE, WINDOW, TOP_RANK, SORT ->

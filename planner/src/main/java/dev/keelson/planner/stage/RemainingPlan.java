@@ -11,7 +11,9 @@ import dev.keelson.protocol.plan.ExchangeId;
 import dev.keelson.protocol.plan.ExchangeReadNode;
 import dev.keelson.protocol.plan.ExchangeStatistics;
 import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.Stage;
 import dev.keelson.protocol.plan.TypeDescriptor;
+import dev.keelson.protocol.planner.Analysis;
 import dev.keelson.protocol.planner.ExchangeLayout;
 import dev.keelson.protocol.planner.NodeState;
 import dev.keelson.protocol.planner.PinnedSplit;
@@ -24,6 +26,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The nodes that no stage computes yet, and what is known about the leaves that they read. */
 public final class RemainingPlan {
@@ -34,6 +38,7 @@ public final class RemainingPlan {
   private final Map<LogicalNode, ExchangeLayout> layouts = new HashMap<>();
   private final Map<ExchangeId, ExchangeStatistics> statistics = new HashMap<>();
   private final StageOptions options;
+  private Analysis.@Nullable Builder analysis;
   private int nextStageId;
   private int assumedSizeCount;
 
@@ -55,6 +60,7 @@ public final class RemainingPlan {
             Map.of(),
             state.getOptions());
     plan.nextStageId = state.getNextStageId();
+    plan.analysis = state.hasAnalysis() ? state.getAnalysis().toBuilder() : null;
     for (int nodeIndex = 0; nodeIndex < nodes.size(); nodeIndex++) {
       NodeState nodeState = state.getNodes(nodeIndex);
       LogicalNode node = nodes.get(nodeIndex).setName(nodeState.getName());
@@ -90,6 +96,9 @@ public final class RemainingPlan {
             .setPlan(getPlan().encodeFragment())
             .setNextStageId(nextStageId)
             .setOptions(options);
+    if (analysis != null) {
+      state.setAnalysis(analysis);
+    }
     for (LogicalNode node : getPlan().listNodes()) {
       NodeState.Builder nodeState =
           state.addNodesBuilder().setName(node.getName()).addAllSplits(getSplits(node));
@@ -114,6 +123,35 @@ public final class RemainingPlan {
 
   void removeRoot(LogicalNode root) {
     roots.remove(root);
+  }
+
+  /** Makes the job return the profile of its stages instead of its result. */
+  public void startAnalysis() {
+    analysis = Analysis.newBuilder();
+  }
+
+  /**
+   * Under EXPLAIN ANALYZE, adds profiles to {@code stages}, and after the last one their report.
+   */
+  List<Stage> profileStages(List<Stage> stages) {
+    Analysis.Builder profiles = analysis;
+    if (profiles == null) {
+      return stages;
+    }
+    List<Stage> profiled =
+        stages.stream().map(stage -> StageProfiles.addProfile(stage, profiles)).toList();
+    if (roots.isEmpty()) {
+      roots.add(StageProfiles.createReport(this, profiles.getProfilesList()));
+      analysis = null;
+    }
+    return profiled;
+  }
+
+  /** Returns the exchanges that only the report of EXPLAIN ANALYZE will read. */
+  Stream<ExchangeId> streamProfileExchanges() {
+    return analysis == null
+        ? Stream.empty()
+        : analysis.getProfilesList().stream().map(Analysis.Profile::getExchange);
   }
 
   StageOptions getOptions() {

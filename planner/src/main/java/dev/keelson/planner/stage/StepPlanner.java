@@ -5,7 +5,9 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.ClusterShape;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.logical.Recursions;
 import dev.keelson.planner.logical.RowEstimator;
+import dev.keelson.protocol.plan.ExchangeId;
 import dev.keelson.protocol.plan.ExchangeWriteNode;
 import dev.keelson.protocol.plan.PlanStep;
 import dev.keelson.protocol.plan.Stage;
@@ -14,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Plans every stage whose inputs have finished, or have a size that no choice depends on. */
 public final class StepPlanner {
@@ -26,7 +29,7 @@ public final class StepPlanner {
     int assumedCount;
     do {
       assumedCount = plan.getAssumedSizeCount();
-      step.addAllStages(planStages(plan, sizing));
+      step.addAllStages(plan.profileStages(planStages(plan, sizing)));
     } while (plan.getAssumedSizeCount() > assumedCount);
 
     List<LogicalNode> remainingNodes = plan.getPlan().listNodes();
@@ -39,8 +42,8 @@ public final class StepPlanner {
       }
       return Optional.empty();
     }
-    reads.stream()
-        .map(read -> RemainingPlan.getExchangeId(read).getStageId())
+    Stream.concat(reads.stream().map(RemainingPlan::getExchangeId), plan.streamProfileExchanges())
+        .map(ExchangeId::getStageId)
         .distinct()
         .sorted()
         .forEach(step::addRetainedStageIds);
@@ -52,7 +55,19 @@ public final class StepPlanner {
             .build());
   }
 
+  /** Unrolls {@code node} if it is a recursion, for as long as its new rows are measured. */
+  private static void advanceRecursion(RemainingPlan plan, LogicalNode node) {
+    while (node.getOperator().hasRecursion()) {
+      LogicalNode newRows = JoinPlacer.skipColumnSelection(node.getInput(Recursions.NEW_ROWS));
+      if (!plan.isMeasured(newRows)) {
+        return;
+      }
+      Recursions.advanceRecursion(node, plan.getLeafRowCount(newRows) > 0);
+    }
+  }
+
   private static List<Stage> planStages(RemainingPlan plan, Sizing sizing) {
+    plan.getPlan().listNodes().forEach(node -> advanceRecursion(plan, node));
     NodePlacer placer = new NodePlacer(plan, sizing);
     plan.getPlan().listNodes().forEach(placer::placeNode);
 

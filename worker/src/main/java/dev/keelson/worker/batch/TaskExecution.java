@@ -2,6 +2,7 @@ package dev.keelson.worker.batch;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import dev.keelson.api.connector.SinkWriter;
 import dev.keelson.api.connector.SplitReader;
 import dev.keelson.api.connector.TableSource;
@@ -17,6 +18,7 @@ import dev.keelson.protocol.control.Assignment;
 import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.AttemptResult;
 import dev.keelson.protocol.control.StageDefinition;
+import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ScanNode;
 import dev.keelson.protocol.plan.ScanSplit;
@@ -31,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a task's fragment, from its complete inputs to its output file and sinks. */
@@ -139,7 +142,7 @@ final class TaskExecution implements AttemptBody {
               taskContext,
               specification -> createOutputOperator(specification, file),
               sharedBuilds)) {
-        runner.runToCompletion(this::readLeaf);
+        runner.runToCompletion((nodeIndex, output) -> readLeaf(runner, nodeIndex, output));
       }
       result.setSpilledBytes(taskContext.getSpilledBytes());
     }
@@ -192,23 +195,26 @@ final class TaskExecution implements AttemptBody {
     };
   }
 
-  private void readLeaf(int nodeIndex, BatchConsumer output) {
+  private void readLeaf(FragmentRunner runner, int nodeIndex, BatchConsumer output) {
     PlanNode node = stage.getFragment().getNodes(nodeIndex);
     ExchangeInput input = inputs.get(nodeIndex);
     if (node.hasScan()) {
-      readSplits(nodeIndex, node.getScan(), output);
+      readSplits(nodeIndex, node.getScan(), runner.listScanConditions(nodeIndex), output);
     } else if (input != null) {
       input.readRows(output);
     }
   }
 
-  private void readSplits(int nodeIndex, ScanNode scan, BatchConsumer output) {
+  private void readSplits(
+      int nodeIndex, ScanNode scan, List<Expression> conditions, BatchConsumer output) {
     int[] columns = scan.getColumnsList().stream().mapToInt(Integer::intValue).toArray();
     TableSource.Bounded source =
         (TableSource.Bounded) services.connectors().createSource(scan.getTable());
+    Predicate<ByteString> canMatch = source.createSplitFilter(conditions);
     List<ScanSplit> splits =
         assignment.getTask().getSplitsList().stream()
             .filter(split -> split.getNodeIndex() == nodeIndex)
+            .filter(split -> conditions.isEmpty() || canMatch.test(split.getSplit()))
             .toList();
     try (SplitReader reader =
         source.openSplits(

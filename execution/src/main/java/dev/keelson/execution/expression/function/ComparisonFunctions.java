@@ -5,6 +5,8 @@ import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnBuilder;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.ValueOrder;
 import java.util.Arrays;
@@ -23,6 +25,7 @@ final class ComparisonFunctions {
       case "greater" -> bindComparison(call, Comparison.GREATER);
       case "greater_or_equal" -> bindComparison(call, Comparison.GREATER_OR_EQUAL);
       case "is_distinct_from" -> bindIsDistinctFrom(call);
+      case "require_not_null" -> bindNullCheck(call);
       case "is_null" -> bindNullTest(call, 0);
       case "is_not_null" -> bindNullTest(call, 1);
       case "not" -> (SpeculativeKernel) ComparisonFunctions::negateBooleans;
@@ -235,5 +238,19 @@ final class ComparisonFunctions {
       best = values;
     }
     return new LongColumn(rowCount, best, null);
+  }
+
+  /** Binds a condition on a value and its column's name, which is true or fails. */
+  private static Kernel bindNullCheck(CallSignature call) {
+    String columnName = call.getConstantString(1);
+    return RowKernels.computeLongsWithNulls(
+        (arguments, row) -> {
+          if (arguments[0].isNull(row)) {
+            throw new KeelsonException(
+                ErrorCode.INVALID_ARGUMENT,
+                "Column %s is declared NOT NULL, but the query gives NULL".formatted(columnName));
+          }
+          return 1;
+        });
   }
 }

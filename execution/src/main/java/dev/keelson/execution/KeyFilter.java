@@ -1,0 +1,82 @@
+package dev.keelson.execution;
+
+import dev.keelson.columnar.DataType;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.Call;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.JoinNode;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.ScanNode;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * A runtime filter: a row matters only if its value in {@code column} is one of a join's build
+ * keys.
+ *
+ * @param values the keys, or if {@code isRange} the least and the greatest of them
+ */
+public record KeyFilter(int column, List<Expression> values, boolean isRange) {
+  KeyFilter withColumn(int newColumn) {
+    return new KeyFilter(newColumn, values, isRange);
+  }
+
+  /** Returns the filter as a condition on the column of the table that {@code scan} reads. */
+  Expression createCondition(ScanNode scan) {
+    int tableColumn = scan.getColumns(column);
+    Expression key =
+        Expression.newBuilder()
+            .setType(scan.getTable().getColumns(tableColumn).getType())
+            .setColumnIndex(tableColumn)
+            .build();
+    return isRange
+        ? createCall(
+            "and",
+            List.of(
+                createCall("greater_or_equal", List.of(key, values.getFirst())),
+                createCall("less_or_equal", List.of(key, values.getLast()))))
+        : createCall("in", Stream.concat(Stream.of(key), values.stream()).toList());
+  }
+
+  private static Expression createCall(String name, List<Expression> arguments) {
+    return Expression.newBuilder()
+        .setType(TypeCodec.encodeType(DataType.BOOLEAN))
+        .setCall(Call.newBuilder().setFunctionName(name).addAllArguments(arguments))
+        .build();
+  }
+
+  /**
+   * Returns this filter on the output of {@code node} as one on its first input, which has {@code
+   * inputColumnCount} columns, or nothing if the rows that it drops there could matter.
+   */
+  Optional<KeyFilter> mapToInput(PlanNode node, int inputColumnCount) {
+    JoinNode join = node.getJoin();
+    int source = -1;
+    if (node.hasProject()) {
+      source = findSourceColumn(node.getProject().getProjections(column));
+    } else if (node.hasJoin() && join.getIsBuildShared()) {
+      // A join with a shared build never emits unmatched build rows.
+      source = join.getOutputColumns(column);
+    }
+    return source >= 0 && source < inputColumnCount
+        ? Optional.of(withColumn(source))
+        : Optional.empty();
+  }
+
+  /** A cast between integer types keeps the stored value. */
+  private static int findSourceColumn(Expression value) {
+    Call call = value.getCall();
+    if (call.getFunctionName().equals("cast")
+        && isInteger(value)
+        && isInteger(call.getArguments(0))) {
+      return findSourceColumn(call.getArguments(0));
+    }
+    return value.hasColumnIndex() ? value.getColumnIndex() : -1;
+  }
+
+  private static boolean isInteger(Expression value) {
+    return Set.of("TINYINT", "SMALLINT", "INTEGER", "BIGINT").contains(value.getType().getKind());
+  }
+}
