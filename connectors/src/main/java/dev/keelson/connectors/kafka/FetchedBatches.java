@@ -6,7 +6,6 @@ import dev.keelson.columnar.ByteReader;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -25,7 +24,6 @@ import org.apache.kafka.common.record.internal.MutableRecordBatch;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,15 +80,14 @@ final class FetchedBatches {
   }
 
   /** Verifies the next batch and yields its values, unless it is a marker or was aborted. */
-  void readBatch(ValueConsumer output) {
+  void readBatch(BatchDecompressor decompressor, ValueConsumer output) {
     MutableRecordBatch batch = batches.remove();
     batch.ensureValid();
     if (isCommittedData(batch)) {
       if (!(batch instanceof DefaultRecordBatch current)) {
         readLegacyRecords(batch, output);
       } else if (batch.isCompressed()) {
-        byte[] records = decompressRecords(current);
-        readRecords(current, new ByteReader(records), output);
+        readRecords(current, decompressRecords(current, decompressor), output);
       } else {
         int start = buffer.arrayOffset() + buffer.position();
         readRecords(
@@ -155,9 +152,9 @@ final class FetchedBatches {
     }
   }
 
-  private byte[] decompressRecords(DefaultRecordBatch batch) {
-    try (InputStream input = batch.recordInputStream(BufferSupplier.NO_CACHING)) {
-      return input.readAllBytes();
+  private ByteReader decompressRecords(DefaultRecordBatch batch, BatchDecompressor decompressor) {
+    try {
+      return decompressor.decompressRecords(batch);
     } catch (IOException e) {
       throw new KeelsonException(
           ErrorCode.MALFORMED_INPUT,

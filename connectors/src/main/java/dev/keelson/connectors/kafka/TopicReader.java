@@ -23,6 +23,7 @@ final class TopicReader implements AutoCloseable {
 
   private final KafkaTable table;
   private final PartitionFetcher fetcher;
+  private final BatchDecompressor decompressor = new BatchDecompressor();
   private final JsonDecoder decoder;
   private final MalformedRecordHandler handler;
   private final Map<TopicPartition, Long> nextOffsets = new HashMap<>();
@@ -88,6 +89,7 @@ final class TopicReader implements AutoCloseable {
 
   @Override
   public void close() {
+    decompressor.close();
     fetcher.close();
   }
 
@@ -107,7 +109,7 @@ final class TopicReader implements AutoCloseable {
         };
     try {
       while (batches.getLastBatch() != null && polledRecordCount < MAX_POLL_RECORD_COUNT) {
-        batches.readBatch(consumer);
+        batches.readBatch(decompressor, consumer);
       }
     } catch (KafkaException e) {
       throw table.translateFailure(e);
