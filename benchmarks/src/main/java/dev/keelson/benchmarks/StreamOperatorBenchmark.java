@@ -255,7 +255,7 @@ public final class StreamOperatorBenchmark implements Callable<Integer> {
           + """
           CREATE TABLE totals (id INT, row_count BIGINT, total BIGINT, PRIMARY KEY (id) NOT ENFORCED) WITH (
             'connector' = 'jdbc', 'url' = '%s', 'table-name' = 'totals', 'username' = '%s', 'password' = '%s');
-          INSERT INTO totals SELECT 1, COUNT(*), SUM(MOD(x, 1000003)) FROM (%s)
+          INSERT INTO totals SELECT 1, COUNT(*), SUM(CAST(MOD(x, 1000003) AS BIGINT)) FROM (%s)
           """
               .formatted(jdbcUrl, PostgresServer.USERNAME, PostgresServer.PASSWORD, query);
     }

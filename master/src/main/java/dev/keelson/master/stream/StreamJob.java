@@ -413,10 +413,7 @@ final class StreamJob {
   StreamJobStatus getStatus(long nowMillis) {
     return new StreamJobStatus(
         lastPlacement.getSlotsCount(),
-        lastPlacement.getSlotsList().stream()
-            .map(StreamPlacement.Slot::getWorkerId)
-            .distinct()
-            .toList(),
+        execution == null ? List.of() : execution.getWorkerIds(),
         checkpoint.getCheckpointId(),
         publishedCheckpointId,
         checkpoint.getRecordCount(),
