@@ -110,6 +110,10 @@ public final class KeelsonCommand {
             .setParameterExceptionHandler(
                 (exception, _) -> {
                   errorOutput.println("error: " + exception.getMessage());
+                  if (!exception.getCommandLine().getSubcommands().isEmpty()) {
+                    exception.getCommandLine().usage(errorOutput);
+                    return CommandException.USAGE_STATUS;
+                  }
                   CommandLine.UnmatchedArgumentException.printSuggestions(exception, errorOutput);
                   errorOutput.printf(
                       "Run '%s --help' for the usage.%n",

@@ -26,7 +26,7 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
     }
     Encoder<ILoggingEvent> encoder =
         "json".equals(System.getenv("KEELSON_LOG_FORMAT"))
-            ? new JsonEncoder()
+            ? createJsonEncoder()
             : createTextEncoder();
     encoder.setContext(loggerContext);
     encoder.start();
@@ -41,6 +41,8 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
     loggerContext
         .getLogger("dev.keelson")
         .setLevel(Level.toLevel(System.getenv("KEELSON_LOG_LEVEL"), Level.INFO));
+    // It warns twice a second while a follower is down; RatisRpc reports that once.
+    loggerContext.getLogger("org.apache.ratis.server.leader.LogAppender").setLevel(Level.ERROR);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 
@@ -49,6 +51,18 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
     encoder.setPattern(
         "%d{yyyy-MM-dd'T'HH:mm:ss.SSS'Z',UTC} %-5level [%thread] %logger{0}: %msg%n");
     encoder.setCharset(UTF_8);
+    return encoder;
+  }
+
+  private static JsonEncoder createJsonEncoder() {
+    JsonEncoder encoder = new JsonEncoder();
+    encoder.setWithFormattedMessage(true);
+    encoder.setWithMessage(false);
+    encoder.setWithArguments(false);
+    encoder.setWithSequenceNumber(false);
+    encoder.setWithNanoseconds(false);
+    encoder.setWithContext(false);
+    encoder.setWithMDC(false);
     return encoder;
   }
 }

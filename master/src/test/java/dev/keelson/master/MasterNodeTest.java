@@ -156,6 +156,7 @@ class MasterNodeTest {
             "{\"requestId\": \"1\"}",
             "{\"requestId\": \"1\", \"script\": \"SELECT 1\", \"options\": {\"a\": null}}",
             "{\"requestId\": \"1\", \"script\": \"SELECT " + "(".repeat(100_000) + "\"}",
+            "{\"requestId\": \"1\", \"script\": \"SELECT 1" + "+1".repeat(2_000_000) + "\"}",
             "{\"options\": " + "[".repeat(100_000))) {
       HttpResponse<String> response = sendRequest("/api/v1/jobs", "node-token", body);
       assertThat(response.statusCode()).as(response.body()).isEqualTo(400);

@@ -3,6 +3,7 @@ package dev.keelson.api.client;
 import dev.keelson.api.client.ClientException.Kind;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.ProtocolException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
@@ -121,6 +122,12 @@ final class LeaderConnection implements AutoCloseable {
             "TLS_HANDSHAKE_FAILED",
             "The TLS handshake with %s failed; check the host name and the trusted certificate (--ca-file): %s"
                 .formatted(server, e.getMessage()));
+      } catch (ProtocolException e) {
+        throw new ClientException(
+            Kind.FAILED,
+            "INVALID_RESPONSE",
+            "%s does not answer with HTTP; check the port, and use https:// if the cluster has TLS"
+                .formatted(server));
       } catch (IOException e) {
         mayHaveTakenEffect = true;
         failures.put(server, "no valid response: " + e.getMessage());

@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
  * The leader's view of one node.
  *
  * @param role {@code master} or {@code worker}
- * @param state {@code ALIVE}, {@code SUSPECT}, {@code LOST}, {@code DRAINING}, {@code DRAINED} or
- *     {@code EXCLUDED}
+ * @param state {@code ALIVE}, {@code SUSPECT}, {@code LOST}, {@code DRAINING}, {@code DRAINED},
+ *     {@code REMOVED} (lost after a drain) or {@code EXCLUDED}
  */
 public record NodeStatus(
     String id,

@@ -57,7 +57,9 @@ public final class ConnectionOptions {
         Pattern.compile(",").splitAsStream(urls).map(ConnectionOptions::parseUrl).toList(),
         readToken(),
         KeelsonClient.DEFAULT_RETRY_TIMEOUT,
-        authorityFile == null ? null : TlsCertificates.createClientContext(authorityFile));
+        authorityFile == null || authorityFile.toString().isEmpty()
+            ? null
+            : TlsCertificates.createClientContext(authorityFile));
   }
 
   private KeelsonClient createLocalClient(Path directory) throws IOException {

@@ -25,6 +25,8 @@ import picocli.CommandLine.Spec;
 /** {@code keelson job}. */
 @Command(name = "job", description = "Inspects and controls jobs.")
 public final class JobCommand {
+  private static final String JOB_ID_DESCRIPTION = "As printed by 'run' and 'job list'.";
+
   @Spec
   @SuppressWarnings("NullAway.Init")
   private CommandSpec spec;
@@ -47,7 +49,9 @@ public final class JobCommand {
   @Command(
       name = "status",
       description = "Shows a job's progress, its stages and what it waits for.")
-  void showStatus(@Parameters(paramLabel = "JOB_ID") String jobId, @Mixin ListOptions options)
+  void showStatus(
+      @Parameters(paramLabel = "JOB_ID", description = JOB_ID_DESCRIPTION) String jobId,
+      @Mixin ListOptions options)
       throws IOException {
     try (KeelsonClient client = options.connection.createClient()) {
       JobStatus job = client.getJob(jobId);
@@ -58,13 +62,17 @@ public final class JobCommand {
   @Command(
       name = "wait",
       description = "Waits until a job ends. The exit status is 1 if it failed or was cancelled.")
-  void waitForJob(@Parameters(paramLabel = "JOB_ID") String jobId, @Mixin ListOptions options)
+  void waitForJob(
+      @Parameters(paramLabel = "JOB_ID", description = JOB_ID_DESCRIPTION) String jobId,
+      @Mixin ListOptions options)
       throws IOException {
     endJob(jobId, options, _ -> {}, Set.of(JobState.SUCCEEDED, JobState.STOPPED));
   }
 
   @Command(name = "logs", description = "Prints a job's events.")
-  void printLog(@Parameters(paramLabel = "JOB_ID") String jobId, @Mixin ListOptions options)
+  void printLog(
+      @Parameters(paramLabel = "JOB_ID", description = JOB_ID_DESCRIPTION) String jobId,
+      @Mixin ListOptions options)
       throws IOException {
     try (KeelsonClient client = options.connection.createClient()) {
       List<JobLog.Entry> entries = client.getJobLog(jobId);
@@ -85,7 +93,9 @@ public final class JobCommand {
   @Command(
       name = "cancel",
       description = "Cancels a job. The exit status is 1 if its commit was already decided.")
-  void cancelJob(@Parameters(paramLabel = "JOB_ID") String jobId, @Mixin ListOptions options)
+  void cancelJob(
+      @Parameters(paramLabel = "JOB_ID", description = JOB_ID_DESCRIPTION) String jobId,
+      @Mixin ListOptions options)
       throws IOException {
     endJob(
         jobId,
@@ -102,7 +112,9 @@ public final class JobCommand {
   @Command(
       name = "stop",
       description = "Stops a stream job. 'run --resume' continues from its last checkpoint.")
-  void stopJob(@Parameters(paramLabel = "JOB_ID") String jobId, @Mixin ListOptions options)
+  void stopJob(
+      @Parameters(paramLabel = "JOB_ID", description = JOB_ID_DESCRIPTION) String jobId,
+      @Mixin ListOptions options)
       throws IOException {
     endJob(jobId, options, client -> client.stopJob(jobId), Set.of(JobState.STOPPED));
   }
@@ -110,7 +122,9 @@ public final class JobCommand {
   @Command(
       name = "resolve",
       description = "Ends a COMMITTING job whose sink keeps refusing the commit.")
-  void resolveJob(@Parameters(paramLabel = "JOB_ID") String jobId, @Mixin ListOptions options)
+  void resolveJob(
+      @Parameters(paramLabel = "JOB_ID", description = JOB_ID_DESCRIPTION) String jobId,
+      @Mixin ListOptions options)
       throws IOException {
     endJob(jobId, options, client -> client.resolveJob(jobId), Set.of(JobState.values()));
   }

@@ -41,7 +41,7 @@ public final class NodeCommand {
         getOutput().println(ApiJson.format(cluster));
         return;
       }
-      TextTable table = new TextTable("id", "role", "rack", "address", "state", "tasks");
+      TextTable table = new TextTable("id", "role", "rack", "address", "state", "slots", "tasks");
       for (NodeStatus node : cluster.nodes()) {
         table.addRow(
             node.id(),
@@ -49,7 +49,8 @@ public final class NodeCommand {
             Objects.toString(node.rack(), ""),
             node.address(),
             node.state(),
-            node.slotCount() == 0 ? "" : node.runningTaskCount() + "/" + node.slotCount());
+            node.slotCount() == 0 ? "" : Integer.toString(node.slotCount()),
+            node.slotCount() == 0 ? "" : Integer.toString(node.runningTaskCount()));
       }
       table.print(getOutput());
     }
@@ -65,7 +66,7 @@ public final class NodeCommand {
     try (KeelsonClient client = connection.createClient()) {
       String state = findState(client.drainWorker(nodeId), nodeId);
       while (!state.equals("DRAINED")) {
-        if (state.equals("LOST")) {
+        if (state.equals("LOST") || state.equals("REMOVED")) {
           throw CommandException.createFailure(nodeId + " was lost before it was drained");
         }
         LockSupport.parkNanos(POLL_INTERVAL.toNanos());

@@ -43,6 +43,7 @@ public final class OptimizeCommand implements Callable<Integer> {
   private static final MemorySize NODE_MEMORY = MemorySize.parse("1g");
   private static final MemorySize SMALL_WORKER_MEMORY = MemorySize.parse("300m");
   private static final int SLOT_COUNT = 2;
+  private static final int TRAINING_APPEND_COUNT = 600;
 
   /** A cache is valid only with the same module options, so these are as in {@code bin/keelson}. */
   private static final List<String> CLIENT_OPTIONS =
@@ -75,6 +76,7 @@ public final class OptimizeCommand implements Callable<Integer> {
   private static void createRegularCaches() throws IOException {
     try (TemporaryCluster temporaryCluster = startRecordingCluster(3, NODE_MEMORY)) {
       LocalCluster cluster = temporaryCluster.getCluster();
+      trainLog(cluster);
       NodeProcess leader = runTraining(cluster);
       Path clientRecording = cluster.getDirectory().resolve("client.recording");
       runJvm(
@@ -108,6 +110,18 @@ public final class OptimizeCommand implements Callable<Integer> {
     return new TemporaryCluster(
         ClusterSettings.create(masterCount, 2).withWorkerSize(SLOT_COUNT, workerMemory),
         new LocalCluster.LaunchOptions(environment, true, NodeNetwork.DIRECT));
+  }
+
+  /** Makes the next leader run the log's code often, first as a follower and then as the leader. */
+  private static void trainLog(LocalCluster cluster) throws IOException {
+    try (KeelsonClient client = cluster.createClient(KeelsonClient.DEFAULT_RETRY_TIMEOUT)) {
+      for (int appendIndex = 0; appendIndex < TRAINING_APPEND_COUNT; appendIndex++) {
+        if (appendIndex == TRAINING_APPEND_COUNT / 2) {
+          NodeProcess.killAll(List.of(cluster.getProcess(client.getCluster().getLeaderId())));
+        }
+        var _ = client.listJobs(); // Appends an empty entry to confirm the leadership.
+      }
+    }
   }
 
   /** Runs the training scripts and returns the leader's process. */

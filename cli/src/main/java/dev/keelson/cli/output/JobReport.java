@@ -66,7 +66,8 @@ public final class JobReport {
   }
 
   public static void printList(List<JobStatus> jobs, PrintWriter output) {
-    TextTable table = new TextTable("id", "type", "state", "progress", "submitted", "elapsed");
+    TextTable table =
+        new TextTable("id", "type", "state", "progress", "submitted", "elapsed", "output");
     for (JobStatus job : jobs) {
       Double progress = job.progress();
       table.addRow(
@@ -75,7 +76,8 @@ public final class JobReport {
           job.state().name(),
           progress == null ? "" : Math.round(100 * progress) + "%",
           Instant.ofEpochSecond(job.submitTimeMillis() / 1000).toString(),
-          formatElapsedTime(job));
+          formatElapsedTime(job),
+          job.name());
     }
     table.print(output);
   }

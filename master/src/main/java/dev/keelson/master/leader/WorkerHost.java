@@ -165,7 +165,7 @@ final class WorkerHost {
   private void applyChange(Member member) {
     recordEvent(
         member,
-        member.state() == WorkerState.ALIVE ? "INFO" : "WARN",
+        member.state() == WorkerState.ALIVE || isDraining(member) ? "INFO" : "WARN",
         "is " + member.state() + (member.hasExited() ? ": its process has ended" : ""));
     if (member.state() == WorkerState.LOST) {
       sessions.closeSession(member.getWorkerId());
@@ -235,6 +235,8 @@ final class WorkerHost {
           scheduler.isWorkerDrained(member.index()) && streamTaskCount == 0
               ? "DRAINED"
               : "DRAINING";
+    } else if (member.state() == WorkerState.LOST && isDraining(member)) {
+      stateName = "REMOVED";
     } else if (member.state() == WorkerState.ALIVE && scheduler.isWorkerExcluded(member.index())) {
       stateName = "EXCLUDED";
     }

@@ -6,6 +6,7 @@ import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -27,16 +28,22 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Sends Ratis's messages over Keelson's transport, which gives them the cluster's authentication
  * and TLS and lets the vote gate see this member's own campaigns. See journal/raft.md.
  */
 final class RatisRpc implements ServerFactory, RaftServerRpc {
+  private static final Logger logger = LoggerFactory.getLogger(RatisRpc.class);
+
   private final RaftPeers peers;
   private final VoteGateDriver gate;
   private final Map<String, RaftMember> members = new ConcurrentHashMap<>();
   private final Map<String, LogAppender> appenders = new ConcurrentHashMap<>();
+
+  private final Set<RaftMember> failingMembers = ConcurrentHashMap.newKeySet();
 
   RatisRpc(RaftPeers peers, VoteGateDriver gate) {
     this.peers = peers;
@@ -88,12 +95,19 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
       throw new IOException("master %s has no known address".formatted(getTargetId(envelope)));
     }
     try {
-      return peers.getClient(member).call(method, request.toByteArray()).get();
+      byte[] reply = peers.getClient(member).call(method, request.toByteArray()).get();
+      if (failingMembers.remove(member)) {
+        logger.info("Master {} answers again", member);
+      }
+      return reply;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted during %s to %s".formatted(method, member));
     } catch (ExecutionException e) {
-      // Ratis logs this twice a second for as long as a follower is down, so it has no stack trace.
+      if (failingMembers.add(member)) {
+        logger.warn("{} to master {} failed: {}", method, member, String.valueOf(e.getCause()));
+      }
+      // Ratis logs this for every attempt, so it has no stack trace.
       IOException failure =
           new IOException("%s to %s failed: %s".formatted(method, member, e.getCause()));
       failure.setStackTrace(new StackTraceElement[0]);

@@ -48,8 +48,7 @@ final class RatisSettings {
     // By default a second entry, with its own round trip and fsync, records each commit index.
     // Followers now learn it from the next append or heartbeat.
     Log.setLogMetadataEnabled(properties, false);
-    // Composing serves concurrent appends from one leader, and costs a thread switch.
-    Log.setAppendEntriesComposeEnabled(properties, false);
+
     Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("4MB"));
     if (configuration.initialMembers().size() > 1) {
       // The log is cut at its first damaged entry. That is a rollback, which the vote gate covers.

@@ -58,7 +58,11 @@ final class VoteGateDriver {
       reports.clear();
       return;
     }
+    Set<String> previousIds = missingMemberIds;
     missingMemberIds = VoteGate.findMissingMembers(currentReports);
+    if (gate.isClosed() && !missingMemberIds.equals(previousIds)) {
+      logger.info("Waiting for the log positions of masters {}", missingMemberIds);
+    }
     VoteGate.findMostRecentReport(currentReports)
         .getMemberAddressesMap()
         .forEach(

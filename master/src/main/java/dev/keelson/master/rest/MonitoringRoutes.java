@@ -69,7 +69,8 @@ final class MonitoringRoutes {
   }
 
   private static void addWorkerMetrics(MetricsPage page, List<NodeStatus> workers) {
-    for (String state : List.of("ALIVE", "SUSPECT", "LOST", "DRAINING", "DRAINED", "EXCLUDED")) {
+    for (String state :
+        List.of("ALIVE", "SUSPECT", "LOST", "DRAINING", "DRAINED", "REMOVED", "EXCLUDED")) {
       long workerCount = workers.stream().filter(worker -> worker.state().equals(state)).count();
       page.addGauge(
           "keelson_workers", "Registered workers by state", Map.of("state", state), workerCount);

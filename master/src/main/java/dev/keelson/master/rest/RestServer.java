@@ -113,15 +113,20 @@ public final class RestServer implements AutoCloseable {
           .set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'");
       exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
       exchange.getResponseHeaders().set("Cache-Control", "no-store");
-      exchange.sendResponseHeaders(response.status(), response.body().size());
-      response.body().writeTo(exchange.getResponseBody());
+      if (isHeadRequest(exchange)) {
+        exchange.sendResponseHeaders(response.status(), -1);
+      } else {
+        exchange.sendResponseHeaders(response.status(), response.body().size());
+        response.body().writeTo(exchange.getResponseBody());
+      }
     }
   }
 
   private Response dispatchRequest(HttpExchange exchange) throws IOException, InterruptedException {
     String path = String.valueOf(exchange.getRequestURI().getPath());
     for (Route route : routes) {
-      Optional<String> id = route.matchRequest(exchange.getRequestMethod(), path);
+      Optional<String> id =
+          route.matchRequest(isHeadRequest(exchange) ? "GET" : exchange.getRequestMethod(), path);
       if (id.isPresent()) {
         Authorizer.checkRole(tokens.getRole(exchange), route.requiredRole());
         Object result = route.handler().handleRequest(new Request(exchange, id.get()));
@@ -132,6 +137,10 @@ public final class RestServer implements AutoCloseable {
     }
     throw new RequestRefusedException(
         Reason.NOT_FOUND, "No such operation; see /api/v1/openapi.yaml");
+  }
+
+  private static boolean isHeadRequest(HttpExchange exchange) {
+    return exchange.getRequestMethod().equals("HEAD");
   }
 
   private Response createErrorResponse(HttpExchange exchange, Throwable error) {

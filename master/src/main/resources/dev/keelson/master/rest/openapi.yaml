@@ -279,7 +279,7 @@ components:
         role: { enum: [master, worker] }
         rack: { type: [string, "null"] }
         address: { type: string }
-        state: { enum: [ALIVE, SUSPECT, LOST, DRAINING, DRAINED, EXCLUDED] }
+        state: { enum: [ALIVE, SUSPECT, LOST, DRAINING, DRAINED, REMOVED, EXCLUDED] }
         leader: { type: boolean }
         slotCount: { type: integer }
         runningTaskCount: { type: integer }

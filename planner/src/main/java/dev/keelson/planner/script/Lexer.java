@@ -15,6 +15,9 @@ final class Lexer {
   private static final Pattern VARIABLE = Pattern.compile("\\$\\{(?!env:)([\\w.-]+)}");
   private static final char BYTE_ORDER_MARK = '\uFEFF';
   private static final int MAX_NESTING_DEPTH = 200;
+  private static final int MAX_OPERATOR_COUNT = 20_000;
+  private static final Pattern EXPRESSION_START = Pattern.compile("(?i)[(,;]|SELECT|WHEN|THEN");
+  private static final Pattern OPERATOR = Pattern.compile("(?i)[-+*/%|<>=:]|AND|OR|NOT|IS|IN|LIKE");
 
   private final String script;
   private final Function<String, Optional<String>> variables;
@@ -22,6 +25,7 @@ final class Lexer {
   private int line = 1;
   private int column = 1;
   private int nestingDepth;
+  private final int[] operatorCountsByDepth = new int[MAX_NESTING_DEPTH + 1];
 
   private Lexer(String script, Function<String, Optional<String>> variables) {
     this.script = script;
@@ -76,7 +80,21 @@ final class Lexer {
           "Parentheses are nested more than %d deep".formatted(MAX_NESTING_DEPTH));
     }
     String text = script.substring(offset, end);
+    countOperator(text);
     return consumeToken(isWordPart(first) ? Kind.WORD : Kind.SYMBOL, text, text, end);
+  }
+
+  /** Calcite's parser takes quadratic time in the length of an expression without parentheses. */
+  private void countOperator(String text) {
+    int depth = Math.max(0, nestingDepth);
+    if (EXPRESSION_START.matcher(text).matches()) {
+      operatorCountsByDepth[depth] = 0;
+    } else if (OPERATOR.matcher(text).matches()
+        && ++operatorCountsByDepth[depth] > MAX_OPERATOR_COUNT) {
+      throw createError(
+          ErrorCode.LIMIT_EXCEEDED,
+          "An expression has more than %d operators".formatted(MAX_OPERATOR_COUNT));
+    }
   }
 
   private static boolean isWordPart(char character) {
