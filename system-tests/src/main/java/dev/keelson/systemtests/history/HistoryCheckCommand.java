@@ -115,6 +115,19 @@ public final class HistoryCheckCommand implements Callable<Integer> {
       description = "The faults of the local masters.")
   private List<MasterNemesis.Kind> masterFaults = List.of(MasterNemesis.Kind.values());
 
+  @Option(
+      names = "--no-stale-writer",
+      description =
+          "Send no stale commits from this process, so that only deposed leaders test the sinks' epoch check.")
+  private boolean skipStaleWriter;
+
+  @Option(
+      names = "--extra-delta-tables",
+      paramLabel = "N",
+      description =
+          "Further tables for each batch job. A longer commit is more often interrupted by a fault.")
+  private int extraTableCount;
+
   @Option(names = "--tls", description = "Use TLS in the local cluster.")
   private boolean useTls;
 
@@ -174,10 +187,11 @@ public final class HistoryCheckCommand implements Callable<Integer> {
     Random seeds = new Random(seed);
     for (long round = 1; round <= roundCount; round++) {
       Workload workload =
-          new Workload(services, "history_" + Long.toHexString(new Random().nextLong()));
+          new Workload(
+              services, "history_" + Long.toHexString(new Random().nextLong()), extraTableCount);
       output.printf("Round %d of %d with seed %d starts.%n", round, roundCount, seed);
       History history = new History();
-      new HistoryRound(history, client, workload, seeds.nextLong())
+      new HistoryRound(history, client, workload, !skipStaleWriter, seeds.nextLong())
           .recordHistory(
               Duration.ofSeconds(totalSeconds).dividedBy(roundCount),
               createNemeses(cluster, client, history),

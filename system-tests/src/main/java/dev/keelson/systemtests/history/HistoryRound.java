@@ -37,6 +37,7 @@ final class HistoryRound {
   private final Workload workload;
   private final JobClients jobs;
   private final List<StreamClient> streams;
+  private final boolean hasStaleWriter;
   private final Random seeds;
   private final List<SinkReader> readers = new ArrayList<>();
 
@@ -44,7 +45,9 @@ final class HistoryRound {
     void run(Random random) throws Exception;
   }
 
-  HistoryRound(History history, KeelsonClient client, Workload workload, long seed) {
+  HistoryRound(
+      History history, KeelsonClient client, Workload workload, boolean hasStaleWriter, long seed) {
+    this.hasStaleWriter = hasStaleWriter;
     this.history = history;
     this.client = client;
     this.workload = workload;
@@ -120,7 +123,7 @@ final class HistoryRound {
             });
       }
       for (SinkReader reader : readers) {
-        if (workload.listBatchTables().contains(reader.table)) {
+        if (hasStaleWriter && workload.listBatchTables().contains(reader.table)) {
           users.startClient(
               "stale writer", Duration.ofSeconds(5), _ -> StaleWriter.publishStaleCommit(reader));
         }

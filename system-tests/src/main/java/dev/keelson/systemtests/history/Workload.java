@@ -7,6 +7,7 @@ import dev.keelson.systemtests.history.SinkTable.Schema;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -32,15 +33,20 @@ final class Workload {
   private final SinkTable rightInput;
   private final SinkTable input;
 
-  Workload(Services services, String prefix) {
+  Workload(Services services, String prefix, int extraTableCount) {
     this.services = services;
     this.prefix = prefix;
     batchTables =
-        List.of(
-            defineTable("delta_left", Connector.DELTA, Schema.BATCH_RESULTS),
-            defineTable("postgres_results", Connector.POSTGRES, Schema.BATCH_RESULTS),
-            defineTable("kafka_results", Connector.KAFKA, Schema.BATCH_RESULTS),
-            defineTable("delta_right", Connector.DELTA, Schema.BATCH_RESULTS));
+        new ArrayList<>(
+            List.of(
+                defineTable("delta_left", Connector.DELTA, Schema.BATCH_RESULTS),
+                defineTable("postgres_results", Connector.POSTGRES, Schema.BATCH_RESULTS),
+                defineTable("kafka_results", Connector.KAFKA, Schema.BATCH_RESULTS),
+                defineTable("delta_right", Connector.DELTA, Schema.BATCH_RESULTS)));
+    for (int index = 0; index < extraTableCount; index++) {
+      batchTables.addFirst(
+          defineTable("delta_extra_" + index, Connector.DELTA, Schema.BATCH_RESULTS));
+    }
     streamTables.put(
         StreamJob.TOTALS,
         List.of(

@@ -81,7 +81,7 @@ public final class SoakCommand implements Callable<Integer> {
   private Path directory = Path.of("");
 
   @Option(names = "--scans", paramLabel = "N", description = "The size of the batch input.")
-  private long scanCount = 2_000_000;
+  private long scanCount = 5_000_000;
 
   @Option(names = "--events-per-second", paramLabel = "N", description = "The stream's rate.")
   private int eventsPerSecond = 50_000;
@@ -122,6 +122,7 @@ public final class SoakCommand implements Callable<Integer> {
         SoakLoad load =
             new SoakLoad(
                 client,
+                kafka.getBootstrapServers(),
                 endpoints,
                 new SoakLoad.Size(scanCount, eventsPerSecond),
                 directory,
@@ -140,8 +141,12 @@ public final class SoakCommand implements Callable<Integer> {
             nodes,
             longLivedIds,
             Map.of(
-                "storage", nodes.getDirectory().resolve("storage"),
-                "output", load.getOutputDirectory()),
+                "storage",
+                nodes.getDirectory().resolve("storage"),
+                "output",
+                load.getOutputDirectory(),
+                "delta",
+                load.getStreamTableDirectory()),
             directory.resolve("samples.csv"));
     try (KeelsonClient client = nodes.createClient(Duration.ofSeconds(2))) {
       List<PeriodicTask> faultTasks =
@@ -154,7 +159,7 @@ public final class SoakCommand implements Callable<Integer> {
     }
     load.finishAndVerify();
     output.printf(
-        "The billing totals and all small jobs are exact. %s.%n%s%n  faults: %s%n  epoch: %d%nMedians by quarter:%n%s%n",
+        "Both streams' totals and all small jobs are exact. %s.%n%s%n  faults: %s%n  epoch: %d%nMedians by quarter:%n%s%n",
         load.formatProgress(),
         load.formatLatencies(),
         faultKinds,

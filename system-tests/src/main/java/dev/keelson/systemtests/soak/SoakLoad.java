@@ -5,13 +5,13 @@ import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.cli.CommandException;
 import dev.keelson.examples.JobRunner;
 import dev.keelson.examples.galvor.GalvorJobs;
-import dev.keelson.examples.nightrun.BillingEndpoints;
 import dev.keelson.examples.nightrun.BillingStream;
 import dev.keelson.examples.nightrun.Percentiles;
 import dev.keelson.examples.nightrun.SmallJobs;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
 import dev.keelson.systemtests.harness.DuckDbOracle;
+import dev.keelson.systemtests.harness.KafkaBillingEndpoints;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -21,9 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/**
- * Runs the billing stream, small jobs and the repeating nightly batch, and verifies each result.
- */
+/** Runs two streams, small jobs and the repeating nightly batch, and verifies each result. */
 final class SoakLoad implements AutoCloseable {
   /** Fills the default {@code jobs.max-history} within the first quarter of an hour. */
   private static final Duration SMALL_JOB_INTERVAL = Duration.ofMillis(500);
@@ -35,6 +33,7 @@ final class SoakLoad implements AutoCloseable {
   private final Path outputDirectory;
   private final DuckDbOracle oracle;
   private final BillingStream stream;
+  private final StatefulStream statefulStream;
   private final SmallJobs smallJobs;
   private final long startTimeNanos = System.nanoTime();
   private final List<Long> batchNanos = new ArrayList<>();
@@ -43,8 +42,14 @@ final class SoakLoad implements AutoCloseable {
   /** The sizes of the jobs' inputs. */
   record Size(long scanCount, int eventsPerSecond) {}
 
-  /** Generates the batch input in {@code directory}, and starts the stream and the small jobs. */
-  SoakLoad(KeelsonClient client, BillingEndpoints endpoints, Size size, Path directory, long seed)
+  /** Generates the batch input in {@code directory}, and starts the streams and the small jobs. */
+  SoakLoad(
+      KeelsonClient client,
+      String bootstrapServers,
+      KafkaBillingEndpoints endpoints,
+      Size size,
+      Path directory,
+      long seed)
       throws IOException, SQLException {
     runner = new JobRunner(client);
     inputDirectory = directory.resolve("input");
@@ -56,12 +61,19 @@ final class SoakLoad implements AutoCloseable {
     oracle.runNightlyJob(inputDirectory);
     stream =
         BillingStream.start(client, endpoints, CHECKPOINT_INTERVAL, size.eventsPerSecond(), seed);
+    statefulStream =
+        new StatefulStream(
+            runner, bootstrapServers, endpoints.getTopic(), getStreamTableDirectory());
     smallJobs = new SmallJobs(runner, SMALL_JOB_INTERVAL);
   }
 
   /** Returns the directory that keeps only what a job writes after its output has been deleted. */
   Path getOutputDirectory() {
     return outputDirectory;
+  }
+
+  Path getStreamTableDirectory() {
+    return outputDirectory.resolveSibling("delta");
   }
 
   /** Runs the batch once. Throws if its result is wrong, or if the stream no longer advances. */
@@ -82,13 +94,15 @@ final class SoakLoad implements AutoCloseable {
     }
     deleteOutput(runDirectory);
     stream.waitUntilVisible(stream.getAppendedEventCount());
+    statefulStream.requireRunning();
   }
 
-  /** Ends the input, and throws unless the stream's totals and all small jobs are exact. */
+  /** Ends the input, and throws unless the streams' totals and all small jobs are exact. */
   void finishAndVerify() throws Exception {
     smallJobs.close();
     smallJobs.verifyResults();
     stream.finishAndVerify();
+    statefulStream.finishAndVerify(stream.getAppendedEventCount());
   }
 
   String formatProgress() {
