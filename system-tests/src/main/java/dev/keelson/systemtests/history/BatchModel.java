@@ -20,20 +20,44 @@ final class BatchModel {
   private static final int KEY_COUNT = 100_003;
   private static final int[] ROW_COUNTS = {1000, 300_000, 50_000, 2_000_000, 700_000, 12_000_000};
   private static final Map<Integer, double[][]> RESULTS_BY_ROW_COUNT = new ConcurrentHashMap<>();
+  private static final List<String> CHECKPOINT_MODES = List.of("off", "storage", "replica");
+
+  /** The random numbers cancel only if both inputs of the join come from the same run of a task. */
+  private static final String RANDOM_VIEWS =
+      """
+      CREATE VIEW drawn AS SELECT k, n, s, RAND_INTEGER(1000000) AS r FROM sums;
+      CREATE VIEW shifted AS SELECT k + 1 AS next_k, MAX(r) AS r FROM drawn GROUP BY 1;
+      CREATE VIEW keyed AS SELECT k, n, s + drawn.r - shifted.r AS s FROM drawn JOIN shifted ON k = next_k - 1;
+      """;
 
   private BatchModel() {}
 
-  /** Returns statements that define the view {@code results}, which takes two shuffles. */
+  /**
+   * Returns statements that define the view {@code results}, which takes at least two shuffles. The
+   * sizes, shuffle modes, checkpoint modes and plans alternate with coprime periods.
+   */
   static String createViews(long batchNumber) {
+    long variant = batchNumber / ROW_COUNTS.length;
     return """
     SET 'batch.shuffle.partitions' = '12';
+    SET 'batch.shuffle.mode' = '%s';
+    SET 'batch.lineage-checkpoint.mode' = '%s';
+    SET 'batch.lineage-checkpoint.min-recomputation-seconds' = '0';
     CREATE TABLE numbers WITH ('connector' = 'range', 'end' = '%d');
-    CREATE VIEW keyed AS SELECT MOD(id * 7919, %d) AS k, COUNT(*) AS n, SUM(id) AS s FROM numbers GROUP BY 1;
+    CREATE VIEW sums AS SELECT MOD(id * 7919, %d) AS k, COUNT(*) AS n, SUM(id) AS s FROM numbers GROUP BY 1;
+    %s
     CREATE VIEW results AS SELECT CAST(%d AS BIGINT) AS batch_number, CAST(MOD(k, %d) AS BIGINT) AS group_id,
       COUNT(*) AS key_count, CAST(SUM(n) AS BIGINT) AS row_count, CAST(SUM(s) AS BIGINT) AS id_sum,
       SUM(CAST(s AS DOUBLE) / CAST(k + 3 AS DOUBLE)) AS quotient_sum FROM keyed GROUP BY 2;
     """
-        .formatted(getRowCount(batchNumber), KEY_COUNT, batchNumber, GROUP_COUNT);
+        .formatted(
+            variant % 2 == 0 ? "pull" : "push",
+            CHECKPOINT_MODES.get((int) (variant % CHECKPOINT_MODES.size())),
+            getRowCount(batchNumber),
+            KEY_COUNT,
+            variant % 5 < 2 ? RANDOM_VIEWS : "CREATE VIEW keyed AS SELECT * FROM sums;",
+            batchNumber,
+            GROUP_COUNT);
   }
 
   /** Returns a row (batch number, digest of the multiset of its rows) for each batch number. */
