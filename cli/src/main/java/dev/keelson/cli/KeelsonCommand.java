@@ -110,11 +110,12 @@ public final class KeelsonCommand {
             .setParameterExceptionHandler(
                 (exception, _) -> {
                   errorOutput.println("error: " + exception.getMessage());
-                  if (!exception.getCommandLine().getSubcommands().isEmpty()) {
+                  if (!CommandLine.UnmatchedArgumentException.printSuggestions(
+                          exception, errorOutput)
+                      && !exception.getCommandLine().getSubcommands().isEmpty()) {
                     exception.getCommandLine().usage(errorOutput);
                     return CommandException.USAGE_STATUS;
                   }
-                  CommandLine.UnmatchedArgumentException.printSuggestions(exception, errorOutput);
                   errorOutput.printf(
                       "Run '%s --help' for the usage.%n",
                       exception.getCommandLine().getCommandSpec().qualifiedName());

@@ -49,6 +49,7 @@ class KeelsonCommandTest {
       value = {
         "clustr | Did you mean: keelson cluster",
         "run DIR/missing.sql | missing.sql: no such file",
+        "job | Lists the running jobs",
         "run DIR | is a directory",
         "sql -c 1 -f a.sql | exclude each other",
         "sql -c 1 --output-format XML | XML",

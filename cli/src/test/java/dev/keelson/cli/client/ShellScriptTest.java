@@ -2,6 +2,9 @@ package dev.keelson.cli.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 class ShellScriptTest {
@@ -33,5 +36,45 @@ class ShellScriptTest {
 
     assertThat(script.adjustPositions("line 3, column 8: no such column"))
         .isEqualTo("line 1, column 8: no such column");
+  }
+
+  @Test
+  void splitsRandomTextIntoCompleteStatementsInOrder() {
+    List<String> parts =
+        List.of(
+            "'",
+            "\"",
+            "`",
+            ";",
+            "--",
+            "/*",
+            "*/",
+            "\n",
+            " ",
+            "a",
+            "$1",
+            "\\",
+            "\uD83D\uDE00",
+            "CREATE TABLE t (",
+            ")",
+            " AS ");
+    Random random = new Random(1);
+    for (int iteration = 0; iteration < 20_000; iteration++) {
+      String text =
+          random
+              .ints(random.nextInt(16), 0, parts.size())
+              .mapToObj(parts::get)
+              .collect(Collectors.joining());
+
+      List<String> statements = ShellScript.splitStatements(text);
+
+      assertThat(statements).as(text).allMatch(ShellScript::isComplete);
+      int offset = 0;
+      for (String statement : statements) {
+        assertThat(text.indexOf(statement, offset)).as(text).isNotNegative();
+        offset = text.indexOf(statement, offset) + statement.length();
+        new ShellScript().recordStatement(statement);
+      }
+    }
   }
 }
