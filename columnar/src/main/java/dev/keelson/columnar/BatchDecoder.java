@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * must be discarded. Not thread-safe.
  */
 public final class BatchDecoder {
-  /** Blocks of large values are not combined beyond this size. */
-  private static final int MAX_PENDING_BYTES = 8 << 20;
 
   private final int expectedRowCount;
   private final IntegerCodec integerCodec = new IntegerCodec();
@@ -61,11 +59,22 @@ public final class BatchDecoder {
     ByteReader payload = readPayload(input);
     int rowCount = payload.readCount(BatchCodec.MAX_BLOCK_ROW_COUNT);
     if (getRowCount() + rowCount > capacityRowCount
-        || (builder != null && builder.getRetainedBytes() > MAX_PENDING_BYTES)) {
+        || computePendingStringBytes() > RowBatch.TARGET_BYTE_COUNT) {
       flush(consumer);
     }
     readColumns(payload, rowCount);
     return rowCount;
+  }
+
+  private long computePendingStringBytes() {
+    long byteCount = 0;
+    for (int index = 0; builder != null && index < builder.getColumnCount(); index++) {
+      byteCount +=
+          builder.getColumnBuilder(index) instanceof BytesColumnBuilder strings
+              ? strings.getValueByteCount()
+              : 0;
+    }
+    return byteCount;
   }
 
   /** Passes the pending rows, if there are any, to {@code consumer}. */

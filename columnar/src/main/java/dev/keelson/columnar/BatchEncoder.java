@@ -30,10 +30,12 @@ public final class BatchEncoder {
     writeBlock(batch, 0, batch.getRowCount(), output);
   }
 
-  /** Appends a range of rows as blocks of at most the target row count, or none if it is empty. */
+  /** Appends a range of rows as blocks of at most the target size, or none if it is empty. */
   public void writeBlocks(RowBatch batch, int offset, int count, ByteWriter output) {
     for (int row = offset, end = offset + count; row < end; ) {
-      int blockRowCount = (end - row) / Math.ceilDiv(end - row, RowBatch.TARGET_ROW_COUNT);
+      int blockRowCount =
+          RowBatches.countRowsWithinTargetBytes(
+              batch, row, (end - row) / Math.ceilDiv(end - row, RowBatch.TARGET_ROW_COUNT));
       writeBlock(batch, row, blockRowCount, output);
       row += blockRowCount;
     }

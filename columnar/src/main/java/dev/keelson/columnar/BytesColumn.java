@@ -14,10 +14,16 @@ import org.jspecify.annotations.Nullable;
  * same entries, so a result per entry can be cached by that array's identity.
  */
 public final class BytesColumn extends Column {
+  /** A bound this small never divides a batch, so a gather need not compute a tighter one. */
+  private static final int MAX_INHERITED_LENGTH = 128;
+
   private final byte[] data;
   private final int[] offsets;
   private final int entryCount;
   private final int @Nullable [] entryIndexes;
+
+  /** Computed on first use. Threads that race store the same value. */
+  private int maxLength = -1;
 
   /** Creates a column with one entry per row. */
   public BytesColumn(int rowCount, byte[] data, int[] offsets, boolean @Nullable [] nulls) {
@@ -70,6 +76,25 @@ public final class BytesColumn extends Column {
     return getEnd(rowIndex) - getStart(rowIndex);
   }
 
+  /** Returns an upper bound on the length of a row's value. */
+  public int getMaxLength() {
+    int length = maxLength;
+    if (length < 0) {
+      length = 0;
+      if (entryIndexes == null || entryCount <= getRowCount()) {
+        for (int entry = 0; entry < entryCount; entry++) {
+          length = Math.max(length, offsets[entry + 1] - offsets[entry]);
+        }
+      } else {
+        for (int row = 0; row < getRowCount(); row++) {
+          length = Math.max(length, offsets[entryIndexes[row] + 1] - offsets[entryIndexes[row]]);
+        }
+      }
+      maxLength = length;
+    }
+    return length;
+  }
+
   public byte[] getBytes(int rowIndex) {
     return Arrays.copyOfRange(data, getStart(rowIndex), getEnd(rowIndex));
   }
@@ -89,8 +114,13 @@ public final class BytesColumn extends Column {
     for (int index = 0; index < count; index++) {
       result[index] = getEntryIndex(rowIndexes[offset + index]);
     }
-    return new BytesColumn(
-        count, data, offsets, entryCount, result, gatherNulls(rowIndexes, offset, count));
+    BytesColumn column =
+        new BytesColumn(
+            count, data, offsets, entryCount, result, gatherNulls(rowIndexes, offset, count));
+    if (maxLength <= MAX_INHERITED_LENGTH) {
+      column.maxLength = maxLength;
+    }
+    return column;
   }
 
   @Override

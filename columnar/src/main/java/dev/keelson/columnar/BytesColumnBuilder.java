@@ -123,6 +123,11 @@ public final class BytesColumnBuilder extends ColumnBuilder {
     return data.length + (long) Integer.BYTES * indexes.length + dictionaryBytes + getNullBytes();
   }
 
+  /** Returns the total length of the values so far, or 0 while they are in a dictionary. */
+  int getValueByteCount() {
+    return dictionary == null ? indexes[rowCount] : 0;
+  }
+
   @Override
   void resizeArrays(int newCapacity) {
     indexes = Arrays.copyOf(indexes, newCapacity + 1);

@@ -7,6 +7,9 @@ public final class RowBatch {
   /** The row count that producers aim for, so that a batch stays in the L2 cache. Not a limit. */
   public static final int TARGET_ROW_COUNT = 4096;
 
+  /** The size of the byte strings up to which operators combine, repeat or encode rows at once. */
+  public static final int TARGET_BYTE_COUNT = 2 << 20;
+
   private final int rowCount;
   private final Column[] columns;
 

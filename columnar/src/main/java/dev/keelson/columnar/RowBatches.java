@@ -46,6 +46,38 @@ public final class RowBatches {
     return column.slice(rowIndex, 1).gather(new int[count], 0, count);
   }
 
+  /** Returns an upper bound on the total length of the byte strings in one row. */
+  public static long computeMaxRowBytes(RowBatch batch) {
+    long byteCount = 0;
+    for (int index = 0; index < batch.getColumnCount(); index++) {
+      byteCount += batch.getColumn(index) instanceof BytesColumn column ? column.getMaxLength() : 0;
+    }
+    return byteCount;
+  }
+
+  /**
+   * Returns how many of the rows {@code [offset, offset + maxCount)} have at most {@link
+   * RowBatch#TARGET_BYTE_COUNT} bytes of strings once they are copied, but at least 1.
+   */
+  public static int countRowsWithinTargetBytes(RowBatch batch, int offset, int maxCount) {
+    if (computeMaxRowBytes(batch) * maxCount <= RowBatch.TARGET_BYTE_COUNT) {
+      return maxCount;
+    }
+    long byteCount = 0;
+    for (int count = 0; count < maxCount; count++) {
+      for (int index = 0; index < batch.getColumnCount(); index++) {
+        byteCount +=
+            batch.getColumn(index) instanceof BytesColumn column
+                ? column.getLength(offset + count)
+                : 0;
+      }
+      if (byteCount > RowBatch.TARGET_BYTE_COUNT) {
+        return Math.max(1, count);
+      }
+    }
+    return maxCount;
+  }
+
   /** Passes {@code batch} to {@code consumer} in pieces of at most the target row count. */
   public static void emitInPieces(RowBatch batch, BatchConsumer consumer) {
     for (int offset = 0; offset < batch.getRowCount(); offset += RowBatch.TARGET_ROW_COUNT) {

@@ -4,6 +4,7 @@ import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.join.SharedJoinBuilds;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.Expression;
@@ -227,6 +228,16 @@ public final class FragmentRunner implements AutoCloseable {
         return;
       }
       outputRowCount += batch.getRowCount();
+      // Rows may share large values, of which a consumer makes one copy per row.
+      for (int offset = 0; offset < batch.getRowCount(); ) {
+        int count =
+            RowBatches.countRowsWithinTargetBytes(batch, offset, batch.getRowCount() - offset);
+        passToConsumers(batch.slice(offset, count));
+        offset += count;
+      }
+    }
+
+    private void passToConsumers(RowBatch batch) {
       for (Edge edge : consumers) {
         int caller = timer.switchTo(edge.consumer().index);
         edge.operator().addBatch(edge.inputIndex(), batch);

@@ -16,6 +16,19 @@ public interface AggregateFunction {
   /** Receives one row's arguments, in which null is NULL. */
   void addRow(List<@Nullable Object> arguments);
 
-  /** The implementation's return type gives the SQL type, as for a {@link ScalarFunction}. */
+  /**
+   * Returns the result of the rows so far, without changing the state: over a growing window frame,
+   * more rows follow. The implementation's return type gives the SQL type, as for a {@link
+   * ScalarFunction}.
+   */
   @Nullable Object getResult();
+
+  /**
+   * Returns the approximate size of this instance's state. A function whose state grows with its
+   * rows overrides it. The worker then leaves that memory free, and fails the job with {@code
+   * OUT_OF_MEMORY} instead of exhausting its heap. It is called once per few thousand rows.
+   */
+  default long getRetainedBytes() {
+    return 0;
+  }
 }

@@ -36,7 +36,28 @@ public final class AggregateFunctions {
           "max_by",
           "min_by");
 
+  private static final Set<String> IDEMPOTENT_FUNCTIONS =
+      Set.of(
+          "min",
+          "max",
+          "any_value",
+          "bool_and",
+          "bool_or",
+          "bit_and",
+          "bit_or",
+          "max_by",
+          "min_by");
+
   private AggregateFunctions() {}
+
+  /** Returns {@code call} without DISTINCT, if repeated rows do not change its result. */
+  public static AggregateCall removeRedundantDistinct(AggregateCall call) {
+    return call.getIsDistinct()
+            && call.getClassName().isEmpty()
+            && IDEMPOTENT_FUNCTIONS.contains(call.getFunctionName())
+        ? call.toBuilder().clearIsDistinct().build()
+        : call;
+  }
 
   /** Returns whether a built-in function has this lower-case name and these argument types. */
   public static boolean isSupported(String functionName, List<DataType> argumentTypes) {

@@ -9,7 +9,6 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatchBuilder;
 import dev.keelson.execution.ColumnIndexes;
 import dev.keelson.execution.OperatorContext;
-import dev.keelson.execution.memory.BatchSizes;
 import dev.keelson.execution.sort.ExternalSorter;
 import dev.keelson.execution.sort.SortOrder;
 import dev.keelson.protocol.TypeCodec;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * order and the arguments, so the result depends only on their multiset, and emits one result per
  * group.
  */
-final class OrderedStage implements CallStage {
+public final class OrderedStage implements CallStage {
   private final AggregateCall call;
   private final int keyCount;
 
@@ -79,12 +78,12 @@ final class OrderedStage implements CallStage {
       case "string_agg", "array_agg" -> new ConcatenatingAggregator(name);
       case "mode", "max_by", "min_by" ->
           new SelectingAggregator(name.equals("mode"), argumentTypes);
-      default -> new PercentileAggregator(name.equals("percentile_disc"), argumentTypes, context);
+      default -> new PercentileAggregator(new Percentile(call), context);
     };
   }
 
   /** Returns the call's order, unless its function defines one. */
-  private static List<SortKey> getOrder(AggregateCall call) {
+  public static List<SortKey> getOrder(AggregateCall call) {
     String name = call.getClassName().isEmpty() ? call.getFunctionName() : "";
     return switch (name) {
       case "median", "mode", "max_by", "min_by" ->
@@ -161,7 +160,7 @@ final class OrderedStage implements CallStage {
     }
     previousRows = rows;
     reservation.resize(aggregator.getRetainedBytes() + results.getRetainedBytes());
-    if (results.isFull() || results.getRetainedBytes() > BatchSizes.MAX_BATCH_BYTES) {
+    if (results.isFull() || results.getRetainedBytes() > RowBatch.TARGET_BYTE_COUNT) {
       output.addBatch(results.build());
     }
   }

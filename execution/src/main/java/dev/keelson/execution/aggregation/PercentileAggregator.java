@@ -2,63 +2,56 @@ package dev.keelson.execution.aggregation;
 
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnBuilder;
-import dev.keelson.columnar.DataType;
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.KeelsonException;
-import dev.keelson.columnar.LongColumnBuilder;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.SpillFile;
-import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/**
- * {@code median(value)}, {@code percentile_cont(fraction, value)} and {@code
- * percentile_disc(fraction, value)} of sorted values. It writes a large group's values to disk.
- */
+/** The {@link Percentile} of each group's sorted values. It writes a large group's to disk. */
 final class PercentileAggregator implements RowAggregator {
-  private static final int BLOCK_ROW_COUNT = 1 << 16;
-
-  private final boolean isDiscrete;
-  private final List<DataType> argumentTypes;
-  private final DataType valueType;
+  private final Percentile percentile;
   private final OperatorContext context;
+
+  /** The index of each batch of {@link #fullBlocks}, by the index of its first value. */
+  private final NavigableMap<Long, Integer> blockIndexes = new TreeMap<>();
+
   private ColumnBuilder lastBlock;
   private @Nullable SpillFile fullBlocks;
   private long valueCount;
-  private double fraction = 0.5;
+  private double fraction;
 
-  PercentileAggregator(boolean isDiscrete, List<DataType> argumentTypes, OperatorContext context) {
-    this.isDiscrete = isDiscrete;
-    this.argumentTypes = argumentTypes;
-    this.valueType = argumentTypes.getLast();
+  PercentileAggregator(Percentile percentile, OperatorContext context) {
+    this.percentile = percentile;
     this.context = context;
-    this.lastBlock = ColumnBuilder.create(valueType.getLayout(), 0);
+    this.lastBlock = createBlock();
+  }
+
+  private ColumnBuilder createBlock() {
+    return ColumnBuilder.create(percentile.getValueType().getLayout(), 0);
   }
 
   @Override
   public void addRow(RowBatch arguments, int rowIndex) {
-    Column values = arguments.getColumn(argumentTypes.size() - 1);
+    Column values = arguments.getColumn(arguments.getColumnCount() - 1);
     if (values.isNull(rowIndex) || arguments.getColumn(0).isNull(rowIndex)) {
       return;
     }
-    if (valueCount++ == 0 && argumentTypes.size() == 2) {
-      fraction = ExactNumbers.getDouble(argumentTypes.getFirst(), arguments.getColumn(0), rowIndex);
-      if (!(fraction >= 0 && fraction <= 1)) {
-        throw new KeelsonException(
-            ErrorCode.INVALID_ARGUMENT,
-            "The percentile fraction is %s; expected 0 to 1".formatted(fraction));
+    if (valueCount++ == 0) {
+      fraction = percentile.readFraction(arguments, rowIndex);
+    }
+    if (lastBlock.getRetainedBytes() > RowBatch.TARGET_BYTE_COUNT) {
+      if (fullBlocks == null) {
+        fullBlocks = context.createSpillFile(List.of(percentile.getValueType()));
       }
+      blockIndexes.put(fullBlocks.getRowCount(), blockIndexes.size());
+      fullBlocks.addBatch(new RowBatch(lastBlock.getRowCount(), lastBlock.build()));
     }
     lastBlock.appendRow(values, rowIndex);
-    if (lastBlock.getRowCount() == BLOCK_ROW_COUNT) {
-      if (fullBlocks == null) {
-        fullBlocks = context.createSpillFile(List.of(valueType));
-      }
-      fullBlocks.addBatch(new RowBatch(BLOCK_ROW_COUNT, lastBlock.build()));
-    }
   }
 
   @Override
@@ -66,34 +59,28 @@ final class PercentileAggregator implements RowAggregator {
     Column lastValues = lastBlock.build();
     if (valueCount == 0) {
       results.appendNull();
-    } else if (isDiscrete) {
-      BigDecimal rank = BigDecimal.valueOf(fraction).multiply(BigDecimal.valueOf(valueCount));
-      long index = Math.max(0, rank.setScale(0, RoundingMode.CEILING).longValue() - 1);
-      results.appendRow(readValue(index, lastValues), 0);
     } else {
-      double position = fraction * (double) (valueCount - 1);
-      long index = (long) position;
-      double lower = ExactNumbers.getDouble(valueType, readValue(index, lastValues), 0);
-      double upper =
-          ExactNumbers.getDouble(valueType, readValue((long) Math.ceil(position), lastValues), 0);
-      double weight = position - (double) index;
-      ((LongColumnBuilder) results)
-          .appendDouble(lower == upper ? lower : lower * (1 - weight) + upper * weight);
+      percentile.appendResult(fraction, valueCount, index -> readValue(index, lastValues), results);
     }
     if (fullBlocks != null) {
       fullBlocks.close();
       fullBlocks = null;
+      blockIndexes.clear();
     }
-    lastBlock = ColumnBuilder.create(valueType.getLayout(), 0);
+    lastBlock = createBlock();
     valueCount = 0;
   }
 
   private Column readValue(long index, Column lastValues) {
-    Column block =
-        fullBlocks != null && index < fullBlocks.getRowCount()
-            ? fullBlocks.readBatch((int) (index / BLOCK_ROW_COUNT)).getColumn(0)
-            : lastValues;
-    return block.slice((int) (index % BLOCK_ROW_COUNT), 1);
+    long lastStart = valueCount - lastValues.getRowCount();
+    if (fullBlocks == null || index >= lastStart) {
+      return lastValues.slice((int) (index - lastStart), 1);
+    }
+    Map.Entry<Long, Integer> block = Objects.requireNonNull(blockIndexes.floorEntry(index));
+    return fullBlocks
+        .readBatch(block.getValue())
+        .getColumn(0)
+        .slice((int) (index - block.getKey()), 1);
   }
 
   @Override

@@ -13,18 +13,17 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Calls a user's {@link AggregateFunction}. Its instances' memory is not accounted for. */
-final class UserAggregator implements RowAggregator {
+/** Calls a user's {@link AggregateFunction}, of which one instance exists at a time. */
+public final class UserAggregator implements RowAggregator {
   private final AggregateCall call;
   private final List<DataType> argumentTypes;
   private final DataType resultType;
   private final Constructor<? extends AggregateFunction> constructor;
   private @Nullable AggregateFunction function;
 
-  UserAggregator(AggregateCall call, ClassLoader loader) {
+  public UserAggregator(AggregateCall call, ClassLoader loader) {
     this.call = call;
     this.argumentTypes = TypeCodec.decodeTypes(call.getArgumentTypesList());
     this.resultType = TypeCodec.decodeType(call.getResultType());
@@ -58,12 +57,31 @@ final class UserAggregator implements RowAggregator {
 
   @Override
   public void finishGroup(ColumnBuilder results) {
+    appendResult(results);
+    discardRows();
+  }
+
+  /** Appends the result of the rows so far, which is NULL if there are none. */
+  public void appendResult(ColumnBuilder results) {
     try {
-      ColumnValues.appendObject(results, resultType, Objects.requireNonNull(function).getResult());
+      ColumnValues.appendObject(
+          results, resultType, function == null ? null : function.getResult());
     } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
       throw createFailure(e);
     }
+  }
+
+  public void discardRows() {
     function = null;
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    try {
+      return function == null ? 0 : Math.max(0, function.getRetainedBytes());
+    } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
+      throw createFailure(e);
+    }
   }
 
   private KeelsonException createFailure(Throwable failure) {

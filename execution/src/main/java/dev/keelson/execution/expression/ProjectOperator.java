@@ -4,14 +4,12 @@ import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorContext;
-import dev.keelson.execution.memory.BatchSizes;
+import dev.keelson.execution.memory.PieceSizer;
 import dev.keelson.protocol.plan.ProjectNode;
 import org.jspecify.annotations.Nullable;
 
 /** Filters and projects rows. Projections are evaluated only for rows that pass the filter. */
 public final class ProjectOperator implements Operator {
-  private static final int PIECE_GROWTH_FACTOR = 16;
-  private static final int MAX_PIECE_ROW_COUNT = 2 * RowBatch.TARGET_ROW_COUNT;
 
   private final @Nullable Filter filter;
   private final Projection projection;
@@ -19,11 +17,8 @@ public final class ProjectOperator implements Operator {
   private final boolean hasBytesCall;
   private int[] selectedRowIndexes = {};
 
-  /**
-   * Calls can multiply the size of strings, so their input is divided by the size of recent
-   * results.
-   */
-  private int pieceRowCount = PIECE_GROWTH_FACTOR;
+  /** Calls can multiply the size of strings. */
+  private final PieceSizer pieceSizer = new PieceSizer();
 
   public ProjectOperator(ProjectNode node, OperatorContext context, BatchConsumer output) {
     ExpressionCompiler compiler = new ExpressionCompiler(context.getUserClassLoader());
@@ -40,13 +35,11 @@ public final class ProjectOperator implements Operator {
       return;
     }
     for (int offset = 0; offset < batch.getRowCount(); ) {
-      int count = Math.min(pieceRowCount, batch.getRowCount() - offset);
+      int count = Math.min(pieceSizer.getRowCount(), batch.getRowCount() - offset);
       Scope scope = new Scope(batch.slice(offset, count));
       projectScope(scope, count);
       offset += count;
-      int grownCount =
-          Math.min(Math.max(pieceRowCount, count * PIECE_GROWTH_FACTOR), MAX_PIECE_ROW_COUNT);
-      pieceRowCount = BatchSizes.limitRowCount(grownCount, scope.getComputedBytes() / count);
+      pieceSizer.recordPiece(count, scope.getComputedBytes());
     }
   }
 

@@ -38,7 +38,7 @@ public final class UnnestOperator implements Operator {
         NestedColumn.decodeColumn(arrayType, batch.getColumn(otherColumns.length));
     RowBatch others = batch.selectColumns(otherColumns);
     int maxRowCount =
-        BatchSizes.limitRowCount(RowBatch.TARGET_ROW_COUNT, BatchSizes.computeMaxRowBytes(others));
+        BatchSizes.limitRowCount(RowBatch.TARGET_ROW_COUNT, RowBatches.computeMaxRowBytes(others));
     Column elements = arrays.getField(0);
     int rowIndex = 0;
     for (int offset = 0; offset < elements.getRowCount(); offset += maxRowCount) {

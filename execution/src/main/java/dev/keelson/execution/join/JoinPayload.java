@@ -2,9 +2,9 @@ package dev.keelson.execution.join;
 
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.NullMasks;
 import dev.keelson.execution.hash.PackedRows;
-import dev.keelson.execution.memory.BatchSizes;
 
 /**
  * The payload columns of a join's build rows. Immutable. Index {@code rowCount} is the padding row,
@@ -21,7 +21,7 @@ final class JoinPayload {
     this.rowCount = rowCount;
     this.fixedWidthRows = fixedWidthRows;
     this.byteStrings = byteStrings;
-    this.maxRowBytes = BatchSizes.computeMaxRowBytes(byteStrings);
+    this.maxRowBytes = RowBatches.computeMaxRowBytes(byteStrings);
   }
 
   /**

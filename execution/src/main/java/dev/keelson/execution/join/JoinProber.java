@@ -4,6 +4,7 @@ import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.expression.Filter;
 import dev.keelson.execution.hash.ArrayGrowth;
@@ -143,7 +144,7 @@ final class JoinProber {
   void emitMatches(RowBatch probe, boolean[] isMatched) {
     findGroups(probe);
     findBuildRanges(probe.getRowCount());
-    long pairBytes = table.getPayload().getMaxRowBytes() + BatchSizes.computeMaxRowBytes(probe);
+    long pairBytes = table.getPayload().getMaxRowBytes() + RowBatches.computeMaxRowBytes(probe);
     int maxPairCount = BatchSizes.limitRowCount(RowBatch.TARGET_ROW_COUNT, pairBytes);
     ensurePairCapacity(maxPairCount);
     boolean needsOneMatch = schema.isFilter();

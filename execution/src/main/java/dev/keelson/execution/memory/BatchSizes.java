@@ -8,14 +8,12 @@ import dev.keelson.columnar.RowBatch;
 
 /** The sizes of batches once they are copied, when rows no longer share their byte strings. */
 public final class BatchSizes {
-  /** Operators that combine or repeat rows keep a batch of large values below this size. */
-  public static final int MAX_BATCH_BYTES = 8 << 20;
 
   private BatchSizes() {}
 
   /** Returns how many rows of {@code rowBytes} a batch may have: from 1 to {@code maxRowCount}. */
   public static int limitRowCount(int maxRowCount, long rowBytes) {
-    return Math.clamp(MAX_BATCH_BYTES / Math.max(1, rowBytes), 1, maxRowCount);
+    return Math.clamp(RowBatch.TARGET_BYTE_COUNT / Math.max(1, rowBytes), 1, maxRowCount);
   }
 
   public static long computeCopyBytes(RowBatch batch) {
@@ -41,21 +39,6 @@ public final class BatchSizes {
     long byteCount = 0;
     for (int row = 0; row < column.getRowCount(); row++) {
       byteCount += column.getLength(row);
-    }
-    return byteCount;
-  }
-
-  /** Returns an upper bound on the total length of the byte strings in one row. */
-  public static long computeMaxRowBytes(RowBatch batch) {
-    long byteCount = 0;
-    for (int index = 0; index < batch.getColumnCount(); index++) {
-      if (batch.getColumn(index) instanceof BytesColumn column) {
-        int maxLength = 0;
-        for (int row = 0; row < column.getRowCount(); row++) {
-          maxLength = Math.max(maxLength, column.getLength(row));
-        }
-        byteCount += maxLength;
-      }
     }
     return byteCount;
   }

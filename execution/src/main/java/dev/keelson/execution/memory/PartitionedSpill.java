@@ -89,7 +89,7 @@ public final class PartitionedSpill implements BatchConsumer, AutoCloseable {
           rowCount += pieces.getLast().getRowCount();
           byteCount += BatchSizes.computeCopyBytes(pieces.getLast());
         } while (rowCount < RowBatch.TARGET_ROW_COUNT * 3 / 4
-            && byteCount < BatchSizes.MAX_BATCH_BYTES / 2
+            && byteCount < RowBatch.TARGET_BYTE_COUNT / 2
             && batches.hasNext());
         return RowBatches.concatenate(pieces);
       }

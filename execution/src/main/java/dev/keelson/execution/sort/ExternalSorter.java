@@ -5,9 +5,9 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatchBuilder;
+import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.SpillFile;
-import dev.keelson.execution.memory.BatchSizes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -94,7 +94,7 @@ public final class ExternalSorter implements BatchConsumer, AutoCloseable {
       RowBatch batch = buffer.build();
       maxRowBytes =
           Math.max(
-              maxRowBytes, BatchSizes.computeMaxRowBytes(batch) + (long) Long.BYTES * types.size());
+              maxRowBytes, RowBatches.computeMaxRowBytes(batch) + (long) Long.BYTES * types.size());
       SpillFile run = context.createSpillFile(types);
       runs.add(run);
       emitRows(sorter.sortRows(batch), Long.MAX_VALUE, getSpillBatchRowCount(), run);

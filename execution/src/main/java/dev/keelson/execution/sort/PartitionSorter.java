@@ -115,7 +115,7 @@ public final class PartitionSorter implements BatchConsumer, AutoCloseable {
     BucketedRows buckets = divideBatches();
     RowBatch batch = buckets.getBatch();
     int maxRowCount =
-        BatchSizes.limitRowCount(RowBatch.TARGET_ROW_COUNT, BatchSizes.computeMaxRowBytes(batch));
+        BatchSizes.limitRowCount(RowBatch.TARGET_ROW_COUNT, RowBatches.computeMaxRowBytes(batch));
     for (int bucket = 0; bucket < BucketedRows.BUCKET_COUNT; bucket++) {
       context.checkCancellation();
       if (bucket == bucketFiles.size()) {

@@ -1,6 +1,8 @@
 package dev.keelson.execution.sort;
 
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.RowBatches;
+import dev.keelson.execution.memory.BatchSizes;
 
 /** Rows of an unsorted batch, and the permutation that sorts them. */
 final class PermutedRows implements SortedRows {
@@ -27,7 +29,8 @@ final class PermutedRows implements SortedRows {
 
   @Override
   public int getChunkRowCount() {
-    return RowBatch.TARGET_ROW_COUNT;
+    return BatchSizes.limitRowCount(
+        RowBatch.TARGET_ROW_COUNT, RowBatches.computeMaxRowBytes(batch));
   }
 
   @Override

@@ -10,7 +10,6 @@ import dev.keelson.execution.ColumnIndexes;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.SpillFile;
-import dev.keelson.execution.memory.BatchSizes;
 import dev.keelson.execution.memory.PartitionedSpill;
 import dev.keelson.protocol.plan.TopRankNode;
 import java.util.ArrayDeque;
@@ -152,7 +151,7 @@ public final class TopRankOperator implements Operator {
         });
     thresholds = null;
     if (rowCount <= Math.min(previousRowCount / 2, MIN_REDUCTION_ROW_COUNT)
-        && retainedBytes <= BatchSizes.MAX_BATCH_BYTES) {
+        && retainedBytes <= RowBatch.TARGET_BYTE_COUNT) {
       thresholds = new RankThresholds(node, types);
       rankedBatches.forEach(thresholds::addBatch);
     }

@@ -161,7 +161,7 @@ final class StoredInput {
 
       @Override
       public void addBatch(RowBatch changes) {
-        if (byteCount > BatchSizes.MAX_BATCH_BYTES) {
+        if (byteCount > RowBatch.TARGET_BYTE_COUNT) {
           writeBatches();
         }
         batches.add(changes);

@@ -26,6 +26,12 @@ final class ExtremumQueue {
     this.hasFixedStart = hasFixedStart;
   }
 
+  /** Returns an upper bound on the memory that the queue needs to take {@code rowCount} rows. */
+  long computeMaxBytes(int rowCount) {
+    long capacity = hasFixedStart ? 0 : 2L * (tail - head + (long) rowCount);
+    return (Long.BYTES + Integer.BYTES) * Math.max(keys.length, capacity);
+  }
+
   boolean isEmpty() {
     return head == tail;
   }

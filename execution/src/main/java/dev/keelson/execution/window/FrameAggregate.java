@@ -12,7 +12,6 @@ import dev.keelson.execution.aggregation.AggregateFunctions;
 import dev.keelson.execution.aggregation.RetractableAccumulator;
 import dev.keelson.execution.hash.GroupTable;
 import dev.keelson.execution.sort.SortedRows;
-import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
 import java.util.Arrays;
 import java.util.List;
@@ -21,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Any aggregate function over any frame. Each distinct frame of a chunk becomes a group. A function
- * with mergeable states reads most of a long frame from a {@link SegmentTree}.
+ * with mergeable states reads most of a long frame from a {@link SegmentTree}. Another one is a
+ * {@link MovingAggregate} if possible, and otherwise reads every row of every frame.
  */
 final class FrameAggregate implements WindowFunction {
   /** Balances the cost of a lane's first frame against that of a step. */
@@ -32,6 +32,7 @@ final class FrameAggregate implements WindowFunction {
   private final SortedRows rows;
   private final List<DataType> types;
   private final OperatorContext context;
+  private final @Nullable MovingAggregate movingAggregate;
   private @Nullable SegmentTree tree;
 
   // The last frame of the previous chunk, which in a large partition is often the next one too.
@@ -50,15 +51,28 @@ final class FrameAggregate implements WindowFunction {
     this.rows = rows;
     this.types = types;
     this.context = context;
+    this.movingAggregate = createMovingAggregate();
+  }
+
+  private @Nullable MovingAggregate createMovingAggregate() {
+    if (frames.hasExclusion() || frames.isWholePartition()) {
+      return null;
+    }
+    return GrowingUserAggregate.isSupported(arguments.getCall(), frames)
+        ? new GrowingUserAggregate(arguments, rows, context)
+        : RankedAggregate.tryCreate(arguments, rows, types, context).orElse(null);
   }
 
   @Override
   public Column computeChunk(Chunk chunk) {
-    if (frames.hasExclusion()) {
-      return aggregateParts(frames.locateFrameParts(chunk));
-    }
-    Frames located = frames.locateFrames(chunk);
-    int rowCount = chunk.getRowCount();
+    return frames.hasExclusion()
+        ? aggregateParts(frames.locateFrameParts(chunk))
+        : computeFrames(frames.locateFrames(chunk));
+  }
+
+  /** Returns the result of each frame. The frames follow those of the previous call. */
+  Column computeFrames(Frames located) {
+    int rowCount = located.starts().length;
     if (lastResult != null
         && located.starts()[rowCount - 1] == lastStart
         && located.ends()[rowCount - 1] == lastEnd) {
@@ -66,12 +80,20 @@ final class FrameAggregate implements WindowFunction {
     }
     int[] groupIndexes = new int[rowCount];
     Frames groups = findDistinctFrames(located, groupIndexes);
-    Column results =
-        isRetractable(arguments.getCall()) ? slideFrames(groups) : aggregateParts(List.of(groups));
+    Column results = aggregateDistinctFrames(groups);
     lastStart = located.starts()[rowCount - 1];
     lastEnd = located.ends()[rowCount - 1];
     lastResult = results.slice(groupIndexes[rowCount - 1], 1);
     return results.gather(groupIndexes, 0, rowCount);
+  }
+
+  private Column aggregateDistinctFrames(Frames groups) {
+    if (movingAggregate != null) {
+      return movingAggregate.aggregateFrames(groups);
+    }
+    return isRetractable(arguments.getCall())
+        ? slideFrames(groups)
+        : aggregateParts(List.of(groups));
   }
 
   private static Frames findDistinctFrames(Frames located, int[] groupIndexes) {
@@ -131,9 +153,7 @@ final class FrameAggregate implements WindowFunction {
         accumulator);
     RangeBatcher enteringRows = createRowBatcher(accumulator::addRows);
     RangeBatcher leavingRows = createRowBatcher(accumulator::removeRows);
-    ColumnBuilder results =
-        ColumnBuilder.create(
-            TypeCodec.decodeType(arguments.getCall().getResultType()).getLayout(), starts.length);
+    ColumnBuilder results = arguments.createResultBuilder(starts.length);
     int[] resultIndexes = new int[starts.length];
     for (int step = 0; step < Math.min(FRAMES_PER_LANE, starts.length); step++) {
       int activeCount = Math.ceilDiv(starts.length - step, FRAMES_PER_LANE);
@@ -177,6 +197,9 @@ final class FrameAggregate implements WindowFunction {
   public void close() {
     if (tree != null) {
       tree.close();
+    }
+    if (movingAggregate != null) {
+      movingAggregate.close();
     }
   }
 }

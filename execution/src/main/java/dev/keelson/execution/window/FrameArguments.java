@@ -1,8 +1,10 @@
 package dev.keelson.execution.window;
 
+import dev.keelson.columnar.ColumnBuilder;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.ColumnIndexes;
 import dev.keelson.execution.aggregation.CallArguments;
+import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.SortKey;
 import java.util.ArrayList;
@@ -40,6 +42,10 @@ final class FrameArguments {
 
   AggregateCall getCall() {
     return call;
+  }
+
+  ColumnBuilder createResultBuilder(int rowCount) {
+    return ColumnBuilder.create(TypeCodec.decodeType(call.getResultType()).getLayout(), rowCount);
   }
 
   /** Turns the columns that were read into an accumulator's arguments. */

@@ -12,48 +12,70 @@ import java.util.List;
 /**
  * The aggregate states of aligned ranges of 16, 256, ... rows, so that a frame merges a number of
  * states that is logarithmic in its length. Accumulators are exact, so the result equals that of
- * the rows.
+ * the rows. If the states exceed memory, the smallest ranges are longer.
  */
 final class SegmentTree implements AutoCloseable {
   private static final int FAN_OUT = 16;
+  private static final int LEAF_GROWTH_FACTOR = 4;
 
-  private final int chunkRowCount;
+  private final FrameArguments arguments;
+  private final SortedRows rows;
+  private final OperatorContext context;
   private final MemoryReservation reservation;
-
-  /** One group per node: those of level 0, which cover rows, then those of level 1, and so on. */
-  private final Accumulator nodes;
-
   private final List<Integer> levelOffsets = new ArrayList<>();
 
+  /** One group per node: those of level 0, which cover rows, then those of level 1, and so on. */
+  private Accumulator nodes;
+
+  /** The rows that a node of level 0 covers. */
+  private int leafRowCount = FAN_OUT;
+
   SegmentTree(FrameArguments arguments, SortedRows rows, OperatorContext context) {
-    this.chunkRowCount = rows.getChunkRowCount();
+    this.arguments = arguments;
+    this.rows = rows;
+    this.context = context;
     this.reservation = context.createReservation("Window frame states");
     this.nodes = FrameAggregate.createAccumulator(arguments.getCall());
-    int nodeCount = rows.getRowCount() / FAN_OUT;
-    nodes.ensureCapacity(nodeCount + nodeCount / (FAN_OUT - 1) + 1);
-    reservation.resize(nodes.getRetainedBytes());
-    RangeBatcher batcher =
-        new RangeBatcher(
-            chunkRowCount,
-            (nodeIndexes, rowIndexes, count) -> {
-              context.checkCancellation();
-              nodes.addRows(
-                  nodeIndexes,
-                  arguments.selectArguments(
-                      rows.gatherRows(arguments.getColumnIndexes(), rowIndexes, count)));
-            });
+    while (!tryBuildLevels()) {
+      nodes = FrameAggregate.createAccumulator(arguments.getCall());
+      levelOffsets.clear();
+      leafRowCount = Math.clamp((long) LEAF_GROWTH_FACTOR * leafRowCount, 0, Integer.MAX_VALUE);
+    }
+  }
+
+  /** Returns false as soon as the states exceed memory. A tree without nodes needs none. */
+  private boolean tryBuildLevels() {
+    int nodeCount = rows.getRowCount() / leafRowCount;
+    RangeBatcher batcher = new RangeBatcher(rows.getChunkRowCount(), this::addLeafRows);
     int childOffset = 0;
+    int childCount = leafRowCount;
     for (int offset = 0; nodeCount > 0; offset += nodeCount, nodeCount /= FAN_OUT) {
       levelOffsets.add(offset);
+      int stepNodeCount = Math.max(1, rows.getChunkRowCount() / childCount);
       for (int node = 0; node < nodeCount; node++) {
+        if (node % stepNodeCount == 0) {
+          nodes.ensureCapacity(offset + Math.min(nodeCount, node + stepNodeCount));
+          // The next step may double the arrays.
+          if (!reservation.tryResize(2 * nodes.getRetainedBytes())) {
+            return false;
+          }
+        }
         batcher.addRange(
-            offset + node, childOffset + node * FAN_OUT, childOffset + (node + 1) * FAN_OUT);
+            offset + node, childOffset + node * childCount, childOffset + (node + 1) * childCount);
       }
       batcher.flushRanges();
       batcher = createNodeBatcher(nodes);
       childOffset = offset;
+      childCount = FAN_OUT;
     }
     reservation.resize(nodes.getRetainedBytes());
+    return true;
+  }
+
+  private void addLeafRows(int[] nodeIndexes, int[] rowIndexes, int count) {
+    context.checkCancellation();
+    RowBatch columns = rows.gatherRows(arguments.getColumnIndexes(), rowIndexes, count);
+    nodes.addRows(nodeIndexes, arguments.selectArguments(columns));
   }
 
   /** Merges the nodes within frame {@code g} into group {@code g}, and passes on the other rows. */
@@ -64,15 +86,17 @@ final class SegmentTree implements AutoCloseable {
       int end = frames.ends()[groupIndex];
       RangeBatcher batcher = rowBatcher;
       int offset = 0;
-      for (int level = 0; Math.ceilDiv(start, FAN_OUT) < end / FAN_OUT; level++) {
-        int parentStart = Math.ceilDiv(start, FAN_OUT);
-        int parentEnd = end / FAN_OUT;
-        batcher.addRange(groupIndex, offset + start, offset + parentStart * FAN_OUT);
-        batcher.addRange(groupIndex, offset + parentEnd * FAN_OUT, offset + end);
+      int childCount = leafRowCount;
+      for (int level = 0; Math.ceilDiv(start, childCount) < end / childCount; level++) {
+        int parentStart = Math.ceilDiv(start, childCount);
+        int parentEnd = end / childCount;
+        batcher.addRange(groupIndex, offset + start, offset + parentStart * childCount);
+        batcher.addRange(groupIndex, offset + parentEnd * childCount, offset + end);
         start = parentStart;
         end = parentEnd;
         batcher = nodeBatcher;
         offset = levelOffsets.get(level);
+        childCount = FAN_OUT;
       }
       batcher.addRange(groupIndex, offset + start, offset + end);
     }
@@ -81,7 +105,7 @@ final class SegmentTree implements AutoCloseable {
 
   private RangeBatcher createNodeBatcher(Accumulator target) {
     return new RangeBatcher(
-        chunkRowCount,
+        rows.getChunkRowCount(),
         (groupIndexes, nodeIndexes, count) ->
             target.mergeStates(
                 groupIndexes,

@@ -4,7 +4,9 @@ import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.aggregation.Accumulator;
 import dev.keelson.execution.aggregation.Accumulators;
 import dev.keelson.execution.aggregation.AggregateFunctions;
@@ -12,6 +14,7 @@ import dev.keelson.execution.hash.GroupTable;
 import dev.keelson.execution.sort.SortedRows;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +28,14 @@ final class SlidingAggregate implements WindowFunction {
   private final RowCursor leavingRows;
 
   /** For MIN and MAX; otherwise the state is the sum. */
-  private final @Nullable ExtremumQueue extrema;
+  private @Nullable ExtremumQueue extrema;
+
+  private final MemoryReservation reservation;
+
+  /** Computes all later frames once {@link #extrema} may exceed memory. */
+  private final FrameAggregate fallback;
+
+  private boolean usesFallback;
 
   // The state covers the rows [start, end). The sum is sum + wrapCount * 2^64.
   private int start;
@@ -34,10 +44,17 @@ final class SlidingAggregate implements WindowFunction {
   private long sum;
   private long wrapCount;
 
-  SlidingAggregate(AggregateCall call, FrameLocator frames, SortedRows rows) {
+  SlidingAggregate(
+      AggregateCall call,
+      FrameLocator frames,
+      SortedRows rows,
+      List<DataType> types,
+      OperatorContext context) {
     FrameArguments arguments = new FrameArguments(call);
     this.call = call;
     this.frames = frames;
+    this.reservation = context.createReservation("Window frame extrema");
+    this.fallback = new FrameAggregate(call, frames, rows, types, context);
     this.enteringRows =
         new RowCursor(rows, arguments.getColumnIndexes(), arguments::selectArguments);
     this.leavingRows =
@@ -70,6 +87,17 @@ final class SlidingAggregate implements WindowFunction {
   public Column computeChunk(Chunk chunk) {
     Frames located = frames.locateFrames(chunk);
     int rowCount = chunk.getRowCount();
+    if (extrema != null
+        && !reservation.tryResize(
+            extrema.computeMaxBytes(
+                located.ends()[rowCount - 1] - Math.max(end, located.starts()[0])))) {
+      extrema = null;
+      usesFallback = true;
+      reservation.resize(0);
+    }
+    if (usesFallback) {
+      return fallback.computeFrames(located);
+    }
     long[] values = new long[rowCount];
     long[] wrapCounts = new long[rowCount];
     long[] valueCounts = new long[rowCount];
@@ -139,5 +167,11 @@ final class SlidingAggregate implements WindowFunction {
       wrapCount += shouldIncrease ? 1 : -1;
     }
     sum = newSum;
+  }
+
+  @Override
+  public void close() {
+    reservation.close();
+    fallback.close();
   }
 }

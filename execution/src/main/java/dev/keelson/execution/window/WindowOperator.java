@@ -2,6 +2,7 @@ package dev.keelson.execution.window;
 
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
@@ -10,9 +11,12 @@ import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.aggregation.AggregateFunctions;
 import dev.keelson.execution.hash.GroupTable;
+import dev.keelson.execution.memory.BatchSizes;
+import dev.keelson.execution.memory.PieceSizer;
 import dev.keelson.execution.sort.PartitionSorter;
 import dev.keelson.execution.sort.SortOrder;
 import dev.keelson.execution.sort.SortedRows;
+import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.WindowCall;
 import dev.keelson.protocol.plan.WindowNode;
@@ -31,6 +35,11 @@ public final class WindowOperator implements Operator {
   private final BatchConsumer output;
   private final PartitionSorter sorter;
 
+  /** Whether a result may be larger than any input value, as that of ARRAY_AGG is. */
+  private final boolean hasGrowingResults;
+
+  private final PieceSizer pieceSizer = new PieceSizer();
+
   public WindowOperator(
       WindowNode node, List<DataType> inputTypes, OperatorContext context, BatchConsumer output) {
     this.node = node;
@@ -38,6 +47,14 @@ public final class WindowOperator implements Operator {
     this.partitionColumns = ColumnIndexes.toArray(node.getPartitionColumnsList());
     this.context = context;
     this.output = output;
+    this.hasGrowingResults =
+        node.getCallsList().stream()
+            .map(WindowCall::getFunction)
+            .anyMatch(
+                function ->
+                    !AggregateFunctions.isDecomposable(function)
+                        && TypeCodec.decodeType(function.getResultType()).getLayout()
+                            == ColumnLayout.BYTES);
     SortOrder order =
         SortOrder.forPartitions(
             node.getPartitionColumnsList(),
@@ -72,21 +89,26 @@ public final class WindowOperator implements Operator {
       functions.add(createFunction(call, window));
     }
     int[] allColumns = GroupTable.createSequence(0, types.size());
-    for (int offset = 0; offset < rows.getRowCount(); offset += rows.getChunkRowCount()) {
+    for (int offset = 0; offset < rows.getRowCount(); ) {
       context.checkCancellation();
       int count = Math.min(rows.getChunkRowCount(), rows.getRowCount() - offset);
+      count = hasGrowingResults ? Math.min(count, pieceSizer.getRowCount()) : count;
       Chunk chunk = new Chunk(window, offset, rows.readRange(allColumns, offset, count));
       Column[] results = new Column[functions.size()];
       for (int index = 0; index < results.length; index++) {
         results[index] = functions.get(index).computeChunk(chunk);
       }
+      if (hasGrowingResults) {
+        pieceSizer.recordPiece(count, BatchSizes.computeCopyBytes(new RowBatch(count, results)));
+      }
       output.addBatch(RowBatches.appendColumns(chunk.getBatch(), results));
+      offset += count;
     }
     functions.forEach(WindowFunction::close);
   }
 
   private WindowFunction createFunction(WindowCall call, WindowRows window) {
-    AggregateCall function = call.getFunction();
+    AggregateCall function = AggregateFunctions.removeRedundantDistinct(call.getFunction());
     if (RankingFunction.NAMES.contains(function.getFunctionName())) {
       return new RankingFunction(function, window);
     }
@@ -102,7 +124,7 @@ public final class WindowOperator implements Operator {
       return new PartitionAggregate(function, window);
     }
     return !hasExclusion && SlidingAggregate.isSupported(function)
-        ? new SlidingAggregate(function, frames, window.getRows())
+        ? new SlidingAggregate(function, frames, window.getRows(), types, context)
         : new FrameAggregate(function, frames, window.getRows(), types, context);
   }
 

@@ -12,7 +12,6 @@ import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.TaskContext;
 import dev.keelson.execution.TestPlans;
-import dev.keelson.execution.memory.BatchSizes;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.ProjectNode;
 import java.util.ArrayList;
@@ -67,6 +66,6 @@ class ProjectOperatorTest {
 
     assertThat(outputs.stream().mapToInt(RowBatch::getRowCount).sum()).isEqualTo(600);
     assertThat(outputs)
-        .allMatch(batch -> batch.getRetainedBytes() <= 2L * BatchSizes.MAX_BATCH_BYTES);
+        .allMatch(batch -> batch.getRetainedBytes() <= 2L * RowBatch.TARGET_BYTE_COUNT);
   }
 }

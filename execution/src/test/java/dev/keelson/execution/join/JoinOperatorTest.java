@@ -284,7 +284,7 @@ class JoinOperatorTest {
     BatchConsumer output =
         batch -> {
           assertThat(BatchSizes.computeCopyBytes(batch))
-              .isLessThan(2L * BatchSizes.MAX_BATCH_BYTES);
+              .isLessThan(2L * RowBatch.TARGET_BYTE_COUNT);
           rowCounts.add(batch.getRowCount());
         };
     try (TaskContext context = createContext(16 << 20);

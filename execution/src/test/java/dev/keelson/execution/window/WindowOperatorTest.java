@@ -81,7 +81,17 @@ class WindowOperatorTest {
           "sum weight",
           "min amount",
           "max weight",
-          "max label");
+          "max label",
+          "min DISTINCT label");
+
+  /** Calls that read every row of every frame if memory is low, so only small tables get them. */
+  private static final List<String> RANKED_CALLS =
+      List.of(
+          "count DISTINCT label",
+          "sum DISTINCT amount",
+          "median weight",
+          "max_by label id",
+          "min_by amount id");
 
   private static Connection duckDb;
 
@@ -125,7 +135,7 @@ class WindowOperatorTest {
     List<DataType> outputTypes = new ArrayList<>(TYPES);
     StringBuilder sql = new StringBuilder("SELECT *");
     for (int index = 0; index < 5; index++) {
-      SqlCall call = generateCall(window, random);
+      SqlCall call = generateCall(window, rowCount <= 700 && index < 2, random);
       node.addCalls(call.call());
       outputTypes.add(TypeCodec.decodeType(call.call().getFunction().getResultType()));
       sql.append(", CAST(%s AS %s)".formatted(call.sql(), outputTypes.getLast()));
@@ -154,12 +164,13 @@ class WindowOperatorTest {
         .toList();
   }
 
-  private static SqlCall generateCall(String window, Random random) {
-    boolean isOrdered = random.nextInt(3) == 0;
-    List<String> words =
-        List.of(chooseElement(random, isOrdered ? ORDERED_CALLS : PEER_CALLS).split(" "));
+  private static SqlCall generateCall(String window, boolean isRanked, Random random) {
+    boolean isOrdered = !isRanked && random.nextInt(3) == 0;
+    List<String> calls = isRanked ? RANKED_CALLS : isOrdered ? ORDERED_CALLS : PEER_CALLS;
+    List<String> words = List.of(chooseElement(random, calls).split(" "));
     String name = words.getFirst();
-    List<String> arguments = words.subList(1, words.size());
+    boolean isDistinct = words.contains("DISTINCT");
+    List<String> arguments = words.subList(isDistinct ? 2 : 1, words.size());
     DataType resultType =
         switch (name) {
           case "avg", "percent_rank", "cume_dist" -> DataType.DOUBLE;
@@ -168,15 +179,20 @@ class WindowOperatorTest {
         };
     AggregateCall.Builder function =
         TestPlans.createAggregateCall(
-            name,
-            resultType,
-            TYPES,
-            arguments.stream().map(COLUMNS::indexOf).toArray(Integer[]::new));
+                name,
+                resultType,
+                TYPES,
+                arguments.stream().map(COLUMNS::indexOf).toArray(Integer[]::new))
+            .setIsDistinct(isDistinct);
     boolean isAggregate = !WindowOperator.isWindowFunction(name);
     boolean ignoresNulls = ValueFunction.NAMES.contains(name) && random.nextBoolean();
     String sql =
-        "%s(%s%s)"
-            .formatted(name, String.join(", ", arguments), ignoresNulls ? " IGNORE NULLS" : "");
+        "%s(%s%s%s)"
+            .formatted(
+                name.endsWith("_by") ? "arg_" + name.substring(0, 3) + "_null" : name,
+                isDistinct ? "DISTINCT " : "",
+                String.join(", ", arguments),
+                ignoresNulls ? " IGNORE NULLS" : "");
     if (isAggregate && random.nextInt(4) == 0) {
       function.setFilterColumn(COLUMNS.indexOf("flag"));
       sql += " FILTER (WHERE flag)";

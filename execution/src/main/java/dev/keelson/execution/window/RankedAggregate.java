@@ -1,0 +1,184 @@
+package dev.keelson.execution.window;
+
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnBuilder;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.OperatorContext;
+import dev.keelson.execution.aggregation.Accumulators;
+import dev.keelson.execution.aggregation.Percentile;
+import dev.keelson.execution.aggregation.RetractableAccumulator;
+import dev.keelson.execution.sort.SortedRows;
+import dev.keelson.protocol.plan.AggregateCall;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+
+/**
+ * Percentiles, MODE, MAX_BY, MIN_BY and DISTINCT aggregates over moving frames. It sorts the
+ * arguments of all rows once, and counts the {@link ValueRanks} of the rows in the frame.
+ */
+final class RankedAggregate implements MovingAggregate {
+  private static final Set<String> PERCENTILES =
+      Set.of("median", "percentile_cont", "percentile_disc");
+  private static final Set<String> SELECTIONS = Set.of("mode", "max_by", "min_by");
+  private static final int[] FIRST_GROUP = {0};
+
+  /** Derives a function's result from the counts. */
+  private interface ResultFunction {
+    /** Receives a rank whose count has become 1 or, unless {@code isEntering}, 0. */
+    default void changeDistinctRank(int rank, boolean isEntering) {}
+
+    void appendResult(ColumnBuilder results);
+  }
+
+  private final FrameArguments arguments;
+  private final ValueRanks ranks;
+  private final MemoryReservation reservation;
+  private final RankCounts counts;
+  private final ResultFunction function;
+
+  // The counts cover the rows [start, end).
+  private int start;
+  private int end;
+
+  private RankedAggregate(
+      FrameArguments arguments, ValueRanks ranks, MemoryReservation reservation) {
+    this.arguments = arguments;
+    this.ranks = ranks;
+    this.reservation = reservation;
+    AggregateCall call = arguments.getCall();
+    int rankCount = ranks.getValues().getRowCount();
+    if (call.getIsDistinct()) {
+      counts = new RankCounts(rankCount, RankCounts.Summary.NONE);
+      function = new DistinctFunction(call);
+    } else if (call.getFunctionName().equals("mode")) {
+      counts = new RankCounts(rankCount, RankCounts.Summary.MAXIMUM);
+      function = results -> appendFirstArgument(counts.findMostFrequentRank(), results);
+    } else if (PERCENTILES.contains(call.getFunctionName())) {
+      counts = new RankCounts(rankCount, RankCounts.Summary.SUM);
+      Percentile percentile = new Percentile(call);
+      function = results -> appendPercentile(percentile, results);
+    } else {
+      counts = new RankCounts(rankCount, RankCounts.Summary.SUM);
+      function =
+          results -> appendFirstArgument(counts.getSize() == 0 ? 0 : counts.findRank(0), results);
+    }
+  }
+
+  /** Returns nothing for another function, or if the ranks do not fit in memory. */
+  static Optional<MovingAggregate> tryCreate(
+      FrameArguments arguments, SortedRows rows, List<DataType> types, OperatorContext context) {
+    if (!isSupported(arguments.getCall())) {
+      return Optional.empty();
+    }
+    MemoryReservation reservation = context.createReservation("Window value ranks");
+    Optional<ValueRanks> ranks = ValueRanks.rankRows(arguments, rows, types, reservation, context);
+    if (ranks.isEmpty()) {
+      reservation.close();
+    }
+    return ranks.map(found -> new RankedAggregate(arguments, found, reservation));
+  }
+
+  private static boolean isSupported(AggregateCall call) {
+    String name = call.getFunctionName();
+    return call.getIsDistinct()
+        ? Accumulators.isRetractable(call)
+        : call.getClassName().isEmpty()
+            && (PERCENTILES.contains(name) || SELECTIONS.contains(name));
+  }
+
+  @Override
+  public Column aggregateFrames(Frames frames) {
+    ColumnBuilder results = arguments.createResultBuilder(frames.starts().length);
+    for (int index = 0; index < frames.starts().length; index++) {
+      int newStart = frames.starts()[index];
+      countRows(start, Math.min(newStart, end), -1);
+      countRows(Math.max(newStart, end), frames.ends()[index], 1);
+      start = newStart;
+      end = frames.ends()[index];
+      function.appendResult(results);
+    }
+    return results.build();
+  }
+
+  private void countRows(int firstRow, int endRow, int change) {
+    for (int row = firstRow; row < endRow; row++) {
+      int rank = ranks.getRank(row);
+      if (rank != ValueRanks.IGNORED && counts.changeCount(rank, change) == Math.max(0, change)) {
+        function.changeDistinctRank(rank, change > 0);
+      }
+    }
+  }
+
+  private void appendFirstArgument(int rank, ColumnBuilder results) {
+    if (counts.getSize() == 0) {
+      results.appendNull();
+    } else {
+      results.appendRow(ranks.getValues().getColumn(0), rank);
+    }
+  }
+
+  private void appendPercentile(Percentile percentile, ColumnBuilder results) {
+    RowBatch values = ranks.getValues();
+    // The fraction is a constant.
+    if (counts.getSize() == 0 || values.getColumn(0).isNull(0)) {
+      results.appendNull();
+      return;
+    }
+    Column sortedValues = values.getColumn(values.getColumnCount() - 1);
+    percentile.appendResult(
+        percentile.readFraction(values, 0),
+        counts.getSize(),
+        index -> sortedValues.slice(counts.findRank((int) index), 1),
+        results);
+  }
+
+  @Override
+  public void close() {
+    reservation.close();
+  }
+
+  /** Keeps one state, which each value enters with its first row and leaves with its last. */
+  private final class DistinctFunction implements ResultFunction {
+    private final RetractableAccumulator accumulator;
+    private final RangeBatcher enteringRanks;
+    private final RangeBatcher leavingRanks;
+    private Column result;
+    private boolean hasChanged;
+
+    DistinctFunction(AggregateCall call) {
+      accumulator = Accumulators.createRetractable(call);
+      accumulator.ensureCapacity(1);
+      enteringRanks = createBatcher(accumulator::addRows);
+      leavingRanks = createBatcher(accumulator::removeRows);
+      result = accumulator.gatherResults(FIRST_GROUP, 1);
+    }
+
+    private RangeBatcher createBatcher(BiConsumer<int[], RowBatch> consumer) {
+      return new RangeBatcher(
+          RowBatch.TARGET_ROW_COUNT,
+          (groupIndexes, rankIndexes, count) ->
+              consumer.accept(groupIndexes, ranks.getValues().gather(rankIndexes, 0, count)));
+    }
+
+    @Override
+    public void changeDistinctRank(int rank, boolean isEntering) {
+      (isEntering ? enteringRanks : leavingRanks).addRange(0, rank, rank + 1);
+      hasChanged = true;
+    }
+
+    @Override
+    public void appendResult(ColumnBuilder results) {
+      if (hasChanged) {
+        enteringRanks.flushRanges();
+        leavingRanks.flushRanges();
+        result = accumulator.gatherResults(FIRST_GROUP, 1);
+        hasChanged = false;
+      }
+      results.appendRow(result, 0);
+    }
+  }
+}
