@@ -12,24 +12,27 @@ import org.apache.flink.table.api.TableResult;
 /**
  * The peer of benchmarks/stream-operators. It runs each script that standard input names on a Flink
  * cluster in this process, and prints the wall and CPU seconds from the submission to the job's
- * end.
+ * end. Each argument is a further Flink option, as KEY=VALUE.
  */
 public final class FlinkSqlRunner {
   public static void main(String[] arguments) throws Exception {
     BufferedReader input =
         new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
     for (String line = input.readLine(); line != null; line = input.readLine()) {
-      runScript(Path.of(line));
+      runScript(Path.of(line), arguments);
     }
     System.exit(0);
   }
 
-  private static void runScript(Path script) throws Exception {
+  private static void runScript(Path script, String[] options) throws Exception {
+    Configuration configuration = createConfiguration(script.resolveSibling("flink-checkpoints"));
+    for (String option : options) {
+      String[] parts = option.split("=", 2);
+      configuration.setString(parts[0], parts[1]);
+    }
     TableEnvironment tables =
         TableEnvironment.create(
-            EnvironmentSettings.newInstance()
-                .withConfiguration(createConfiguration(script.resolveSibling("flink-checkpoints")))
-                .build());
+            EnvironmentSettings.newInstance().withConfiguration(configuration).build());
     TableResult result = null;
     for (String statement : Files.readString(script).strip().split(";")) {
       result = tables.executeSql(statement);
@@ -51,6 +54,8 @@ public final class FlinkSqlRunner {
             Map.entry("restart-strategy.type", "none"),
             Map.entry("execution.checkpointing.interval", "1s"),
             Map.entry("execution.checkpointing.dir", checkpointDirectory.toUri().toString()),
+            Map.entry("state.changelog.storage", "filesystem"),
+            Map.entry("state.changelog.dstl.dfs.base-path", checkpointDirectory.toUri() + "/changelog"),
             Map.entry("pipeline.object-reuse", "true"),
             Map.entry("table.exec.sink.upsert-materialize", "NONE"),
             Map.entry("table.exec.mini-batch.enabled", "true"),
