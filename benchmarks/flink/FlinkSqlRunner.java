@@ -55,7 +55,8 @@ public final class FlinkSqlRunner {
             Map.entry("execution.checkpointing.interval", "1s"),
             Map.entry("execution.checkpointing.dir", checkpointDirectory.toUri().toString()),
             Map.entry("state.changelog.storage", "filesystem"),
-            Map.entry("state.changelog.dstl.dfs.base-path", checkpointDirectory.toUri() + "/changelog"),
+            Map.entry(
+                "state.changelog.dstl.dfs.base-path", checkpointDirectory.toUri() + "/changelog"),
             Map.entry("pipeline.object-reuse", "true"),
             Map.entry("table.exec.sink.upsert-materialize", "NONE"),
             Map.entry("table.exec.mini-batch.enabled", "true"),

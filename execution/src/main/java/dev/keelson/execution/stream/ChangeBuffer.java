@@ -36,6 +36,18 @@ final class ChangeBuffer {
     this.rows = new GroupTable(types);
   }
 
+  /**
+   * Returns a buffer in which {@code added} have positive weights and {@code removed} negative
+   * ones.
+   */
+  static ChangeBuffer subtractRows(
+      List<DataType> types, RowSource added, RowSource removed, SpillScope scope) {
+    ChangeBuffer buffer = new ChangeBuffer(types, scope);
+    added.emitRows(batch -> buffer.addRows(batch, Changes.INSERTION));
+    removed.emitRows(batch -> buffer.addRows(batch, Changes.DELETION));
+    return buffer;
+  }
+
   boolean isEmpty() {
     return rows.getGroupCount() == 0 && spill == null;
   }

@@ -51,6 +51,7 @@ final class IncrementalOperator implements Operator {
   private final List<Input> inputs = new ArrayList<>();
   private final BodyFragment body;
   private final @Nullable BodyFragment reducer;
+  private final @Nullable OverflowRows overflow;
   private final List<DataType> outputTypes;
   private final BatchConsumer output;
   private final OperatorContext context;
@@ -88,6 +89,16 @@ final class IncrementalOperator implements Operator {
     if (inputs.size() == 1 && node.getInputs(0).getKeyColumnsCount() == 0) {
       startMarker = state.openStore(List.of(DataType.BIGINT));
     }
+    overflow =
+        node.hasOverflow()
+            ? new OverflowRows(
+                node.getOverflow(),
+                body,
+                Changes.removeWeightType(outputTypes),
+                inputs.getFirst().stored,
+                state,
+                context)
+            : null;
   }
 
   @Override
@@ -134,6 +145,9 @@ final class IncrementalOperator implements Operator {
         insertions.forEach(changes::addChanges);
         insertions = changes.getRows(Changes.INSERTION).collectBatches();
         deletions = changes.getRows(Changes.DELETION).collectBatches();
+        if (overflow != null) {
+          deletions = overflow.prepareChange(insertions, deletions, scope);
+        }
       }
     }
     if (!insertions.isEmpty() || !deletions.isEmpty()) {
@@ -169,16 +183,19 @@ final class IncrementalOperator implements Operator {
       if (input.definition.getIsLinear()) {
         evaluateChange(rows, input, deletions, Changes.DELETION);
         evaluateChange(rows, input, insertions, Changes.INSERTION);
-        changed.appendChanges(insertions, deletions);
+        changed.appendChanges(RowSource.ofBatches(insertions), deletions);
         return readRowCount;
       }
       RowSource newRows =
           computeNewRows(input, rows.get(inputs.indexOf(input)), insertions, deletions, scope);
       RowSource neededRows = emitDifference(rows, input, newRows, scope);
       if (deletions.isEmpty() && reducer == null && !storesBodyOutput()) {
-        changed.appendChanges(insertions, deletions);
+        changed.appendChanges(RowSource.ofBatches(insertions), deletions);
       } else {
         changed.replaceRows(neededRows);
+      }
+      if (overflow != null) {
+        overflow.demoteRows(changed, scope);
       }
       return readRowCount;
     }
@@ -212,10 +229,10 @@ final class IncrementalOperator implements Operator {
       SpillScope scope) {
     RowSource newRows = oldRows.concatenateRows(RowSource.ofBatches(insertions));
     if (!deletions.isEmpty()) {
-      ChangeBuffer buffer = new ChangeBuffer(input.stored.getTypes(), scope);
-      newRows.emitRows(batch -> buffer.addRows(batch, Changes.INSERTION));
-      deletions.forEach(batch -> buffer.addRows(batch, Changes.DELETION));
-      newRows = buffer.getRows(Changes.INSERTION);
+      newRows =
+          ChangeBuffer.subtractRows(
+                  input.stored.getTypes(), newRows, RowSource.ofBatches(deletions), scope)
+              .getRows(Changes.INSERTION);
     }
     if (reducer == null) {
       return newRows;

@@ -13,6 +13,7 @@ import dev.keelson.execution.stream.state.StateKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** The multiset of rows that one input of an {@link IncrementalOperator} holds, by key. */
@@ -36,15 +37,26 @@ final class StoredInput {
     this.state = operatorState.openLists(keyTypes, Changes.addWeightType(types));
   }
 
+  /** Opens another multiset with the same types and keys. */
+  StoredInput openSibling(OperatorState operatorState) {
+    return new StoredInput(types, keyColumns, operatorState);
+  }
+
   List<DataType> getTypes() {
     return types;
   }
 
   /** Returns the keys of {@code rows}. Without key columns, that is always the one key. */
   KeySet collectKeys(RowSource rows) {
-    return keyColumns.length == 0
+    return collectKeys(rows, keyColumns);
+  }
+
+  /** Returns the keys of {@code rows}, which have them at {@code columns}. */
+  KeySet collectKeys(RowSource rows, int[] columns) {
+    return columns.length == 0
         ? createKeySet(output -> output.addBatch(createConstantKeys(1)))
-        : createKeySet(output -> rows.emitRows(batch -> output.addBatch(selectKeys(batch))));
+        : createKeySet(
+            output -> rows.emitRows(batch -> output.addBatch(batch.selectColumns(columns))));
   }
 
   private KeySet createKeySet(RowSource keyRows) {
@@ -118,6 +130,16 @@ final class StoredInput {
       return lists.getRowCount();
     }
 
+    Optional<KeySet> findKeysWithMoreRows(long rowCount) {
+      int[] indexes =
+          lists.getRowCount() > rowCount ? lists.listKeysWithMoreRows(rowCount) : new int[0];
+      return indexes.length == 0
+          ? Optional.empty()
+          : Optional.of(
+              createKeySet(
+                  output -> output.addBatch(keys.columns().gather(indexes, 0, indexes.length))));
+    }
+
     /** Unless some rows cancel each other, the result is valid only until the next write. */
     RowSource readRows() {
       if (lists.hasRetractions()) {
@@ -138,9 +160,9 @@ final class StoredInput {
     }
 
     /** Applies changes without reading the keys' rows, except to drop deleted ones. */
-    void appendChanges(List<RowBatch> insertions, List<RowBatch> deletions) {
+    void appendChanges(RowSource insertions, List<RowBatch> deletions) {
       ListWriter writer = new ListWriter(false);
-      insertions.forEach(rows -> writer.addBatch(Changes.addWeights(rows, Changes.INSERTION)));
+      insertions.emitRows(rows -> writer.addBatch(Changes.addWeights(rows, Changes.INSERTION)));
       deletions.forEach(rows -> writer.addBatch(Changes.addWeights(rows, Changes.DELETION)));
       writer.writeBatches();
       int[] redundantIndexes = deletions.isEmpty() ? new int[0] : lists.listRedundantKeys();

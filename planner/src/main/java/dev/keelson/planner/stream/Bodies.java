@@ -68,6 +68,9 @@ final class Bodies {
         .setBody(encodeBody(body))
         .setReducer(reducer == null ? ByteString.EMPTY : encodeBody(reducer))
         .setIsOutputChanging(true);
+    if (input.isChanging()) {
+      OverflowPolicies.findPolicy(body).ifPresent(operator.getIncrementalBuilder()::setOverflow);
+    }
     return StreamRelation.createOutput(
         operator, body.getTypes(), true, outputKeyColumns, List.of(input.partitionBy(keyColumns)));
   }

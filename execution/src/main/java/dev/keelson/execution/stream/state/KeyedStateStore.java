@@ -95,6 +95,7 @@ public final class KeyedStateStore implements AutoCloseable {
   /** Returns the value of each key, or NULL if it is absent. */
   public BytesColumn readValues(StateKeys keys) {
     prepareAccess(keys);
+    memTable.prefetchEntries(keys);
     cacheEntries(keys);
     int keyCount = keys.getKeyCount();
     ByteWriter values = new ByteWriter(32 * keyCount);

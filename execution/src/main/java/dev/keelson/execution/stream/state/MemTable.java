@@ -18,8 +18,8 @@ final class MemTable {
 
   private final Entry entry = new Entry();
 
-  // Page 0 stays empty, so that no entry has the address ABSENT.
-  private byte[][] pages = {new byte[0]};
+  // Page 0 is too small for an entry, so that no entry has the address ABSENT.
+  private byte[][] pages = {new byte[1]};
   private int pageCount = 1;
   private int pageOffset;
   private long pageBytes;
@@ -62,6 +62,19 @@ final class MemTable {
     int mask = slots.length - 1;
     for (int keyIndex = 0; keyIndex < keys.getKeyCount(); keyIndex++) {
       checksum += slots[(int) keys.getHash(keyIndex) & mask];
+    }
+    prefetchChecksum = checksum;
+  }
+
+  /** Loads the entries that {@code keys} probably have, after {@link #prepareKeys}. */
+  void prefetchEntries(StateKeys keys) {
+    long checksum = 0;
+    int mask = slots.length - 1;
+    for (int keyIndex = 0; keyIndex < keys.getKeyCount(); keyIndex++) {
+      int tag = (int) keys.getHash(keyIndex);
+      long slot = slots[tag & mask];
+      int address = (int) (slot >>> Integer.SIZE) == tag ? (int) slot : ABSENT;
+      checksum += pages[address >>> OFFSET_BITS][address & (PAGE_BYTES - 1)];
     }
     prefetchChecksum = checksum;
   }

@@ -14,6 +14,7 @@ import dev.keelson.execution.stream.state.RowListState.Header;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -27,7 +28,6 @@ public final class RowLists {
   private static final int LARGE_ROW_COUNT = 1 << 17;
   private static final int LARGE_CHUNK_COUNT = 512;
   private static final long KEY_GROUP_MASK = -1L << (Long.SIZE - KeyGroupRange.KEY_GROUP_BITS);
-  private static final Header EMPTY_HEADER = new Header(0, 0, 0);
 
   private final KeyedStateStore store;
   private final List<DataType> types;
@@ -75,16 +75,19 @@ public final class RowLists {
 
   /** Returns the indexes of the keys in whose lists at least half of the rows cancel each other. */
   public int[] listRedundantKeys() {
+    return listKeys(header -> 4 * header.retractionCount() >= header.rowCount());
+  }
+
+  /** Returns the indexes of the keys whose lists are longer than {@code rowCount}. */
+  public int[] listKeysWithMoreRows(long rowCount) {
+    return listKeys(header -> header.rowCount() > rowCount);
+  }
+
+  private int[] listKeys(Predicate<Header> isSelected) {
     return IntStream.range(0, keys.getKeyCount())
         .filter(
-            keyIndex -> {
-              Header header =
-                  heads.isNull(keyIndex)
-                      ? EMPTY_HEADER
-                      : Header.readHeader(openValue(heads, keyIndex));
-              return header.retractionCount() > 0
-                  && 4 * header.retractionCount() >= header.rowCount();
-            })
+            index ->
+                !heads.isNull(index) && isSelected.test(Header.readHeader(openValue(heads, index))))
         .toArray();
   }
 

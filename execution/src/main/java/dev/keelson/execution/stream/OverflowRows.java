@@ -1,0 +1,151 @@
+package dev.keelson.execution.stream;
+
+import com.google.protobuf.ByteString;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.ColumnIndexes;
+import dev.keelson.execution.OperatorContext;
+import dev.keelson.execution.stream.StoredInput.KeySet;
+import dev.keelson.execution.stream.StoredInput.Selection;
+import dev.keelson.protocol.plan.OverflowPolicy;
+import java.util.List;
+
+/**
+ * Keeps the rows that are far from a top-N result or an extremum out of the evaluations of an
+ * {@link IncrementalOperator}. A key's rows are divided into candidates, which the operator
+ * evaluates, and the overflow. Its bounds are rows that no overflow row precedes; they may since
+ * have been deleted.
+ *
+ * <p>Invariant: between two changes, the result for the candidates is the result for all rows. No
+ * method changes that result.
+ */
+final class OverflowRows {
+  private record Split(RowSource selected, RowSource remainder) {}
+
+  private final OverflowPolicy policy;
+  private final BodyFragment body;
+  private final List<DataType> resultTypes;
+  private final List<BodyFragment> candidateSelectors;
+  private final List<BodyFragment> boundSelectors;
+  private final StoredInput candidates;
+  private final StoredInput overflow;
+  private final StoredInput bounds;
+
+  OverflowRows(
+      OverflowPolicy policy,
+      BodyFragment body,
+      List<DataType> resultTypes,
+      StoredInput candidates,
+      OperatorState state,
+      OperatorContext context) {
+    this.policy = policy;
+    this.body = body;
+    this.resultTypes = resultTypes;
+    this.candidateSelectors = parseBodies(policy.getCandidateSelectorsList(), context);
+    this.boundSelectors = parseBodies(policy.getBoundSelectorsList(), context);
+    this.candidates = candidates;
+    this.overflow = candidates.openSibling(state);
+    this.bounds = candidates.openSibling(state);
+  }
+
+  private static List<BodyFragment> parseBodies(List<ByteString> bodies, OperatorContext context) {
+    return bodies.stream().map(encoded -> new BodyFragment(encoded, context)).toList();
+  }
+
+  /**
+   * Applies the deletions of overflow rows, and makes candidates of those that the change may bring
+   * into the result.
+   *
+   * @return the deletions of candidates
+   */
+  List<RowBatch> prepareChange(
+      List<RowBatch> insertions, List<RowBatch> deletions, SpillScope scope) {
+    if (deletions.isEmpty()) {
+      return deletions;
+    }
+    KeySet keys =
+        candidates.collectKeys(
+            RowSource.ofBatches(insertions).concatenateRows(RowSource.ofBatches(deletions)));
+    Selection keyBounds = bounds.selectLists(keys, scope);
+    if (keyBounds.getRowCount() == 0) {
+      return deletions;
+    }
+    ChangeBuffer change =
+        ChangeBuffer.subtractRows(
+            candidates.getTypes(),
+            candidates
+                .selectLists(keys, scope)
+                .readRows()
+                .concatenateRows(RowSource.ofBatches(insertions)),
+            RowSource.ofBatches(deletions),
+            scope);
+    List<RowBatch> overflowDeletions = change.getRows(Changes.DELETION).collectBatches();
+    overflow.selectLists(keys, scope).appendChanges(RowSource.EMPTY, overflowDeletions);
+    RowSource newCandidates = change.getRows(Changes.INSERTION);
+    ChangeBuffer uncertainResults =
+        ChangeBuffer.subtractRows(
+            resultTypes,
+            output ->
+                body.evaluateBody(
+                    List.of(newCandidates.concatenateRows(keyBounds.readRows())), output),
+            output -> body.evaluateBody(List.of(newCandidates), output),
+            scope);
+    List<RowBatch> results = uncertainResults.getRows(Changes.INSERTION).collectBatches();
+    if (!results.isEmpty()) {
+      int[] keyColumns = ColumnIndexes.toArray(policy.getOutputKeyColumnsList());
+      promoteRows(candidates.collectKeys(RowSource.ofBatches(results), keyColumns), scope);
+    }
+    return ChangeBuffer.subtractRows(
+            candidates.getTypes(),
+            RowSource.ofBatches(deletions),
+            RowSource.ofBatches(overflowDeletions),
+            scope)
+        .getRows(Changes.INSERTION)
+        .collectBatches();
+  }
+
+  private void promoteRows(KeySet keys, SpillScope scope) {
+    Selection rows = overflow.selectLists(keys, scope);
+    Split split = splitRows(rows.readRows(), scope);
+    candidates.selectLists(keys, scope).appendChanges(split.selected(), List.of());
+    rows.replaceRows(split.remainder());
+    bounds.selectLists(keys, scope).replaceRows(selectBounds(split.remainder(), scope));
+  }
+
+  /** Moves rows to the overflow for those keys of {@code changed} that have too many candidates. */
+  void demoteRows(Selection changed, SpillScope scope) {
+    changed
+        .findKeysWithMoreRows(policy.getMaxCandidateCount())
+        .ifPresent(
+            keys -> {
+              Selection rows = candidates.selectLists(keys, scope);
+              Split split = splitRows(rows.readRows(), scope);
+              rows.replaceRows(split.selected());
+              overflow.selectLists(keys, scope).appendChanges(split.remainder(), List.of());
+              Selection keyBounds = bounds.selectLists(keys, scope);
+              keyBounds.replaceRows(
+                  selectBounds(keyBounds.readRows().concatenateRows(split.remainder()), scope));
+            });
+  }
+
+  /** The result does not read {@code rows} again, so the caller may overwrite them. */
+  private Split splitRows(RowSource rows, SpillScope scope) {
+    RowSource selected = RowSource.EMPTY;
+    RowSource remainder = rows;
+    for (BodyFragment selector : candidateSelectors) {
+      RowBuffer firstRows = new RowBuffer(candidates.getTypes(), scope);
+      selector.evaluateBody(List.of(remainder), firstRows);
+      selected = selected.concatenateRows(firstRows);
+      remainder =
+          ChangeBuffer.subtractRows(candidates.getTypes(), remainder, firstRows, scope)
+              .getRows(Changes.INSERTION);
+    }
+    return new Split(selected, remainder);
+  }
+
+  private RowSource selectBounds(RowSource rows, SpillScope scope) {
+    RowBuffer firstRows = new RowBuffer(candidates.getTypes(), scope);
+    boundSelectors.forEach(selector -> selector.evaluateBody(List.of(rows), firstRows));
+    return firstRows;
+  }
+}
