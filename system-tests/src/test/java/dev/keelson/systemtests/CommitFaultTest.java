@@ -142,7 +142,7 @@ class CommitFaultTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"a, BEFORE_WRITE", "a, AFTER_WRITE", "b, AFTER_WRITE"})
+  @CsvSource({"a, BEFORE_WRITE", "a, AFTER_WRITE", "b, BEFORE_WRITE", "b, AFTER_WRITE"})
   void streamCommitSurvivesALeaderCrash(String table, Phase phase) throws Exception {
     String jobId = startStreamJob(null);
     Breakpoint breakpoint = addCommitBreakpoint(table, phase);

@@ -15,6 +15,8 @@ final class Attempt {
   final ScheduledWorker worker;
   final Urgency urgency;
   final int priority;
+  // When the attempt was assigned, or reported to a new leader.
+  long assignmentMillis;
   // When the attempt reached the head of its worker's queue. The worker does not report starts.
   long startMillis = NEVER;
   // The worker's report while the attempt is blocked, otherwise null.

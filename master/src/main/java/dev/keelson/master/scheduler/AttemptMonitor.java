@@ -1,6 +1,7 @@
 package dev.keelson.master.scheduler;
 
 import dev.keelson.protocol.control.Assignment;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Set;
@@ -9,11 +10,18 @@ import java.util.Set;
 final class AttemptMonitor {
   private static final double MIN_STRAGGLER_SECONDS = 3;
   private static final double STRAGGLER_FACTOR = 4;
+  // A small job does not wait until a silent worker is suspect, because a backup costs next to
+  // nothing.
+  private static final long SMALL_JOB_STRAGGLER_MILLIS = 200;
+  private static final long SMALL_JOB_CHECK_INTERVAL_MILLIS = 25;
+  private static final double MAX_SMALL_JOB_SECONDS = 0.2;
+  private static final int MAX_SMALL_STAGE_TASK_COUNT = 8;
 
   private final WorkerPool workers;
   private final AttemptTracker attempts;
 
   private final Outbox outbox;
+  private long nextSmallJobCheckMillis = Long.MIN_VALUE;
 
   AttemptMonitor(WorkerPool workers, AttemptTracker attempts, Outbox outbox) {
     this.workers = workers;
@@ -54,20 +62,59 @@ final class AttemptMonitor {
         if (attempt.startMillis == Attempt.NEVER) {
           attempt.startMillis = nowMillis;
         } else if (isStraggler(attempt, (nowMillis - attempt.startMillis) / 1e3)) {
-          attempt.isSlow = true;
-          attempt.task.hasHadStraggler = true;
-          attempt.task.stage.job.isLineageStale = true;
+          markSlow(attempt);
         }
       }
     }
+  }
+
+  /** Gives each late task of a small job one backup attempt, which needs no idle slot. */
+  void markSmallJobStragglers(Collection<ScheduledJob> jobs, long nowMillis) {
+    if (nowMillis < nextSmallJobCheckMillis) {
+      return;
+    }
+    nextSmallJobCheckMillis = nowMillis + SMALL_JOB_CHECK_INTERVAL_MILLIS;
+    for (ScheduledJob job : jobs) {
+      if (job.getEstimatedSeconds() <= MAX_SMALL_JOB_SECONDS) {
+        markLateTasks(job, nowMillis);
+      }
+    }
+  }
+
+  private static void markLateTasks(ScheduledJob job, long nowMillis) {
+    for (ScheduledStage stage : job.stages) {
+      if (stage.tasks.length > MAX_SMALL_STAGE_TASK_COUNT) {
+        continue;
+      }
+      for (ScheduledTask task : stage.tasks) {
+        for (Attempt attempt : task.attempts) {
+          if (attempt.isReliable()
+              && nowMillis - attempt.assignmentMillis > SMALL_JOB_STRAGGLER_MILLIS
+              && allowsBackup(task)) {
+            markSlow(attempt);
+            task.isBackupUrgent = true;
+          }
+        }
+      }
+    }
+  }
+
+  private static void markSlow(Attempt attempt) {
+    attempt.isSlow = true;
+    attempt.task.hasHadStraggler = true;
+    attempt.task.stage.job.isLineageStale = true;
+  }
+
+  /** A task that may fail or crash workers gets no further attempt beside its current one. */
+  private static boolean allowsBackup(ScheduledTask task) {
+    return !task.hasHadStraggler && task.failures == null && task.countPossibleCrashes() == 0;
   }
 
   private static boolean isStraggler(Attempt attempt, double elapsedSeconds) {
     ScheduledTask task = attempt.task;
     ScheduledStage stage = task.stage;
     return elapsedSeconds > MIN_STRAGGLER_SECONDS
-        && !task.hasHadStraggler
-        && task.failures == null
+        && allowsBackup(task)
         && 2 * stage.statistics.getFinishedTaskCount() >= stage.tasks.length
         && elapsedSeconds
             > STRAGGLER_FACTOR

@@ -76,6 +76,7 @@ final class AttemptTracker {
   void trackAttempt(Attempt attempt, long nowMillis) {
     ScheduledTask task = attempt.task;
     task.attempts = ScheduledTask.appendElement(task.attempts, attempt);
+    attempt.assignmentMillis = nowMillis;
     task.stage.attemptCount++;
     task.stage.involvedWorkers.set(attempt.worker.index);
     attempt.worker.attempts.put(attempt.id, attempt);

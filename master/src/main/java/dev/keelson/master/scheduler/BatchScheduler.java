@@ -211,6 +211,9 @@ public final class BatchScheduler {
       stuckReaders.resolveStuckAttempts(nowMillis);
       monitor.markStragglers(nowMillis);
     }
+    if (!isAwaitingRegistrations) {
+      monitor.markSmallJobStragglers(jobs.values(), nowMillis);
+    }
     boolean haveWorkersChanged = analyzedWorkerVersion != workers.getVersion();
     analyzedWorkerVersion = workers.getVersion();
     boolean hasAnalyzed = false;

@@ -84,6 +84,12 @@ final class ScheduledJob {
     return retainedStageIds.stream().allMatch(stageId -> stages.get(stageId).isFinished());
   }
 
+  /** Returns the planner's estimate of the whole job's task time. */
+  double getEstimatedSeconds() {
+    return remainingCost
+        + stages.stream().mapToDouble(stage -> stage.definition.getEstimatedCost()).sum();
+  }
+
   boolean canPlan() {
     return !isPlanning && !isFullyPlanned;
   }

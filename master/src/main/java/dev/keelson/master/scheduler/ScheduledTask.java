@@ -28,6 +28,8 @@ final class ScheduledTask {
   // Whether the task is in its job's ready tasks, runnable or watching an input.
   boolean isQueued;
   boolean hasHadStraggler;
+  // Whether a backup of the first run is dispatched like a first run.
+  boolean isBackupUrgent;
   // The worker from whose queue the task was moved, and its registration number then.
   @Nullable ScheduledWorker formerWorker;
   int formerRegistrationNumber;
@@ -136,6 +138,9 @@ final class ScheduledTask {
   }
 
   Urgency getUrgency() {
+    if (isBackupUrgent && exchangeRowCounts == null) {
+      return Urgency.REGULAR;
+    }
     if (hasCopyOnSuspectWorker() || attempts.stream().anyMatch(Attempt::isProducer)) {
       return Urgency.BACKUP;
     }

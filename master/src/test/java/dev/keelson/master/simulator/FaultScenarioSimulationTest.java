@@ -188,6 +188,22 @@ class FaultScenarioSimulationTest {
   }
 
   @Test
+  void backsUpSmallJobsBeforeAPausedWorkerIsSuspect() {
+    SimulatedCluster cluster = new SimulatedCluster(SEED, 2, 10, 2);
+    cluster.hosts.get(5).worker.pauseProcess(20_000);
+
+    // Tasks are assigned in turn, so these reach every worker.
+    List<SimulatedJob> jobs = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      jobs.add(cluster.submitJob(JobShape.createChain(1, 1, 20)));
+    }
+    jobs.forEach(cluster::waitForSuccess);
+
+    assertThat(jobs.stream().mapToLong(SimulatedJob::getDurationMillis).max().orElseThrow())
+        .isBetween(200L, 500L);
+  }
+
+  @Test
   void sharesSlotsByWeight() {
     SimulatedCluster cluster = new SimulatedCluster(SEED, 2, 10, 2);
     SimulatedJob light = cluster.submitJob(JobShape.createChain(1, 20_000, 200));
