@@ -7,27 +7,20 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.connectors.file.DataFileWriter;
 import dev.keelson.connectors.parquet.ParquetFormat;
 import dev.keelson.connectors.proto.StagedFile;
 import dev.keelson.storage.ObjectMetadata;
-import dev.keelson.storage.ObjectStore;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 
 /** Reads classic and multi-part Parquet checkpoints of a Delta log, and writes classic ones. */
 final class DeltaCheckpoints {
-  private static final Pattern FILE_NAME =
-      Pattern.compile("(\\d{20})\\.checkpoint(?:\\.\\d{10}\\.(\\d{10}))?\\.parquet");
+
   private static final DataType STRINGS = DeltaSchema.createArrayType(DataType.VARCHAR);
   private static final DataType STRING_MAP =
       DeltaSchema.createMapType(DataType.VARCHAR, DataType.VARCHAR);
@@ -75,46 +68,29 @@ final class DeltaCheckpoints {
   private static final List<Field> COLUMNS = ENTRY.type().fields();
   private static final List<DataType> TYPES = COLUMNS.stream().map(Field::type).toList();
 
-  private final ObjectStore store;
+  private final DeltaLogFiles files;
   private final ParquetFormat format;
-  private final String logUri;
 
-  DeltaCheckpoints(ObjectStore store, ParquetFormat format, String logUri) {
-    this.store = store;
+  DeltaCheckpoints(DeltaLogFiles files, ParquetFormat format) {
+    this.files = files;
     this.format = format;
-    this.logUri = logUri;
   }
 
-  /** Applies the classic checkpoint that {@code _last_checkpoint} names, if there is one. */
-  boolean readHintedCheckpoint(DeltaSnapshot snapshot) {
-    Optional<Long> version =
-        store
-            .readObject(getHintUri())
-            .map(
-                hint ->
-                    DeltaJson.parseJson(new String(hint, UTF_8), getHintUri())
-                        .path("version")
-                        .asLong());
-    Optional<ObjectMetadata> file = version.map(this::getCheckpointUri).flatMap(store::getMetadata);
-    file.ifPresent(found -> readCheckpoint(List.of(found), version.orElseThrow(), snapshot));
-    return file.isPresent();
-  }
-
-  /** Applies the latest complete checkpoint among {@code logFiles}, if there is one. */
-  void readListedCheckpoint(List<ObjectMetadata> logFiles, DeltaSnapshot snapshot) {
-    Map<String, List<ObjectMetadata>> partsByCheckpoint = new HashMap<>();
-    for (ObjectMetadata file : logFiles.reversed()) {
-      Matcher name = FILE_NAME.matcher(file.uri().substring(logUri.length() + 1));
-      if (name.matches()) {
-        List<ObjectMetadata> parts =
-            partsByCheckpoint.computeIfAbsent(
-                name.group(1) + name.group(2), _ -> new ArrayList<>());
-        parts.add(file);
-        if (name.group(2) == null || parts.size() == Long.parseLong(name.group(2))) {
-          readCheckpoint(parts, Long.parseLong(name.group(1)), snapshot);
-          return;
-        }
-      }
+  /**
+   * Returns the version in {@code _last_checkpoint}, or 0. It may be outdated, and other engines do
+   * not write that file atomically.
+   */
+  long readHintedVersion() {
+    Optional<byte[]> hint = files.store().readObject(files.getHintUri());
+    try {
+      return hint.map(
+              content ->
+                  DeltaJson.parseJson(new String(content, UTF_8), files.getHintUri())
+                      .path("version")
+                      .asLong())
+          .orElse(0L);
+    } catch (KeelsonException e) {
+      return 0;
     }
   }
 
@@ -122,7 +98,11 @@ final class DeltaCheckpoints {
     StagedFile file;
     try (DataFileWriter writer =
         new DataFileWriter(
-            store, format, COLUMNS, getCheckpointUri(snapshot.getVersion()), List.of())) {
+            files.store(),
+            format,
+            COLUMNS,
+            files.getCheckpointUri(snapshot.getVersion()),
+            List.of())) {
       snapshot
           .streamEntries()
           .<List<?>>map(entry -> (List<?>) requireNonNull(DeltaJson.toValue(ENTRY.type(), entry)))
@@ -134,11 +114,11 @@ final class DeltaCheckpoints {
         DeltaJson.createObject()
             .put("version", snapshot.getVersion())
             .put("size", file.getRowCount());
-    store.writeObject(getHintUri(), hint.toString().getBytes(UTF_8));
+    files.store().writeObject(files.getHintUri(), hint.toString().getBytes(UTF_8));
   }
 
-  private void readCheckpoint(List<ObjectMetadata> parts, long version, DeltaSnapshot snapshot) {
-    for (ObjectMetadata part : parts) {
+  void readCheckpoint(DeltaLogFiles.Checkpoint checkpoint, DeltaSnapshot snapshot) {
+    for (ObjectMetadata part : checkpoint.parts()) {
       format.readFile(
           part,
           COLUMNS,
@@ -146,15 +126,7 @@ final class DeltaCheckpoints {
               ColumnValues.getRows(TYPES, batch)
                   .forEach(row -> snapshot.applyEntry(DeltaJson.toJson(ENTRY.type(), row))));
     }
-    snapshot.setVersion(version);
-  }
-
-  private String getCheckpointUri(long version) {
-    return String.format(Locale.ROOT, "%s/%020d.checkpoint.parquet", logUri, version);
-  }
-
-  private String getHintUri() {
-    return logUri + "/_last_checkpoint";
+    snapshot.setVersion(checkpoint.version());
   }
 
   private static Field createRow(String name, Field... fields) {

@@ -15,7 +15,6 @@ import dev.keelson.connectors.file.StagedFiles;
 import dev.keelson.connectors.proto.StagedFile;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -33,6 +32,7 @@ final class DeltaCommitter implements SinkCommitter {
   private final DeltaSink sink;
   private final FencingToken token;
   private final DeltaLog log;
+  private final RewrittenFiles rewrittenFiles;
   private final DeltaMaintenance maintenance;
   private final String tableName;
 
@@ -40,7 +40,8 @@ final class DeltaCommitter implements SinkCommitter {
     this.sink = sink;
     this.token = token;
     log = new DeltaLog(sink.getStore(), sink.format(), sink.tableUri());
-    maintenance = new DeltaMaintenance(sink, log);
+    rewrittenFiles = new RewrittenFiles(sink, token);
+    maintenance = new DeltaMaintenance(sink, log, rewrittenFiles);
     tableName = "Delta table " + sink.tableUri();
   }
 
@@ -73,10 +74,15 @@ final class DeltaCommitter implements SinkCommitter {
 
   @Override
   public void publishCommit(SinkCommit commit) {
-    retryOnConflict(
-        snapshot ->
-            DeltaTransactions.getMarker(snapshot, commit).isApplied(commit, tableName)
-                || tryPublish(snapshot, commit));
+    try {
+      retryOnConflict(
+          snapshot ->
+              DeltaTransactions.getMarker(snapshot, commit).isApplied(commit, tableName)
+                  || tryPublish(snapshot, commit));
+    } catch (KeelsonException e) {
+      maintenance.reportFailedCommit();
+      throw e;
+    }
   }
 
   @Override
@@ -84,20 +90,16 @@ final class DeltaCommitter implements SinkCommitter {
     if (sink.mode() == Mode.UPSERT) {
       return; // The rows are in the job's directory, which the leader deletes.
     }
-    DeltaSnapshot snapshot = log.refreshSnapshot();
-    String stagingUri = sink.getStagingUri(jobId);
-    Set<String> retainedUris = new HashSet<>(snapshot.getTombstones().keySet());
-    if (retainedUris.size() >= DeltaMaintenance.MAX_TOMBSTONE_COUNT) {
-      return; // The log may have dropped the tombstones of files that a recent version has.
-    }
-    snapshot.getFiles().forEach(file -> retainedUris.add(file.uri()));
+    Set<String> retainedUris = log.refreshSnapshot().getReferencedUris();
     StagedFiles.parseFiles(decidedWrites).forEach(file -> retainedUris.add(file.getUri()));
-    sink.getStore().deleteDirectory(stagingUri, retainedUris);
+    sink.getStore().deleteDirectory(sink.getStagingUri(jobId), retainedUris);
     StagedFiles.deleteEmptyDirectory(sink.tableUri());
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    maintenance.close();
+  }
 
   private void retryOnConflict(Predicate<DeltaSnapshot> attempt) {
     for (int conflictCount = 0; conflictCount < MAX_CONFLICT_COUNT; conflictCount++) {
@@ -125,7 +127,7 @@ final class DeltaCommitter implements SinkCommitter {
     if (!snapshot.exists() || isReplacement(commit)) {
       DeltaProtocol.createUpgrade(snapshot, sink.layout().columns())
           .ifPresent(protocol -> entries.add(DeltaJson.createEntry("protocol", protocol)));
-      entries.add(DeltaJson.createEntry("metaData", createMetadata(snapshot)));
+      entries.add(DeltaJson.createEntry("metaData", createMetadata(snapshot, commit)));
     } else {
       DeltaCompatibility.checkNulls(snapshot, changes.addedFiles());
     }
@@ -138,9 +140,7 @@ final class DeltaCommitter implements SinkCommitter {
     entries.addAll(DeltaTransactions.createMarkerEntries(commit));
     entries.addAll(changes.createEntries(sink.tableUri(), true));
     if (!log.tryCommit(getMode(commit).name(), entries)) {
-      if (sink.mode() == Mode.UPSERT) {
-        changes.deleteAddedFiles(sink.getStore());
-      }
+      maintenance.reportFailedCommit();
       return false;
     }
     maintenance.maintainTable(snapshot, commit.isStream());
@@ -171,7 +171,8 @@ final class DeltaCommitter implements SinkCommitter {
 
   private FileChanges planChanges(DeltaSnapshot snapshot, SinkCommit commit) {
     if (sink.mode() == Mode.UPSERT) {
-      return new DeltaMerger(sink, snapshot.getFiles()).mergeChanges(commit.pendingWrites());
+      return new DeltaMerger(sink, snapshot.getFiles())
+          .mergeChanges(commit.pendingWrites(), rewrittenFiles);
     }
     List<StagedFile> files = StagedFiles.parseFiles(commit.pendingWrites());
     return switch (getMode(commit)) {
@@ -199,14 +200,14 @@ final class DeltaCommitter implements SinkCommitter {
   }
 
   /** Keeps the identity and the properties of a table that is replaced. */
-  private ObjectNode createMetadata(DeltaSnapshot snapshot) {
+  private ObjectNode createMetadata(DeltaSnapshot snapshot, SinkCommit commit) {
     ObjectNode metadata = snapshot.getMetadata().deepCopy();
     if (!snapshot.exists()) {
       metadata
           .put("id", UUID.randomUUID().toString())
           .put("createdTime", System.currentTimeMillis());
       metadata.putObject("format").put("provider", "parquet").putObject("options");
-      metadata.putObject("configuration");
+      sink.retention().addProperties(metadata.putObject("configuration"), commit.isStream());
     }
     metadata.put("schemaString", DeltaSchema.encodeColumns(sink.layout().columns()).toString());
     ArrayNode partitionColumns = metadata.putArray("partitionColumns");

@@ -15,14 +15,11 @@ import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.storage.ObjectStore;
-import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 
 /** Delta Lake tables in object storage. */
 public final class DeltaConnector implements Connector {
-  private record Options(
-      String tableUri, ParquetFormat format, Optional<Duration> vacuumRetention) {}
+  private record Options(String tableUri, ParquetFormat format, DeltaRetention retention) {}
 
   @Override
   public String getName() {
@@ -58,7 +55,7 @@ public final class DeltaConnector implements Connector {
         layout,
         sink.getMode(),
         keyIndexes,
-        options.vacuumRetention);
+        options.retention);
   }
 
   private static Options parseOptions(TableDefinition table, ConnectorContext context) {
@@ -67,7 +64,7 @@ public final class DeltaConnector implements Connector {
         new Options(
             options.getPathUri(),
             ParquetFormat.createFormat(context.objectStore(), options, true),
-            options.findDuration("vacuum.retention"));
+            DeltaRetention.parseOptions(options));
     options.rejectUnknownOptions();
     return parsed;
   }

@@ -1,9 +1,12 @@
 package dev.keelson.connectors.delta;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
@@ -11,6 +14,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses and creates the JSON of a Delta log. */
@@ -37,6 +41,11 @@ final class DeltaJson {
           "%s has invalid JSON: %s".formatted(sourceUri, e.getOriginalMessage()),
           e);
     }
+  }
+
+  /** Returns the entries of a commit file. */
+  static Stream<JsonNode> parseLines(byte[] content, String sourceUri) {
+    return new String(content, UTF_8).lines().map(line -> parseJson(line, sourceUri));
   }
 
   static List<String> getStrings(JsonNode array) {

@@ -11,9 +11,9 @@ import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -22,15 +22,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads and extends the {@code _delta_log} of a table. Not thread-safe.
  *
- * <p>Invariant: no commit file is ever deleted here. Otherwise its version could be created again,
- * and the put-if-absent of a long-paused leader would succeed.
+ * <p>Cleanup lets the put-if-absent of a long-paused writer create a version again, below the
+ * checkpoint at which readers start. Invariant: commit files are deleted oldest first, so a new
+ * version is part of the table if its predecessor still exists after the write.
  */
 final class DeltaLog {
   private static final int MAX_READ_AHEAD_COUNT = 32;
+  private static final int MAX_LOAD_ATTEMPT_COUNT = 3;
+  private static final Pattern V2_CHECKPOINT_URI =
+      Pattern.compile(".*\\.checkpoint\\.[\\p{XDigit}-]{36}\\.(json|parquet)");
 
-  private final ObjectStore store;
   private final String tableUri;
-  private final String logUri;
+  private final DeltaLogFiles files;
   private final DeltaCheckpoints checkpoints;
   private DeltaSnapshot snapshot;
   private long checkpointVersion = -1;
@@ -39,18 +42,16 @@ final class DeltaLog {
   private byte @Nullable [] lastCommit;
 
   DeltaLog(ObjectStore store, ParquetFormat format, String tableUri) {
-    this.store = store;
     this.tableUri = tableUri;
-    this.logUri = tableUri + "/_delta_log";
-    this.checkpoints = new DeltaCheckpoints(store, format, logUri);
+    this.files = new DeltaLogFiles(store, tableUri + "/_delta_log");
+    this.checkpoints = new DeltaCheckpoints(files, format);
     this.snapshot = new DeltaSnapshot(tableUri);
   }
 
   /** Returns the latest state, which later calls modify. */
   DeltaSnapshot refreshSnapshot() {
     // The table may have been deleted, restored from a backup or cleaned up since the last call.
-    if (lastCommit == null
-        || !Arrays.equals(lastCommit, readCommit(snapshot.getVersion()).orElse(null))) {
+    if (!holdsLastCommit()) {
       loadSnapshot();
     } else {
       replayCommits();
@@ -58,7 +59,10 @@ final class DeltaLog {
     return snapshot;
   }
 
-  /** Creates the version after the snapshot's. Returns false if another writer did so first. */
+  /**
+   * Tries to create the version after the snapshot's. After false, only a refreshed snapshot tells
+   * whether the table has {@code entries}.
+   */
   boolean tryCommit(String operation, List<ObjectNode> entries) {
     ObjectNode information =
         DeltaJson.createObject()
@@ -71,7 +75,8 @@ final class DeltaLog {
             .map(entry -> entry + "\n")
             .collect(Collectors.joining())
             .getBytes(UTF_8);
-    if (!store.putIfAbsent(getCommitUri(snapshot.getVersion() + 1), content)) {
+    if (!files.store().putIfAbsent(files.getCommitUri(snapshot.getVersion() + 1), content)
+        || !holdsLastCommit()) {
       return false;
     }
     applyCommit(content);
@@ -88,27 +93,64 @@ final class DeltaLog {
     return checkpointVersion;
   }
 
+  DeltaLogFiles getFiles() {
+    return files;
+  }
+
+  private boolean holdsLastCommit() {
+    return lastCommit != null
+        && Arrays.equals(lastCommit, files.readCommit(snapshot.getVersion()).orElse(null));
+  }
+
   private void loadSnapshot() {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        loadListedFiles();
+        return;
+      } catch (KeelsonException e) {
+        lastCommit = null;
+        // A cleanup may have deleted listed files, once a later checkpoint existed.
+        boolean isMissingFile =
+            e.getErrorCode() == ErrorCode.INPUT_CHANGED
+                || e.getErrorCode() == ErrorCode.MALFORMED_INPUT;
+        if (!isMissingFile || attempt == MAX_LOAD_ATTEMPT_COUNT) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private void loadListedFiles() {
     lastCommit = null;
     snapshot = new DeltaSnapshot(tableUri);
-    // Without the hint file, a listing is the only way to see checkpoints and gaps.
-    List<ObjectMetadata> logFiles =
-        checkpoints.readHintedCheckpoint(snapshot) ? List.of() : store.listObjects(logUri);
-    checkpoints.readListedCheckpoint(logFiles, snapshot);
+    long hintedVersion = checkpoints.readHintedVersion();
+    List<ObjectMetadata> logFiles = files.listFiles(hintedVersion);
+    if (hintedVersion != 0 && files.findCheckpoints(logFiles).isEmpty()) {
+      logFiles = files.listFiles(0);
+    }
+    List<DeltaLogFiles.Checkpoint> candidates = files.findCheckpoints(logFiles);
+    if (!candidates.isEmpty()) {
+      checkpoints.readCheckpoint(candidates.getLast(), snapshot);
+    }
     checkpointVersion = snapshot.getVersion();
     replayCommits();
     if (lastCommit == null && snapshot.exists()) {
-      lastCommit = readCommit(snapshot.getVersion()).orElse(null);
+      lastCommit = files.readCommit(snapshot.getVersion()).orElse(null);
     }
-    for (ObjectMetadata file : logFiles) {
-      if (file.uri().matches(".*/_delta_log/\\d{20}\\.json")
-          && file.uri().compareTo(getCommitUri(snapshot.getVersion())) > 0) {
-        lastCommit = null;
-        throw new KeelsonException(
-            ErrorCode.MALFORMED_INPUT,
-            "The Delta log has %s but lacks %s"
-                .formatted(file.uri(), getCommitUri(snapshot.getVersion() + 1)));
-      }
+    logFiles.stream()
+        .filter(file -> files.getVersion(file) > snapshot.getVersion())
+        .forEach(this::rejectLaterFile);
+  }
+
+  private void rejectLaterFile(ObjectMetadata file) {
+    if (V2_CHECKPOINT_URI.matcher(file.uri()).matches()) {
+      throw DeltaProtocol.createFeatureError(tableUri, "read", List.of("v2Checkpoint"));
+    }
+    if (file.uri().equals(files.getCommitUri(files.getVersion(file)))) {
+      throw new KeelsonException(
+          ErrorCode.MALFORMED_INPUT,
+          "The Delta log has %s but lacks %s"
+              .formatted(file.uri(), files.getCommitUri(snapshot.getVersion() + 1)));
     }
   }
 
@@ -116,7 +158,7 @@ final class DeltaLog {
     for (int count = 1; ; count = Math.min(2 * count, MAX_READ_AHEAD_COUNT)) {
       long firstVersion = snapshot.getVersion() + 1;
       List<Long> versions = LongStream.range(firstVersion, firstVersion + count).boxed().toList();
-      for (Optional<byte[]> commit : ParallelRequests.mapInParallel(versions, this::readCommit)) {
+      for (Optional<byte[]> commit : ParallelRequests.mapInParallel(versions, files::readCommit)) {
         if (commit.isEmpty()) {
           return;
         }
@@ -126,21 +168,11 @@ final class DeltaLog {
   }
 
   private void applyCommit(byte[] content) {
-    String uri = getCommitUri(snapshot.getVersion() + 1);
     // A failure part-way through leaves the snapshot invalid, and the next refresh reloads it.
     lastCommit = null;
-    new String(content, UTF_8)
-        .lines()
-        .forEach(line -> snapshot.applyEntry(DeltaJson.parseJson(line, uri)));
+    DeltaJson.parseLines(content, files.getCommitUri(snapshot.getVersion() + 1))
+        .forEach(snapshot::applyEntry);
     snapshot.setVersion(snapshot.getVersion() + 1);
     lastCommit = content;
-  }
-
-  private Optional<byte[]> readCommit(long version) {
-    return store.readObject(getCommitUri(version));
-  }
-
-  private String getCommitUri(long version) {
-    return String.format(Locale.ROOT, "%s/%020d.json", logUri, version);
   }
 }

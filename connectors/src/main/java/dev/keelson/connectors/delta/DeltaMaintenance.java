@@ -2,124 +2,176 @@ package dev.keelson.connectors.delta;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.connectors.file.PartitionedWriter;
+import dev.keelson.connectors.file.StagedFiles;
 import dev.keelson.connectors.io.ParallelRequests;
-import dev.keelson.connectors.proto.PartitionValue;
+import dev.keelson.protocol.plan.SinkDefinition;
+import dev.keelson.storage.ObjectUris;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.stream.Collectors;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a table quick to read: compacts small files, writes log checkpoints and, if the table opts
- * in, deletes removed files. None of it changes the rows, so a failure is only logged.
+ * Keeps a table quick to read and its storage bounded: compacts small files, writes log checkpoints
+ * and deletes expired files. None of it changes the rows, so a failure is only logged.
  */
-final class DeltaMaintenance {
-  /** Bounds a checkpoint when no {@code vacuum.retention} makes tombstones expire. */
-  static final int MAX_TOMBSTONE_COUNT = 10_000;
-
+final class DeltaMaintenance implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DeltaMaintenance.class);
   private static final int CHECKPOINT_INTERVAL = 100;
-  private static final int COMPACTION_FILE_COUNT = 16;
-  private static final long MAX_COMPACTED_INPUT_BYTES = 1 << 20;
-  private static final long SMALLEST_TIER_BYTES = 64 * 1024;
+
+  /** A cleanup lists the whole log, so a stream runs only this many per retention period. */
+  private static final int LOG_CLEANUPS_PER_RETENTION = 8;
 
   /** A file's deletion time precedes its commit, and may come from another master's clock. */
-  private static final Duration PIN_MARGIN = Duration.ofHours(1);
+  private static final Duration PIN_MARGIN = Duration.ofMinutes(10);
 
   private final DeltaSink sink;
   private final DeltaLog log;
+  private final RewrittenFiles rewrittenFiles;
+  private final DeltaCompactor compactor;
+  private boolean mayHaveOrphans = true;
+  private @Nullable Future<?> logCleanup;
+  private long nextLogCleanupMillis;
 
-  /** Files are merged with others of about their size, so a row is rewritten only a few times. */
-  private record Tier(List<PartitionValue> partitionValues, boolean isSmallest) {}
-
-  DeltaMaintenance(DeltaSink sink, DeltaLog log) {
+  DeltaMaintenance(DeltaSink sink, DeltaLog log, RewrittenFiles rewrittenFiles) {
     this.sink = sink;
     this.log = log;
+    this.rewrittenFiles = rewrittenFiles;
+    this.compactor = new DeltaCompactor(sink, rewrittenFiles);
+  }
+
+  /** Tells that a commit, which may have rewritten files, has failed or has an unknown outcome. */
+  void reportFailedCommit() {
+    mayHaveOrphans = true;
   }
 
   /** Runs right after this leader has created the version of {@code snapshot}. */
-  void maintainTable(DeltaSnapshot snapshot, boolean compactsFiles) {
-    try {
-      if (compactsFiles) {
-        compactFiles(snapshot);
-      }
-      if (snapshot.getVersion() - log.getCheckpointVersion() >= CHECKPOINT_INTERVAL) {
-        expireTombstones(snapshot);
-        log.writeCheckpoint();
-      }
-    } catch (KeelsonException e) {
-      LOGGER.warn(
-          "Maintenance of Delta table {} failed and follows a later commit", sink.tableUri(), e);
-    }
+  void maintainTable(DeltaSnapshot snapshot, boolean isStream) {
+    runLoggingFailure(
+        () -> {
+          if ((isStream || sink.mode() == SinkDefinition.Mode.UPSERT)
+              && !maintainRewrites(snapshot, isStream)) {
+            return;
+          }
+          boolean isCheckpointDue =
+              snapshot.getVersion() - log.getCheckpointVersion() >= CHECKPOINT_INTERVAL;
+          // A nightly job would reach a checkpoint only every few months.
+          boolean hasDeletedFiles =
+              (isCheckpointDue || !isStream) && deleteExpiredDataFiles(snapshot);
+          if (isCheckpointDue || hasDeletedFiles) {
+            DeltaTransactions.expireBatchMarkers(snapshot);
+            log.writeCheckpoint();
+            sink.retention()
+                .findLogRetention(snapshot)
+                .ifPresent(retention -> cleanLog(retention, isStream));
+          }
+        });
   }
 
-  private void compactFiles(DeltaSnapshot snapshot) {
-    Optional<List<AddedFile>> candidates =
-        snapshot.getFiles().stream()
-            .filter(file -> file.getSize() < MAX_COMPACTED_INPUT_BYTES)
-            .collect(
-                Collectors.groupingBy(
-                    file ->
-                        new Tier(file.getPartitionValues(), file.getSize() < SMALLEST_TIER_BYTES)))
-            .values()
-            .stream()
-            .filter(files -> files.size() >= COMPACTION_FILE_COUNT)
-            .max(Comparator.comparingInt(List::size));
-    if (candidates.isEmpty()) {
-      return;
+  @Override
+  public void close() {
+    if (logCleanup != null) {
+      logCleanup.cancel(true);
     }
-    List<AddedFile> files = selectBoundedPrefix(candidates.get());
-    try (PartitionedWriter writer = sink.createRewriter()) {
-      files.forEach(file -> sink.readFile(file, writer));
-      FileChanges changes = new FileChanges(writer.completeFiles(), files);
-      if (!log.tryCommit("OPTIMIZE", changes.createEntries(sink.tableUri(), false))) {
-        changes.deleteAddedFiles(sink.getStore());
+    runLoggingFailure(compactor::cancelRewrite);
+  }
+
+  /** Returns false if {@code snapshot} is no longer known to be the latest. */
+  private boolean maintainRewrites(DeltaSnapshot snapshot, boolean compactsFiles) {
+    FileChanges compaction = compactor.takeResult().orElse(null);
+    if (compaction != null) {
+      if (!compaction.removedFiles().stream().allMatch(snapshot::containsFile)) {
+        compaction.deleteAddedFiles(sink.getStore());
+      } else if (!log.tryCommit("OPTIMIZE", compaction.createEntries(sink.tableUri(), false))) {
+        reportFailedCommit();
+        return false;
       }
     }
-  }
-
-  /** Bounds the time for which a compaction delays the next commit. */
-  private static List<AddedFile> selectBoundedPrefix(List<AddedFile> files) {
-    long byteCount = 0;
-    int fileCount = 0;
-    while (fileCount < files.size()
-        && byteCount < COMPACTION_FILE_COUNT * MAX_COMPACTED_INPUT_BYTES) {
-      byteCount += Math.max(files.get(fileCount++).getSize(), SMALLEST_TIER_BYTES);
+    if (compactor.isIdle() && mayHaveOrphans) {
+      rewrittenFiles.deleteOrphans(snapshot);
+      mayHaveOrphans = false;
     }
-    return files.subList(0, fileCount);
+    if (compactor.isIdle() && compactsFiles) {
+      compactor.startRewrite(snapshot);
+    }
+    return true;
   }
 
-  private void expireTombstones(DeltaSnapshot snapshot) {
+  /** Returns whether a tombstone has expired. The next checkpoint omits those that have. */
+  private boolean deleteExpiredDataFiles(DeltaSnapshot snapshot) {
+    long cutoffMillis =
+        Math.min(
+            sink.retention()
+                .findVacuumRetention(snapshot)
+                .map(retention -> System.currentTimeMillis() - retention.toMillis())
+                .orElse(0L),
+            sink.context().pins().findOldestPinMillis(sink.tableUri()).orElse(Long.MAX_VALUE)
+                - PIN_MARGIN.toMillis());
     Map<String, JsonNode> tombstones = snapshot.getTombstones();
-    List<String> expiredUris;
-    if (sink.vacuumRetention().isPresent()) {
-      long cutoffMillis =
-          Math.min(
-              System.currentTimeMillis() - sink.vacuumRetention().get().toMillis(),
-              sink.context().pins().findOldestPinMillis(sink.tableUri()).orElse(Long.MAX_VALUE)
-                  - PIN_MARGIN.toMillis());
-      expiredUris =
-          tombstones.entrySet().stream()
-              .filter(
-                  entry ->
-                      entry.getValue().path("deletionTimestamp").asLong(Long.MAX_VALUE)
-                          <= cutoffMillis)
-              .map(Map.Entry::getKey)
-              .toList();
-      ParallelRequests.runInParallel(
-          expiredUris.stream().filter(this::isInsideTable).toList(), sink.getStore()::deleteObject);
-    } else {
-      expiredUris =
-          tombstones.keySet().stream()
-              .limit(Math.max(0, tombstones.size() - MAX_TOMBSTONE_COUNT))
-              .toList();
-    }
+    List<String> expiredUris =
+        tombstones.entrySet().stream()
+            .filter(
+                entry ->
+                    entry.getValue().path("deletionTimestamp").asLong(Long.MAX_VALUE)
+                        <= cutoffMillis)
+            .map(Map.Entry::getKey)
+            .toList();
+    List<String> deletedUris = expiredUris.stream().filter(this::isInsideTable).toList();
+    sink.getStore().deleteObjects(deletedUris);
+    deletedUris.stream()
+        .map(ObjectUris::getParentUri)
+        .distinct()
+        .forEach(this::deleteEmptyDirectories);
     expiredUris.forEach(tombstones::remove);
+    return !expiredUris.isEmpty();
+  }
+
+  private void deleteEmptyDirectories(String directoryUri) {
+    for (String uri = directoryUri; isInsideTable(uri); uri = ObjectUris.getParentUri(uri)) {
+      StagedFiles.deleteEmptyDirectory(uri);
+    }
+  }
+
+  /** A batch job's committer is closed after its commit, so it cannot leave this to a thread. */
+  private void cleanLog(Duration retention, boolean isInBackground) {
+    long nowMillis = System.currentTimeMillis();
+    long cutoffMillis = nowMillis - retention.toMillis();
+    DeltaLogFiles files = log.getFiles();
+    if (!isInBackground) {
+      files.deleteExpiredFiles(cutoffMillis);
+    } else if (nowMillis >= nextLogCleanupMillis && (logCleanup == null || logCleanup.isDone())) {
+      nextLogCleanupMillis = nowMillis + retention.toMillis() / LOG_CLEANUPS_PER_RETENTION;
+      logCleanup =
+          ParallelRequests.startRequest(
+              Executors.callable(
+                  () -> {
+                    try {
+                      files.deleteExpiredFiles(cutoffMillis);
+                    } catch (KeelsonException e) {
+                      logFailure(e);
+                    }
+                  }));
+    }
+  }
+
+  private void runLoggingFailure(Runnable maintenance) {
+    try {
+      maintenance.run();
+    } catch (KeelsonException e) {
+      reportFailedCommit();
+      logFailure(e);
+    }
+  }
+
+  private void logFailure(KeelsonException failure) {
+    LOGGER.warn(
+        "Maintenance of Delta table {} failed and follows a later commit: {}",
+        sink.tableUri(),
+        failure.getMessage());
   }
 
   /** A log can refer to files of other tables. */

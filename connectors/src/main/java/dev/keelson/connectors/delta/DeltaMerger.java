@@ -60,14 +60,14 @@ final class DeltaMerger {
     clearKeys();
   }
 
-  FileChanges mergeChanges(List<ByteString> pendingWrites) {
+  FileChanges mergeChanges(List<ByteString> pendingWrites, RewrittenFiles rewrittenFiles) {
     if (!files.isEmpty()) {
       RowStagingWriter.readRows(sink.getStore(), pendingWrites, this::addKeys);
       markReplacedRows();
     }
     List<AddedFile> removedFiles =
         files.stream().filter(file -> replacedRowsByUri.containsKey(file.uri())).toList();
-    try (PartitionedWriter writer = sink.createRewriter()) {
+    try (PartitionedWriter writer = rewrittenFiles.createWriter()) {
       removedFiles.forEach(file -> copySurvivingRows(file, writer));
       RowStagingWriter.readRows(
           sink.getStore(),
@@ -111,7 +111,7 @@ final class DeltaMerger {
   }
 
   private void markReplacedRows(AddedFile file, List<Expression> conditions) {
-    TableSource.Bounded source = sink.openFile(file);
+    TableSource.Bounded source = sink.openFiles(List.of(file));
     if (source.listSplits(keyIndexes, conditions).isEmpty()) {
       return;
     }
@@ -160,8 +160,8 @@ final class DeltaMerger {
   private void copySurvivingRows(AddedFile file, PartitionedWriter writer) {
     BitSet replacedRows = requireNonNull(replacedRowsByUri.get(file.uri()));
     AtomicInteger rowCount = new AtomicInteger();
-    sink.readFile(
-        file,
+    sink.readFiles(
+        List.of(file),
         batch -> {
           int firstRow = rowCount.getAndAdd(batch.getRowCount());
           int[] rows =

@@ -86,10 +86,15 @@ final class DeltaProtocol {
             .distinct()
             .toList();
     if (!unsupported.isEmpty()) {
-      throw new KeelsonException(
-          ErrorCode.UNSUPPORTED,
-          "Cannot %s Delta table %s: it uses the unsupported features %s"
-              .formatted(operation, snapshot.getTableUri(), unsupported));
+      throw createFeatureError(snapshot.getTableUri(), operation, unsupported);
     }
+  }
+
+  static KeelsonException createFeatureError(
+      String tableUri, String operation, List<String> features) {
+    return new KeelsonException(
+        ErrorCode.UNSUPPORTED,
+        "Cannot %s Delta table %s: it uses the unsupported features %s"
+            .formatted(operation, tableUri, features));
   }
 }

@@ -1,9 +1,12 @@
 package dev.keelson.connectors.delta;
 
+import com.google.protobuf.ByteString;
 import dev.keelson.api.connector.ConnectorContext;
 import dev.keelson.api.connector.FencingToken;
 import dev.keelson.api.connector.SinkCommitter;
 import dev.keelson.api.connector.SinkWriter;
+import dev.keelson.api.connector.Split;
+import dev.keelson.api.connector.SplitReader;
 import dev.keelson.api.connector.TableSink;
 import dev.keelson.api.connector.TableSource;
 import dev.keelson.columnar.BatchConsumer;
@@ -15,20 +18,16 @@ import dev.keelson.connectors.commit.RowStagingWriter;
 import dev.keelson.connectors.file.FileTableSource;
 import dev.keelson.connectors.file.PartitionedWriter;
 import dev.keelson.connectors.file.TableLayout;
+import dev.keelson.connectors.io.FixedReservation;
 import dev.keelson.connectors.parquet.ParquetFormat;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.storage.ObjectStore;
-import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
-import java.util.UUID;
 import java.util.stream.IntStream;
 
 /**
  * Writes a Delta table. Tasks stage Parquet files in a directory of the table that belongs to their
  * job. Upserts are staged as rows, which the committer merges into the table's files.
- *
- * @param vacuumRetention how long a removed data file stays readable; absent: forever
  */
 record DeltaSink(
     ConnectorContext context,
@@ -37,7 +36,7 @@ record DeltaSink(
     TableLayout layout,
     SinkDefinition.Mode mode,
     List<Integer> keyIndexes,
-    Optional<Duration> vacuumRetention)
+    DeltaRetention retention)
     implements TableSink {
   @Override
   public String getTableIdentity() {
@@ -65,29 +64,23 @@ record DeltaSink(
     return tableUri + "/job-" + jobId;
   }
 
-  /** Creates a writer for the committer, outside every directory that a job's cleanup sweeps. */
-  PartitionedWriter createRewriter() {
-    return new PartitionedWriter(
-        getStore(), format, layout, tableUri + "/merged", UUID.randomUUID().toString(), _ -> {});
-  }
-
-  /** Returns a source of the rows of {@code file}. */
-  TableSource.Bounded openFile(AddedFile file) {
+  /** Returns a source of the rows of {@code files}. */
+  TableSource.Bounded openFiles(List<AddedFile> files) {
     return new FileTableSource(
-        layout.columns(),
-        format,
-        () -> new DeltaListing(getStore(), layout.columns(), List.of(file)));
+        layout.columns(), format, () -> new DeltaListing(getStore(), layout.columns(), files));
   }
 
-  /** Emits all columns of the rows of {@code file}, in order. */
-  void readFile(AddedFile file, BatchConsumer output) {
-    readColumns(openFile(file), IntStream.range(0, layout.columns().size()).toArray(), output);
+  /** Emits all columns of the rows of {@code files}, in order. */
+  void readFiles(List<AddedFile> files, BatchConsumer output) {
+    readColumns(openFiles(files), IntStream.range(0, layout.columns().size()).toArray(), output);
   }
 
   static void readColumns(TableSource.Bounded source, int[] columns, BatchConsumer output) {
-    source
-        .listSplits(columns, List.of())
-        .forEach(split -> source.readSplit(split.descriptor(), columns, output));
+    List<ByteString> splits =
+        source.listSplits(columns, List.of()).stream().map(Split::descriptor).toList();
+    try (SplitReader reader = source.openSplits(splits, columns, new FixedReservation())) {
+      splits.forEach(_ -> reader.readNextSplit(output));
+    }
   }
 
   private RowBatch validateRows(RowBatch batch) {

@@ -3,7 +3,7 @@ package dev.keelson.connectors.delta;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.connectors.file.PartitionPaths;
-import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 
 /** The state of a Delta table after replaying its log up to a version. Not thread-safe. */
 final class DeltaSnapshot {
-  private static final Pattern ABSOLUTE_URI = Pattern.compile("(file|s3a?):/.*");
+  private static final Pattern ABSOLUTE_URI = Pattern.compile("[a-z][a-z0-9]*:/.*");
 
   private final String tableUri;
   private final Map<String, AddedFile> files = new LinkedHashMap<>();
@@ -110,13 +110,25 @@ final class DeltaSnapshot {
     return List.copyOf(files.values());
   }
 
+  boolean containsFile(AddedFile file) {
+    return files.containsKey(file.uri());
+  }
+
+  /** Returns the URIs of the live files, and of the removed ones that are not deleted yet. */
+  Set<String> getReferencedUris() {
+    Set<String> uris = new HashSet<>(files.keySet());
+    uris.addAll(tombstones.keySet());
+    return uris;
+  }
+
   /** Returns the {@code remove} actions by file URI, oldest first. Callers may remove entries. */
   Map<String, JsonNode> getTombstones() {
     return tombstones;
   }
 
-  Set<String> getTransactionIds() {
-    return Collections.unmodifiableSet(transactions.keySet());
+  /** Returns the {@code txn} actions by application id. Callers may remove entries. */
+  Map<String, JsonNode> getTransactions() {
+    return transactions;
   }
 
   /** Returns the version of an application's last {@code txn} action, or 0 if it has none. */
@@ -130,7 +142,7 @@ final class DeltaSnapshot {
     if (ABSOLUTE_URI.matcher(path).matches()) {
       return PartitionPaths.decodePath(path)
           .replaceFirst("^file:/+", "file:///")
-          .replaceFirst("^s3a:", "s3:");
+          .replaceFirst("^s3[an]:", "s3:");
     }
     return tableUri + "/" + PartitionPaths.decodePath(path);
   }

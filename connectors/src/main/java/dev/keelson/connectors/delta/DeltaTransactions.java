@@ -1,10 +1,13 @@
 package dev.keelson.connectors.delta;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.api.connector.FencingToken;
 import dev.keelson.api.connector.SinkCommit;
 import dev.keelson.connectors.commit.CommitMarker;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Keeps epochs and commit markers in {@code txn} actions, which every Delta writer carries through
@@ -15,6 +18,9 @@ final class DeltaTransactions {
   private static final String STREAM_PREFIX = "keelson/v1/stream/";
   private static final String BATCH_PREFIX = "keelson/v1/batch/";
   private static final String DIGEST_PREFIX = "keelson/v1/digest/";
+
+  /** Far longer than a decided commit stays unconfirmed, after which nothing reads its marker. */
+  private static final Duration BATCH_MARKER_RETENTION = Duration.ofDays(30);
 
   private DeltaTransactions() {}
 
@@ -39,7 +45,7 @@ final class DeltaTransactions {
   }
 
   static List<String> getStreamOwnerIds(DeltaSnapshot snapshot) {
-    return snapshot.getTransactionIds().stream()
+    return snapshot.getTransactions().keySet().stream()
         .filter(id -> id.startsWith(STREAM_PREFIX) && snapshot.getTransactionVersion(id) > 0)
         .map(id -> id.substring(STREAM_PREFIX.length()))
         .toList();
@@ -50,12 +56,29 @@ final class DeltaTransactions {
     return createEntry(STREAM_PREFIX + streamOwnerId, 0);
   }
 
+  /** Keeps the markers of old batch jobs out of the next checkpoint. */
+  static void expireBatchMarkers(DeltaSnapshot snapshot) {
+    long cutoffMillis = System.currentTimeMillis() - BATCH_MARKER_RETENTION.toMillis();
+    Map<String, JsonNode> transactions = snapshot.getTransactions();
+    for (Map.Entry<String, JsonNode> entry : Map.copyOf(transactions).entrySet()) {
+      if (entry.getKey().startsWith(BATCH_PREFIX)
+          && entry.getValue().path("lastUpdated").asLong(Long.MAX_VALUE) < cutoffMillis) {
+        transactions.remove(entry.getKey());
+        transactions.remove(DIGEST_PREFIX + entry.getKey().substring(BATCH_PREFIX.length()));
+      }
+    }
+  }
+
   private static String getSequenceId(SinkCommit commit) {
     return (commit.isStream() ? STREAM_PREFIX : BATCH_PREFIX) + commit.ownerId();
   }
 
   private static ObjectNode createEntry(String applicationId, long version) {
     return DeltaJson.createEntry(
-        "txn", DeltaJson.createObject().put("appId", applicationId).put("version", version));
+        "txn",
+        DeltaJson.createObject()
+            .put("appId", applicationId)
+            .put("version", version)
+            .put("lastUpdated", System.currentTimeMillis()));
   }
 }

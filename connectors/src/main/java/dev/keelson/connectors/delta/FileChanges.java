@@ -18,6 +18,6 @@ record FileChanges(List<StagedFile> addedFiles, List<AddedFile> removedFiles) {
 
   /** Deletes the added files of a commit that is known not to be in the log. */
   void deleteAddedFiles(ObjectStore store) {
-    addedFiles.forEach(file -> store.deleteObject(file.getUri()));
+    store.deleteObjects(addedFiles.stream().map(StagedFile::getUri).toList());
   }
 }

@@ -6,10 +6,12 @@ import com.google.common.base.Throwables;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -44,6 +46,13 @@ public final class ParallelRequests {
           request.accept(input);
           return input;
         });
+  }
+
+  /** Runs {@code request} in the background. Cancelling the result interrupts it. */
+  public static <R> Future<R> startRequest(Callable<R> request) {
+    FutureTask<R> future = new FutureTask<>(request);
+    Thread.startVirtualThread(future);
+    return future;
   }
 
   /** Waits for {@code future} and rethrows its failure. */

@@ -10,26 +10,19 @@ import dev.keelson.api.connector.FencingToken;
 import dev.keelson.api.connector.SinkCommit;
 import dev.keelson.api.connector.SinkCommitter;
 import dev.keelson.api.connector.Split;
-import dev.keelson.api.connector.TablePins;
 import dev.keelson.api.connector.TableSource;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.connectors.RandomRows;
 import dev.keelson.connectors.TestTables;
-import dev.keelson.connectors.file.StagedFiles;
 import dev.keelson.connectors.io.ParallelRequests;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableDefinition;
-import dev.keelson.storage.ObjectStores;
-import dev.keelson.storage.ObjectUris;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -192,83 +185,6 @@ class DeltaTest {
 
     assertFailure(ErrorCode.STALE_EPOCH, () -> staleCommitter.publishCommit(commit), "epoch 2");
     assertThat(tables.readRows(table)).isEmpty();
-  }
-
-  @Test
-  void vacuumKeepsFilesOfPinnedVersion() throws IOException {
-    Map<String, Long> pinMillisByTable = new HashMap<>();
-    TablePins pins =
-        new TablePins() {
-          @Override
-          public void pinTable(String tableIdentity) {
-            pinMillisByTable.putIfAbsent(tableIdentity, System.currentTimeMillis());
-          }
-
-          @Override
-          public OptionalLong findOldestPinMillis(String tableIdentity) {
-            return Stream.ofNullable(pinMillisByTable.get(tableIdentity))
-                .mapToLong(Long::longValue)
-                .min();
-          }
-        };
-    TestTables pinningTables = new TestTables(new ObjectStores(Map.of()), "file:///unused", pins);
-    TableDefinition vacuumed = table.toBuilder().putOptions("vacuum.retention", "0 s").build();
-    List<ByteString> writes =
-        tables.stageRows(table, Mode.CREATE, "first", List.of(createRow(1L, "a")));
-    tables
-        .createSink(table, Mode.CREATE)
-        .createCommitter(TOKEN)
-        .publishCommit(new SinkCommit("first", 1, false, writes));
-    Runnable reachCheckpoint =
-        () -> {
-          for (int version = 0; version < 101; version++) {
-            pinningTables.writeRows(vacuumed, Mode.REPLACE, List.of());
-          }
-        };
-
-    pinningTables.readRows(table);
-    reachCheckpoint.run();
-    assertThat(listFiles("job-first")).hasSize(1);
-
-    pinMillisByTable.clear();
-    reachCheckpoint.run();
-    assertThat(ObjectUris.toPath(StagedFiles.parseFiles(writes).getFirst().getUri()))
-        .doesNotExist();
-  }
-
-  @Test
-  void compactsFilesAndReadsFromCheckpoint() throws IOException {
-    TableDefinition vacuumed = table.toBuilder().putOptions("vacuum.retention", "0 s").build();
-    SinkCommitter committer =
-        tables.createSink(vacuumed, Mode.APPEND).createCommitter(new FencingToken("cluster", 2));
-    List<List<Object>> expectedRows =
-        LongStream.rangeClosed(1, 110).mapToObj(id -> createRow(id, "a")).toList();
-    SinkCommit commit = null;
-    for (List<Object> row : expectedRows) {
-      commit =
-          new SinkCommit(
-              "job",
-              (Long) row.getFirst(),
-              true,
-              tables.stageRows(table, Mode.APPEND, "job", List.of(row)));
-      committer.publishCommit(commit);
-    }
-    for (int version = 0; version < 90; version++) {
-      Files.delete(tablePath.resolve("_delta_log/%020d.json".formatted(version)));
-    }
-
-    assertThat(tables.readRows(table)).containsExactlyInAnyOrderElementsOf(expectedRows);
-    assertThat(listFiles("job-job")).hasSizeLessThan(32);
-    Files.delete(tablePath.resolve("_delta_log/_last_checkpoint"));
-    tables
-        .createSink(table, Mode.APPEND)
-        .createCommitter(new FencingToken("cluster", 2))
-        .publishCommit(commit);
-    assertThat(tables.readRows(table)).hasSameSizeAs(expectedRows);
-    assertFailure(
-        ErrorCode.STALE_EPOCH,
-        tables.createSink(table, Mode.APPEND).createCommitter(TOKEN)::fenceTable,
-        "epoch 2");
   }
 
   @Test

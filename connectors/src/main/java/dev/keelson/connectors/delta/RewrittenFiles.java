@@ -1,0 +1,62 @@
+package dev.keelson.connectors.delta;
+
+import dev.keelson.api.connector.FencingToken;
+import dev.keelson.connectors.file.PartitionedWriter;
+import dev.keelson.storage.ObjectMetadata;
+import dev.keelson.storage.ObjectUris;
+import java.util.Set;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The files that a committer writes itself, for upserts and compactions. They are outside every
+ * directory that a job's cleanup sweeps, and their names tell which committer wrote them.
+ */
+final class RewrittenFiles {
+  private final DeltaSink sink;
+  private final FencingToken token;
+  private final String directoryUri;
+  private final String ownPrefix;
+
+  RewrittenFiles(DeltaSink sink, FencingToken token) {
+    this.sink = sink;
+    this.token = token;
+    directoryUri = sink.tableUri() + "/merged";
+    ownPrefix =
+        "%s-e%d-%x-"
+            .formatted(
+                token.clusterId(), token.epoch(), UUID.randomUUID().getLeastSignificantBits());
+  }
+
+  /** Any thread may call it. */
+  PartitionedWriter createWriter() {
+    String writerName = ownPrefix + Long.toHexString(UUID.randomUUID().getLeastSignificantBits());
+    return new PartitionedWriter(
+        sink.getStore(), sink.format(), sink.layout(), directoryUri, writerName, _ -> {});
+  }
+
+  /**
+   * Deletes the files of this committer and of earlier leaders that no version refers to. None of
+   * their commits can succeed later, because this committer has just created the version of {@code
+   * snapshot}. No writer of this instance may be open.
+   */
+  void deleteOrphans(DeltaSnapshot snapshot) {
+    Set<String> referencedUris = snapshot.getReferencedUris();
+    Pattern leaderName =
+        Pattern.compile("part-" + Pattern.quote(token.clusterId()) + "-e(\\d{1,18})-.*");
+    sink.getStore()
+        .deleteObjects(
+            sink.getStore().listObjects(directoryUri).stream()
+                .map(ObjectMetadata::uri)
+                .filter(uri -> !referencedUris.contains(uri))
+                .filter(
+                    uri -> {
+                      Matcher name = leaderName.matcher(ObjectUris.getFileName(uri));
+                      return name.matches()
+                          && (Long.parseLong(name.group(1)) < token.epoch()
+                              || name.group().startsWith("part-" + ownPrefix));
+                    })
+                .toList());
+  }
+}
