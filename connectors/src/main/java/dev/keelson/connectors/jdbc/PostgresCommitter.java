@@ -65,7 +65,7 @@ final class PostgresCommitter implements SinkCommitter {
     runTransaction(
         (session, target) -> {
           applyCommit(session, target, commit, true);
-          session.execute("SET CONSTRAINTS ALL IMMEDIATE");
+
           return false;
         });
   }
@@ -124,6 +124,10 @@ final class PostgresCommitter implements SinkCommitter {
       commits.releaseStreamOwner();
     }
     target.applyRows(commit.pendingWrites());
+    if (!commit.isStream()) {
+      // Otherwise COMMIT would check deferred constraints, which a verification never reaches.
+      session.executeUnbounded("SET CONSTRAINTS ALL IMMEDIATE");
+    }
     commits.writeMarker(commit);
   }
 
@@ -178,9 +182,11 @@ final class PostgresCommitter implements SinkCommitter {
   private void configureTransaction(SqlSession session) throws SQLException {
     // Each statement must see what the previous holder of the lock has committed.
     session.execute("SET TRANSACTION ISOLATION LEVEL READ COMMITTED");
+    // The driver sets the JVM's time zone, which would shift a TIMESTAMP in a timestamptz column.
     session.execute(
         """
         SELECT set_config('idle_in_transaction_session_timeout', '10s', true), set_config('lock_timeout', '10s', true),
+               set_config('TimeZone', 'UTC', true),
           set_config('application_name', ?, true),
           set_config('synchronous_commit', replace(current_setting('synchronous_commit'), 'off', 'on'), true)
         """,

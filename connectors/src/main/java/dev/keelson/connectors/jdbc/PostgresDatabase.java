@@ -56,7 +56,13 @@ final class PostgresDatabase {
         switch (state.substring(0, 2)) {
           case "28" -> ErrorCode.ACCESS_DENIED;
           case "3D", "3F" -> ErrorCode.PATH_NOT_FOUND;
-          case "22", "23", "21", "44", "P0" -> ErrorCode.SINK_CONFLICT;
+          // Refused by a type, a constraint, a view's check option, a trigger or its function.
+          case "21", "22", "23", "44", "09", "27", "2F", "38", "39", "P0" ->
+              ErrorCode.SINK_CONFLICT;
+          case "54" -> ErrorCode.LIMIT_EXCEEDED;
+          // The other states of this class are locks and objects in use.
+          case "55" ->
+              state.equals("55000") ? ErrorCode.SINK_CONFLICT : ErrorCode.SERVICE_UNAVAILABLE;
           case "42", "0A" ->
               state.equals("42501") ? ErrorCode.ACCESS_DENIED : ErrorCode.SCHEMA_MISMATCH;
           default ->

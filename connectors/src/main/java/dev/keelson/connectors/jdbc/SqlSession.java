@@ -4,11 +4,14 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Runs parameterized statements on one connection. */
 record SqlSession(Connection connection) {
+  private static final Duration UNBOUNDED_STATEMENT_TIMEOUT = Duration.ofHours(1);
+
   static String quoteIdentifier(String name) {
     return '"' + name.replace("\"", "\"\"") + '"';
   }
@@ -33,6 +36,17 @@ record SqlSession(Connection connection) {
       }
       return rows;
     }
+  }
+
+  /**
+   * Runs a statement whose time grows with the table, so that the socket timeout cannot bound it.
+   */
+  void executeUnbounded(String sql) throws SQLException {
+    int timeoutMillis = connection.getNetworkTimeout();
+    connection.setNetworkTimeout(Runnable::run, (int) UNBOUNDED_STATEMENT_TIMEOUT.toMillis());
+    execute(sql);
+    // After a failure, the caller closes the connection.
+    connection.setNetworkTimeout(Runnable::run, timeoutMillis);
   }
 
   boolean queryBoolean(String sql, Object... parameters) throws SQLException {

@@ -82,7 +82,7 @@ final class TargetTable {
 
   /** Unlike TRUNCATE, this leaves the old rows visible to readers until the commit. */
   void deleteAllRows() throws SQLException {
-    session.execute("DELETE FROM " + qualifiedName);
+    session.executeUnbounded("DELETE FROM " + qualifiedName);
   }
 
   /** Applies staged rows. Without any, it still checks the columns, the key and the privileges. */

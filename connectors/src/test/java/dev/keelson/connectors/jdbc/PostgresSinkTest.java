@@ -24,8 +24,12 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.util.List;
+import java.util.Random;
+import java.util.TimeZone;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -122,6 +126,61 @@ class PostgresSinkTest extends SinkContract {
             tables.writeRows(
                 defineTable(List.of(new Field("absent", DataType.DATE))), Mode.APPEND, List.of()),
         "absent");
+  }
+
+  @Test
+  void reportsErrorsThatNoRetryResolves() throws SQLException {
+    execute(
+        "CREATE TABLE %s (id bigint, name text UNIQUE); CREATE PUBLICATION %s FOR TABLE %s");
+    String longName =
+        new Random(1)
+            .ints(10_000, 'a', 'z')
+            .mapToObj(Character::toString)
+            .collect(Collectors.joining());
+
+    assertFailure(
+        ErrorCode.LIMIT_EXCEEDED,
+        () -> tables.writeRows(table, Mode.APPEND, List.of(createRow(1L, longName))),
+        "index row");
+    assertFailure(
+        ErrorCode.SINK_CONFLICT,
+        () -> tables.writeRows(table, Mode.REPLACE, List.of()),
+        "replica identity");
+  }
+
+  @Test
+  void replacesTableWhoseDeletionOutlastsSocketTimeout() throws SQLException {
+    execute(
+        """
+      CREATE TABLE %s (id bigint, name text);
+      CREATE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(4); RETURN NULL; END';
+      CREATE TRIGGER slow BEFORE DELETE ON %s EXECUTE FUNCTION %s()
+      """);
+    table =
+        table.toBuilder()
+            .putOptions("url", table.getOptionsOrThrow("url") + "?socketTimeout=3")
+            .build();
+
+    createCommitter(Mode.REPLACE, TOKEN).publishCommit(stageAppend("job", 1, 1));
+
+    assertThat(readCommittedRows()).hasSize(1);
+  }
+
+  @Test
+  void writesTimestampToZonedColumnAsUtc() throws SQLException {
+    execute("CREATE TABLE %s (scan_time timestamptz)");
+    TimeZone defaultZone = TimeZone.getDefault();
+    TimeZone.setDefault(TimeZone.getTimeZone("Asia/Tokyo"));
+    try {
+      tables.writeRows(
+          defineTable(List.of(new Field("scan_time", DataType.TIMESTAMP))),
+          Mode.APPEND,
+          List.of(createRow(LocalDateTime.of(1970, 1, 1, 0, 0))));
+    } finally {
+      TimeZone.setDefault(defaultZone);
+    }
+
+    assertThat(execute("SELECT scan_time = 'epoch' FROM %s")).containsExactly(List.of("t"));
   }
 
   @Test
