@@ -17,6 +17,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.zip.GZIPInputStream;
 import org.apache.parquet.format.CompressionCodec;
+import org.brotli.dec.BrotliInputStream;
 
 /** Compresses and decompresses pages, with native libraries where the platform has them. */
 final class PageCodecs {
@@ -39,7 +40,16 @@ final class PageCodecs {
             case LZ4_RAW ->
                 Lz4Decompressor.create().decompress(bytes, start, size, output, 0, length);
             case LZ4 -> decompressHadoopLz4(bytes, start, size, output, length);
-            case GZIP -> decompressGzip(bytes, start, size, output, length);
+            case GZIP ->
+                readPage(
+                    new GZIPInputStream(new ByteArrayInputStream(bytes, start, size), 8192),
+                    output,
+                    length);
+            case BROTLI ->
+                readPage(
+                    new BrotliInputStream(new ByteArrayInputStream(bytes, start, size)),
+                    output,
+                    length);
             default ->
                 throw new KeelsonException(
                     ErrorCode.UNSUPPORTED,
@@ -77,10 +87,8 @@ final class PageCodecs {
         : ZstdCompressor.create();
   }
 
-  private static int decompressGzip(byte[] bytes, int start, int size, byte[] output, int length)
-      throws IOException {
-    try (InputStream input =
-        new GZIPInputStream(new ByteArrayInputStream(bytes, start, size), 8192)) {
+  private static int readPage(InputStream input, byte[] output, int length) throws IOException {
+    try (input) {
       return input.readNBytes(output, 0, length);
     }
   }

@@ -69,6 +69,7 @@ class ParquetTest {
       strings = {
         "COMPRESSION snappy",
         "COMPRESSION gzip, ROW_GROUP_SIZE 4096",
+        "COMPRESSION brotli",
         "COMPRESSION lz4_raw, PARQUET_VERSION V2, DICTIONARY_SIZE_LIMIT 0",
         "COMPRESSION zstd, DICTIONARY_SIZE_LIMIT 100000"
       })
