@@ -9,11 +9,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.Uuid;
 
 /** A single Kafka broker in its own JVM, on a loopback port. It supports transactions. */
 public final class KafkaServer implements AutoCloseable {
@@ -79,13 +81,23 @@ public final class KafkaServer implements AutoCloseable {
   }
 
   public void createTopic(String topic, int partitionCount) {
+    createTopic(new NewTopic(topic, partitionCount, (short) 1));
+  }
+
+  /** Returns once the broker, which learns of a topic after the controller, serves it. */
+  public void createTopic(NewTopic topic) {
     try (Admin admin = createAdmin()) {
-      admin
-          .createTopics(List.of(new NewTopic(topic, partitionCount, (short) 1)))
-          .all()
-          .toCompletionStage()
-          .toCompletableFuture()
-          .join();
+      Uuid topicId =
+          admin
+              .createTopics(List.of(topic))
+              .topicId(topic.name())
+              .toCompletionStage()
+              .toCompletableFuture()
+              .join();
+      while (admin.listTopics().listings().toCompletionStage().toCompletableFuture().join().stream()
+          .noneMatch(listing -> listing.topicId().equals(topicId))) {
+        LockSupport.parkNanos(1_000_000);
+      }
     }
   }
 

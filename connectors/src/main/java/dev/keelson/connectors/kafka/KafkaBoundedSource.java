@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 
 /** A fixed range of offsets in each partition of a topic. */
 final class KafkaBoundedSource implements TableSource.Bounded {
@@ -37,7 +38,9 @@ final class KafkaBoundedSource implements TableSource.Bounded {
     this.columns = columns;
     this.ranges =
         Suppliers.memoize(
-            () -> divideOffsets(start.resolveOffsets(table), end.resolveOffsets(table)));
+            () ->
+                divideOffsets(
+                    table.readTopicId(), start.resolveOffsets(table), end.resolveOffsets(table)));
   }
 
   @Override
@@ -69,6 +72,7 @@ final class KafkaBoundedSource implements TableSource.Bounded {
             Arrays.stream(columnIndexes).mapToObj(columns::get).toList(),
             this::rejectRecord,
             PROGRESS_TIMEOUT)) {
+      reader.requireTopic(range);
       reader.addPartition(partition, range.getStartOffset());
       long progressNanos = System.nanoTime();
       for (long offset = range.getStartOffset(); offset < range.getEndOffset(); ) {
@@ -95,7 +99,7 @@ final class KafkaBoundedSource implements TableSource.Bounded {
   }
 
   private static List<KafkaRange> divideOffsets(
-      Map<TopicPartition, Long> startOffsets, Map<TopicPartition, Long> endOffsets) {
+      Uuid topicId, Map<TopicPartition, Long> startOffsets, Map<TopicPartition, Long> endOffsets) {
     List<KafkaRange> ranges = new ArrayList<>();
     endOffsets.forEach(
         (partition, end) -> {
@@ -106,6 +110,7 @@ final class KafkaBoundedSource implements TableSource.Bounded {
                 KafkaRange.newBuilder()
                     .setPartition(partition.partition())
                     .setStartOffset(start)
+                    .setTopicId(topicId.toString())
                     .setEndOffset(Math.min(end, start + SPLIT_OFFSET_COUNT))
                     .build());
           }

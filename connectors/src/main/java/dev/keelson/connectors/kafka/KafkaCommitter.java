@@ -2,6 +2,7 @@ package dev.keelson.connectors.kafka;
 
 import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
+import dev.keelson.api.connector.ConnectorContext;
 import dev.keelson.api.connector.FencingToken;
 import dev.keelson.api.connector.SinkCommit;
 import dev.keelson.api.connector.SinkCommitter;
@@ -16,17 +17,21 @@ import dev.keelson.storage.ObjectStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Sends each commit's records and its marker in one Kafka transaction. No transaction stays open
@@ -43,22 +48,30 @@ final class KafkaCommitter implements SinkCommitter {
    */
   private static final Striped<Lock> TOPIC_LOCKS = Striped.lazyWeakLock(1024);
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(KafkaCommitter.class);
+  private static final long MAX_RETRY_DELAY_MILLIS = 100;
+  private static final String STREAM_GROUP_SUFFIX = "stream";
   private static final OffsetAndMetadata NO_OFFSET = new OffsetAndMetadata(0, "");
 
   /** The broker deletes an offset after {@code offsets.retention.minutes}, by default 7 days. */
   private static final Duration RENEWAL_INTERVAL = Duration.ofMinutes(10);
 
+  private final ConnectorContext context;
   private final ObjectStore store;
   private final KafkaTable table;
+  private final boolean hasKeys;
   private final FencingToken token;
   private final TopicPartition statePartition;
   private final String epochGroup;
   private @Nullable Admin admin;
   private @Nullable KafkaProducer<byte[], byte[]> producer;
   private long nextRenewalNanos = System.nanoTime();
+  private boolean hasDeletedMarkerCopy;
 
-  KafkaCommitter(ObjectStore store, KafkaTable table, FencingToken token) {
-    this.store = store;
+  KafkaCommitter(ConnectorContext context, KafkaTable table, boolean hasKeys, FencingToken token) {
+    this.context = context;
+    this.store = context.objectStore();
+    this.hasKeys = hasKeys;
     this.table = table;
     this.token = token;
     statePartition = new TopicPartition(table.getTopic(), 0);
@@ -74,14 +87,23 @@ final class KafkaCommitter implements SinkCommitter {
   public void verifyCommit(SinkCommit commit) {
     table.runRequest(() -> table.requestPartitions(getAdmin()).get());
     FencingChecks.checkEpoch(token, readState(epochGroup, false).offset(), table.toString());
-    if (checkOwner(commit, readState(getMarkerGroup(commit), true))
-        .checkPending(commit, table.toString())) {
+    table.verifyTopicConfiguration(getAdmin(), hasKeys);
+    OffsetAndMetadata marker = readState(getMarkerGroup(commit), true);
+    if (commit.isStream() && marker.offset() == 0) {
+      marker = restoreExpiredMarker(commit);
+    }
+    if (checkOwner(commit, marker).checkPending(commit, table.toString())) {
       RowStagingWriter.verifyRows(store, commit.pendingWrites());
     }
   }
 
   @Override
   public void publishCommit(SinkCommit commit) {
+    if (commit.isStream() && !hasDeletedMarkerCopy) {
+      // An outdated copy would let an earlier checkpoint be resumed.
+      locateMarkerCopy().deleteMarker();
+      hasDeletedMarkerCopy = true;
+    }
     runTransaction(
         sender -> {
           if (!checkOwner(commit, readState(getMarkerGroup(commit), true))
@@ -121,9 +143,18 @@ final class KafkaCommitter implements SinkCommitter {
         });
   }
 
+  /** The records are in the job's directory, which the leader deletes. This saves the marker. */
   @Override
   public void deleteStagedData(String jobId, List<ByteString> decidedWrites) {
-    // The records are in the job's directory, which the leader deletes.
+    try {
+      OffsetAndMetadata marker = readState(getGroupName(STREAM_GROUP_SUFFIX), true);
+      if (marker.offset() > 0) {
+        locateMarkerCopy().writeMarker(marker);
+      }
+    } catch (KeelsonException e) {
+      // The topic or its brokers may be gone for good, and the leader sweeps a job several times.
+      LOGGER.warn("Cannot copy the commit marker of job {}: {}", jobId, e.getMessage());
+    }
   }
 
   @Override
@@ -132,6 +163,34 @@ final class KafkaCommitter implements SinkCommitter {
     if (admin != null) {
       admin.close(Duration.ZERO);
     }
+  }
+
+  /** Returns the copy of the marker that {@code firstCommit} resumes from, and commits it again. */
+  private OffsetAndMetadata restoreExpiredMarker(SinkCommit firstCommit) {
+    MarkerCopy copy = locateMarkerCopy();
+    OffsetAndMetadata marker = copy.readMarker().orElse(NO_OFFSET);
+    if (marker.offset() == 0) {
+      return marker;
+    }
+    if (firstCommit.sequenceNumber() == 1) {
+      throw new KeelsonException(
+          ErrorCode.SINK_CONFLICT,
+          "%s holds the results of an ended stream job; continue it with --resume, or delete %s"
+              .formatted(table, copy.uri()));
+    }
+    checkOwner(firstCommit, marker).checkPending(firstCommit, table.toString());
+    String group = getMarkerGroup(firstCommit);
+    runTransaction(
+        sender -> {
+          if (readState(group, true).offset() == 0) {
+            writeState(sender, group, marker);
+          }
+        });
+    return readState(group, true);
+  }
+
+  private MarkerCopy locateMarkerCopy() {
+    return MarkerCopy.ofTopic(context, table.getTopic(), table.readTopicId(getAdmin()));
   }
 
   private void runTransaction(Consumer<KafkaProducer<byte[], byte[]>> body) {
@@ -211,16 +270,32 @@ final class KafkaCommitter implements SinkCommitter {
   private OffsetAndMetadata readState(String group, boolean awaitsTransactions) {
     ListConsumerGroupOffsetsOptions options =
         new ListConsumerGroupOffsetsOptions().requireStable(awaitsTransactions);
-    OffsetAndMetadata state =
-        table
-            .runRequest(
-                () ->
-                    getAdmin()
-                        .listConsumerGroupOffsets(group, options)
-                        .partitionsToOffsetAndMetadata()
-                        .get())
-            .get(statePartition);
-    return state == null ? NO_OFFSET : state;
+    Map<String, ListConsumerGroupOffsetsSpec> request =
+        Map.of(group, new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(statePartition)));
+    long deadlineNanos = System.nanoTime() + KafkaTable.REQUEST_TIMEOUT.toNanos();
+    return table.runRequest(
+        () -> {
+          for (long delayMillis = 1;
+              deadlineNanos - System.nanoTime() > 0;
+              delayMillis = Math.min(2 * delayMillis, MAX_RETRY_DELAY_MILLIS)) {
+            Map<TopicPartition, OffsetAndMetadata> offsets =
+                getAdmin()
+                    .listConsumerGroupOffsets(request, options)
+                    .partitionsToOffsetAndMetadata(group)
+                    .get();
+            // Null means that there is no offset. The client does not retry a partition's error,
+            // such as
+            // UNSTABLE_OFFSET_COMMIT, but leaves the partition out.
+            if (offsets.containsKey(statePartition)) {
+              return Objects.requireNonNullElse(offsets.get(statePartition), NO_OFFSET);
+            }
+            Thread.sleep(delayMillis);
+          }
+          throw new KeelsonException(
+              ErrorCode.SERVICE_UNAVAILABLE,
+              "%s: the offset of group %s is unreadable or part of an open transaction"
+                  .formatted(table, group));
+        });
   }
 
   /** The only other source of group metadata is a consumer that has joined the group. */
@@ -232,7 +307,7 @@ final class KafkaCommitter implements SinkCommitter {
   }
 
   private String getMarkerGroup(SinkCommit commit) {
-    return getGroupName(commit.isStream() ? "stream" : "batch-" + commit.ownerId());
+    return getGroupName(commit.isStream() ? STREAM_GROUP_SUFFIX : "batch-" + commit.ownerId());
   }
 
   private String getGroupName(String suffix) {

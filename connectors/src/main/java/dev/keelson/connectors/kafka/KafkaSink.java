@@ -1,6 +1,5 @@
 package dev.keelson.connectors.kafka;
 
-import com.google.common.primitives.Ints;
 import dev.keelson.api.connector.ConnectorContext;
 import dev.keelson.api.connector.FencingToken;
 import dev.keelson.api.connector.SinkCommitter;
@@ -16,7 +15,6 @@ import dev.keelson.connectors.commit.RowStagingWriter;
 import dev.keelson.connectors.json.JsonEncoder;
 import java.util.Arrays;
 import java.util.List;
-import org.apache.kafka.clients.producer.ProducerConfig;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 final class KafkaSink implements TableSink {
   /** Covers the headers of a batch and of a record. */
   private static final int RECORD_OVERHEAD_BYTES = 128;
-
-  private static final int DEFAULT_MAX_REQUEST_BYTES = 1 << 20;
 
   private final ConnectorContext context;
   private final KafkaTable table;
@@ -62,17 +58,12 @@ final class KafkaSink implements TableSink {
 
   @Override
   public SinkCommitter createCommitter(FencingToken token) {
-    return new KafkaCommitter(context.objectStore(), table, token);
+    return new KafkaCommitter(context, table, keyIndexes.length > 0, token);
   }
 
   /** Returns a key column and a value column. */
   private RowBatch encodeRecords(RowBatch rows) {
-    int maxRecordBytes =
-        table
-                .findProperty(ProducerConfig.MAX_REQUEST_SIZE_CONFIG)
-                .map(Ints::tryParse)
-                .orElse(DEFAULT_MAX_REQUEST_BYTES)
-            - RECORD_OVERHEAD_BYTES;
+    int maxRecordBytes = table.getMaxRequestBytes() - RECORD_OVERHEAD_BYTES;
     RowBatch keyRows = rows.selectColumns(keyIndexes);
     BytesColumnBuilder keys = new BytesColumnBuilder(rows.getRowCount());
     BytesColumnBuilder values = new BytesColumnBuilder(rows.getRowCount());

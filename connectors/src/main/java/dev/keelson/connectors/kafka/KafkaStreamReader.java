@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.IntPredicate;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 
 /** Reads its share of a topic's partitions, including those that are added later. */
 final class KafkaStreamReader implements StreamReader {
@@ -34,7 +35,7 @@ final class KafkaStreamReader implements StreamReader {
     positions.forEach(this::restorePosition);
   }
 
-  static Map<String, ByteString> encodePositions(Map<TopicPartition, Long> offsets) {
+  static Map<String, ByteString> encodePositions(Uuid topicId, Map<TopicPartition, Long> offsets) {
     Map<String, ByteString> positions = new HashMap<>();
     offsets.forEach(
         (partition, offset) ->
@@ -43,6 +44,7 @@ final class KafkaStreamReader implements StreamReader {
                 KafkaRange.newBuilder()
                     .setPartition(partition.partition())
                     .setStartOffset(offset)
+                    .setTopicId(topicId.toString())
                     .build()
                     .toByteString()));
     return positions;
@@ -70,7 +72,7 @@ final class KafkaStreamReader implements StreamReader {
 
   @Override
   public Map<String, ByteString> getPositions() {
-    return encodePositions(reader.getNextOffsets());
+    return encodePositions(reader.getTopicId(), reader.getNextOffsets());
   }
 
   @Override
@@ -92,6 +94,7 @@ final class KafkaStreamReader implements StreamReader {
           "The checkpoint has a position in %s, which is not a partition of %s"
               .formatted(name, table));
     }
+    reader.requireTopic(position);
     if (isAssigned.test(partition.partition())) {
       reader.addPartition(partition, position.getStartOffset());
     }

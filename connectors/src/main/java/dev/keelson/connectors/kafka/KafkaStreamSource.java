@@ -26,7 +26,7 @@ record KafkaStreamSource(
 
   @Override
   public Map<String, ByteString> resolveStartPositions() {
-    return KafkaStreamReader.encodePositions(start.resolveOffsets(table));
+    return KafkaStreamReader.encodePositions(table.readTopicId(), start.resolveOffsets(table));
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Ints;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.TableOptions;
@@ -19,17 +20,26 @@ import java.util.concurrent.Future;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.InvalidTopicException;
+import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 
@@ -37,6 +47,7 @@ import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 final class KafkaTable {
   static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
+  private static final int DEFAULT_MAX_REQUEST_BYTES = 1 << 20;
   private static final String PROPERTY_PREFIX = "properties.";
 
   /** The guarantees depend on these, or they would let a table read the node's files. */
@@ -73,7 +84,7 @@ final class KafkaTable {
     return topic;
   }
 
-  Optional<String> findProperty(String key) {
+  private Optional<String> findProperty(String key) {
     return Optional.ofNullable(properties.get(key));
   }
 
@@ -103,7 +114,7 @@ final class KafkaTable {
 
   KafkaProducer<byte[], byte[]> createProducer(String transactionalId) {
     Map<String, Object> configuration = new HashMap<>();
-    configuration.put(ProducerConfig.BATCH_SIZE_CONFIG, 256 * 1024);
+    configuration.put(ProducerConfig.BATCH_SIZE_CONFIG, Math.min(256 * 1024, getMaxRequestBytes()));
     configuration.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, 3 * REQUEST_TIMEOUT.toMillis());
     configuration.put(
         ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, (int) Duration.ofMinutes(15).toMillis());
@@ -125,6 +136,61 @@ final class KafkaTable {
                 requireNonNull(topics.get(topic)).partitions().stream()
                     .map(partition -> new TopicPartition(topic, partition.partition()))
                     .toList());
+  }
+
+  /** Returns {@link Uuid#ZERO_UUID} if the brokers are too old to have topic ids. */
+  Uuid readTopicId(Admin admin) {
+    return runRequest(
+        () ->
+            requireNonNull(admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic))
+                .topicId());
+  }
+
+  Uuid readTopicId() {
+    Admin admin = createAdmin();
+    try {
+      return readTopicId(admin);
+    } finally {
+      admin.close(Duration.ZERO);
+    }
+  }
+
+  /** Returns the limit that tasks apply to a record, with its headers. */
+  int getMaxRequestBytes() {
+    return findProperty(ProducerConfig.MAX_REQUEST_SIZE_CONFIG)
+        .map(Ints::tryParse)
+        .orElse(DEFAULT_MAX_REQUEST_BYTES);
+  }
+
+  /** Throws if the topic's configuration could refuse a record after its commit is decided. */
+  void verifyTopicConfiguration(Admin admin, boolean hasKeys) {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    Config configuration;
+    try {
+      configuration =
+          runRequest(
+              () ->
+                  requireNonNull(
+                      admin.describeConfigs(List.of(resource)).all().get().get(resource)));
+    } catch (KeelsonException e) {
+      if (e.getErrorCode() == ErrorCode.ACCESS_DENIED) {
+        return; // Writing does not need the DescribeConfigs permission.
+      }
+      throw e;
+    }
+    ConfigEntry policy = configuration.get(TopicConfig.CLEANUP_POLICY_CONFIG);
+    if (!hasKeys && policy != null && policy.value().contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_OPTION,
+          this + " is compacted and refuses records without a key; declare a PRIMARY KEY");
+    }
+    ConfigEntry limit = configuration.get(TopicConfig.MAX_MESSAGE_BYTES_CONFIG);
+    if (limit != null && Integer.parseInt(limit.value()) < getMaxRequestBytes()) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_OPTION,
+          "%s has max.message.bytes %s; set 'properties.max.request.size' to at most that"
+              .formatted(this, limit.value()));
+    }
   }
 
   /**
@@ -173,7 +239,14 @@ final class KafkaTable {
           case AuthenticationException _, AuthorizationException _ -> ErrorCode.ACCESS_DENIED;
           case UnknownTopicOrPartitionException _, InvalidTopicException _ ->
               ErrorCode.PATH_NOT_FOUND;
-          case RecordTooLargeException _ -> ErrorCode.LIMIT_EXCEEDED;
+          case RecordTooLargeException _, RecordBatchTooLargeException _ ->
+              ErrorCode.LIMIT_EXCEEDED;
+          case InvalidRecordException _ -> ErrorCode.SINK_CONFLICT;
+          case UnsupportedVersionException _ -> ErrorCode.UNSUPPORTED;
+          // The producer reports INVALID_TRANSACTION_TIMEOUT only as text.
+          case KafkaException e
+              when String.valueOf(e.getMessage()).contains("transaction.max.timeout.ms") ->
+              ErrorCode.INVALID_OPTION;
           case ConfigException e when !String.valueOf(e.getMessage()).contains("resolvable") ->
               ErrorCode.INVALID_OPTION;
           default -> null;

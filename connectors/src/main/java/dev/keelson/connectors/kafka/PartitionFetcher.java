@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.proto.KafkaRange;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -81,6 +82,17 @@ final class PartitionFetcher implements AutoCloseable {
 
   void addPartition(TopicPartition partition, long offset) {
     partitions.put(partition.partition(), new PartitionState(partition, offset));
+  }
+
+  /** Makes the fetcher fail on another topic than that of {@code range}, if that names one. */
+  void requireTopic(KafkaRange range) {
+    if (!range.getTopicId().isEmpty() && topicId.equals(Uuid.ZERO_UUID)) {
+      topicId = Uuid.fromString(range.getTopicId());
+    }
+  }
+
+  Uuid getTopicId() {
+    return topicId;
   }
 
   /** Returns the partition count in the latest metadata, or 0 before there is any. */
@@ -215,7 +227,7 @@ final class PartitionFetcher implements AutoCloseable {
     if (!topicId.equals(Uuid.ZERO_UUID) && !topicId.equals(currentId)) {
       throw new KeelsonException(
           ErrorCode.INPUT_CHANGED,
-          table + " was deleted and created again while it was being read");
+          table + " was deleted and created again since the job first read it");
     }
     topicId = currentId;
   }
@@ -270,9 +282,12 @@ final class PartitionFetcher implements AutoCloseable {
     return true;
   }
 
-  /** Throws an error that is not retriable. */
+  /** Throws the errors that {@code KafkaConsumer} throws, whatever their exceptions' types. */
   private static boolean isSuccess(Errors error) {
-    if (error != Errors.NONE && !(error.exception() instanceof RetriableException)) {
+    boolean isRetried =
+        error == Errors.UNKNOWN_SERVER_ERROR
+            || (error != Errors.CORRUPT_MESSAGE && error.exception() instanceof RetriableException);
+    if (error != Errors.NONE && !isRetried) {
       throw error.exception();
     }
     return error == Errors.NONE;

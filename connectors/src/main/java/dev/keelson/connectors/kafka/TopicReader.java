@@ -6,6 +6,7 @@ import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.json.JsonDecoder;
+import dev.keelson.connectors.proto.KafkaRange;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Deque;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 
 /** Decodes the committed records of some partitions, and tracks their next offsets. */
 final class TopicReader implements AutoCloseable {
@@ -46,6 +48,15 @@ final class TopicReader implements AutoCloseable {
 
   int getTopicPartitionCount() {
     return fetcher.getTopicPartitionCount();
+  }
+
+  /** Makes this reader fail on another topic than that of {@code range}, if that names one. */
+  void requireTopic(KafkaRange range) {
+    fetcher.requireTopic(range);
+  }
+
+  Uuid getTopicId() {
+    return fetcher.getTopicId();
   }
 
   void addPartition(TopicPartition partition, long offset) {

@@ -29,6 +29,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -178,7 +179,7 @@ class KafkaClusterTest {
     TableSource.Unbounded source =
         (TableSource.Unbounded) new TestTables(directory).createSource(table);
     Map<String, ByteString> positions =
-        KafkaStreamReader.encodePositions(Map.of(new TopicPartition(topic, 0), 0L));
+        KafkaStreamReader.encodePositions(Uuid.ZERO_UUID, Map.of(new TopicPartition(topic, 0), 0L));
     return source.openReader(new int[] {0}, 0, 1, positions, (_, _, _, reason) -> ids.add(reason));
   }
 

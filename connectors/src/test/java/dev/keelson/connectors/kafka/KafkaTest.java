@@ -35,9 +35,12 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -48,6 +51,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
@@ -332,11 +336,108 @@ class KafkaTest extends SinkContract {
     try (StreamReader reader = openReader(0, 1, Map.of())) {
       pollUntil(reader, 1);
 
-      admin.deleteTopics(List.of(topic)).all().get();
-      server.createTopic(topic, 2);
+      recreateTopic();
 
       assertFailure(ErrorCode.INPUT_CHANGED, () -> pollUntil(reader, 2), "created again");
     }
+  }
+
+  @Test
+  void failsWhenTopicWasRecreatedBeforeRestore() throws Exception {
+    Map<String, ByteString> positions = createSource().resolveStartPositions();
+    recreateTopic();
+    sendTransaction(true, 0, "{\"id\":1}");
+
+    try (StreamReader reader = openReader(0, 1, positions)) {
+      assertFailure(ErrorCode.INPUT_CHANGED, () -> pollUntil(reader, 1), "created again");
+    }
+  }
+
+  /** Deleting the group has the effect of the broker's retention, whose minimum is a minute. */
+  @Test
+  void resumesEndedJobWhoseMarkerHasExpired() throws Exception {
+    endJobAfterTwoCommits();
+    resetTable();
+    SinkCommitter committer = createCommitter(SinkDefinition.Mode.APPEND, NEXT_TOKEN);
+
+    assertFailure(
+        ErrorCode.SINK_CONFLICT,
+        () -> committer.verifyCommit(new SinkCommit("other", 1, true, List.of())),
+        "--resume",
+        "kafka-markers-v1");
+    assertFailure(
+        ErrorCode.SINK_CONFLICT,
+        () -> committer.verifyCommit(new SinkCommit("job", 2, true, List.of())),
+        "holds commit 2");
+    committer.verifyCommit(new SinkCommit("job", 3, true, List.of()));
+    committer.publishCommit(stageAppend("job", 3, 3));
+
+    assertThat(readCommittedRows())
+        .extracting(List::getFirst)
+        .containsExactlyInAnyOrder(1L, 2L, 3L);
+    resetTable();
+    assertFailure(
+        ErrorCode.SINK_CONFLICT,
+        () -> committer.verifyCommit(new SinkCommit("job", 3, true, List.of())),
+        "holds commit 0");
+  }
+
+  @Test
+  @SuppressWarnings("removal")
+  void doesNotTakeMarkerInOpenTransactionForAbsent() {
+    SinkCommitter committer = createCommitter(SinkDefinition.Mode.APPEND, TestTables.TOKEN);
+    SinkCommit commit = stageAppend("job", 1, 1);
+    committer.publishCommit(commit);
+
+    try (KafkaProducer<String, String> producer = beginTransaction("none")) {
+      producer.sendOffsetsToTransaction(
+          Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(2)),
+          new ConsumerGroupMetadata("keelson-v1-" + topic + "-stream"));
+
+      assertFailure(
+          ErrorCode.SERVICE_UNAVAILABLE, () -> committer.verifyCommit(commit), "open transaction");
+      producer.abortTransaction();
+    }
+  }
+
+  @Test
+  void refusesToResumeOntoRecreatedTopic() throws Exception {
+    endJobAfterTwoCommits();
+    resetTable();
+    recreateTopic();
+
+    assertFailure(
+        ErrorCode.SINK_CONFLICT,
+        () ->
+            createCommitter(SinkDefinition.Mode.APPEND, NEXT_TOKEN)
+                .verifyCommit(new SinkCommit("job", 3, true, List.of())),
+        "holds commit 0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"cleanup.policy,compact,PRIMARY KEY", "max.message.bytes,5000,max.request.size"})
+  void refusesTopicThatWouldRejectDecidedRecords(
+      String key, String value, String expectedFragment) {
+    String name = topic + "-configured";
+    server.createTopic(new NewTopic(name, 1, (short) 1).configs(Map.of(key, value)));
+    table = table.toBuilder().putOptions("topic", name).build();
+
+    assertFailure(
+        ErrorCode.INVALID_OPTION,
+        () ->
+            createCommitter(SinkDefinition.Mode.APPEND, TestTables.TOKEN)
+                .verifyCommit(stageAppend("job", 1, 1)),
+        expectedFragment);
+  }
+
+  @Test
+  void namesTransactionTimeoutThatBrokerRefuses() {
+    table = table.toBuilder().putOptions("properties.transaction.timeout.ms", "3600000").build();
+
+    assertFailure(
+        ErrorCode.INVALID_OPTION,
+        createCommitter(SinkDefinition.Mode.APPEND, TestTables.TOKEN)::fenceTable,
+        "transaction.max.timeout.ms");
   }
 
   @Test
@@ -354,6 +455,18 @@ class KafkaTest extends SinkContract {
         ErrorCode.PATH_NOT_FOUND,
         createCommitter(SinkDefinition.Mode.APPEND, TestTables.TOKEN)::fenceTable,
         "absent");
+  }
+
+  private void recreateTopic() throws Exception {
+    admin.deleteTopics(List.of(topic)).all().get();
+    server.createTopic(topic, 2);
+  }
+
+  private void endJobAfterTwoCommits() {
+    SinkCommitter committer = createCommitter(SinkDefinition.Mode.APPEND, TestTables.TOKEN);
+    committer.publishCommit(stageAppend("job", 1, 1));
+    committer.publishCommit(stageAppend("job", 2, 2));
+    committer.deleteStagedData("job", List.of());
   }
 
   private TableSource.Unbounded createSource() {
