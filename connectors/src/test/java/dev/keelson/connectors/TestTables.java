@@ -57,7 +57,8 @@ public final class TestTables {
     registry =
         new ConnectorRegistry(
             new ConnectorContext(
-                store, storageUri, Map.of("PASSWORD", PostgresServer.PASSWORD), pins));
+                    store, storageUri, Map.of("PASSWORD", PostgresServer.PASSWORD), pins)
+                .withPlannedJob("planned"));
   }
 
   /** Returns a table with {@code options}, which alternate keys and values. */

@@ -15,6 +15,7 @@ import dev.keelson.connectors.file.StagedFiles;
 import dev.keelson.connectors.proto.StagedFile;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -90,9 +91,15 @@ final class DeltaCommitter implements SinkCommitter {
     if (sink.mode() == Mode.UPSERT) {
       return; // The rows are in the job's directory, which the leader deletes.
     }
-    Set<String> retainedUris = log.refreshSnapshot().getReferencedUris();
+    String stagingUri = sink.getStagingUri(jobId);
+    Set<String> retainedUris = new HashSet<>();
     StagedFiles.parseFiles(decidedWrites).forEach(file -> retainedUris.add(file.getUri()));
-    sink.getStore().deleteDirectory(sink.getStagingUri(jobId), retainedUris);
+    // Most batch jobs leave only their decided files, which spares a replay of the log.
+    if (sink.getStore().listObjects(stagingUri).stream()
+        .anyMatch(file -> !retainedUris.contains(file.uri()))) {
+      retainedUris.addAll(log.refreshSnapshot().getReferencedUris());
+    }
+    sink.getStore().deleteDirectory(stagingUri, retainedUris);
     StagedFiles.deleteEmptyDirectory(sink.tableUri());
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.TypeKind;
 import dev.keelson.connectors.file.DataFile;
 import dev.keelson.connectors.file.FileListing;
 import dev.keelson.connectors.io.ObjectLookup;
@@ -30,6 +31,14 @@ record DeltaListing(ObjectStore store, List<Field> columns, List<AddedFile> file
     }
     DeltaProtocol.checkReadable(snapshot);
     List<Field> columns = DeltaSchema.decodeColumns(snapshot.getSchema());
+    for (Field column : columns) {
+      // Writers disagree on the text of a binary partition value.
+      if (column.type().kind() == TypeKind.VARBINARY
+          && snapshot.getPartitionColumnNames().contains(column.name())) {
+        throw DeltaProtocol.createFeatureError(
+            snapshot.getTableUri(), "read", List.of("binary partition column " + column.name()));
+      }
+    }
     for (Field declared : declaredColumns) {
       if (columns.stream().noneMatch(column -> column.name().equalsIgnoreCase(declared.name()))) {
         throw new KeelsonException(

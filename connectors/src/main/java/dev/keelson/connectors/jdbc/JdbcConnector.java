@@ -10,12 +10,26 @@ import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.TableColumns;
 import dev.keelson.connectors.TableOptions;
+import dev.keelson.connectors.csv.CsvFormat;
+import dev.keelson.connectors.file.FileTableSource;
+import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
 import java.util.List;
 
-/** PostgreSQL tables, as sinks. */
+/** PostgreSQL tables. */
 public final class JdbcConnector implements Connector {
+  /** How COPY writes CSV. */
+  private static final TableDefinition SNAPSHOT_FORMAT =
+      TableDefinition.newBuilder()
+          .putOptions("csv.header", "true")
+          .putOptions("csv.skip-initial-space", "false")
+          .putOptions("csv.allow-quoted-nulls", "false")
+          .putOptions("csv.skip-empty-records", "false")
+          .build();
+
+  private record Options(PostgresDatabase database, String tableName) {}
+
   @Override
   public String getName() {
     return "jdbc";
@@ -23,17 +37,30 @@ public final class JdbcConnector implements Connector {
 
   @Override
   public TableSource createSource(TableDefinition table, ConnectorContext context) {
-    throw new KeelsonException(
-        ErrorCode.UNSUPPORTED,
-        "JDBC table %s can be written but not read".formatted(table.getName()));
+    Options options = parseOptions(table, context);
+    context.pins().pinTable(options.database.describeTable(options.tableName));
+    List<Field> columns = TypeCodec.decodeFields(table.getColumnsList());
+    return new FileTableSource(
+        columns,
+        new CsvFormat(context.objectStore(), new TableOptions(SNAPSHOT_FORMAT, context), columns),
+        () -> new PostgresSnapshot(context, options.database, options.tableName, columns));
   }
 
   @Override
   public TableSink createSink(SinkDefinition sink, ConnectorContext context) {
     TableDefinition table = sink.getTable();
+    Options options = parseOptions(table, context);
+    List<Field> columns = TableColumns.getDeclaredColumns(table);
+    columns.forEach(PostgresTypes::getTypeName);
+    List<Integer> keyIndexes =
+        Ints.asList(TableColumns.findIndexes(table, table.getPrimaryKeyList()));
+    return new PostgresSink(
+        context, options.database, options.tableName, columns, keyIndexes, sink.getMode());
+  }
+
+  private static Options parseOptions(TableDefinition table, ConnectorContext context) {
     TableOptions options = new TableOptions(table, context);
-    PostgresDatabase database = new PostgresDatabase(options);
-    String tableName = options.getString("table-name");
+    Options parsed = new Options(new PostgresDatabase(options), options.getString("table-name"));
     options.getChoice("driver", "org.postgresql.Driver");
     options.rejectUnknownOptions();
     if (table.getPartitionColumnsCount() > 0) {
@@ -41,10 +68,6 @@ public final class JdbcConnector implements Connector {
           ErrorCode.UNSUPPORTED,
           "JDBC table %s cannot have PARTITIONED BY".formatted(table.getName()));
     }
-    List<Field> columns = TableColumns.getDeclaredColumns(table);
-    columns.forEach(PostgresTypes::getTypeName);
-    List<Integer> keyIndexes =
-        Ints.asList(TableColumns.findIndexes(table, table.getPrimaryKeyList()));
-    return new PostgresSink(context, database, tableName, columns, keyIndexes, sink.getMode());
+    return parsed;
   }
 }

@@ -172,7 +172,7 @@ final class PostgresCommitter implements SinkCommitter {
       }
     } catch (SQLException e) {
       close();
-      throw PostgresDatabase.translateFailure(sink.getTableIdentity(), e);
+      throw PostgresDatabase.translateFailure("write " + sink.getTableIdentity(), e);
     } catch (RuntimeException e) {
       close();
       throw e;

@@ -49,8 +49,12 @@ final class PostgresDatabase {
     return connection;
   }
 
-  /** Classifies {@code failure} by its SQLSTATE. */
-  static KeelsonException translateFailure(String tableDescription, SQLException failure) {
+  String describeTable(String tableName) {
+    return "PostgreSQL table %s at %s".formatted(tableName, address);
+  }
+
+  /** Classifies the {@code failure} of an {@code operation}, such as "read T", by its SQLSTATE. */
+  static KeelsonException translateFailure(String operation, SQLException failure) {
     String state = Objects.requireNonNullElse(failure.getSQLState(), "08000");
     ErrorCode code =
         switch (state.substring(0, 2)) {
@@ -69,7 +73,7 @@ final class PostgresDatabase {
               state.equals("08004") ? ErrorCode.ACCESS_DENIED : ErrorCode.SERVICE_UNAVAILABLE;
         };
     return new KeelsonException(
-        code, "Cannot write %s: %s".formatted(tableDescription, failure.getMessage()), failure);
+        code, "Cannot %s: %s".formatted(operation, failure.getMessage()), failure);
   }
 
   @Override

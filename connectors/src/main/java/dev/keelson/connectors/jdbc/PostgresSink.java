@@ -31,7 +31,7 @@ record PostgresSink(
     implements TableSink {
   @Override
   public String getTableIdentity() {
-    return "PostgreSQL table %s at %s".formatted(tableName, database);
+    return database.describeTable(tableName);
   }
 
   @Override

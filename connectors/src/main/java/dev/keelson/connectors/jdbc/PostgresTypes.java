@@ -7,11 +7,41 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The PostgreSQL names and input text of SQL types. */
 final class PostgresTypes {
+  private static final Pattern NUMERIC = Pattern.compile("numeric\\((\\d+),(\\d+)\\)");
+
   private PostgresTypes() {}
+
+  /** Returns the type for a result of {@code format_type}; VARCHAR if no other holds its values. */
+  static DataType inferType(String typeName) {
+    Matcher numeric = NUMERIC.matcher(typeName);
+    if (numeric.matches()) {
+      int precision = Integer.parseInt(numeric.group(1));
+      int scale = Integer.parseInt(numeric.group(2));
+      return precision <= DataType.MAX_DECIMAL_PRECISION && scale <= precision
+          ? DataType.ofDecimal(precision, scale)
+          : DataType.VARCHAR;
+    }
+    return switch (typeName.replaceFirst("\\(\\d+\\)", "")) {
+      case "boolean" -> DataType.BOOLEAN;
+      case "smallint" -> DataType.SMALLINT;
+      case "integer" -> DataType.INTEGER;
+      case "bigint" -> DataType.BIGINT;
+      case "real" -> DataType.REAL;
+      case "double precision" -> DataType.DOUBLE;
+      case "bytea" -> DataType.VARBINARY;
+      case "date" -> DataType.DATE;
+      case "time without time zone" -> DataType.TIME;
+      case "timestamp without time zone" -> DataType.TIMESTAMP;
+      case "timestamp with time zone" -> DataType.TIMESTAMP_TZ;
+      default -> DataType.VARCHAR;
+    };
+  }
 
   static String getTypeName(Field column) {
     DataType type = column.type();

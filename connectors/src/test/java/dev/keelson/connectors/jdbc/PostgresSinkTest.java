@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.keelson.api.connector.SinkCommit;
 import dev.keelson.api.connector.SinkCommitter;
+import dev.keelson.api.connector.Split;
+import dev.keelson.api.connector.TableSource;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
@@ -21,10 +23,13 @@ import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.testservices.LoopbackPorts;
 import dev.keelson.testservices.PostgresServer;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.TimeZone;
@@ -91,6 +96,48 @@ class PostgresSinkTest extends SinkContract {
   }
 
   @Test
+  void readsEveryScalarType() {
+    List<List<Object>> rows = new RandomRows(2).createRows(RandomRows.SCALAR_COLUMNS, 500);
+    table = defineTable(RandomRows.SCALAR_COLUMNS);
+    tables.writeRows(table, Mode.CREATE, rows);
+
+    assertThat(tables.readRows(table)).containsExactlyInAnyOrderElementsOf(rows);
+  }
+
+  @Test
+  void infersColumnsOfReadTable() throws SQLException {
+    execute(
+        """
+      CREATE TABLE %s ("Fee, net" numeric(6, 2), code char(4), tags int[], scan_time timestamptz(3), note text);
+      INSERT INTO %s VALUES (1.5, 'a', '{1,2}', '2027-01-01 01:00+01', ''), (NULL, NULL, NULL, NULL, NULL)
+      """);
+
+    assertThat(tables.readRows(defineTable(List.of())))
+        .containsExactly(
+            createRow(
+                new BigDecimal("1.50"), "a", "{1,2}", Instant.parse("2027-01-01T00:00:00Z"), ""),
+            createRow(null, null, null, null, null));
+    assertThat(tables.readRows(defineTable(List.of(new Field("NOTE", DataType.VARCHAR)))))
+        .containsExactly(createRow(""), createRow((Object) null));
+    assertFailure(ErrorCode.SCHEMA_MISMATCH, () -> tables.readRows(table), "has no column id");
+  }
+
+  @Test
+  void readsRowsOfPlanningTime() throws SQLException {
+    tables.writeRows(table, Mode.CREATE, List.of(createRow(1L, "a")));
+    TableSource.Bounded source = (TableSource.Bounded) tables.createSource(table);
+    int[] columns = {0};
+    Split split = source.listSplits(columns, List.of()).getFirst();
+    execute("DROP TABLE %s");
+    List<Long> ids = new ArrayList<>();
+
+    source.readSplit(
+        split.descriptor(), columns, batch -> ids.add(batch.getLongColumn(0).getLong(0)));
+
+    assertThat(ids).containsExactly(1L);
+  }
+
+  @Test
   void quotesNamesAndConvertsText() throws SQLException {
     execute(
         "CREATE SCHEMA \"A b\"; CREATE TABLE \"A b\".%s (\"Odd\"\"?; --\" jsonb, day date, other int DEFAULT 7)");
@@ -130,8 +177,7 @@ class PostgresSinkTest extends SinkContract {
 
   @Test
   void reportsErrorsThatNoRetryResolves() throws SQLException {
-    execute(
-        "CREATE TABLE %s (id bigint, name text UNIQUE); CREATE PUBLICATION %s FOR TABLE %s");
+    execute("CREATE TABLE %s (id bigint, name text UNIQUE); CREATE PUBLICATION %s FOR TABLE %s");
     String longName =
         new Random(1)
             .ints(10_000, 'a', 'z')

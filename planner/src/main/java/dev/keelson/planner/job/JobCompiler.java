@@ -61,7 +61,7 @@ public final class JobCompiler {
     this.request = request;
     this.jars = new UserJars(context.objectStore(), context.getJobDirectory(request.jobId()));
 
-    this.connectors = new ConnectorRegistry(context);
+    this.connectors = new ConnectorRegistry(context.withPlannedJob(request.jobId()));
     this.outputs = new JobOutputs(connectors);
   }
 
