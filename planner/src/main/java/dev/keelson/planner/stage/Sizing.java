@@ -24,6 +24,14 @@ final class Sizing {
   /** Bounds the work that a lost scan task repeats. */
   private static final double MAX_SCAN_TASK_ROWS = 4_000_000;
 
+  /**
+   * Among many workers, some are slow and some fail. Each of these events delays a scan by about
+   * one task, so it has more and smaller ones. See journal/scale.md.
+   */
+  private static final int LARGE_CLUSTER_WORKER_COUNT = 32;
+
+  private static final int LARGE_CLUSTER_SCAN_WAVE_COUNT = 10;
+
   /** Stored outputs are merged only if they are tiny, because a merged read is not local. */
   private static final double MIN_LOCAL_TASK_ROWS = 4096;
 
@@ -98,9 +106,18 @@ final class Sizing {
   double getScanTaskRows(double rowCount, double byteCount) {
     // Wide rows count as several, so that a few large values are still read in parallel.
     double rowWeight = Math.max(1, byteCount / Math.max(1, rowCount) / 256);
-    long maxRows = options.getMaxScanTaskRowCount();
-    return getTaskRows(rowCount * rowWeight, maxRows > 0 ? (double) maxRows : MAX_SCAN_TASK_ROWS)
-        / rowWeight;
+    return getTaskRows(rowCount * rowWeight, getMaxScanTaskRows(rowCount * rowWeight)) / rowWeight;
+  }
+
+  private double getMaxScanTaskRows(double rowCount) {
+    if (options.getMaxScanTaskRowCount() > 0) {
+      return (double) options.getMaxScanTaskRowCount();
+    }
+    if (cluster.workerCount() < LARGE_CLUSTER_WORKER_COUNT) {
+      return MAX_SCAN_TASK_ROWS;
+    }
+    double taskRows = rowCount / cluster.slotCount() / LARGE_CLUSTER_SCAN_WAVE_COUNT;
+    return Math.clamp(taskRows, MAX_SCAN_TASK_ROWS / 4, MAX_SCAN_TASK_ROWS);
   }
 
   double getLocalTaskRows() {

@@ -3,6 +3,7 @@ package dev.keelson.protocol.transport;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.TooLongFrameException;
@@ -10,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Splits the inbound bytes into frames. An idle connection holds no buffer. A frame that arrives in
- * one read is not copied; any other is copied once, into a buffer of exactly its size.
+ * one read is not copied; any other is copied once, into a heap buffer of exactly its size. The
+ * partial frames of hundreds of connections would fragment and exhaust the direct memory.
  */
 final class FrameDecoder extends ChannelInboundHandlerAdapter {
   static final int PREFIX_BYTES = 2 * Integer.BYTES;
@@ -72,8 +74,7 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
     if (partialFrame == null && input.readableBytes() >= frameBytes) {
       content = input.readRetainedSlice(frameBytes);
     } else {
-      content =
-          partialFrame != null ? partialFrame : context.alloc().buffer(frameBytes, frameBytes);
+      content = partialFrame != null ? partialFrame : Unpooled.buffer(frameBytes, frameBytes);
       content.writeBytes(
           input, Math.min(input.readableBytes(), frameBytes - content.readableBytes()));
       if (content.readableBytes() < frameBytes) {

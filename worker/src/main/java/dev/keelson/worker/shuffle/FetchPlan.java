@@ -19,6 +19,12 @@ final class FetchPlan {
   /** A round costs one request per source, so rounds are at least this far apart per source. */
   private static final long SPACING_NANOS_PER_SOURCE = TimeUnit.MILLISECONDS.toNanos(3);
 
+  /**
+   * The leader announces recomputed maps, so a retry without an announcement rarely succeeds. With
+   * hundreds of sources, frequent ones would take the CPU time that the recomputation needs.
+   */
+  private static final long BACKOFF_NANOS_PER_SOURCE = TimeUnit.MILLISECONDS.toNanos(8);
+
   /** Bounds the wait for a relay, which also ends a cycle among workers whose trees differ. */
   private static final long RELAY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -97,8 +103,8 @@ final class FetchPlan {
     hasAskedAll = true;
     listedFromMissingCount = missingMaps.cardinality();
     double growth = ThreadLocalRandom.current().nextDouble(1.5, 2.5);
-    backoffNanos =
-        (long) (growth * Math.clamp(backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS / 2));
+    long baseNanos = Math.clamp(backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS / 2);
+    backoffNanos = (long) (growth * Math.max(baseNanos, sources.size() * BACKOFF_NANOS_PER_SOURCE));
     SliceRead.Builder read = slice.toBuilder().setIncludesCopies(true).setIsBackground(true);
     missingMaps.stream().limit(MAX_LISTED_MAP_COUNT).forEach(read::addMapIndexes);
     return new Round(sources, read.build());

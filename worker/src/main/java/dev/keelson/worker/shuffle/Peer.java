@@ -68,6 +68,10 @@ final class Peer implements FrameHandler<FetchResponse> {
     return hasFailed;
   }
 
+  boolean hasPendingReads() {
+    return !pendingReads.isEmpty();
+  }
+
   /** Returns for how many ticks reads have been pending without a frame. */
   int getSilentTickCount() {
     return silentTickCount;

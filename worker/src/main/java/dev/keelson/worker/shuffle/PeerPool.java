@@ -22,9 +22,15 @@ final class PeerPool {
 
   private static final int UNRESPONSIVE_TICKS = 50;
   private static final int RECONNECT_TICKS = 150;
+  private static final int IDLE_PEER_CHECK_TICKS = 50;
 
   /** A handshake costs about a millisecond on each side. */
   private static final int CONNECTIONS_PER_TICK = 16;
+
+  private static final int MAX_ACTIVE_TRANSFER_COUNT = 32;
+
+  /** A peer that is silent for this long no longer counts toward the active transfers. */
+  private static final int INACTIVE_TICKS = 10;
 
   private static final int MIN_PAYLOAD_BYTES = 16 << 10;
   private static final int MAX_PAYLOAD_BYTES = 1 << 20;
@@ -34,7 +40,9 @@ final class PeerPool {
   private final Peer.Listener listener;
   private final Map<String, Peer> peers = new HashMap<>();
   private final Set<Peer> peersWithRequests = new LinkedHashSet<>();
+  private final TransferWindow<Peer> window = new TransferWindow<>(MAX_ACTIVE_TRANSFER_COUNT);
   private final Deque<String> workersToConnect = new ArrayDeque<>();
+  private long tickCount;
 
   /** Creates a pool whose peers together hold about {@code totalPayloadBytes} of partial frames. */
   PeerPool(WorkerServices services, long totalPayloadBytes, Peer.Listener listener) {
@@ -90,10 +98,26 @@ final class PeerPool {
   }
 
   private void sendRequests() {
-    int maxPayloadBytes =
-        Math.clamp(totalPayloadBytes / peers.size(), MIN_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES);
-    peersWithRequests.forEach(peer -> peer.sendRequest(maxPayloadBytes));
+    window.addSources(peersWithRequests).forEach(this::sendRequest);
     peersWithRequests.clear();
+    advanceTransfers();
+  }
+
+  /** Sends waiting requests in place of the transfers that have ended. */
+  void advanceTransfers() {
+    window.advanceWindow(this::isSending).forEach(this::sendRequest);
+  }
+
+  private boolean isSending(Peer peer) {
+    return peer.hasPendingReads()
+        && peer.getSilentTickCount() < INACTIVE_TICKS
+        && services.workers().isAlive(peer.getWorker().getWorkerId());
+  }
+
+  private void sendRequest(Peer peer) {
+    int senderCount = Math.min(peers.size(), 2 * MAX_ACTIVE_TRANSFER_COUNT);
+    peer.sendRequest(
+        Math.clamp(totalPayloadBytes / senderCount, MIN_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES));
   }
 
   /**
@@ -103,12 +127,21 @@ final class PeerPool {
     for (int count = 0; count < CONNECTIONS_PER_TICK && !workersToConnect.isEmpty(); count++) {
       getPeer(workersToConnect.removeFirst());
     }
-    for (Peer peer : List.copyOf(peers.values())) {
+    boolean includesIdlePeers = ++tickCount % IDLE_PEER_CHECK_TICKS == 0;
+    List<Peer> checkedPeers =
+        peers.values().stream()
+            .filter(
+                peer ->
+                    includesIdlePeers || peer.hasPendingReads() || peer.getSilentTickCount() > 0)
+            .toList();
+    for (Peer peer : checkedPeers) {
       DirectoryUpdate.Entry entry = services.workers().findEntry(peer.getWorker().getWorkerId());
       if (peer.hasFailed() || entry == null) {
         continue;
       }
-      peer.handleTick();
+      if (!window.isWaiting(peer) || peer.getSilentTickCount() > 0) {
+        peer.handleTick();
+      }
       if (entry.getState() == WorkerState.LOST
           || entry.getWorker().getIncarnation() != peer.getWorker().getIncarnation()) {
         peer.failPeer("the worker was lost or restarted");
@@ -117,5 +150,6 @@ final class PeerPool {
         peer.failPeer("the connection is silent");
       }
     }
+    advanceTransfers();
   }
 }

@@ -61,7 +61,19 @@ public final class ShuffleFetcher {
 
   private void handleTick() {
     peers.handleTick();
+    alignRetries();
     List.copyOf(incompleteInputs).forEach(this::advanceInput);
+  }
+
+  /** Makes all blocked inputs retry when one does, so that they share their requests. */
+  private void alignRetries() {
+    long nowNanos = System.nanoTime();
+    List<ExchangeInput> blockedInputs =
+        incompleteInputs.stream().filter(input -> input.state == State.BLOCKED).toList();
+    if (blockedInputs.stream()
+        .anyMatch(input -> input.plan.isRetryDue(nowNanos, getSources(input).size()))) {
+      blockedInputs.forEach(input -> input.plan.resetBackoff());
+    }
   }
 
   public long getMemoryBudgetBytes() {
@@ -232,6 +244,9 @@ public final class ShuffleFetcher {
   private final class AnswerListener implements Peer.Listener {
     @Override
     public void handleAnswer(Peer peer, ExchangeInput input, @Nullable SliceData answer) {
+      if (!peer.hasPendingReads()) {
+        peers.advanceTransfers();
+      }
       if (input.pendingReads.remove(peer) == null) {
         return;
       }
