@@ -257,6 +257,9 @@ public final class BatchRuntime implements AutoCloseable {
       }
       prefetcher.estimateInputs(attempt);
       attempts.putIfAbsent(id, attempt);
+      if (attempt.stage != null) {
+        attempt.stage.assignedTaskCount++;
+      }
     } catch (RuntimeException e) {
       reporter.reportFailure(id, FailureCodec.encodeFailure(e));
     }
@@ -391,6 +394,7 @@ public final class BatchRuntime implements AutoCloseable {
         services,
         outputs,
         stage.getDefinition(),
+        stage.hasManyTasks(services.workers().getWorkerCount()),
         stage.acquireSharedBuilds(),
         attempt.assignment,
         attempt.getInputs(),

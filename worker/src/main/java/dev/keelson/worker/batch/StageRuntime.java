@@ -21,6 +21,8 @@ final class StageRuntime {
   /** Below this run time, the handover between two tasks leaves a slot idle for a large share. */
   private static final long TINY_TASK_MICROS = 2_000;
 
+  private static final int MANY_TASKS_PER_WORKER = 8;
+
   private final StageDefinition definition;
   private final MemoryManager memoryManager;
   private final Map<Integer, long[]> histograms = new HashMap<>();
@@ -30,6 +32,8 @@ final class StageRuntime {
 
   /** The input size of the last task that started, to estimate that of the next. */
   long lastInputBytes;
+
+  int assignedTaskCount;
 
   /** A moving average of the run time of its tasks, which starts high. */
   private long meanRunMicros = 2 * TINY_TASK_MICROS;
@@ -45,6 +49,16 @@ final class StageRuntime {
 
   void recordRunTime(long runMicros) {
     meanRunMicros += (runMicros - meanRunMicros) / 4;
+  }
+
+  /**
+   * Returns whether this worker runs enough of the tasks to gain by grouping and packing their
+   * small outputs. It gets more than the mean if the leader confines the stage to a part of the
+   * cluster.
+   */
+  boolean hasManyTasks(int workerCount) {
+    return Math.max(assignedTaskCount, definition.getTaskCount() / Math.max(1, workerCount))
+        >= MANY_TASKS_PER_WORKER;
   }
 
   boolean hasTinyTasks() {

@@ -38,8 +38,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a task's fragment, from its complete inputs to its output file and sinks. */
 final class TaskExecution implements AttemptBody {
-  /** From this many tasks of a stage per worker, small outputs are grouped and packed. */
-  private static final int MANY_TASKS_PER_WORKER = 8;
 
   /** The rows {@code [firstRow, endRow)} of a split, counted from 0. */
   private record ScanPosition(String splitDescription, long firstRow, long endRow) {}
@@ -69,6 +67,7 @@ final class TaskExecution implements AttemptBody {
       WorkerServices services,
       OutputStore outputs,
       StageDefinition stage,
+      boolean hasManyTasks,
       SharedJoinBuilds sharedBuilds,
       Assignment assignment,
       Map<Integer, ExchangeInput> inputs,
@@ -79,8 +78,7 @@ final class TaskExecution implements AttemptBody {
     this.sharedBuilds = sharedBuilds;
     this.assignment = assignment;
     this.inputs = inputs;
-    this.hasManyTasks =
-        stage.getTaskCount() >= MANY_TASKS_PER_WORKER * services.workers().getWorkerCount();
+    this.hasManyTasks = hasManyTasks;
     AttemptId id = assignment.getAttempt();
     this.writerName =
         "s%d-t%d-e%d-a%d-r%d"
