@@ -97,16 +97,23 @@ public final class JobCommand {
       @Parameters(paramLabel = "JOB_ID", description = JOB_ID_DESCRIPTION) String jobId,
       @Mixin ListOptions options)
       throws IOException {
-    endJob(
-        jobId,
-        options,
-        client -> {
-          if (client.cancelJob(jobId).state() == JobState.COMMITTING) {
-            throw CommandException.createFailure(
-                "Job %s cannot be cancelled: its commit is decided".formatted(jobId));
-          }
-        },
-        Set.of(JobState.CANCELLED));
+    try (KeelsonClient client = options.connection.createClient()) {
+      JobStatus job = client.cancelJob(jobId);
+      if (job.state() != JobState.COMMITTING) {
+        reportOutcome(job, options, Set.of(JobState.CANCELLED));
+      } else if (job.stream() != null) {
+        print(
+            options,
+            job,
+            output ->
+                output.printf(
+                    "Job %s reads no more input, and is COMMITTING until its sinks hold its decided checkpoints.%n",
+                    jobId));
+      } else {
+        throw CommandException.createFailure(
+            "Job %s cannot be cancelled: its commit is decided".formatted(jobId));
+      }
+    }
   }
 
   @Command(
@@ -141,14 +148,20 @@ public final class JobCommand {
       throws IOException {
     try (KeelsonClient client = options.connection.createClient()) {
       action.accept(client);
-      JobStatus job = ClientSession.waitForJob(client, jobId, spec.commandLine().getErr());
-      boolean isExpected = expectedStates.contains(job.state());
-      if (isExpected || options.json) {
-        print(options, job, output -> output.println(JobReport.formatOutcome(job)));
-      }
-      if (!isExpected) {
-        throw CommandException.createFailure(JobReport.formatOutcome(job));
-      }
+      reportOutcome(
+          ClientSession.waitForJob(client, jobId, spec.commandLine().getErr()),
+          options,
+          expectedStates);
+    }
+  }
+
+  private void reportOutcome(JobStatus job, ListOptions options, Set<JobState> expectedStates) {
+    boolean isExpected = expectedStates.contains(job.state());
+    if (isExpected || options.json) {
+      print(options, job, output -> output.println(JobReport.formatOutcome(job)));
+    }
+    if (!isExpected) {
+      throw CommandException.createFailure(JobReport.formatOutcome(job));
     }
   }
 

@@ -2,6 +2,9 @@ package dev.keelson.master.raft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Throwables;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.raft.PositionReport;
 import dev.keelson.protocol.raft.RecordBatch;
 import java.io.IOException;
@@ -76,9 +79,20 @@ final class RatisMember implements AutoCloseable {
       division = server.getDivision(groupId);
     } catch (IOException | CompletionException | IllegalStateException e) {
       server.close();
+      boolean hasOtherVersion =
+          Throwables.getCausalChain(e).stream()
+              .anyMatch(
+                  cause ->
+                      cause instanceof KeelsonException known
+                          && known.getErrorCode() == ErrorCode.UNSUPPORTED);
       throw new IOException(
-          "cannot load the log in %s: %s. If the other masters are intact, delete the directory and start again."
-              .formatted(configuration.directory(), e.getMessage()),
+          "cannot load the log in %s: %s. %s"
+              .formatted(
+                  configuration.directory(),
+                  Throwables.getRootCause(e).getMessage(),
+                  hasOtherVersion
+                      ? "Install the version that wrote it."
+                      : "If the other masters are intact, delete the directory and start again."),
           e);
     }
   }

@@ -2,6 +2,8 @@ package dev.keelson.master.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.master.raft.LogApplication;
 import dev.keelson.protocol.log.Blob;
 import dev.keelson.protocol.log.Commit;
@@ -278,7 +280,8 @@ public final class ReplicatedState implements LogApplication {
 
   private static void checkFormatVersion(int formatVersion) {
     if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
-      throw new IllegalArgumentException(
+      throw new KeelsonException(
+          ErrorCode.UNSUPPORTED,
           "the log has format version %d; this build reads versions 1 to %d"
               .formatted(formatVersion, FORMAT_VERSION));
     }

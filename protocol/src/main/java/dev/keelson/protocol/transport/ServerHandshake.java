@@ -3,15 +3,21 @@ package dev.keelson.protocol.transport;
 import dev.keelson.protocol.transport.FrameDecoder.InboundFrame;
 import io.netty.channel.ChannelHandlerContext;
 import java.io.IOException;
+import java.net.SocketAddress;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Challenges a client, verifies its request and hands the connection to an acceptor. */
 final class ServerHandshake extends Handshake {
   private static final Logger logger = LoggerFactory.getLogger(ServerHandshake.class);
+  private static final Duration WARNING_INTERVAL = Duration.ofSeconds(10);
+  private static final AtomicLong nextWarningNanos = new AtomicLong(System.nanoTime());
 
   private final Map<ConnectionKind, ConnectionAcceptor> acceptors;
   private final HandshakeChallenge challenge;
@@ -36,8 +42,7 @@ final class ServerHandshake extends Handshake {
     HandshakeRequest request = frame.parseHeader(HandshakeRequest.parser());
     Optional<String> refusal = findRefusal(request);
     if (refusal.isPresent()) {
-      logger.warn(
-          "Refused a connection from {}: {}", context.channel().remoteAddress(), refusal.get());
+      logRefusal(context.channel().remoteAddress(), refusal.get());
       sendMessage(context, HandshakeResponse.newBuilder().setRefusal(refusal.get()).build());
       var _ = context.close();
       return;
@@ -50,6 +55,18 @@ final class ServerHandshake extends Handshake {
     Connection connection = new Connection(context.channel(), request.getNodeId());
     ConnectionAcceptor acceptor = Objects.requireNonNull(acceptors.get(request.getKind()));
     openConnection(context, connection, acceptor.acceptConnection(connection));
+  }
+
+  /** A refused node retries several times a second, which would fill the log. */
+  private static void logRefusal(SocketAddress address, String reason) {
+    long nowNanos = System.nanoTime();
+    long dueNanos = nextWarningNanos.get();
+    boolean isDue =
+        nowNanos - dueNanos >= 0
+            && nextWarningNanos.compareAndSet(dueNanos, nowNanos + WARNING_INTERVAL.toNanos());
+    logger
+        .atLevel(isDue ? Level.WARN : Level.DEBUG)
+        .log("Refused a connection from {}: {}", address, reason);
   }
 
   private Optional<String> findRefusal(HandshakeRequest request) {
