@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** Hosts the real failure detector and scheduler for one epoch, on a skewed clock. */
 final class SimulatedLeader extends SimulatedProcess {
@@ -58,6 +59,11 @@ final class SimulatedLeader extends SimulatedProcess {
 
   Optional<JobProgress> getProgress(SimulatedJob job) {
     return scheduler.getProgress(job.id);
+  }
+
+  void setStreamHosts(List<SimulatedHost> streamHosts) {
+    scheduler.setStreamWorkers(
+        streamHosts.stream().map(host -> host.workerId).collect(Collectors.toSet()));
   }
 
   void drainWorker(SimulatedHost host) {

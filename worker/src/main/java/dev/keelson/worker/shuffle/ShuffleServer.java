@@ -28,11 +28,6 @@ import org.slf4j.LoggerFactory;
 public final class ShuffleServer implements ConnectionAcceptor {
   private static final Logger logger = LoggerFactory.getLogger(ShuffleServer.class);
   private static final int MAX_PAYLOAD_BYTES = 4 << 20;
-  private static final int MIN_PAYLOAD_BYTES = 16 << 10;
-
-  /** The direct memory for frames that no socket has taken yet. Frames shrink as it fills. */
-  private static final long UNSENT_BUDGET_BYTES = 8 << 20;
-
   private static final int MAX_LISTED_MAP_COUNT = 64 << 10;
   private static final long BACKGROUND_BUDGET_BYTES = 4 << 20;
   private static final long BACKGROUND_RETRY_MILLIS = 2;
@@ -44,7 +39,7 @@ public final class ShuffleServer implements ConnectionAcceptor {
   private final BroadcastCache broadcasts;
   private final BackgroundBudget backgroundBudget = new BackgroundBudget(BACKGROUND_BUDGET_BYTES);
   private final AtomicLong servedBytes = new AtomicLong();
-  private final AtomicLong unsentBytes = new AtomicLong();
+  private final UnsentFrames unsentFrames = new UnsentFrames();
 
   public ShuffleServer(OutputStore outputs, BroadcastCache broadcasts) {
     this.outputs = outputs;
@@ -165,9 +160,7 @@ public final class ShuffleServer implements ConnectionAcceptor {
     private FetchResponse takeParts(
         Deque<Answer> answers, List<SliceRead> reads, List<Chunk> chunks) {
       FetchResponse.Builder response = FetchResponse.newBuilder();
-      long allowedBytes =
-          Math.max(MIN_PAYLOAD_BYTES, (UNSENT_BUDGET_BYTES - unsentBytes.get()) / 8);
-      int payloadLimit = (int) Math.min(maxPayloadBytes, allowedBytes);
+      int payloadLimit = Math.min(maxPayloadBytes, unsentFrames.getNextPayloadLimit());
       int remainingBytes = payloadLimit;
       int listedMapCount = 0;
       while (!answers.isEmpty() && remainingBytes > 0 && listedMapCount < MAX_LISTED_MAP_COUNT) {
@@ -195,14 +188,14 @@ public final class ShuffleServer implements ConnectionAcceptor {
         }
       }
       frameBytes = payloadLimit - remainingBytes;
-      unsentBytes.addAndGet(frameBytes);
+      unsentFrames.addFrame(frameBytes);
       servedBytes.addAndGet(frameBytes);
       return response.build();
     }
 
     private void finishFrame(List<SliceRead> reads, @Nullable Throwable failure) {
       backgroundBudget.releaseLease(this);
-      unsentBytes.addAndGet(-frameBytes);
+      unsentFrames.removeFrame(frameBytes);
       frameBytes = 0;
       if (failure == null) {
         connection.getExecutor().execute(this::resumeSending);
