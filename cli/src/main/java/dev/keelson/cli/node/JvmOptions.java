@@ -25,8 +25,11 @@ public final class JvmOptions {
   private static final long MIN_WORKER_MEBIBYTES = 160;
   private static final long MIN_MASTER_MEBIBYTES = 512;
 
-  /** Below this size a worker gives up the optimizing compiler and its memory. */
+  /** Below this size a worker gives up the Vector API, huge pages and the parallel collector. */
   private static final long SMALL_WORKER_MEBIBYTES = 320;
+
+  /** Below this size a worker gives up the optimizing compiler and its memory. */
+  private static final long MIN_OPTIMIZING_WORKER_MEBIBYTES = 208;
 
   /** Network buffers reserve more direct memory than they touch. */
   private static final long MIN_DIRECT_LIMIT_MEBIBYTES = 48;
@@ -61,6 +64,17 @@ public final class JvmOptions {
           "-XX:Tier0InvokeNotifyFreqLog=3",
           "-XX:Tier3InvocationThreshold=16",
           "-XX:Tier3MinInvocationThreshold=8");
+
+  /**
+   * In a small heap, the rows that a task buffers outlive several young collections. Survivor
+   * spaces that hold them avoid promotions, and so full collections; see journal/low-memory.md.
+   */
+  private static final List<String> LARGE_SURVIVOR_OPTIONS =
+      List.of(
+          "-XX:NewRatio=1",
+          "-XX:SurvivorRatio=1",
+          "-XX:TargetSurvivorRatio=100",
+          "-XX:PromotedPadding=0");
 
   private JvmOptions() {}
 
@@ -102,26 +116,32 @@ public final class JvmOptions {
   public static List<String> createWorkerOptions(MemorySize memory, int slotCount) {
     long totalMebibytes = requireMemory(memory, MIN_WORKER_MEBIBYTES, "worker");
     boolean isSmall = totalMebibytes < SMALL_WORKER_MEBIBYTES;
+    boolean isOptimizing = totalMebibytes >= MIN_OPTIMIZING_WORKER_MEBIBYTES;
+    long runtimeMebibytes = isOptimizing ? Math.clamp(totalMebibytes * 44 / 100, 101, 160) : 86;
     List<String> options =
         createMemoryOptions(
-            totalMebibytes, Math.clamp(totalMebibytes / 16, 16, 1024), isSmall ? 86 : 160);
+            totalMebibytes, Math.clamp(totalMebibytes / 16, 16, 1024), runtimeMebibytes);
     options.add(
         "-XX:ActiveProcessorCount="
             + Math.min(slotCount, Runtime.getRuntime().availableProcessors()));
 
     options.add(slotCount == 1 || isSmall ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC");
     options.add("-XX:InitialRAMPercentage=100");
+    if (isOptimizing) {
+      options.addAll(BATCH_COMPILER_OPTIONS);
+    } else {
+      // Interpreting costs more than compiling with C1.
+      options.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=0.2"));
+    }
     if (isSmall) {
-      options.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:-UsePerfData"));
-      // Interpreting costs more than compiling with C1, and growing metaspace takes a full
-      // collection.
-      options.addAll(List.of("-XX:CompileThresholdScaling=0.2", "-XX:MetaspaceSize=64m"));
+      options.addAll(isOptimizing ? LARGE_SURVIVOR_OPTIONS : List.of());
+      // Growing metaspace takes a full collection.
+      options.addAll(List.of("-XX:-UsePerfData", "-XX:MetaspaceSize=64m"));
       // At a fixed address, all workers on a machine share the pages of the AOT cache.
       options.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
     } else {
       options.add("-XX:+UseTransparentHugePages");
-      options.addAll(BATCH_COMPILER_OPTIONS);
-      // This module disables class linking in the AOT cache, and is useless without C2.
+      // This module disables class linking in the AOT cache.
       options.add("--add-modules=jdk.incubator.vector");
     }
     return appendRoleOptions(
