@@ -6,12 +6,11 @@ import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.OperatorContext;
-import dev.keelson.execution.SpillFile;
 import dev.keelson.execution.memory.BatchSizes;
-import dev.keelson.execution.memory.PartitionedSpill;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sorts rows within their partitions, leaving the order of the partitions unspecified.
@@ -34,7 +33,7 @@ public final class PartitionSorter implements BatchConsumer, AutoCloseable {
   private final ExternalSorter externalSorter;
 
   private final List<RowBatch> batches = new ArrayList<>();
-  private final List<SpillFile> bucketFiles = new ArrayList<>();
+  private @Nullable SpilledBuckets spilledBuckets;
   private int rowCount;
   private long neededBytes;
 
@@ -73,9 +72,13 @@ public final class PartitionSorter implements BatchConsumer, AutoCloseable {
 
   /** Passes each sorted bucket to {@code reader}, which must not keep it. */
   public void drainBuckets(Consumer<SortedRows> reader) {
-    if (!bucketFiles.isEmpty()) {
+    if (spilledBuckets != null) {
       spillBuckets();
-      bucketFiles.forEach(file -> drainFile(file, reader));
+      for (int bucket = 0; bucket < BucketedRows.BUCKET_COUNT; bucket++) {
+        externalSorter.expectRows(spilledBuckets.getRowCount(bucket));
+        spilledBuckets.readBucket(bucket, externalSorter);
+        externalSorter.drainRows(reader);
+      }
     } else if (batches.isEmpty()) {
       externalSorter.drainRows(reader);
     } else if (rowCount <= MAX_UNDIVIDED_ROW_COUNT) {
@@ -92,15 +95,6 @@ public final class PartitionSorter implements BatchConsumer, AutoCloseable {
     }
   }
 
-  private void drainFile(SpillFile file, Consumer<SortedRows> reader) {
-    try (file) {
-      externalSorter.expectRows(file.getRowCount());
-      PartitionedSpill.readCombinedBatches(file, context)
-          .forEachRemaining(externalSorter::addBatch);
-    }
-    externalSorter.drainRows(reader);
-  }
-
   private BucketedRows divideBatches() {
     BucketedRows buckets = new BucketedRows(batches, partitionColumns);
     batches.clear();
@@ -112,23 +106,10 @@ public final class PartitionSorter implements BatchConsumer, AutoCloseable {
     if (batches.isEmpty()) {
       return;
     }
-    BucketedRows buckets = divideBatches();
-    RowBatch batch = buckets.getBatch();
-    int maxRowCount =
-        BatchSizes.limitRowCount(RowBatch.TARGET_ROW_COUNT, RowBatches.computeMaxRowBytes(batch));
-    for (int bucket = 0; bucket < BucketedRows.BUCKET_COUNT; bucket++) {
-      context.checkCancellation();
-      if (bucket == bucketFiles.size()) {
-        bucketFiles.add(context.createSpillFile(types));
-      }
-      for (int start = buckets.getStart(bucket);
-          start < buckets.getEnd(bucket);
-          start += maxRowCount) {
-        bucketFiles
-            .get(bucket)
-            .addBatch(batch.slice(start, Math.min(maxRowCount, buckets.getEnd(bucket) - start)));
-      }
+    if (spilledBuckets == null) {
+      spilledBuckets = new SpilledBuckets(types, context);
     }
+    spilledBuckets.addBuckets(divideBatches());
     neededBytes = 0;
     reservation.resize(0);
   }
@@ -136,7 +117,9 @@ public final class PartitionSorter implements BatchConsumer, AutoCloseable {
   @Override
   public void close() {
     batches.clear();
-    bucketFiles.forEach(SpillFile::close);
+    if (spilledBuckets != null) {
+      spilledBuckets.close();
+    }
     externalSorter.close();
     reservation.close();
   }
