@@ -186,11 +186,12 @@ class WindowOperatorTest {
             .setIsDistinct(isDistinct);
     boolean isAggregate = !WindowOperator.isWindowFunction(name);
     boolean ignoresNulls = ValueFunction.NAMES.contains(name) && random.nextBoolean();
+    // DuckDB 1.5 returned a wrong MIN(DISTINCT) under EXCLUDE, so it computes the equal MIN.
     String sql =
         "%s(%s%s%s)"
             .formatted(
                 name.endsWith("_by") ? "arg_" + name.substring(0, 3) + "_null" : name,
-                isDistinct ? "DISTINCT " : "",
+                isDistinct && !name.equals("min") ? "DISTINCT " : "",
                 String.join(", ", arguments),
                 ignoresNulls ? " IGNORE NULLS" : "");
     if (isAggregate && random.nextInt(4) == 0) {
