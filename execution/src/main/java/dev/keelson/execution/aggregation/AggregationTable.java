@@ -27,8 +27,9 @@ final class AggregationTable {
     groups = new GroupTable(keyTypes);
     accumulators = new Accumulator[calls.size()];
     stateColumnCounts = new int[calls.size()];
+    GroupWords words = new GroupWords();
     for (int index = 0; index < accumulators.length; index++) {
-      accumulators[index] = Accumulators.createAccumulator(calls.get(index));
+      accumulators[index] = Accumulators.createAccumulator(calls.get(index), words);
       stateColumnCounts[index] = AggregateFunctions.getIntermediateTypes(calls.get(index)).size();
     }
   }

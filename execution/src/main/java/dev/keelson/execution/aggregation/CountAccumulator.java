@@ -4,7 +4,6 @@ import dev.keelson.columnar.Column;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.NullMasks;
-import dev.keelson.execution.hash.ArrayGrowth;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,23 +13,22 @@ import org.jspecify.annotations.Nullable;
  */
 final class CountAccumulator implements RetractableAccumulator {
   private final boolean countsTrueOnly;
-  private long[] counts = new long[0];
+  private final GroupWords words;
+  private final int offset;
 
-  CountAccumulator() {
-    this(false);
-  }
-
-  CountAccumulator(boolean countsTrueOnly) {
+  CountAccumulator(boolean countsTrueOnly, GroupWords words) {
+    this.words = words;
+    this.offset = words.addWord();
     this.countsTrueOnly = countsTrueOnly;
   }
 
   long getCount(int groupIndex) {
-    return counts[groupIndex];
+    return words.getWord(groupIndex, offset);
   }
 
   @Override
   public void ensureCapacity(int groupCount) {
-    counts = ArrayGrowth.ensureLength(counts, groupCount);
+    words.ensureCapacity(groupCount);
   }
 
   @Override
@@ -44,16 +42,17 @@ final class CountAccumulator implements RetractableAccumulator {
   }
 
   private void addCounts(int[] groupIndexes, RowBatch arguments, long increment) {
-    long[] target = counts;
+    long[] target = words.getWords();
+    int stride = words.getStride();
     boolean[] nulls = findIgnoredRows(arguments);
     int rowCount = arguments.getRowCount();
     if (nulls == null) {
       for (int row = 0; row < rowCount; row++) {
-        target[groupIndexes[row]] += increment;
+        target[groupIndexes[row] * stride + offset] += increment;
       }
     } else {
       for (int row = 0; row < rowCount; row++) {
-        target[groupIndexes[row]] += increment & ((nulls[row] ? 1L : 0L) - 1);
+        target[groupIndexes[row] * stride + offset] += increment & ((nulls[row] ? 1L : 0L) - 1);
       }
     }
   }
@@ -85,11 +84,8 @@ final class CountAccumulator implements RetractableAccumulator {
 
   @Override
   public void mergeStates(int[] groupIndexes, RowBatch states) {
-    long[] target = counts;
-    long[] values = states.getLongColumn(0).getValues();
-    for (int row = 0; row < states.getRowCount(); row++) {
-      target[groupIndexes[row]] += values[row];
-    }
+    words.addValues(
+        offset, groupIndexes, states.getLongColumn(0).getValues(), states.getRowCount());
   }
 
   @Override
@@ -110,11 +106,11 @@ final class CountAccumulator implements RetractableAccumulator {
 
   @Override
   public Column gatherResults(int[] groupIndexes, int count) {
-    return new LongColumn(count, StateColumns.gatherLongs(counts, groupIndexes, count), null);
+    return new LongColumn(count, words.gatherWords(offset, groupIndexes, count), null);
   }
 
   @Override
   public long getRetainedBytes() {
-    return (long) Long.BYTES * counts.length;
+    return (long) Long.BYTES * words.getCapacity();
   }
 }

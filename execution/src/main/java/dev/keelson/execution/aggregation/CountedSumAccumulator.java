@@ -12,10 +12,11 @@ import java.util.List;
  */
 final class CountedSumAccumulator implements RetractableAccumulator {
   private final SumAccumulator sums;
-  private final CountAccumulator counts = new CountAccumulator();
+  private final CountAccumulator counts;
   private final boolean isAverage;
 
-  CountedSumAccumulator(SumAccumulator sums, boolean isAverage) {
+  CountedSumAccumulator(SumAccumulator sums, boolean isAverage, GroupWords words) {
+    this.counts = new CountAccumulator(false, words);
     this.sums = sums;
     this.isAverage = isAverage;
   }

@@ -7,7 +7,6 @@ import dev.keelson.columnar.Int128Column;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.TypeKind;
-import dev.keelson.execution.hash.ArrayGrowth;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
@@ -16,39 +15,42 @@ import java.util.List;
 final class LongSumAccumulator extends SumAccumulator {
   private final int scale;
   private final WrapCounts wrapCounts = new WrapCounts();
-  private long[] sums = new long[0];
+  private final GroupWords words;
+  private final int offset;
 
   /** An upper bound on the sum of the magnitudes of all values so far. */
   private double magnitudeBound;
 
-  LongSumAccumulator(DataType argumentType, DataType resultType) {
+  LongSumAccumulator(DataType argumentType, DataType resultType, GroupWords words) {
     super(resultType);
+    this.words = words;
+    this.offset = words.addWord();
     this.scale = argumentType.scale();
   }
 
   @Override
   public void ensureCapacity(int groupCount) {
     super.ensureCapacity(groupCount);
-    sums = ArrayGrowth.ensureLength(sums, groupCount);
+    words.ensureCapacity(groupCount);
   }
 
   @Override
   void addValues(int[] groupIndexes, Column column) {
-    long[] target = sums;
+
     long[] values = ((LongColumn) column).getValues();
     int rowCount = column.getRowCount();
     if (!canWrap(values, rowCount)) {
-      for (int row = 0; row < rowCount; row++) {
-        target[groupIndexes[row]] += values[row];
-      }
+      words.addValues(offset, groupIndexes, values, rowCount);
       return;
     }
+    long[] target = words.getWords();
+    int stride = words.getStride();
     for (int row = 0; row < rowCount; row++) {
       int groupIndex = groupIndexes[row];
       long value = values[row];
-      long previous = target[groupIndex];
+      long previous = target[groupIndex * stride + offset];
       long sum = previous + value;
-      target[groupIndex] = sum;
+      target[groupIndex * stride + offset] = sum;
       if (((previous ^ sum) & (value ^ sum)) < 0) {
         wrapCounts.addCount(groupIndex, value < 0 ? -1 : 1);
       }
@@ -70,9 +72,9 @@ final class LongSumAccumulator extends SumAccumulator {
     magnitudeBound = Double.POSITIVE_INFINITY;
     long[] values = ((LongColumn) column).getValues();
     for (int row = 0; row < column.getRowCount(); row++) {
-      long previous = sums[groupIndexes[row]];
+      long previous = words.getWord(groupIndexes[row], offset);
       long difference = previous - values[row];
-      sums[groupIndexes[row]] = difference;
+      words.getWords()[groupIndexes[row] * words.getStride() + offset] = difference;
       if (((previous ^ values[row]) & (previous ^ difference)) < 0) {
         wrapCounts.addCount(groupIndexes[row], values[row] < 0 ? 1 : -1);
       }
@@ -93,7 +95,7 @@ final class LongSumAccumulator extends SumAccumulator {
   private LongColumn gatherSums(int[] groupIndexes, int count) {
     return new LongColumn(
         count,
-        StateColumns.gatherLongs(sums, groupIndexes, count),
+        words.gatherWords(offset, groupIndexes, count),
         valueFlags.gatherNulls(groupIndexes, count));
   }
 
@@ -128,18 +130,19 @@ final class LongSumAccumulator extends SumAccumulator {
   void appendQuotient(int groupIndex, long divisor, ColumnBuilder results) {
     long wrapCount = wrapCounts.getCount(groupIndex);
     if (wrapCount == 0) {
-      ExactNumbers.appendQuotient(sums[groupIndex], scale, divisor, resultType, results);
+      ExactNumbers.appendQuotient(
+          words.getWord(groupIndex, offset), scale, divisor, resultType, results);
       return;
     }
     BigInteger sum =
         BigInteger.valueOf(wrapCount)
             .shiftLeft(Long.SIZE)
-            .add(BigInteger.valueOf(sums[groupIndex]));
+            .add(BigInteger.valueOf(words.getWord(groupIndex, offset)));
     ExactNumbers.appendQuotient(new BigDecimal(sum, scale), divisor, resultType, results);
   }
 
   @Override
   public long getRetainedBytes() {
-    return (Long.BYTES + 1L) * sums.length + wrapCounts.getRetainedBytes();
+    return (Long.BYTES + 1L) * words.getCapacity() + wrapCounts.getRetainedBytes();
   }
 }
