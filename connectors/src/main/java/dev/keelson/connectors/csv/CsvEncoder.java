@@ -10,8 +10,8 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.TypeKind;
+import dev.keelson.columnar.text.Excerpts;
 import dev.keelson.connectors.text.RowEncoder;
-import dev.keelson.connectors.text.TextValues;
 import dev.keelson.connectors.text.ValueWriter;
 import java.util.Arrays;
 import java.util.List;
@@ -58,7 +58,7 @@ final class CsvEncoder implements RowEncoder {
       throw new KeelsonException(
           ErrorCode.INVALID_ARGUMENT,
           "Value '%s' needs quotes, but 'csv.disable-quote-character' is set"
-              .formatted(TextValues.getExcerpt(new String(bytes, start, end - start, UTF_8))));
+              .formatted(Excerpts.getExcerpt(new String(bytes, start, end - start, UTF_8))));
     }
     output.writeByte(dialect.quote());
     for (int offset = start; offset < end; offset++) {

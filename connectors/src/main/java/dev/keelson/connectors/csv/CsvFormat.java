@@ -11,6 +11,7 @@ import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.text.Excerpts;
 import dev.keelson.connectors.TableColumns;
 import dev.keelson.connectors.TableOptions;
 import dev.keelson.connectors.file.FileFormat;
@@ -230,7 +231,7 @@ public final class CsvFormat implements FileFormat {
       throw TextValues.createRecordError(
           "the header %s has no column %s; check the 'csv.field-delimiter' '%c', and set 'csv.skip-lines' if text precedes the header"
               .formatted(
-                  TextValues.getExcerpt(names.toString()),
+                  Excerpts.getExcerpt(names.toString()),
                   column.name(),
                   (char) dialect.delimiter()));
     }

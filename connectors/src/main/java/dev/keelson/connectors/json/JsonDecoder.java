@@ -12,6 +12,7 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.text.JsonScanner;
 import dev.keelson.connectors.TableColumns;
 import dev.keelson.connectors.io.BufferPool;
 import dev.keelson.connectors.text.BatchParser;

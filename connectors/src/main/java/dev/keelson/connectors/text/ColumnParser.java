@@ -17,8 +17,8 @@ import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.columnar.text.FastValueParser;
+import dev.keelson.columnar.text.Utf8Validator;
 import dev.keelson.connectors.IntegerTypes;
-import dev.keelson.connectors.io.Utf8Validator;
 import java.util.Arrays;
 import java.util.function.Supplier;
 

@@ -9,6 +9,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.columnar.ValueText;
+import dev.keelson.columnar.text.Excerpts;
 import dev.keelson.connectors.IntegerTypes;
 import java.math.BigDecimal;
 import java.util.Base64;
@@ -21,7 +22,6 @@ public final class TextValues {
   private static final Pattern FLOATING_POINT =
       Pattern.compile("[+-]?(\\d+\\.?\\d*|\\.\\d+)([eE][+-]?\\d+)?");
   private static final int MAX_SCALAR_LENGTH = 2000;
-  private static final int MAX_EXCERPT_LENGTH = 60;
 
   private TextValues() {}
 
@@ -63,12 +63,6 @@ public final class TextValues {
     output.writeBytes(bytes, 0, bytes.length);
   }
 
-  public static String getExcerpt(String text) {
-    return text.length() > MAX_EXCERPT_LENGTH
-        ? text.substring(0, MAX_EXCERPT_LENGTH) + "..."
-        : text;
-  }
-
   /** Returns an error that the reader prefixes with the record's location. */
   public static KeelsonException createRecordError(String reason) {
     return new KeelsonException(ErrorCode.MALFORMED_INPUT, reason);
@@ -91,7 +85,7 @@ public final class TextValues {
         };
     return createRecordError(
         "'%s' is not a valid %s; expected %s. To convert other forms in SQL, declare the column as VARCHAR"
-            .formatted(getExcerpt(text), type, example));
+            .formatted(Excerpts.getExcerpt(text), type, example));
   }
 
   private static double parseFloatingPoint(DataType type, String text) {

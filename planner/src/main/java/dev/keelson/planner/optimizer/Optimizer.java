@@ -36,6 +36,7 @@ public final class Optimizer {
     }
     narrowPlan(plan);
     if (statistics.isPresent()) {
+      plan.listNodes().forEach(SelectionAggregates::rewriteAggregate);
       SemiJoinPushdown.pushSemiJoins(plan, new JoinCardinality(statistics.get()));
       JoinOrdering.orderJoins(plan, new JoinCardinality(statistics.get()));
       LeftJoinBypass.bypassJoins(plan);

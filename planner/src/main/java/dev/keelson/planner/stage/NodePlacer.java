@@ -185,7 +185,7 @@ final class NodePlacer {
     HashKeys formerKeys = input.get().formerKeys();
     if (!formerKeys.isCoveredBy(keyColumns)
         && node.getOperator().hasAggregate()
-        && Exchanges.splitDistinctAggregate(node)) {
+        && DistinctAggregates.splitAggregate(node)) {
       return computePlacement(node);
     }
     LogicalNode originalInput = node.getInput(0);

@@ -1,5 +1,6 @@
 package dev.keelson.execution.expression.function;
 
+import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
@@ -13,7 +14,6 @@ import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
@@ -65,13 +65,19 @@ final class DateTimeConversions {
   private static Kernel bindFormatter(
       CallSignature call, Function<String, DateTimeFormatter> compiler) {
     ArgumentCache<DateTimeFormatter> formatters = new ArgumentCache<>(call, 1, compiler);
+    DigitFormat digits =
+        call.functionName().equals("date_format")
+                && call.findConstant(1) instanceof BytesColumn pattern
+            ? DigitFormat.compileFormat(pattern.getString(0))
+            : null;
     return call.bindBytes(
         "ts",
-        (arguments, row, output) ->
-            output.appendString(
-                formatters
-                    .getValue(arguments, row)
-                    .format(toDateTime(getMicros(call, arguments, 0, row)))));
+        (arguments, row, output) -> {
+          long micros = getMicros(call, arguments, 0, row);
+          if (digits == null || !digits.tryAppend(micros, output)) {
+            output.appendString(formatters.getValue(arguments, row).format(toDateTime(micros)));
+          }
+        });
   }
 
   private static Kernel bindFixedFormatter(CallSignature call, String pattern) {
@@ -166,11 +172,23 @@ final class DateTimeConversions {
           long micros = getMicros(call, arguments, valueIndex, row);
           ZoneId source = sources == null ? ZoneOffset.UTC : sources.getValue(arguments, row);
           ZoneId target = targets == null ? ZoneOffset.UTC : targets.getValue(arguments, row);
-          ZonedDateTime time =
-              toDateTime(micros).toLocalDateTime().atZone(source).withLaterOffsetAtOverlap();
-          return ColumnValues.encodeLong(
-              DataType.TIMESTAMP, time.withZoneSameInstant(target).toLocalDateTime());
+          long utcMicros = sources == null ? micros : convertToUtc(micros, source);
+          Instant instant =
+              Instant.ofEpochSecond(Math.floorDiv(utcMicros, TimeUnit.MICROS_PER_SECOND));
+          return Math.addExact(
+              utcMicros,
+              target.getRules().getOffset(instant).getTotalSeconds() * TimeUnit.MICROS_PER_SECOND);
         });
+  }
+
+  private static long convertToUtc(long localMicros, ZoneId zone) {
+    return ColumnValues.encodeLong(
+        DataType.TIMESTAMP_TZ,
+        toDateTime(localMicros)
+            .toLocalDateTime()
+            .atZone(zone)
+            .withLaterOffsetAtOverlap()
+            .toInstant());
   }
 
   private static ZoneId parseZone(String name) {

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Arithmetic on exact numbers of any scales, rounded half away from zero to the result's scale. A
- * batch is computed in 64 bits if its values allow, whatever their declared precision, and
- * otherwise with {@link BigDecimal}.
+ * batch is computed in 64 bits if its values allow, whatever their declared precision. Otherwise
+ * each row is computed in 128 bits, or failing that with {@link BigDecimal}.
  */
 final class DecimalArithmeticKernel implements Kernel {
   private final Arithmetic operator;
@@ -19,6 +19,8 @@ final class DecimalArithmeticKernel implements Kernel {
   private final int leftScale;
   private final int rightScale;
   private final Kernel exactKernel;
+  private final WideInteger leftValue = new WideInteger();
+  private final WideInteger rightValue = new WideInteger();
 
   DecimalArithmeticKernel(Arithmetic operator, CallSignature call) {
     this.operator = operator;
@@ -110,7 +112,27 @@ final class DecimalArithmeticKernel implements Kernel {
         type, rowCount, Decimals.rescaleValues(values, rowCount, type.scale() - scale), nulls);
   }
 
+  private WideInteger computeWide(Column[] arguments, int rowIndex) {
+    WideInteger left = leftValue.loadRow(arguments[0], rowIndex);
+    WideInteger right = rightValue.loadRow(arguments[1], rowIndex);
+    if (operator == Arithmetic.MULTIPLY) {
+      return left.multiply(right).rescale(type.scale() - leftScale - rightScale);
+    }
+    if (operator == Arithmetic.DIVIDE) {
+      int scaleChange = type.scale() + rightScale - leftScale;
+      return left.rescale(Math.max(scaleChange, 0))
+          .divide(right.rescale(Math.max(-scaleChange, 0)));
+    }
+    int scale = Math.max(leftScale, rightScale);
+    return left.rescale(scale - leftScale)
+        .add((operator == Arithmetic.ADD ? right : right.negate()).rescale(scale - rightScale))
+        .rescale(type.scale() - scale);
+  }
+
   private void writeRow(Column[] arguments, int rowIndex, ColumnBuilder output) {
+    if (operator != Arithmetic.MODULO && computeWide(arguments, rowIndex).tryAppend(output, type)) {
+      return;
+    }
     BigDecimal left = Decimals.getDecimal(arguments[0], rowIndex, leftScale);
     BigDecimal right = Decimals.getDecimal(arguments[1], rowIndex, rightScale);
     if (operator.isDivision() && right.signum() == 0) {

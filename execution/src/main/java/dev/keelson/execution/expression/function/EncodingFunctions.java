@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Hashes, random values, and hexadecimal and Base64 text. */
 final class EncodingFunctions {
+  private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(StandardCharsets.US_ASCII);
+
   private EncodingFunctions() {}
 
   static @Nullable Kernel bindFunction(CallSignature call) {
@@ -102,10 +104,20 @@ final class EncodingFunctions {
     } catch (NoSuchAlgorithmException e) {
       throw new KeelsonException(ErrorCode.UNSUPPORTED, "This JVM has no " + algorithm, e);
     }
+    Slice text = new Slice();
+    byte[] digits = new byte[2 * digest.getDigestLength()];
     return call.bindBytes(
         "s",
-        (arguments, row, output) ->
-            output.appendString(HexFormat.of().formatHex(digest.digest(getBytes(arguments, row)))));
+        (arguments, row, output) -> {
+          text.readRow(arguments[0], row);
+          digest.update(text.data, text.start, text.getLength());
+          byte[] hash = digest.digest();
+          for (int index = 0; index < hash.length; index++) {
+            digits[2 * index] = HEX_DIGITS[hash[index] >> 4 & 0xF];
+            digits[2 * index + 1] = HEX_DIGITS[hash[index] & 0xF];
+          }
+          output.appendBytes(digits);
+        });
   }
 
   /** An integer is written in two's complement, without leading zeros. */

@@ -1,22 +1,25 @@
 package dev.keelson.execution.expression.function;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
+import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.BytesColumnBuilder;
 import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnBuilder;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.LongColumnBuilder;
 import dev.keelson.columnar.NestedValues;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.columnar.ValueText;
+import dev.keelson.columnar.text.JsonScanner;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,47 +28,27 @@ import org.jspecify.annotations.Nullable;
 final class JsonFunctions {
   private JsonFunctions() {}
 
-  /** Delays loading Jackson until a JSON function is called. */
+  /** Delays loading Jackson until TO_JSON is called. */
   private static final class FactoryHolder {
-    static final JsonFactory FACTORY =
-        JsonFactory.builder().disable(JsonFactory.Feature.CHARSET_DETECTION).build();
+    static final JsonFactory FACTORY = new JsonFactory();
   }
 
-  /** Returns a result for the value at the parser's current token, or null for NULL. */
+  /** Appends the result for the valid value {@code bytes[start..end)}. */
   @FunctionalInterface
-  private interface ValueReader {
-    @Nullable Object readValue(JsonParser parser, Slice text) throws IOException;
+  private interface ValueWriter {
+    void writeValue(byte[] bytes, int start, int end, ColumnBuilder output);
   }
 
   static @Nullable Kernel bindFunction(CallSignature call) {
     return switch (call.functionName()) {
-      case "json_value" ->
-          bindReader(
-              call,
-              null,
-              (parser, _) -> parser.currentToken().isStructStart() ? null : readScalar(parser));
-      case "json_query" ->
-          bindReader(
-              call,
-              null,
-              (parser, text) ->
-                  parser.currentToken().isStructStart() ? readStructure(parser, text) : null);
-      case "get_json_object", "json_extract_string" ->
-          bindReader(
-              call,
-              null,
-              (parser, text) ->
-                  parser.currentToken().isStructStart()
-                      ? readStructure(parser, text)
-                      : readScalar(parser));
-      case "json_array_length" -> bindReader(call, null, (parser, _) -> countElements(parser));
-      case "json_exists", "is json value" -> bindReader(call, false, (_, _) -> true);
-      case "is json object" ->
-          bindReader(call, false, (parser, _) -> parser.isExpectedStartObjectToken());
-      case "is json array" ->
-          bindReader(call, false, (parser, _) -> parser.isExpectedStartArrayToken());
-      case "is json scalar" ->
-          bindReader(call, false, (parser, _) -> parser.currentToken().isScalarValue());
+      case "json_value" -> bindExtraction(call, true, false);
+      case "json_query" -> bindExtraction(call, false, true);
+      case "get_json_object", "json_extract_string" -> bindExtraction(call, true, true);
+      case "json_array_length" -> bindReader(call, JsonFunctions::writeLength);
+      case "json_exists", "is json value" -> bindTest(call, _ -> true);
+      case "is json object" -> bindTest(call, first -> first == '{');
+      case "is json array" -> bindTest(call, first -> first == '[');
+      case "is json scalar" -> bindTest(call, first -> !isStructure(first));
       case "to_json" ->
           call.bindBytes(
               "a",
@@ -75,54 +58,81 @@ final class JsonFunctions {
     };
   }
 
+  private static boolean isStructure(int firstByte) {
+    return firstByte == '{' || firstByte == '[';
+  }
+
+  private static Kernel bindTest(CallSignature call, IntPredicate firstByteTest) {
+    return bindReader(
+        call,
+        (bytes, start, _, output) ->
+            ((LongColumnBuilder) output).appendLong(firstByteTest.test(bytes[start]) ? 1 : 0));
+  }
+
+  /** A string loses its quotes and escapes. Any other value is returned as it is written. */
+  private static Kernel bindExtraction(
+      CallSignature call, boolean acceptsScalars, boolean acceptsStructures) {
+    ByteWriter content = new ByteWriter(64);
+    return bindReader(
+        call,
+        (bytes, start, end, output) -> {
+          if (bytes[start] == 'n'
+              || !(isStructure(bytes[start]) ? acceptsStructures : acceptsScalars)) {
+            output.appendNull();
+          } else if (bytes[start] == '"') {
+            JsonScanner.unescapeString(bytes, start, end, content);
+            Slice.flushBuffer(content, (BytesColumnBuilder) output);
+          } else {
+            ((BytesColumnBuilder) output).appendBytes(bytes, start, end);
+          }
+        });
+  }
+
+  private static void writeLength(byte[] bytes, int start, int end, ColumnBuilder output) {
+    if (bytes[start] != '[') {
+      output.appendNull();
+      return;
+    }
+    long count = 0;
+    for (int offset = JsonScanner.skipWhitespace(bytes, start + 1); offset < end - 1; count++) {
+      offset = JsonPath.skipEntry(bytes, offset);
+    }
+    ((LongColumnBuilder) output).appendLong(count);
+  }
+
   /** Binds a call with a text and an optional path. */
-  private static Kernel bindReader(
-      CallSignature call, @Nullable Object missingResult, ValueReader reader) {
+  private static Kernel bindReader(CallSignature call, ValueWriter writer) {
     call.checkArguments("s[s");
     ArgumentCache<JsonPath> paths = new ArgumentCache<>(call, 1, JsonPath::new);
     JsonPath root = new JsonPath("$");
     Slice text = new Slice();
+    ByteWriter document = new ByteWriter(64);
     return RowKernels.writeRows(
         call.resultType(),
         (arguments, row, output) -> {
           JsonPath path = arguments.length > 1 ? paths.getValue(arguments, row) : root;
-          text.readRow(arguments[0], row);
-          Object result;
-          try (JsonParser parser =
-              FactoryHolder.FACTORY.createParser(text.data, text.start, text.getLength())) {
-            result = path.seekValue(parser) ? reader.readValue(parser, text) : missingResult;
-            // Reads the rest, so that the result does not depend on where the text is malformed.
-            while (!parser.getParsingContext().inRoot()) {
-              parser.nextToken();
-            }
-            result = parser.nextToken() == null ? result : missingResult;
-          } catch (IOException _) {
-            result = missingResult;
+          document.setSize(0);
+          text.readRow(arguments[0], row).writeTo(document);
+          byte[] bytes = document.reserve(JsonScanner.PADDING_BYTES);
+          bytes[text.getLength()] = 0;
+          int start = isValid(bytes, text.getLength()) ? path.findValue(bytes) : -1;
+          if (start >= 0) {
+            writer.writeValue(bytes, start, JsonScanner.skipValue(bytes, start, 0), output);
+          } else if (call.resultType().kind() == TypeKind.BOOLEAN) {
+            ((LongColumnBuilder) output).appendLong(0);
+          } else {
+            output.appendNull();
           }
-          ColumnValues.appendObject(output, call.resultType(), result);
         });
   }
 
-  private static @Nullable String readScalar(JsonParser parser) throws IOException {
-    return parser.currentToken() == JsonToken.VALUE_NULL ? null : parser.getText();
-  }
-
-  /** Returns an object or an array as it is written. */
-  private static String readStructure(JsonParser parser, Slice text) throws IOException {
-    int start = (int) parser.currentTokenLocation().getByteOffset();
-    int end = (int) parser.skipChildren().currentTokenLocation().getByteOffset() + 1;
-    return new String(text.data, text.start + start, end - start, UTF_8);
-  }
-
-  private static @Nullable Long countElements(JsonParser parser) throws IOException {
-    if (!parser.isExpectedStartArrayToken()) {
-      return null;
+  private static boolean isValid(byte[] bytes, int length) {
+    try {
+      int end = JsonScanner.skipValue(bytes, JsonScanner.skipWhitespace(bytes, 0), 0);
+      return JsonScanner.skipWhitespace(bytes, end) == length;
+    } catch (KeelsonException _) {
+      return false;
     }
-    long count = 0;
-    for (; parser.nextToken() != JsonToken.END_ARRAY; count++) {
-      parser.skipChildren();
-    }
-    return count;
   }
 
   private static String formatJson(DataType type, Column column, int row) {

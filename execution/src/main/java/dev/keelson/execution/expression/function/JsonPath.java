@@ -1,11 +1,12 @@
 package dev.keelson.execution.expression.function;
 
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
+import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-import java.io.IOException;
+import dev.keelson.columnar.text.JsonScanner;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -20,9 +21,18 @@ final class JsonPath {
   private static final int INDEX_GROUP = 5;
 
   /** A member name, or an array index if {@code name} is null. */
-  private record Step(@Nullable String name, int index) {}
+  private static final class Step {
+    final byte @Nullable [] name;
+    final int index;
+
+    Step(@Nullable String name, int index) {
+      this.name = name == null ? null : name.getBytes(StandardCharsets.UTF_8);
+      this.index = index;
+    }
+  }
 
   private final List<Step> steps = new ArrayList<>();
+  private final ByteWriter memberName = new ByteWriter(64);
 
   JsonPath(String text) {
     Matcher matcher = ROOT.matcher(text);
@@ -46,45 +56,50 @@ final class JsonPath {
     }
   }
 
-  /** Moves a new parser to the first token of the value, and returns false if there is none. */
-  boolean seekValue(JsonParser parser) throws IOException {
-    if (parser.nextToken() == null) {
-      return false;
+  /** Returns the offset of the value in the valid document {@code bytes}, or -1. */
+  int findValue(byte[] bytes) {
+    int offset = JsonScanner.skipWhitespace(bytes, 0);
+    for (int index = 0; index < steps.size() && offset >= 0; index++) {
+      Step step = steps.get(index);
+      offset =
+          step.name == null
+              ? findElement(bytes, offset, step.index)
+              : findMember(bytes, offset, step.name);
     }
-    for (Step step : steps) {
-      if (!(step.name() == null
-          ? seekElement(parser, step.index())
-          : seekMember(parser, step.name()))) {
-        return false;
-      }
-    }
-    return true;
+    return offset;
   }
 
-  private static boolean seekMember(JsonParser parser, String name) throws IOException {
-    if (!parser.isExpectedStartObjectToken()) {
-      return false;
-    }
-    for (String member = parser.nextFieldName(); member != null; member = parser.nextFieldName()) {
-      parser.nextToken();
-      if (member.equals(name)) {
-        return true;
-      }
-      parser.skipChildren();
-    }
-    return false;
+  /** Skips a value and the comma after it. */
+  static int skipEntry(byte[] bytes, int start) {
+    int end = JsonScanner.skipWhitespace(bytes, JsonScanner.skipValue(bytes, start, 0));
+    return bytes[end] == ',' ? JsonScanner.skipWhitespace(bytes, end + 1) : end;
   }
 
-  private static boolean seekElement(JsonParser parser, int index) throws IOException {
-    if (!parser.isExpectedStartArrayToken()) {
-      return false;
-    }
-    for (int position = 0; parser.nextToken() != JsonToken.END_ARRAY; position++) {
-      if (position == index) {
-        return true;
+  private int findMember(byte[] bytes, int start, byte[] name) {
+    int offset = bytes[start] == '{' ? JsonScanner.skipWhitespace(bytes, start + 1) : -1;
+    while (offset >= 0 && bytes[offset] == '"') {
+      int nameEnd = JsonScanner.skipString(bytes, offset);
+      int valueStart = JsonScanner.skipSymbol(bytes, nameEnd, ':', "a colon");
+      // An escape is longer than its character.
+      if (nameEnd - offset - 2 >= name.length) {
+        JsonScanner.unescapeString(bytes, offset, nameEnd, memberName);
+        if (Arrays.equals(memberName.getArray(), 0, memberName.getSize(), name, 0, name.length)) {
+          return valueStart;
+        }
       }
-      parser.skipChildren();
+      offset = skipEntry(bytes, valueStart);
     }
-    return false;
+    return -1;
+  }
+
+  private static int findElement(byte[] bytes, int start, int index) {
+    if (bytes[start] != '[') {
+      return -1;
+    }
+    int offset = JsonScanner.skipWhitespace(bytes, start + 1);
+    for (int position = 0; position < index && bytes[offset] != ']'; position++) {
+      offset = skipEntry(bytes, offset);
+    }
+    return bytes[offset] == ']' ? -1 : offset;
   }
 }

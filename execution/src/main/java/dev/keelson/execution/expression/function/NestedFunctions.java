@@ -41,6 +41,9 @@ final class NestedFunctions {
                   ((LongColumnBuilder) output)
                       .appendLong(findEntry(nested, arguments[1], row) >= 0 ? 1 : 0));
       case "order_key" -> new OrderKeyKernel(call.getType(0));
+      case "max_by_key" -> OrderKeyKernel.bindSelectionKey(call, true);
+      case "min_by_key" -> OrderKeyKernel.bindSelectionKey(call, false);
+      case "selected_value" -> OrderKeyKernel.bindSelectedValue(call);
       case "attach_value" -> OrderKeyKernel.bindAttachment(call);
       case "detach_value" -> OrderKeyKernel.bindDetachment(call);
       case "map_keys" -> bindMapField(call, 0);

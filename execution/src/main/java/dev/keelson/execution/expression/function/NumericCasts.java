@@ -48,12 +48,17 @@ final class NumericCasts {
         && Types.getMaxValue(source) <= Types.getMaxValue(target)) {
       return Kernel.IDENTITY;
     }
+    WideInteger value = new WideInteger();
     Kernel exactKernel =
         RowKernels.writeRows(
             target,
-            (arguments, rowIndex, output) ->
+            (arguments, rowIndex, output) -> {
+              value.loadRow(arguments[0], rowIndex).rescale(target.scale() - source.scale());
+              if (!value.tryAppend(output, target)) {
                 Decimals.appendDecimal(
-                    output, target, Decimals.getDecimal(arguments[0], rowIndex, source.scale())));
+                    output, target, Decimals.getDecimal(arguments[0], rowIndex, source.scale()));
+              }
+            });
     return (arguments, rowCount) -> {
       long[] values =
           Decimals.rescaleValues(

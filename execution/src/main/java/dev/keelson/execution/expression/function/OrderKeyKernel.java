@@ -1,5 +1,6 @@
 package dev.keelson.execution.expression.function;
 
+import dev.keelson.columnar.ByteReader;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
@@ -54,6 +55,46 @@ final class OrderKeyKernel implements Kernel {
             output.appendBytes(key.data, end - LittleEndian.getInt(key.data, end), end);
           }
         });
+  }
+
+  /**
+   * Binds a key of a value and its rank, whose extremum belongs to the extreme rank, and among
+   * equal ranks to the least value. The stored value and its length follow. A NULL rank gives NULL.
+   */
+  static Kernel bindSelectionKey(CallSignature call, boolean isMaximum) {
+    DataType valueType = Types.isNested(call.getType(0)) ? DataType.VARBINARY : call.getType(0);
+    DataType rankType = call.getType(1);
+    ByteWriter key = new ByteWriter(64);
+    return RowKernels.writeBytesWithNulls(
+        (arguments, row, output) -> {
+          if (arguments[1].isNull(row)) {
+            output.appendNull();
+            return;
+          }
+          writeComponent(rankType, arguments[1], row, key);
+          int tieStart = key.getSize();
+          writeComponent(valueType, arguments[0], row, key);
+          int valueStart = key.getSize();
+          for (int index = tieStart; isMaximum && index < valueStart; index++) {
+            key.getArray()[index] ^= (byte) 0xFF;
+          }
+          NestedValues.writeComponent(arguments[0], row, key);
+          key.writeInt(key.getSize() - valueStart);
+          Slice.flushBuffer(key, output);
+        });
+  }
+
+  static Kernel bindSelectedValue(CallSignature call) {
+    return RowKernels.chainKernels(
+        bindDetachment(call),
+        RowKernels.writeRows(
+            call.resultType(),
+            (arguments, row, output) -> {
+              BytesColumn values = (BytesColumn) arguments[0];
+              NestedValues.readComponent(
+                  new ByteReader(values.getData(), values.getStart(row), values.getEnd(row)),
+                  output);
+            }));
   }
 
   @Override

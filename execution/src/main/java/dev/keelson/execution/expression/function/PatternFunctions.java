@@ -33,12 +33,7 @@ final class PatternFunctions {
             text -> compileRegex(translateSimilar(text, escape), "s"),
             (matcher, _, _, output) -> appendBoolean(output, matcher.matches()));
       }
-      case "regexp_like", "regexp_matches", "rlike" ->
-          bindRegex(
-              call,
-              "ss[s",
-              getCompiler(call, 2),
-              (matcher, _, _, output) -> appendBoolean(output, matcher.find()));
+      case "regexp_like", "regexp_matches", "rlike" -> bindSearch(call);
       case "regexp_count" ->
           bindRegex(
               call,
@@ -97,23 +92,48 @@ final class PatternFunctions {
       Function<String, Pattern> compiler,
       MatchWriter writer) {
     call.checkArguments(parameters);
-    ArgumentCache<Matcher> matchers =
-        new ArgumentCache<>(call, 1, text -> compiler.apply(text).matcher(""));
+    return RowKernels.writeRows(call.resultType(), createRowWriter(call, compiler, writer));
+  }
+
+  private static Kernel bindSearch(CallSignature call) {
+    call.checkArguments("ss[s");
+    Function<String, Pattern> compiler = getCompiler(call, 2);
+    RowKernels.RowWriter<ColumnBuilder> backtracking =
+        createRowWriter(
+            call, compiler, (matcher, _, _, output) -> appendBoolean(output, matcher.find()));
+    RegexAutomaton automaton =
+        call.findConstant(1) == null
+            ? null
+            : RegexAutomaton.compileAutomaton(compiler.apply(call.getConstantString(1)));
+    Slice text = new Slice();
     return RowKernels.writeRows(
         call.resultType(),
         (arguments, row, output) -> {
-          Matcher matcher = matchers.getValue(arguments, row);
-          String text = RowKernels.getString(arguments[0], row);
-          try {
-            writer.writeMatch(matcher.reset(new MeteredText(text)), arguments, row, output);
-          } catch (StackOverflowError | MeteredText.ExhaustedException e) {
-            throw new KeelsonException(
-                ErrorCode.INVALID_ARGUMENT,
-                "The regular expression '%s' is too complex for a string of %d characters"
-                    .formatted(matcher.pattern(), text.length()),
-                e);
+          if (automaton != null && RegexAutomaton.acceptsText(text.readRow(arguments[0], row))) {
+            appendBoolean(output, automaton.findMatch(text));
+          } else {
+            backtracking.writeRow(arguments, row, output);
           }
         });
+  }
+
+  private static RowKernels.RowWriter<ColumnBuilder> createRowWriter(
+      CallSignature call, Function<String, Pattern> compiler, MatchWriter writer) {
+    ArgumentCache<Matcher> matchers =
+        new ArgumentCache<>(call, 1, text -> compiler.apply(text).matcher(""));
+    return (arguments, row, output) -> {
+      Matcher matcher = matchers.getValue(arguments, row);
+      String text = RowKernels.getString(arguments[0], row);
+      try {
+        writer.writeMatch(matcher.reset(new MeteredText(text)), arguments, row, output);
+      } catch (StackOverflowError | MeteredText.ExhaustedException e) {
+        throw new KeelsonException(
+            ErrorCode.INVALID_ARGUMENT,
+            "The regular expression '%s' is too complex for a string of %d characters"
+                .formatted(matcher.pattern(), text.length()),
+            e);
+      }
+    };
   }
 
   private static void appendBoolean(ColumnBuilder output, boolean value) {

@@ -1,20 +1,20 @@
-package dev.keelson.connectors.json;
+package dev.keelson.columnar.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LittleEndian;
-import dev.keelson.columnar.text.ByteSearch;
-import dev.keelson.connectors.io.BufferPool;
-import dev.keelson.connectors.io.Utf8Validator;
-import dev.keelson.connectors.text.TextValues;
 
 /**
  * Validates JSON tokens. Each method takes the offset of a token and returns the offset after it.
- * The text ends with a zero byte, which no token contains, and has {@link BufferPool}'s padding.
+ * The text ends with a zero byte, which no token contains, and has {@link #PADDING_BYTES}.
  */
-final class JsonScanner {
+public final class JsonScanner {
+  /** The bytes from the zero byte on that word reads may touch. */
+  public static final int PADDING_BYTES = 64;
+
   private static final int MAX_DEPTH = 500;
   private static final String ESCAPE_LETTERS = "\"\\/bfnrt";
   private static final String ESCAPED_CHARACTERS = "\"\\/\b\f\n\r\t";
@@ -22,7 +22,7 @@ final class JsonScanner {
 
   private JsonScanner() {}
 
-  static int skipWhitespace(byte[] bytes, int offset) {
+  public static int skipWhitespace(byte[] bytes, int offset) {
     while (bytes[offset] <= ' '
         && (bytes[offset] == ' '
             || bytes[offset] == '\t'
@@ -34,7 +34,7 @@ final class JsonScanner {
   }
 
   /** Skips {@code symbol} and the whitespace around it. */
-  static int skipSymbol(byte[] bytes, int offset, char symbol, String expectation) {
+  public static int skipSymbol(byte[] bytes, int offset, char symbol, String expectation) {
     int symbolOffset = skipWhitespace(bytes, offset);
     if (bytes[symbolOffset] != symbol) {
       throw createSyntaxError(bytes, symbolOffset, expectation);
@@ -42,7 +42,7 @@ final class JsonScanner {
     return skipWhitespace(bytes, symbolOffset + 1);
   }
 
-  static int skipValue(byte[] bytes, int offset, int depth) {
+  public static int skipValue(byte[] bytes, int offset, int depth) {
     return switch (bytes[offset]) {
       case '"' -> skipString(bytes, offset);
       case '{' -> skipContainer(bytes, offset, '}', depth);
@@ -55,7 +55,7 @@ final class JsonScanner {
   }
 
   /** Returns the offset of the first quote, backslash, control character or non-ASCII byte. */
-  static int skipPlainText(byte[] bytes, int offset) {
+  public static int skipPlainText(byte[] bytes, int offset) {
     for (; ; offset += Long.BYTES) {
       long word = LittleEndian.getLong(bytes, offset);
       long matches =
@@ -69,7 +69,7 @@ final class JsonScanner {
     }
   }
 
-  static int skipString(byte[] bytes, int start) {
+  public static int skipString(byte[] bytes, int start) {
     if (bytes[start] != '"') {
       throw createSyntaxError(bytes, start, "a name in double quotes");
     }
@@ -89,12 +89,12 @@ final class JsonScanner {
       }
     }
     if (!isAscii && !Utf8Validator.isWellFormed(bytes, start, offset)) {
-      throw TextValues.createRecordError("a string is not valid UTF-8");
+      throw new KeelsonException(ErrorCode.MALFORMED_INPUT, "a string is not valid UTF-8");
     }
     return offset + 1;
   }
 
-  static int skipNumber(byte[] bytes, int start) {
+  public static int skipNumber(byte[] bytes, int start) {
     int firstDigit = bytes[start] == '-' ? start + 1 : start;
     int offset = skipDigits(bytes, firstDigit);
     if (bytes[firstDigit] == '0' && offset > firstDigit + 1) {
@@ -113,24 +113,24 @@ final class JsonScanner {
   }
 
   /** Replaces the content of {@code output} by the valid string token {@code bytes[start..end)}. */
-  static void unescapeString(byte[] bytes, int start, int end, ByteWriter output) {
+  public static void unescapeString(byte[] bytes, int start, int end, ByteWriter output) {
     output.setSize(0);
     for (int offset = start + 1; offset < end - 1; ) {
       int escape = ByteSearch.findByte(bytes, offset, end - 1, (byte) '\\');
       output.writeBytes(bytes, offset, escape - offset);
       offset = escape == end - 1 ? escape : writeEscape(bytes, escape, output);
     }
-    output.reserve(BufferPool.PADDING_BYTES);
+    output.reserve(PADDING_BYTES);
   }
 
-  static KeelsonException createSyntaxError(byte[] bytes, int offset, String expectation) {
+  public static KeelsonException createSyntaxError(byte[] bytes, int offset, String expectation) {
     int end = ByteSearch.findByte(bytes, offset, bytes.length - Long.BYTES, (byte) 0);
     String found =
         end == offset
             ? "the end of the record"
-            : "'" + TextValues.getExcerpt(new String(bytes, offset, end - offset, UTF_8)) + "'";
-    return TextValues.createRecordError(
-        "invalid JSON at %s; expected %s".formatted(found, expectation));
+            : "'" + Excerpts.getExcerpt(new String(bytes, offset, end - offset, UTF_8)) + "'";
+    return new KeelsonException(
+        ErrorCode.MALFORMED_INPUT, "invalid JSON at %s; expected %s".formatted(found, expectation));
   }
 
   private static int skipDigits(byte[] bytes, int start) {
@@ -157,7 +157,8 @@ final class JsonScanner {
 
   private static int skipContainer(byte[] bytes, int start, char closer, int depth) {
     if (depth == MAX_DEPTH) {
-      throw TextValues.createRecordError(
+      throw new KeelsonException(
+          ErrorCode.MALFORMED_INPUT,
           "the record is nested more than %d levels deep".formatted(MAX_DEPTH));
     }
     int offset = skipWhitespace(bytes, start + 1);
@@ -200,7 +201,8 @@ final class JsonScanner {
             ? Character.toCodePoint(
                 first, parseUnicodeEscape(bytes, offset + UNICODE_ESCAPE_LENGTH))
             : first;
-    TextValues.writeUtf8(Character.toString(codePoint), output);
+    byte[] encoded = Character.toString(codePoint).getBytes(UTF_8);
+    output.writeBytes(encoded, 0, encoded.length);
     return end;
   }
 
