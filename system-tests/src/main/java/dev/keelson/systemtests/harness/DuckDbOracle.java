@@ -121,7 +121,7 @@ public final class DuckDbOracle implements AutoCloseable {
   }
 
   /** Returns a query for all rows of a Delta table or a Parquet directory that is not empty. */
-  private static String createScan(Path tableDirectory) throws IOException {
+  private String createScan(Path tableDirectory) throws IOException, SQLException {
     Set<Path> files =
         Files.exists(tableDirectory.resolve("_delta_log"))
             ? listDeltaFiles(tableDirectory)
@@ -132,9 +132,9 @@ public final class DuckDbOracle implements AutoCloseable {
   }
 
   /** Replays the table's log independently of Keelson's Delta reader. */
-  private static Set<Path> listDeltaFiles(Path tableDirectory) throws IOException {
+  private Set<Path> listDeltaFiles(Path tableDirectory) throws IOException, SQLException {
     Set<Path> files = new TreeSet<>();
-    for (int version = 0; ; version++) {
+    for (int version = readCheckpoint(tableDirectory, files) + 1; ; version++) {
       Path commitFile = tableDirectory.resolve("_delta_log/%020d.json".formatted(version));
       if (version > 0 && !Files.exists(commitFile)) {
         return files;
@@ -142,16 +142,38 @@ public final class DuckDbOracle implements AutoCloseable {
       for (String line : Files.readAllLines(commitFile)) {
         JsonNode action = ApiJson.decode(line.getBytes(UTF_8), JsonNode.class);
         if (action.has("add")) {
-          files.add(resolveDataFile(tableDirectory, action.get("add")));
+          files.add(resolveDataFile(tableDirectory, action.at("/add/path").asText()));
         } else if (action.has("remove")) {
-          files.remove(resolveDataFile(tableDirectory, action.get("remove")));
+          files.remove(resolveDataFile(tableDirectory, action.at("/remove/path").asText()));
         }
       }
     }
   }
 
-  private static Path resolveDataFile(Path tableDirectory, JsonNode action) {
-    return tableDirectory.resolve(URI.create(action.get("path").asText()).getPath());
+  /** Adds the files of the last checkpoint to {@code files}, and returns its version or -1. */
+  private int readCheckpoint(Path tableDirectory, Set<Path> files)
+      throws IOException, SQLException {
+    Path pointerFile = tableDirectory.resolve("_delta_log/_last_checkpoint");
+    if (!Files.exists(pointerFile)) {
+      return -1;
+    }
+    int version =
+        ApiJson.decode(Files.readAllBytes(pointerFile), JsonNode.class).get("version").asInt();
+    Path checkpointFile = pointerFile.resolveSibling("%020d.checkpoint.parquet".formatted(version));
+    try (Statement statement = connection.createStatement();
+        ResultSet rows =
+            statement.executeQuery(
+                "SELECT add.path FROM read_parquet(%s) WHERE add IS NOT NULL"
+                    .formatted(quotePath(checkpointFile)))) {
+      while (rows.next()) {
+        files.add(resolveDataFile(tableDirectory, rows.getString(1)));
+      }
+    }
+    return version;
+  }
+
+  private static Path resolveDataFile(Path tableDirectory, String path) {
+    return tableDirectory.resolve(URI.create(path).getPath());
   }
 
   private static String quotePath(Path path) {

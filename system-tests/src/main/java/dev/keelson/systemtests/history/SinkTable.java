@@ -90,6 +90,8 @@ record SinkTable(String name, Connector connector, Schema schema, String locatio
                   "path",
                   location,
                   "vacuum.retention",
+                  DeltaFileAuditor.RETENTION.toSeconds() + " s",
+                  "log.retention",
                   DeltaFileAuditor.RETENTION.toSeconds() + " s");
           case POSTGRES ->
               Map.of(

@@ -1,6 +1,6 @@
 package dev.keelson.systemtests.soak;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import dev.keelson.cli.cluster.ClusterSettings;
 import dev.keelson.cli.cluster.LocalCluster;
 import dev.keelson.cli.cluster.NodeDefinition;
@@ -21,9 +21,15 @@ import java.util.TreeMap;
 
 /** Samples what the nodes and the storage of a local cluster hold, and finds unbounded growth. */
 final class ResourceMonitor {
+  /**
+   * Files that are younger than {@code minAge} do not count, because their number depends on the
+   * load.
+   */
+  record Directory(Path path, Duration minAge) {}
+
   private final LocalCluster cluster;
   private final Set<String> longLivedIds;
-  private final Map<String, Path> directoriesByName;
+  private final Map<String, Directory> directoriesByName;
   private final Path sampleFile;
   private final long startTimeNanos = System.nanoTime();
   private final Map<String, ResourceSeries> seriesByKey = new TreeMap<>();
@@ -38,7 +44,7 @@ final class ResourceMonitor {
   ResourceMonitor(
       LocalCluster cluster,
       Set<String> longLivedIds,
-      Map<String, Path> directoriesByName,
+      Map<String, Directory> directoriesByName,
       Path sampleFile)
       throws IOException {
     this.cluster = cluster;
@@ -46,18 +52,16 @@ final class ResourceMonitor {
     this.directoriesByName = new TreeMap<>(directoriesByName);
     this.sampleFile = sampleFile;
     for (NodeDefinition node : cluster.getDefinition().nodes()) {
-      this.directoriesByName.put(node.id(), cluster.getProcess(node.id()).getDataDirectory());
+      this.directoriesByName.put(
+          node.id(),
+          new Directory(cluster.getProcess(node.id()).getDataDirectory(), Duration.ZERO));
     }
     Files.writeString(sampleFile, "seconds,owner,resource,value\n");
   }
 
   void sampleResources() throws IOException, InterruptedException {
-    for (Map.Entry<String, Path> directory : directoriesByName.entrySet()) {
-      // File reports an entry that is deleted meanwhile as empty, where Files.walk would throw.
-      List<File> files =
-          Lists.newArrayList(
-              com.google.common.io.Files.fileTraverser()
-                  .breadthFirst(directory.getValue().toFile()));
+    for (Map.Entry<String, Directory> directory : directoriesByName.entrySet()) {
+      List<File> files = listFiles(directory.getValue());
       long byteCount = files.stream().filter(File::isFile).mapToLong(File::length).sum();
       addSample(directory.getKey(), Resource.DISK_KIB, byteCount >> 10);
       addSample(directory.getKey(), Resource.FILES, files.size());
@@ -103,6 +107,17 @@ final class ResourceMonitor {
           }
         });
     return violations;
+  }
+
+  /**
+   * {@link File} reports an entry that is deleted meanwhile as empty, where a walk of paths throws.
+   */
+  private static List<File> listFiles(Directory directory) {
+    long maxTimeMillis = System.currentTimeMillis() - directory.minAge().toMillis();
+    return Streams.stream(
+            com.google.common.io.Files.fileTraverser().breadthFirst(directory.path().toFile()))
+        .filter(file -> file.lastModified() <= maxTimeMillis)
+        .toList();
   }
 
   private List<ResourceSeries> listSeries() {

@@ -142,11 +142,13 @@ public final class SoakCommand implements Callable<Integer> {
             longLivedIds,
             Map.of(
                 "storage",
-                nodes.getDirectory().resolve("storage"),
+                new ResourceMonitor.Directory(
+                    nodes.getDirectory().resolve("storage"), Duration.ZERO),
                 "output",
-                load.getOutputDirectory(),
-                "delta",
-                load.getStreamTableDirectory()),
+                new ResourceMonitor.Directory(load.getOutputDirectory(), Duration.ZERO),
+                "expired",
+                new ResourceMonitor.Directory(
+                    load.getStreamTableDirectory(), StatefulStream.MAX_FILE_AGE)),
             directory.resolve("samples.csv"));
     try (KeelsonClient client = nodes.createClient(Duration.ofSeconds(2))) {
       List<PeriodicTask> faultTasks =

@@ -2,13 +2,13 @@ package dev.keelson.systemtests.soak;
 
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.KeelsonClient;
+import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.CommandException;
 import dev.keelson.examples.JobRunner;
 import dev.keelson.examples.galvor.GalvorJobs;
 import dev.keelson.examples.nightrun.BillingStream;
 import dev.keelson.examples.nightrun.Percentiles;
 import dev.keelson.examples.nightrun.SmallJobs;
-import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
 import dev.keelson.systemtests.harness.DuckDbOracle;
 import dev.keelson.systemtests.harness.KafkaBillingEndpoints;
@@ -19,13 +19,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** Runs two streams, small jobs and the repeating nightly batch, and verifies each result. */
 final class SoakLoad implements AutoCloseable {
   /** Fills the default {@code jobs.max-history} within the first quarter of an hour. */
   private static final Duration SMALL_JOB_INTERVAL = Duration.ofMillis(500);
 
+  private static final String DELTA_OPTION = "'connector' = 'delta'";
   private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(2);
 
   private final JobRunner runner;
@@ -67,7 +67,6 @@ final class SoakLoad implements AutoCloseable {
     smallJobs = new SmallJobs(runner, SMALL_JOB_INTERVAL);
   }
 
-  /** Returns the directory that keeps only what a job writes after its output has been deleted. */
   Path getOutputDirectory() {
     return outputDirectory;
   }
@@ -78,21 +77,28 @@ final class SoakLoad implements AutoCloseable {
 
   /** Runs the batch once. Throws if its result is wrong, or if the stream no longer advances. */
   void runBatch() throws IOException, SQLException {
-    Path runDirectory = outputDirectory.resolve("run-" + batchNanos.size());
+    SubmitJobRequest request =
+        GalvorJobs.createNightlyRequest(
+            ObjectUris.toUri(inputDirectory), ObjectUris.toUri(outputDirectory), Map.of());
+    // With the default retention, the tables would keep every run for a week.
+    String script =
+        request
+            .script()
+            .replace(
+                DELTA_OPTION,
+                DELTA_OPTION + ", 'vacuum.retention' = '0 s', 'log.retention' = '0 s'");
     long submitTimeNanos = System.nanoTime();
     JobStatus job =
-        runner.runJob(
-            GalvorJobs.createNightlyRequest(
-                ObjectUris.toUri(inputDirectory), ObjectUris.toUri(runDirectory), Map.of()));
+        runner.runJob(SubmitJobRequest.forScript(script).withOptions(request.options()));
     batchNanos.add(System.nanoTime() - submitTimeNanos);
     recomputedTaskCount += job.tasks().recomputedTaskCount();
-    Map<String, Long> differences = oracle.findDifferences(runDirectory);
+    Map<String, Long> differences = oracle.findDifferences(outputDirectory);
     if (!differences.isEmpty()) {
       throw CommandException.createFailure(
           "The tables of job %s in %s differ from DuckDB's by these row counts: %s"
-              .formatted(job.id(), runDirectory, differences));
+              .formatted(job.id(), outputDirectory, differences));
     }
-    deleteOutput(runDirectory);
+
     stream.waitUntilVisible(stream.getAppendedEventCount());
     statefulStream.requireRunning();
   }
@@ -117,13 +123,6 @@ final class SoakLoad implements AutoCloseable {
             Percentiles.summarizeNanos(batchNanos.stream().mapToLong(Long::longValue)),
             smallJobs.measureLatency(startTimeNanos, endTimeNanos),
             stream.measureLag(startTimeNanos, endTimeNanos));
-  }
-
-  private static void deleteOutput(Path runDirectory) {
-    // The leader's garbage collection deletes files in the same directory.
-    try (ObjectStores stores = new ObjectStores()) {
-      stores.deleteDirectory(ObjectUris.toUri(runDirectory), Set.of());
-    }
   }
 
   @Override

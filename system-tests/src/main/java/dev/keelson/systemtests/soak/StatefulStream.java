@@ -8,6 +8,7 @@ import dev.keelson.examples.JobRunner;
 import dev.keelson.storage.ObjectUris;
 import dev.keelson.systemtests.nemesis.Retries;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,7 +18,12 @@ import java.util.Optional;
  * large state of constant size, and upserts into a Delta table with the default retention.
  */
 final class StatefulStream {
-  private static final int KEY_COUNT = 1_000_000;
+  /** The default retention of a stream job's table, and five minutes for its cleanup. */
+  static final Duration MAX_FILE_AGE = Duration.ofMinutes(20);
+
+  /** Small enough for several full merges of the state in each quarter of an hour. */
+  private static final int KEY_COUNT = 200_000;
+
   private static final String SINK =
       """
       CREATE TABLE totals (group_id BIGINT, key_count BIGINT, scan_count BIGINT, PRIMARY KEY (group_id) NOT ENFORCED)
