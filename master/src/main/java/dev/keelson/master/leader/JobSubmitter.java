@@ -8,23 +8,17 @@ import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.api.connector.ConnectorContext;
 import dev.keelson.api.connector.SinkCommit;
 import dev.keelson.api.connector.TablePins;
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.KeelsonException;
 import dev.keelson.master.commit.JobSinks;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.PinnedTables;
 import dev.keelson.master.commit.ReadIsolation;
 import dev.keelson.master.leader.RequestRefusedException.Reason;
 import dev.keelson.master.raft.LeadershipLostException;
-import dev.keelson.master.state.BlobStore;
-import dev.keelson.master.state.JobRecords;
-import dev.keelson.master.stream.ResumeCompatibility;
 import dev.keelson.planner.ClusterShape;
 import dev.keelson.planner.ScriptPlanner;
 import dev.keelson.planner.ScriptRequest;
 import dev.keelson.planner.StagePlanner;
 import dev.keelson.protocol.control.StreamCheckpoint;
-import dev.keelson.protocol.log.Commit;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.Submission;
@@ -33,7 +27,6 @@ import dev.keelson.protocol.plan.PlanStep;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -61,8 +54,7 @@ public final class JobSubmitter {
   private final Semaphore planPermits = new Semaphore(MAX_CONCURRENT_PLAN_COUNT, true);
   private final Map<String, CompletableFuture<Void>> submissionsByRequestId =
       new ConcurrentHashMap<>();
-  // Makes the checks of a stream job against other stream jobs atomic with its log record.
-  private final Object streamSubmissionLock = new Object();
+  private final StreamAdmission streamAdmission;
 
   JobSubmitter(
       LeaderContext context,
@@ -75,6 +67,7 @@ public final class JobSubmitter {
     this.loop = loop;
     this.workers = workers;
     this.jobs = jobs;
+    this.streamAdmission = new StreamAdmission(context);
     this.readIsolation = readIsolation;
     this.maxUnfinishedJobCount = maxUnfinishedJobCount;
   }
@@ -192,23 +185,13 @@ public final class JobSubmitter {
     StreamCheckpoint checkpoint =
         request.resumeJobId() == null
             ? StreamCheckpoint.getDefaultInstance()
-            : addResumedCommit(jobId, request.resumeJobId(), plan, submission);
-    ResumeCompatibility.findObstacle(plan.getStream(), checkpoint)
-        .ifPresent(
-            obstacle -> {
-              throw new RequestRefusedException(
-                  Reason.INVALID_REQUEST,
-                  "The script cannot resume job %s: %s".formatted(request.resumeJobId(), obstacle));
-            });
+            : streamAdmission.addResumedCommit(jobId, request.resumeJobId(), plan, submission);
     verifySinks(jobId, submission.build(), checkpoint);
     submission.setPlan(context.blobs().writeEncryptedBlob(jobId, plan));
     steps.forEach(step -> submission.addPlanSteps(context.blobs().writeEncryptedBlob(jobId, step)));
     LogRecord.Builder record = LogRecord.newBuilder().setJobId(jobId).setSubmission(submission);
     if (plan.hasStream()) {
-      synchronized (streamSubmissionLock) {
-        checkStreamExclusivity(submission.build());
-        context.log().appendRecord(record);
-      }
+      streamAdmission.appendSubmission(record);
     } else {
       context.log().appendRecord(record);
     }
@@ -239,64 +222,6 @@ public final class JobSubmitter {
     }
   }
 
-  private StreamCheckpoint addResumedCommit(
-      String jobId, String resumedJobId, JobPlan plan, Submission.Builder submission) {
-    JobRecord resumed = getResumableJob(resumedJobId);
-    if (!submission.getIsStream()) {
-      throw new RequestRefusedException(
-          Reason.INVALID_REQUEST,
-          "The script is a batch job; only a stream job can resume another");
-    }
-    if (!ResumeCompatibility.hasSameSinks(
-        plan,
-        submission.getTableIdentitiesList(),
-        resumed.getSubmission().getTableIdentitiesList())) {
-      throw new RequestRefusedException(
-          Reason.INVALID_REQUEST,
-          "The script writes %s; expected the sinks of job %s in the same order: %s"
-              .formatted(
-                  submission.getTableIdentitiesList(),
-                  resumedJobId,
-                  resumed.getSubmission().getTableIdentitiesList()));
-    }
-    StreamCheckpoint checkpoint =
-        context.blobs().readBlob(resumed.getLastCommit().getContent(), StreamCheckpoint.parser());
-    submission
-        .setResumedJobId(resumedJobId)
-        .setResumedCommit(
-            Commit.newBuilder()
-                .setCheckpointId(checkpoint.getCheckpointId())
-                .setContent(
-                    context
-                        .blobs()
-                        .writeBlob(jobId, checkpoint, BlobStore.MAX_TRANSIENT_INLINE_BYTES)));
-    return checkpoint;
-  }
-
-  private JobRecord getResumableJob(String jobId) {
-    JobRecord job = StatusReporter.getJob(context, jobId);
-    findResumeObstacle(job)
-        .ifPresent(
-            obstacle -> {
-              throw new RequestRefusedException(
-                  Reason.INVALID_STATE, "Job %s cannot be resumed: %s".formatted(jobId, obstacle));
-            });
-    return job;
-  }
-
-  private static Optional<String> findResumeObstacle(JobRecord job) {
-    if (!JobRecords.isStream(job)) {
-      return Optional.of("it is a batch job");
-    } else if (!JobRecords.isFinished(job)) {
-      return Optional.of("it is " + JobRecords.getState(job));
-    } else if (!job.getSuccessorJobId().isEmpty()) {
-      return Optional.of("job %s has resumed it".formatted(job.getSuccessorJobId()));
-    } else if (job.getIsResolved()) {
-      return Optional.of("its last checkpoint was never published");
-    }
-    return job.hasLastCommit() ? Optional.empty() : Optional.of("it has no checkpoint");
-  }
-
   /** Refuses a job whose first commit could not be published, before it does any work. */
   private void verifySinks(String jobId, Submission submission, StreamCheckpoint checkpoint) {
     String ownerId = checkpoint.getOwnerId().isEmpty() ? jobId : checkpoint.getOwnerId();
@@ -310,27 +235,6 @@ public final class JobSubmitter {
             .getCommitter(sinkIndex)
             .verifyCommit(
                 new SinkCommit(ownerId, commitCount + 1, submission.getIsStream(), List.of()));
-      }
-    }
-  }
-
-  /**
-   * A sink learns its owner from the first commit, so the log must keep two owners apart until
-   * then.
-   */
-  private void checkStreamExclusivity(Submission submission) {
-    if (submission.hasResumedCommit()) {
-      var _ = getResumableJob(submission.getResumedJobId());
-    }
-    for (JobRecord other : context.state().listUnfinishedJobs()) {
-      if (JobRecords.isStream(other)
-          && !Collections.disjoint(
-              other.getSubmission().getTableIdentitiesList(),
-              submission.getTableIdentitiesList())) {
-        throw new KeelsonException(
-            ErrorCode.SINK_CONFLICT,
-            "Stream job %s is writing %s; stop it, and resume it to take over its sinks"
-                .formatted(other.getJobId(), other.getSubmission().getTableIdentitiesList()));
       }
     }
   }

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 /** Calls one other master over a connection that it opens on demand. Thread-safe. */
 final class RaftPeerClient implements AutoCloseable {
   private static final long CALL_TIMEOUT_MILLIS = 3000;
+  // Ratis retries the same request, so a large one must not time out on every slow link or disk.
+  private static final long MIN_BYTES_PER_MILLI = 256;
 
   private final Transport transport;
   private final RaftMember member;
@@ -54,7 +56,8 @@ final class RaftPeerClient implements AutoCloseable {
               }
             });
     return reply
-        .orTimeout(CALL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+        .orTimeout(
+            CALL_TIMEOUT_MILLIS + request.length / MIN_BYTES_PER_MILLI, TimeUnit.MILLISECONDS)
         .whenComplete(
             (_, error) -> {
               target.pendingReplies.remove(header.getCallId());

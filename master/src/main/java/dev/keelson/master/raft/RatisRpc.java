@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -45,6 +46,8 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
 
   private final Set<RaftMember> failingMembers = ConcurrentHashMap.newKeySet();
 
+  private final AtomicLong highestFollowerTerm = new AtomicLong();
+
   RatisRpc(RaftPeers peers, VoteGateDriver gate) {
     this.peers = peers;
     this.gate = gate;
@@ -63,6 +66,7 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
     AppendEntriesReplyProto reply =
         AppendEntriesReplyProto.parseFrom(
             call(request.getServerRequest(), Method.APPEND_ENTRIES, request));
+    highestFollowerTerm.accumulateAndGet(reply.getTerm(), Math::max);
     LogAppender appender = appenders.get(getTargetId(request.getServerRequest()));
     if (appender != null
         && reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
@@ -125,6 +129,14 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
     LogAppender appender = LogAppender.newLogAppenderDefault(server, state, follower);
     appenders.put(follower.getId().toString(), appender);
     return appender;
+  }
+
+  /**
+   * Ratis ignores a later term in the replies to a restarted appender, so that follower would
+   * refuse entries until the next election.
+   */
+  long getHighestFollowerTerm() {
+    return highestFollowerTerm.get();
   }
 
   /**

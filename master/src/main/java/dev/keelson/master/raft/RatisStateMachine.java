@@ -5,9 +5,9 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.keelson.protocol.raft.RecordBatch;
 import java.io.File;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.util.Collection;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -41,6 +41,7 @@ final class RatisStateMachine extends BaseStateMachine {
   private final Consumer<Throwable> failureListener;
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
   private volatile @Nullable SnapshotInfo latestSnapshot;
+  private volatile @Nullable RatisFiles files;
 
   RatisStateMachine(
       LogApplication application, Runnable roleListener, Consumer<Throwable> failureListener) {
@@ -53,10 +54,10 @@ final class RatisStateMachine extends BaseStateMachine {
   public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage)
       throws IOException {
     super.initialize(server, groupId, raftStorage);
-    // Ratis creates the directory only when it formats, and backup tools drop empty directories.
-    Files.createDirectories(raftStorage.getStorageDir().getStateMachineDir().toPath());
+    files = new RatisFiles(raftStorage.getStorageDir());
     storage.init(raftStorage);
     reinitialize();
+    getFiles().checkLogStart(getLastAppliedTermIndex().getIndex());
   }
 
   @Override
@@ -78,6 +79,7 @@ final class RatisStateMachine extends BaseStateMachine {
         throw new IOException(
             "the snapshot %s does not match its checksum".formatted(file.getPath()));
       }
+      getFiles().syncSnapshot(file.getPath());
       application.restoreSnapshot(
           UnsafeByteOperations.unsafeWrap(Files.readAllBytes(file.getPath())));
       setLastAppliedTermIndex(snapshot.getTermIndex());
@@ -117,10 +119,9 @@ final class RatisStateMachine extends BaseStateMachine {
     ByteString snapshot = application.createSnapshot();
     File file = storage.getSnapshotFile(position.getTerm(), position.getIndex());
     try {
-      try (OutputStream output = new AtomicFileOutputStream(file)) {
-        snapshot.writeTo(output);
-      }
+      writeFile(file, snapshot);
       MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(file);
+      getFiles().syncSnapshot(file.toPath());
       latestSnapshot =
           storage.updateLatestSnapshot(
               new SingleFileSnapshotInfo(new FileInfo(file.toPath(), digest), position));
@@ -132,6 +133,32 @@ final class RatisStateMachine extends BaseStateMachine {
     }
     bytesSinceSnapshot.set(0);
     return position.getIndex();
+  }
+
+  private static void writeFile(File file, ByteString content) throws IOException {
+    AtomicFileOutputStream output = new AtomicFileOutputStream(file);
+    try {
+      content.writeTo(output);
+    } catch (IOException e) {
+      output.abort(); // Closing would rename the partial file to `file`.
+      throw e;
+    }
+    output.close();
+  }
+
+  /** Ratis calls it before each flush of the log, and fails the log if the result fails. */
+  @Override
+  public CompletableFuture<Void> flush(long logIndex) {
+    try {
+      getFiles().syncLogDirectory();
+      return CompletableFuture.completedFuture(null);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private RatisFiles getFiles() {
+    return Objects.requireNonNull(files, "the state machine is not initialized");
   }
 
   long getBytesSinceSnapshot() {

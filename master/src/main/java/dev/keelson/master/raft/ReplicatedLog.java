@@ -178,6 +178,9 @@ public final class ReplicatedLog implements AutoCloseable {
   private void updateLeadership(LeadershipListener listener) {
     DivisionInfo info = member.getInfo();
     long term = info.getCurrentTerm();
+    if (leaderLog != null && rpc.getHighestFollowerTerm() > leaderLog.getEpoch()) {
+      leaderLog.close();
+    }
     if (leaderLog != null
         && (leaderLog.isClosed() || !info.isLeader() || term != leaderLog.getEpoch())) {
       endEpoch(listener);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import dev.keelson.protocol.transport.NodeAddress;
 import dev.keelson.testservices.LoopbackPorts;
@@ -203,6 +204,27 @@ class ReplicatedLogTest {
 
     waitUntil(() -> listFiles(directories.get(follower), "log_0-").isEmpty());
     assertThat(listFiles(directories.get(follower), "snapshot.")).isNotEmpty();
+
+    stopMember(follower);
+    MoreFiles.deleteRecursively(listFiles(directories.get(follower), "sm").getFirst());
+    assertThatThrownBy(() -> startMember(follower))
+        .hasMessageContaining("has no snapshot of the earlier entries");
+  }
+
+  @Test
+  void deletesTheFilesOfInterruptedSnapshots() throws Exception {
+    RaftMember follower = listFollowers().getFirst();
+    stopMember(follower);
+    Path snapshotDirectory = listFiles(directories.get(follower), "sm").getFirst();
+    List<Path> leftovers =
+        List.of(
+            Files.createDirectories(snapshotDirectory.resolveSibling("tmp/snapshot-1")),
+            Files.createDirectory(snapshotDirectory.resolveSibling("sm.tmp20270101")),
+            Files.createFile(snapshotDirectory.resolve("snapshot.1_9.tmp")));
+
+    startMember(follower);
+
+    assertThat(leftovers).noneMatch(Files::exists);
   }
 
   @Test
