@@ -4,12 +4,14 @@ import com.google.protobuf.ByteString;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.TableOptions;
 import dev.keelson.connectors.text.TextValues;
+import java.util.List;
 import java.util.Optional;
 
 /**
  * The {@code csv.*} options. Where an optional flag is absent, the reader fails if the file shows
  * that the choice matters, and otherwise takes it as false.
  *
+ * @param detectsDelimiter whether a file's header may show another delimiter
  * @param header whether the first record names the columns
  * @param skippedLineCount the lines before the header or the first record, such as a title
  * @param skipsInitialSpace whether spaces at the start of a field are not part of it
@@ -18,6 +20,8 @@ import java.util.Optional;
  */
 record CsvDialect(
     byte delimiter,
+    boolean detectsDelimiter,
+    CsvValues values,
     byte quote,
     ByteString nullLiteral,
     Optional<Boolean> header,
@@ -45,6 +49,8 @@ record CsvDialect(
     }
     return new CsvDialect(
         delimiter,
+        options.findString("csv.field-delimiter").isEmpty(),
+        CsvValues.parseOptions(options),
         options.findBoolean("csv.disable-quote-character").orElse(false) ? NO_QUOTE : quote,
         ByteString.copyFromUtf8(nullLiteral),
         options.findBoolean("csv.header"),
@@ -65,15 +71,32 @@ record CsvDialect(
 
   /** Returns a dialect in which every line is a record. */
   CsvDialect disableQuotes() {
+    return withSyntax(delimiter, NO_QUOTE, skipsInitialSpace);
+  }
+
+  CsvDialect withSyntax(byte newDelimiter, byte newQuote, Optional<Boolean> newSkipsInitialSpace) {
     return new CsvDialect(
-        delimiter,
-        NO_QUOTE,
+        newDelimiter,
+        detectsDelimiter,
+        values,
+        newQuote,
         nullLiteral,
         header,
         skippedLineCount,
-        skipsInitialSpace,
+        newSkipsInitialSpace,
         allowsQuotedNulls,
         skipsEmptyRecords);
+  }
+
+  /** Returns this dialect, and then one for each other delimiter that a file may have. */
+  List<CsvDialect> listCandidates() {
+    return detectsDelimiter
+        ? ",;\t|"
+            .chars()
+            .filter(value -> value != quote)
+            .mapToObj(value -> withSyntax((byte) value, quote, skipsInitialSpace))
+            .toList()
+        : List.of(this);
   }
 
   /** Returns whether {@code value} is skipped at the start of a field. */

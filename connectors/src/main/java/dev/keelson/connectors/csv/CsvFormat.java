@@ -11,8 +11,6 @@ import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
-import dev.keelson.columnar.text.Excerpts;
-import dev.keelson.connectors.TableColumns;
 import dev.keelson.connectors.TableOptions;
 import dev.keelson.connectors.file.FileFormat;
 import dev.keelson.connectors.file.FileRange;
@@ -29,22 +27,18 @@ import dev.keelson.storage.ObjectUpload;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.OptionalInt;
 
 /** Delimited text. With a header, fields map to columns by name; otherwise by position. */
 public final class CsvFormat implements FileFormat {
   private final TextFiles files;
   private final CsvDialect dialect;
-  private final List<Field> storedColumns;
-
-  /** What precedes a file's first record, which is at {@code endPosition}. */
-  private record Preamble(List<String> fieldNames, boolean mayQuoteNulls, long endPosition) {}
+  private final PreambleReader preambles;
 
   /** Creates the format of files that store {@code storedColumns}, which is empty if undeclared. */
   public CsvFormat(ObjectStore store, TableOptions options, List<Field> storedColumns) {
     this.files = new TextFiles(store, options, CsvDialect.MAX_RECORD_BYTES);
     this.dialect = CsvDialect.parseOptions(options);
-    this.storedColumns = storedColumns;
+    this.preambles = new PreambleReader(files, dialect, storedColumns);
     for (Field column : storedColumns) {
       if (!column.type().fields().isEmpty()) {
         throw new KeelsonException(
@@ -62,7 +56,8 @@ public final class CsvFormat implements FileFormat {
 
   @Override
   public List<Field> inferColumns(ObjectMetadata file) {
-    List<String> names = dialect.hasHeader() ? readPreamble(file, List.of()).fieldNames : List.of();
+    List<String> names =
+        dialect.hasHeader() ? preambles.readPreamble(file, List.of()).fieldNames() : List.of();
     if (names.isEmpty()) {
       throw new KeelsonException(
           ErrorCode.INVALID_SQL,
@@ -89,18 +84,19 @@ public final class CsvFormat implements FileFormat {
   private void readRange(FileRead read, BatchConsumer output) {
     ObjectMetadata file = read.file();
     List<Field> columns = read.columns();
-    Preamble preamble = readPreamble(file, columns);
-    if (preamble.fieldNames.isEmpty()) {
+    CsvPreamble preamble = preambles.readPreamble(file, columns);
+    if (preamble.fieldNames().isEmpty()) {
       return;
     }
-    int[] fieldIndexes =
-        columns.stream().mapToInt(column -> findField(preamble.fieldNames, column)).toArray();
+    int[] fieldIndexes = columns.stream().mapToInt(preamble::findField).toArray();
     BatchParser batch = new BatchParser(columns);
     CsvBoundaries boundaries =
         new CsvBoundaries(
-            dialect, position -> files.openFile(file, position), preamble.endPosition);
+            preamble.dialect(),
+            position -> files.openFile(file, position, read.end()),
+            preamble.endPosition());
     try (TextInput input = boundaries.openAtRecord(read.start())) {
-      CsvTokenizer tokenizer = new CsvTokenizer(dialect, input);
+      CsvTokenizer tokenizer = new CsvTokenizer(preamble.dialect(), input);
 
       files.readRecords(
           file,
@@ -116,9 +112,11 @@ public final class CsvFormat implements FileFormat {
   @Override
   public void validateWritableColumns(List<Field> columns) {
     files.validateWritable();
-    if (dialect.skippedLineCount() != 0) {
+    if (dialect.skippedLineCount() != 0 || dialect.values().hasOptions()) {
       throw new KeelsonException(
-          ErrorCode.INVALID_OPTION, "Option 'csv.skip-lines' applies only to a table that is read");
+          ErrorCode.INVALID_OPTION,
+          "Options 'csv.skip-lines', '%s' and '%s' apply only to a table that is read"
+              .formatted(CsvValues.DATE_ORDER, CsvValues.DECIMAL_SEPARATOR));
     }
   }
 
@@ -140,11 +138,11 @@ public final class CsvFormat implements FileFormat {
 
   /** Returns false at the end of the file. A blank line is a NULL if records have one field. */
   private boolean parseRecord(
-      CsvTokenizer tokenizer, Preamble preamble, int[] fieldIndexes, BatchParser batch) {
+      CsvTokenizer tokenizer, CsvPreamble preamble, int[] fieldIndexes, BatchParser batch) {
     if (!tokenizer.peekRecord()) {
       return false;
     }
-    int fieldCount = preamble.fieldNames.size();
+    int fieldCount = preamble.fieldNames().size();
     if (tokenizer.hasOnlyDelimiters() && dialect.skipsEmptyRecords().orElse(dialect.hasHeader())) {
       if (dialect.skipsEmptyRecords().isEmpty()) {
         throw CsvDialect.createAmbiguityError(
@@ -157,88 +155,16 @@ public final class CsvFormat implements FileFormat {
             fieldIndexes[index],
             batch.getColumn(index),
             batch.getRowIndex(),
-            preamble.mayQuoteNulls);
+            preamble.mayQuoteNulls());
       }
       batch.finishRow(tokenizer.getRecordLength());
     } else if (!tokenizer.isBlankRecord()) {
       throw TextValues.createRecordError(
           "the record has %d fields; expected %d, separated by the 'csv.field-delimiter' '%c'"
-              .formatted(tokenizer.getFieldCount(), fieldCount, (char) dialect.delimiter()));
+              .formatted(
+                  tokenizer.getFieldCount(), fieldCount, (char) preamble.dialect().delimiter()));
     }
     tokenizer.consumeRecord();
     return true;
-  }
-
-  private Preamble readPreamble(ObjectMetadata file, List<Field> columns) {
-    try (TextInput input = files.openFile(file, 0)) {
-      try {
-        input.skipByteOrderMark();
-        CsvTokenizer tokenizer = new CsvTokenizer(dialect, input);
-        for (long count = 0; count < dialect.skippedLineCount() && input.hasBytes(); count++) {
-          tokenizer.skipLine();
-        }
-        List<String> names =
-            dialect.hasHeader() ? peekHeader(tokenizer, columns) : getDeclaredNames(tokenizer);
-        boolean hasHeader = dialect.hasHeader() && !names.isEmpty();
-        boolean mayQuoteNulls =
-            dialect
-                .allowsQuotedNulls()
-                .orElse(hasHeader && tokenizer.allFieldsStartWith(0, dialect.quote()));
-        if (hasHeader) {
-          tokenizer.consumeRecord();
-        }
-        return new Preamble(names, mayQuoteNulls, input.getPosition());
-      } catch (KeelsonException e) {
-        throw files.addLocation(file, input.getPosition(), e);
-      }
-    }
-  }
-
-  /** Returns no names for a file without records. */
-  private List<String> peekHeader(CsvTokenizer tokenizer, List<Field> columns) {
-    for (; tokenizer.peekRecord(); tokenizer.consumeRecord()) {
-      if (!tokenizer.isBlankRecord()) {
-        List<String> names = tokenizer.getTexts().stream().map(String::strip).toList();
-        // A query that reads no column, such as COUNT(*), must not take a title for the header.
-        boolean hasNoColumn =
-            storedColumns.stream()
-                .allMatch(column -> TableColumns.findName(names, column.name()).isEmpty());
-        (hasNoColumn ? storedColumns : columns).forEach(column -> findField(names, column));
-        if (dialect.skipsInitialSpace().isEmpty() && tokenizer.allFieldsStartWith(1, (byte) ' ')) {
-          throw CsvDialect.createAmbiguityError(
-              "the header has a space after each delimiter", "csv.skip-initial-space");
-        }
-        return names;
-      }
-    }
-    return List.of();
-  }
-
-  private List<String> getDeclaredNames(CsvTokenizer tokenizer) {
-    List<String> names = storedColumns.stream().map(Field::name).toList();
-    if (dialect.header().isEmpty()
-        && tokenizer.peekRecord()
-        && tokenizer.getTexts().stream()
-            .allMatch(text -> TableColumns.findName(names, text.strip()).isPresent())) {
-      throw CsvDialect.createAmbiguityError("the record consists of column names", "csv.header");
-    }
-    return names;
-  }
-
-  private int findField(List<String> names, Field column) {
-    OptionalInt index = TableColumns.findName(names, column.name());
-    if (index.isEmpty()) {
-      throw TextValues.createRecordError(
-          "the header %s has no column %s; check the 'csv.field-delimiter' '%c', and set 'csv.skip-lines' if text precedes the header"
-              .formatted(
-                  Excerpts.getExcerpt(names.toString()),
-                  column.name(),
-                  (char) dialect.delimiter()));
-    }
-    if (Collections.frequency(names, names.get(index.getAsInt())) > 1) {
-      throw TextValues.createRecordError(
-          "the header has column %s more than once".formatted(column.name()));
-    }
-    return index.getAsInt();
   }
 }

@@ -25,6 +25,7 @@ final class CsvTokenizer {
 
   private final CsvDialect dialect;
   private final TextInput input;
+  private final boolean mayGroupWithPoints;
   private final ByteWriter unescaped = new ByteWriter(0);
 
   /** The start of each field, with its quotes, and then the end of the record plus 1. */
@@ -36,6 +37,8 @@ final class CsvTokenizer {
   CsvTokenizer(CsvDialect dialect, TextInput input) {
     this.dialect = dialect;
     this.input = input;
+    // Spreadsheets separate fields by semicolons where the comma starts a fraction.
+    mayGroupWithPoints = dialect.detectsDelimiter() && dialect.delimiter() == ';';
   }
 
   /**
@@ -141,7 +144,7 @@ final class CsvTokenizer {
         && column.getColumn().type().getLayout() != ColumnLayout.BYTES) {
       column.setNull(rowIndex);
     } else {
-      column.setText(rowIndex, bytes, start, end);
+      dialect.values().parseValue(column, rowIndex, bytes, start, end, mayGroupWithPoints);
     }
   }
 

@@ -188,7 +188,8 @@ final class DirectoryScanner implements AutoCloseable {
           FilePosition.newBuilder()
               .setHeadLength(head.length)
               .setHeadChecksum(BatchCodec.computeChecksum(head, 0, head.length));
-      try (TextInput input = directory.files().openFile(file, position.getOffset())) {
+      try (TextInput input =
+          directory.files().openFile(file, position.getOffset(), Long.MAX_VALUE)) {
         queueLines(name, file, input, next);
       }
     } catch (KeelsonException e) {

@@ -68,7 +68,7 @@ public final class JsonLinesFormat implements FileFormat {
     ObjectMetadata file = read.file();
     long start = read.start();
     JsonDecoder decoder = new JsonDecoder(read.columns());
-    try (TextInput input = files.openFile(file, Math.max(0, start - 1))) {
+    try (TextInput input = files.openFile(file, Math.max(0, start - 1), read.end())) {
       try {
         // A byte order mark belongs to the first line, and so to the first range.
         if (start > 0) {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.io.NumberInput;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnBuilder;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
@@ -19,6 +20,7 @@ import dev.keelson.columnar.TypeKind;
 import dev.keelson.columnar.text.FastValueParser;
 import dev.keelson.columnar.text.Utf8Validator;
 import dev.keelson.connectors.IntegerTypes;
+import dev.keelson.connectors.io.BufferPool;
 import java.util.Arrays;
 import java.util.function.Supplier;
 
@@ -66,16 +68,31 @@ public final class ColumnParser {
 
   /** Sets a row from {@code bytes[start..end)}, which has the padding of {@link BufferPool}. */
   public void setText(int rowIndex, byte[] bytes, int start, int end) {
+    if (trySetCommonText(rowIndex, bytes, start, end)) {
+      return;
+    }
+    if (!Utf8Validator.isWellFormed(bytes, start, end)) {
+      throw addColumnName(
+          TextValues.createRecordError(
+              "the text is not valid UTF-8; set 'encoding', such as 'windows-1252'"));
+    }
+    setParsedText(rowIndex, new String(bytes, start, end - start, UTF_8));
+  }
+
+  /** Like {@link #setText} for a valid string or a value in its usual spelling; otherwise false. */
+  public boolean trySetCommonText(int rowIndex, byte[] bytes, int start, int end) {
+    if (type.kind() == TypeKind.VARCHAR) {
+      boolean isValid = Utf8Validator.isWellFormed(bytes, start, end);
+      if (isValid) {
+        setBytes(rowIndex, bytes, start, end);
+      }
+      return isValid;
+    }
     long value = parseFast(bytes, start, end);
     if (value != FastValueParser.FAILED) {
       setLong(rowIndex, value);
-    } else if (!Utf8Validator.isWellFormed(bytes, start, end)) {
-      throw addColumnName(TextValues.createRecordError("the text is not valid UTF-8"));
-    } else if (type.kind() == TypeKind.VARCHAR) {
-      setBytes(rowIndex, bytes, start, end);
-    } else {
-      setParsedText(rowIndex, new String(bytes, start, end - start, UTF_8));
     }
+    return value != FastValueParser.FAILED;
   }
 
   /**

@@ -9,6 +9,7 @@ import dev.keelson.connectors.TableOptions;
 import dev.keelson.connectors.file.FileRange;
 import dev.keelson.connectors.file.FormatWriter;
 import dev.keelson.connectors.io.RangeInput;
+import dev.keelson.connectors.io.ReadAheadInput;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUpload;
@@ -27,7 +28,7 @@ import org.apache.commons.io.input.ReaderInputStream;
 public final class TextFiles {
   private static final long SPLIT_BYTES = 16 << 20;
   private static final int LOCAL_READ_AHEAD_BYTES = 256 * 1024;
-  private static final int REMOTE_READ_AHEAD_BYTES = 2 << 20;
+
   private static final int ESTIMATED_RECORD_BYTES = 100;
   private static final int ESTIMATED_COMPRESSION_RATIO = 5;
 
@@ -77,19 +78,16 @@ public final class TextFiles {
     return TextCompression.ofFile(file.uri()) == TextCompression.NONE && charset.equals(UTF_8);
   }
 
-  public TextInput openFile(ObjectMetadata file, long position) {
-    int readAheadBytes =
-        ObjectUris.isFileUri(file.uri()) ? LOCAL_READ_AHEAD_BYTES : REMOTE_READ_AHEAD_BYTES;
+  /**
+   * Opens the text from {@code position}. The caller expects to read it up to {@code expectedEnd}.
+   */
+  public TextInput openFile(ObjectMetadata file, long position, long expectedEnd) {
     if (isSplittable(file)) {
-      return new TextInput(
-          new RangeInput(store, file, position, file.length(), readAheadBytes),
-          position,
-          maxRecordBytes);
+      return new TextInput(openBytes(file, position, expectedEnd), position, maxRecordBytes);
     }
     try {
       InputStream text =
-          TextCompression.ofFile(file.uri())
-              .decompress(new RangeInput(store, file, 0, file.length(), readAheadBytes));
+          TextCompression.ofFile(file.uri()).decompress(openBytes(file, 0, expectedEnd));
       if (!charset.equals(UTF_8)) {
         text =
             ReaderInputStream.builder()
@@ -148,11 +146,17 @@ public final class TextFiles {
     return new TextWriter(output, outputCompression, header, encoder);
   }
 
+  private InputStream openBytes(ObjectMetadata file, long start, long expectedEnd) {
+    return ObjectUris.isFileUri(file.uri())
+        ? new RangeInput(store, file, start, file.length(), LOCAL_READ_AHEAD_BYTES)
+        : new ReadAheadInput(store, file, start, expectedEnd);
+  }
+
   /** Reads the file again, because a split does not know how many lines precede it. */
   private long findLineNumber(ObjectMetadata file, long position) {
     long lineNumber = 1;
     byte previous = 0;
-    try (TextInput input = openFile(file, 0)) {
+    try (TextInput input = openFile(file, 0, position)) {
       while (input.getPosition() < position && input.hasBytes()) {
         int end =
             (int) Math.min(input.getLimit(), input.getOffset() + position - input.getPosition());

@@ -38,6 +38,11 @@ public final class TextValues {
       if (stripped.length() > MAX_SCALAR_LENGTH) {
         throw createValueError(type, text);
       }
+      if (isNumber(type)) {
+        stripped = ValueSpellings.normalizeNumber(stripped);
+      } else if (hasDate(type)) {
+        stripped = ValueSpellings.normalizeDate(stripped);
+      }
       if (type.isFloatingPoint()) {
         return parseFloatingPoint(type, stripped);
       }
@@ -50,6 +55,18 @@ public final class TextValues {
     } catch (IllegalArgumentException | ArithmeticException | KeelsonException e) {
       throw createValueError(type, text);
     }
+  }
+
+  public static boolean isNumber(DataType type) {
+    return type.isFloatingPoint()
+        || type.kind() == TypeKind.DECIMAL
+        || IntegerTypes.getBitWidth(type) > 0;
+  }
+
+  public static boolean hasDate(DataType type) {
+    return type.kind() == TypeKind.DATE
+        || type.kind() == TypeKind.TIMESTAMP
+        || type.kind() == TypeKind.TIMESTAMP_TZ;
   }
 
   public static String formatObject(@Nullable Object value) {

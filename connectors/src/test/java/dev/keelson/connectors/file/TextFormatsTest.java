@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -144,6 +145,89 @@ class TextFormatsTest {
         .containsExactly(createRow(7, "Zoë"), createRow(null, null));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id;name\n1;a",
+        "NAME\tid\na\t1",
+        "id|name\n1|a",
+        "\"id\";\"name\"\n\"1\";\"a\"",
+        "id, name\n1, \"a\"",
+        "sep=;\nid;name\n1;a",
+        "Report,,\n,,\n\nid,name,other\n1,a,b",
+        "# Exported today\nid;name\n1;a"
+      })
+  void findsHeaderAndItsDelimiter(String text) throws IOException {
+    TableDefinition table =
+        defineFiles(
+            COLUMNS,
+            Files.writeString(directory.resolve("file"), text),
+            "csv",
+            "csv.header",
+            "true");
+
+    assertThat(tables.readRows(table)).containsExactly(createRow(1, "a"));
+    assertThat(readInSplits(table, 3)).containsExactly(createRow(1, "a"));
+  }
+
+  @Test
+  void infersColumnsBelowTitle() throws IOException {
+    Path file = Files.writeString(directory.resolve("file"), "Report;;\na;b;c\n1,5;2;3\n");
+
+    assertThat(tables.readRows(defineFiles(List.of(), file, "csv", "csv.header", "true")))
+        .containsExactly(createRow("1,5", "2", "3"));
+  }
+
+  @Test
+  void doesNotSkipRowsBeforeLaterHeader() throws IOException {
+    Path file = Files.writeString(directory.resolve("file"), "key,label\n1,a\nid,name\n2,b\n");
+
+    assertFailure(
+        ErrorCode.MALFORMED_INPUT,
+        () -> tables.readRows(defineFiles(COLUMNS, file, "csv", "csv.header", "true")),
+        "line 1",
+        "no column id");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "2024/2/3 | 1,234.50 | 2024-02-03T00:00 | 1234.5 | |",
+        "03.02.2024 9:05 | \u22127.25 | 2024-02-03T09:05 | -7.25 | |",
+        "3 feb 2024 12:05:01 AM | 1,234,567 | 2024-02-03T00:05:01 | 1234567 | |",
+        "February 3, 2024 | 0.125 | 2024-02-03T00:00 | 0.125 | |",
+        "03/02/2024 | 1 | 2024-02-03T00:00 | 1 | csv.date-order | day-first",
+        "2/3/2024 1:05 PM | 1 | 2024-02-03T13:05 | 1 | csv.date-order | month-first",
+        "2024-02-03 | 1.234,5 | 2024-02-03T00:00 | 1234.5 | csv.decimal-separator | ,",
+        "2024-02-03 | 1.234 | 2024-02-03T00:00 | 1234 | csv.decimal-separator | ,",
+        "2024-02-03 | 1,234 | 2024-02-03T00:00 | 1234 | csv.decimal-separator | ."
+      })
+  void readsSpreadsheetSpellingsOrNamesTheirOption(
+      String time,
+      String amount,
+      LocalDateTime expectedTime,
+      double expectedAmount,
+      String key,
+      String value)
+      throws IOException {
+    Path file = Files.writeString(directory.resolve("file"), "time;amount\n" + time + ";" + amount);
+    TableDefinition table =
+        defineFiles(
+            List.of(new Field("time", DataType.TIMESTAMP), new Field("amount", DataType.DOUBLE)),
+            file,
+            "csv",
+            "csv.header",
+            "true");
+    if (key != null) {
+      assertFailure(ErrorCode.MALFORMED_INPUT, () -> tables.readRows(table), "line 2", key);
+    }
+
+    assertThat(
+            tables.readRows(key == null ? table : table.toBuilder().putOptions(key, value).build()))
+        .containsExactly(createRow(expectedTime, expectedAmount));
+  }
+
   static Stream<Arguments> listAmbiguousFiles() {
     return Stream.of(
         Arguments.of(
@@ -151,11 +235,6 @@ class TextFormatsTest {
             "csv.allow-quoted-nulls",
             List.of(createRow(1, null)),
             List.of(createRow(1, ""))),
-        Arguments.of(
-            "id, name\n1, a\n",
-            "csv.skip-initial-space",
-            List.of(createRow(1, "a")),
-            List.of(createRow(1, " a"))),
         Arguments.of(
             "id,name\n,\n", "csv.skip-empty-records", List.of(), List.of(createRow(null, null))));
   }
