@@ -43,3 +43,18 @@ arithmetic for 600 workers, not by measurement:
 | A small job ends | 600 messages | One per worker that ran it |
 | Workers register | The changes go to all workers every 50 ms: 12,000 messages a second | At most 1,000 a second |
 | A heartbeat arrives | A scheduler pass | It waits for the next pass, at most 25 ms |
+
+## The start of a client command
+
+`keelson sql -c "SELECT 1"` on a running cluster; medians of nine alternating runs on four cores of the shared machine. A
+class-loading log showed picocli starting for 0.2 s of 0.9 s, and Jackson and the HTTP client for as long after it.
+
+| Option | Seconds | Unchanged, in the same series |
+|---|---|---|
+| An AOT cache without class linking | 0.92 | 0.80 |
+| No bytecode verification (deprecated) | 0.73 | 0.80 |
+| picocli's Java 5 class files rewritten as Java 8, so that the cache holds them | 0.36 | 0.43 |
+| A second thread initializes Jackson and the HTTP client meanwhile (chosen) | 0.32 | 0.43 |
+
+The rewrite would add to the gain, but it ships a modified library. With the changes in [raft.md](raft.md#second-attempt-the-code-is-cold),
+the small job there takes 237, 325 and 455 ms through the command, against 307, 480 and 592 ms before.

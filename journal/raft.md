@@ -80,10 +80,57 @@ One empty append through the REST API, 700 in a row after 700 of warm-up, load a
 
 | Setting | Median | p99 |
 |---|---|---|
-| Commit-index entries in the log (Ratis's default, kept) | 8.7 ms | 16 ms |
+| Commit-index entries in the log (Ratis's default) | 8.7 ms | 16 ms |
 | Without them | 7.9 ms | 112 ms |
 
 The guess was that these entries double the latency, since each append is followed by a second round trip. They cost a
 tenth. The tail without them is probably a missed wake-up in Ratis's 100 ms wait, which the second entry normally ends.
 At load 48 an append took 11.4 ms: 4.0 in the follower, 3.8 between the two processes and 3.6 in the leader. The disk is
 a small part; an append passes through about fifteen threads.
+
+### Second attempt: the code is cold
+
+`AppendLatencyBenchmark` (three processes on four cores, 4 KiB records, no AOT cache, load 12, one run) took 13.8 ms for each of
+the first 150 appends and 3.7 ms after 3,000. A CPU-time profile of the leader had no peak: `fdatasync` was 9% of the samples,
+socket writes 5%. Timestamps at eight points (load 259) spread the time over every thread switch, and a bare pipe round trip
+between two processes on this virtual machine takes 0.22 ms. So an append costs about eleven wake-ups, plus a long path of code
+that a master runs too rarely to compile: a job makes 2 to 30 appends, and the JVM's first threshold is 200 calls.
+
+The table is from the shared machine (load 88 to 121), not from a quiet one. Four clusters of three masters and two workers ran
+side by side on four cores, and one client alternated between them. Each cell has the medians of three runs, in milliseconds.
+"Append" is an empty one through the REST API, 60 times, 20 ms apart. The job sums 100,000 Parquet rows by key, from the request to the
+last row. Each row includes the changes above it.
+
+| Change | Append | Jobs 2 to 20 | Jobs 60 to 80 | First job |
+|---|---|---|---|---|
+| None (d1b0c70) | 6.9, 11.8, 9.7 | 31, 58, 46 | 26, 39, 38 | 166, 334, 274 |
+| No commit-index entries; no directory listing per append; encrypted plans | 6.5, 10.7, 9.3 | 33, 53, 43 | 24, 39, 36 | 163, 328, 255 |
+| C1 compiles after 16 calls | 6.7, 10.3, 9.4 | 32, 52, 43 | 21, 32, 30 | 183, 399, 294 |
+| The AOT cache is trained on 300 appends as a follower and 300 as the leader | 3.5, 5.7, 4.6 | 27, 47, 40 | 20, 29, 28 | 173, 380, 284 |
+
+The training halves an append. The lower threshold gains a sixth of a later job and costs the first job about a tenth.
+
+- Wrong guess, again: that the commit-index entries were the cost. Removing them gained 4 to 9%. They stay off because they
+  double the log's entries and syncs. `AwaitForSignal` does drop a signal that precedes the wait, so the monitor thread now
+  wakes an appender that has entries, every 50 ms.
+- Failed: turning off Ratis's composition of appends, to save a thread switch in the follower. On an overloaded machine the
+  leader retried an append that was still running, and the follower threw "Already running a method". The last three rows
+  were measured with it off; it is on again.
+- Not built: starting a job's tasks while its submission is in flight. It would save one append of a job that a command
+  waits 240 ms or more for.
+
+## Reading Ratis 3.3.0
+
+Ratis's source against our use of it. "Read" means that no test produces the fault.
+
+| Ratis | Consequence | Now | Evidence |
+|---|---|---|---|
+| Creates `sm/` only when it formats, and removes it for a moment when it installs a snapshot | No snapshots, and an error with a directory listing after every entry | Created at the start; a failed snapshot stops the master | Test |
+| Starts although the log begins after the latest snapshot, also when it cannot read a checksum file | The state machine spins on the missing entry | The start is refused | Test |
+| Leaves `tmp/`, `sm.tmp*` and `*.tmp` after an interrupted snapshot | Disk leak | Deleted at the start | Test |
+| Triggers snapshots by entries only | 2,048 checkpoints of 1.5 MiB are 3 GiB of log | Also after 64 MiB | Test |
+| Never syncs a directory, or a snapshot that it received | A new segment, the term file or a snapshot can vanish in a power loss, on a file system that does not order them | `RatisFiles` syncs them. A received snapshot is synced when it is loaded, shortly after Ratis has cut the log | Read |
+| `AtomicFileOutputStream.close` renames after a failed write | On a full disk, a partial first snapshot becomes the latest | Aborted | Read |
+| Ignores a later term in the replies to a restarted appender | That follower refuses entries until the next election | The leader resigns | Read |
+| Retries the same request without limit | A 5 MiB append never passes a 3 s timeout below 14 Mbit/s | The timeout grows with the size | Read |
+| Warns for every tenth failed append | Two entries a second while a follower is down | One warning, and one line when it answers again | Seen |

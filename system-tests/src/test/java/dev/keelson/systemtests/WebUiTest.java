@@ -159,6 +159,7 @@ class WebUiTest {
     waitForText("SUCCEEDED");
     assertThat(countElements(".stage")).isEqualTo(stageCount);
     assertThat(countElements(".fault")).isPositive();
+    waitForText("Recomputed until the next");
     saveScreenshot("batch-job");
 
     openJob(streamJobId);

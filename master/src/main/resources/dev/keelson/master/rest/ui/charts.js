@@ -29,8 +29,8 @@ export function createStageGraph(stages) {
   );
 }
 
-/** Plots at least two `samples` over time, with a vertical line at each of `faultTimes`. */
-export function createLineChart(title, samples, getValue, formatValue, faultTimes) {
+/** Plots at least two `samples` over time, with a vertical line at each of `faultEntries`. */
+export function createLineChart(title, samples, getValue, formatValue, faultEntries) {
   const [startMillis, endMillis] = [samples[0].timeMillis, samples.at(-1).timeMillis];
   const maxValue = Math.max(...samples.map(getValue)) || 1;
   const baseY = CHART.height - CHART.bottom;
@@ -43,7 +43,8 @@ export function createLineChart(title, samples, getValue, formatValue, faultTime
       "svg",
       { class: "chart", viewBox: `0 0 ${CHART.width} ${CHART.height}`, role: "img", "aria-label": title },
       createSvgElement("path", { class: "edge", d: `M${CHART.left},${CHART.top} V${baseY} H${CHART.width}` }),
-      faultTimes
+      faultEntries
+        .map((entry) => entry.timeMillis)
         .filter((timeMillis) => timeMillis >= startMillis && timeMillis <= endMillis)
         .map((timeMillis) => createSvgElement("path", { class: "fault", d: `M${getX(timeMillis)},${CHART.top} V${baseY}` })),
       createSvgElement("polyline", { class: "series", points: samples.map((sample) => `${getX(sample.timeMillis)},${getY(getValue(sample))}`).join(" ") }),

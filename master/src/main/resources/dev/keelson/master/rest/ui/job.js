@@ -3,8 +3,11 @@
 import { createLineChart, createStageGraph } from "./charts.js";
 import {
   createBadge, createElement, createEventTable, createFigures, createSection, createTable,
-  formatBytes, formatCount, formatJobDuration, formatSeconds,
+  formatBytes, formatCount, formatJobDuration, formatSeconds, formatTime,
 } from "./dom.js";
+
+// Events within this time of the first, such as the workers of one rack, count as one fault.
+const FAULT_GROUP_MILLIS = 2000;
 
 function formatSkew(stage) {
   const meanSeconds = stage.taskSeconds / stage.finishedTaskCount;
@@ -32,8 +35,38 @@ function createStageTable(stages) {
   );
 }
 
-function createBatchSections(job, samples, faultTimes) {
-  const createChart = (title, getValue, formatValue) => createLineChart(title, samples, getValue, formatValue, faultTimes);
+/** Attributes to each fault the task time that was recomputed between it and the next. */
+function createFaultTable(job, samples, faultEntries) {
+  const faults = [];
+  for (const entry of faultEntries) {
+    if (faults.length > 0 && entry.timeMillis - faults.at(-1).timeMillis < FAULT_GROUP_MILLIS) {
+      faults.at(-1).laterEventCount++;
+    } else {
+      faults.push({ ...entry, laterEventCount: 0 });
+    }
+  }
+  const getRecomputedSeconds = (fault) =>
+    fault
+      ? (samples.findLast((sample) => sample.timeMillis <= fault.timeMillis)?.recomputedTaskSeconds ?? 0)
+      : job.tasks.recomputedTaskSeconds;
+  return createTable(
+    {
+      Time: (fault) => formatTime(fault.timeMillis),
+      Fault: (fault) =>
+        createElement("span", { class: "message" }, fault.message, fault.laterEventCount > 0 && ` (and ${fault.laterEventCount} more)`),
+      // Samples exist only for the current leader's time.
+      "Recomputed until the next": (fault) =>
+        samples.length > 0 && fault.timeMillis >= samples[0].timeMillis - FAULT_GROUP_MILLIS
+          ? formatSeconds(Math.max(0, getRecomputedSeconds(faults[faults.indexOf(fault) + 1]) - getRecomputedSeconds(fault)))
+          : "",
+    },
+    faults,
+    "",
+  );
+}
+
+function createBatchSections(job, samples, faultEntries) {
+  const createChart = (title, getValue, formatValue) => createLineChart(title, samples, getValue, formatValue, faultEntries);
   return [
     createFigures({
       Progress: `${Math.floor(100 * job.progress)}%`,
@@ -51,12 +84,13 @@ function createBatchSections(job, samples, faultTimes) {
         createChart("Progress", (sample) => sample.progress, (value) => `${Math.round(100 * value)}%`),
         createChart("Recomputed task time", (sample) => sample.recomputedTaskSeconds, formatSeconds),
       ),
+    faultEntries.length > 0 && createSection("Faults", createFaultTable(job, samples, faultEntries)),
     createSection("Stages", createElement("div", { class: "stages" }, createStageGraph(job.stages), createStageTable(job.stages))),
   ];
 }
 
-function createStreamSections(job, samples, faultTimes) {
-  const createChart = (title, getValue, formatValue) => createLineChart(title, samples, getValue, formatValue, faultTimes);
+function createStreamSections(job, samples, faultEntries) {
+  const createChart = (title, getValue, formatValue) => createLineChart(title, samples, getValue, formatValue, faultEntries);
   return [
     createFigures({
       Checkpoint: job.stream.checkpointId,
@@ -85,12 +119,12 @@ export async function renderJobPage(fetchJson, jobId) {
   const [job, { entries }, { samples }] = await Promise.all(
     ["", "/logs", "/samples"].map((suffix) => fetchJson(`/jobs/${jobId}${suffix}`)),
   );
-  const faultTimes = entries.filter((entry) => entry.level !== "INFO").map((entry) => entry.timeMillis);
+  const faultEntries = entries.filter((entry) => entry.level === "WARN");
   return [
     createElement("h1", {}, `Job ${job.id} `, createBadge(job.state), " ", createElement("small", { class: "muted" }, job.name)),
     job.error && createElement("p", { class: "alert ERROR message" }, `${job.error.code}: ${job.error.message}`),
     ...job.waitCauses.map((cause) => createElement("p", { class: "alert WARN message" }, cause)),
-    ...(job.stream ? createStreamSections : createBatchSections)(job, samples, faultTimes),
+    ...(job.stream ? createStreamSections : createBatchSections)(job, samples, faultEntries),
     createSection("Log", createEventTable(entries)),
   ];
 }

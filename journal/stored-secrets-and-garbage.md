@@ -1,0 +1,39 @@
+# What the masters store: passwords and files without an owner
+
+## Passwords
+
+A stream job with a literal PostgreSQL password, on a cluster of d1b0c70: `grep` found the password in the log and in both
+snapshots of all three masters. A plan above 512 KiB also put it in storage.
+
+| Option | Why not |
+|---|---|
+| Refuse literal passwords | It breaks Flink's DDL, and needs a list of secret options. A JDBC URL and any Kafka property can hold one. |
+| Encrypt each secret option, and resolve it like `${env:NAME}` | The same list, and every worker needs the key. |
+| Encrypt every log record and snapshot | Each stream checkpoint, up to 1.5 MiB, would be encrypted and decrypted on its way to the sinks. |
+| Encrypt plans, plan steps and the options of sinks (chosen) | Commits, query results and error messages stay readable. |
+
+The replicated state treats plans as opaque bytes, so only a new leader decrypts them. The cost is below the noise of the small-job
+figures in [raft.md](raft.md). The digest that detects a reused request id now has the key too; without it, whoever
+knows the rest of the script can test guesses of the password.
+
+The key is its own file, because a key derived from `node.token` would make a change of that token lose the running jobs. A
+master with another key would fail jobs only after a failover, so each master checks a digest in storage when it starts.
+
+The same job after the change, with a failover, a database outage and a resume: `grep` finds nothing in the cluster's
+directory. A stream job that d1b0c70 started continued after the upgrade, and its request id still matched.
+
+## Files without an owner
+
+| Leak | Now |
+|---|---|
+| JARs were stored once per content, for ever | They are in the job's directory. Sharing them would need a reference count in the log, and a deletion that races with a submission. |
+| A submission fails, or its leader does, after it has written files | The orphan scan |
+| A worker writes after the last sweep | A sweep when that worker registers again, one when the job leaves the history, then the orphan scan |
+
+Logging the intent before each submission's first write would avoid the listing, but adds an append to every job with a JAR and
+does not cover late writes. The scan keeps the rule that only logged garbage is deleted: a deposed leader can list its successor's
+jobs, but cannot log them. Two clusters that share a storage directory were harmless before the scan, so job ids now carry a
+checksum of the cluster id.
+
+Still not deleted: a file that a paused worker writes for an ended execution of a stream job, more than two minutes later, stays until
+that job ends; and staged files in a sink, if the pause outlasts the job's time in the history.
