@@ -85,10 +85,4 @@ After these changes the shuffle took about 32 of 167 CPU-seconds. The largest pa
 decoded columns (2.6), writing files (2.6) and reading the sorted columns back from outside the L2 cache (2.2). Encoding
 one column of all partitions at a time, through one shared array, should save about 3 of them. It was not built.
 
-## Pull against push
-
-Only pull was built, so this is an argument and not a measurement. The planner chooses a reducer's partitions and task
-count from the finished maps' sizes, so no destination is known while a map runs. Pushing to fixed mergers would write
-each byte twice, at the 1.2 ns measured above, and a lost merger would hold a part of every map. What push is for,
-few large reads instead of maps times reducers, came instead from merging on the serving worker; see
-[small-shuffle-blocks.md](small-shuffle-blocks.md).
+Pull is compared with push in [pull-against-push.md](pull-against-push.md).

@@ -92,8 +92,6 @@ public final class WorkerNode implements AutoCloseable {
                     Map.of(
                         ConnectionKind.SHUFFLE,
                         batchRuntime.getShuffleAcceptor(),
-                        ConnectionKind.PUSH,
-                        batchRuntime.getPushAcceptor(),
                         ConnectionKind.STREAM,
                         streamRuntime.getConnectionAcceptor())));
     descriptor = createDescriptor(configuration, server.getPort());

@@ -57,9 +57,6 @@ final class AttemptTracker {
     outbox.sendDefinition(stage, worker);
     if (assignment.getKind() == Assignment.Kind.COMPUTE) {
       outbox.sendInputSources(stage, worker);
-      if (urgency == Urgency.REGULAR) {
-        stage.pushTargets.announceTargets(stage, workers, outbox);
-      }
       assignment.setTask(task.getDefinition()).setSkipsSinks(stage.hasSinks && !task.needsSinks());
       addSliceHints(task, assignment);
       stage.statistics.recordAssignment(nowMillis);

@@ -106,6 +106,6 @@ final class ReadyTasks {
         largestByteCount = byteCount;
       }
     }
-    return holder == null ? PushTargets.findTarget(task) : holder;
+    return holder;
   }
 }

@@ -27,7 +27,6 @@ final class ScheduledStage {
   final boolean hasSinks;
   final StageStatistics statistics;
   final WorkerLimit workerLimit = new WorkerLimit();
-  final PushTargets pushTargets = new PushTargets();
   final List<Integer> producerIds;
   private final long estimatedRowCount;
   final List<ScheduledStage> broadcastProducers = new ArrayList<>();

@@ -10,10 +10,7 @@ import java.util.Map;
  *     stage for the stage to get a lineage checkpoint
  */
 record SchedulingOptions(
-    int weight,
-    CheckpointMode checkpointMode,
-    double minRecomputationSeconds,
-    boolean pushesShuffles) {
+    int weight, CheckpointMode checkpointMode, double minRecomputationSeconds) {
   enum CheckpointMode {
     /** Copies in durable storage, after which the ancestors are deleted. */
     STORAGE,
@@ -33,7 +30,6 @@ record SchedulingOptions(
         Integer.parseInt(options.getOrDefault("job.weight", "1")),
         CheckpointMode.valueOf(mode.toUpperCase(Locale.ROOT)),
         Double.parseDouble(
-            options.getOrDefault("batch.lineage-checkpoint.min-recomputation-seconds", "3")),
-        options.getOrDefault("batch.shuffle.mode", "pull").equals("push"));
+            options.getOrDefault("batch.lineage-checkpoint.min-recomputation-seconds", "3")));
   }
 }

@@ -43,7 +43,6 @@ public final class JobOptions {
               "batch.lineage-checkpoint.min-recomputation-seconds",
               new Rule("a number of at least 0", value -> value.matches("\\d{1,9}(\\.\\d+)?"))),
           Map.entry("batch.task.timeout", POSITIVE_DURATION),
-          Map.entry("batch.shuffle.mode", requireChoice("pull", "push")),
           Map.entry(CHECKPOINT_INTERVAL, POSITIVE_DURATION),
           Map.entry(PARALLELISM, requireInteger(1, KeyGroupRange.KEY_GROUP_COUNT)),
           Map.entry(STATE_RETENTION, POSITIVE_DURATION),

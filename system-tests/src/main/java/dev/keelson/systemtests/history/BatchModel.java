@@ -34,13 +34,12 @@ final class BatchModel {
 
   /**
    * Returns statements that define the view {@code results}, which takes at least two shuffles. The
-   * sizes, shuffle modes, checkpoint modes and plans alternate with coprime periods.
+   * sizes, checkpoint modes and plans alternate with coprime periods.
    */
   static String createViews(long batchNumber) {
     long variant = batchNumber / ROW_COUNTS.length;
     return """
     SET 'batch.shuffle.partitions' = '12';
-    SET 'batch.shuffle.mode' = '%s';
     SET 'batch.lineage-checkpoint.mode' = '%s';
     SET 'batch.lineage-checkpoint.min-recomputation-seconds' = '0';
     CREATE TABLE numbers WITH ('connector' = 'range', 'end' = '%d');
@@ -51,7 +50,6 @@ final class BatchModel {
       SUM(CAST(s AS DOUBLE) / CAST(k + 3 AS DOUBLE)) AS quotient_sum FROM keyed GROUP BY 2;
     """
         .formatted(
-            variant % 2 == 0 ? "pull" : "push",
             CHECKPOINT_MODES.get((int) (variant % CHECKPOINT_MODES.size())),
             getRowCount(batchNumber),
             KEY_COUNT,

@@ -8,7 +8,6 @@ import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.BatchCommand;
 import dev.keelson.protocol.control.BatchReport;
 import dev.keelson.protocol.control.OutputSources;
-import dev.keelson.protocol.control.PushPlan;
 import dev.keelson.protocol.control.SliceHint;
 import dev.keelson.protocol.control.StageDefinition;
 import dev.keelson.protocol.control.StageKey;
@@ -22,8 +21,6 @@ import dev.keelson.worker.shuffle.BroadcastCache;
 import dev.keelson.worker.shuffle.ExchangeInput;
 import dev.keelson.worker.shuffle.OutputCopier;
 import dev.keelson.worker.shuffle.OutputStore;
-import dev.keelson.worker.shuffle.PushReceiver;
-import dev.keelson.worker.shuffle.PushSender;
 import dev.keelson.worker.shuffle.ShuffleFetcher;
 import dev.keelson.worker.shuffle.ShuffleServer;
 import java.io.IOException;
@@ -61,8 +58,6 @@ public final class BatchRuntime implements AutoCloseable {
   private final ShuffleFetcher fetcher;
   private final BroadcastCache broadcasts;
   private final ShuffleServer server;
-  private final PushSender pushSender;
-  private final PushReceiver pushReceiver;
   private final InputPrefetcher prefetcher;
   private final TaskThreads threads;
   private final SlotPool slots;
@@ -92,11 +87,7 @@ public final class BatchRuntime implements AutoCloseable {
             attempt -> services.eventLoop().execute(() -> handleLostOutput(attempt)));
     outputs.listResults().forEach(reporter::retainSinkResult);
     copier = new OutputCopier(outputs, services.connectorContext());
-    pushSender = new PushSender(services);
-    pushReceiver = new PushReceiver(services.temporaryDirectory(), fetchMemoryBytes / 4);
-    fetcher =
-        new ShuffleFetcher(
-            services, outputs, pushReceiver, fetchMemoryBytes, this::handleInputChange);
+    fetcher = new ShuffleFetcher(services, outputs, fetchMemoryBytes, this::handleInputChange);
     broadcasts = new BroadcastCache(services, fetcher);
     server = new ShuffleServer(outputs, broadcasts);
     prefetcher = new InputPrefetcher(fetcher, broadcasts, slotCount);
@@ -110,10 +101,6 @@ public final class BatchRuntime implements AutoCloseable {
 
   public ConnectionAcceptor getShuffleAcceptor() {
     return server;
-  }
-
-  public ConnectionAcceptor getPushAcceptor() {
-    return pushReceiver;
   }
 
   /** Returns the complete state, for a registration. */
@@ -149,16 +136,6 @@ public final class BatchRuntime implements AutoCloseable {
         "Bytes sent to other workers",
         Map.of(),
         server.getServedBytes());
-    page.addCounter(
-        "keelson_shuffle_pushed_bytes_total",
-        "Bytes pushed to other workers",
-        Map.of(),
-        pushSender.getPushedBytes());
-    page.addCounter(
-        "keelson_shuffle_received_ranges_total",
-        "Partition ranges that other workers pushed to this one",
-        Map.of(),
-        pushReceiver.getRangeCount());
   }
 
   public void handleCommand(BatchCommand command) {
@@ -184,11 +161,6 @@ public final class BatchRuntime implements AutoCloseable {
         .map(stages::get)
         .filter(Objects::nonNull)
         .forEach(this::finishStage);
-    for (PushPlan plan : command.getPushPlansList()) {
-      pushReceiver.expectStage(plan.getStage());
-      pushSender.startStage(
-          plan.getStage(), services.workers().resolveIndexes(plan.getWorkerIndexesList()));
-    }
     dispatchAttempts();
   }
 
@@ -208,7 +180,6 @@ public final class BatchRuntime implements AutoCloseable {
 
   /** Frees what the stage's tasks shared. Lineage may keep the stage's inputs for much longer. */
   private void finishStage(StageRuntime stage) {
-    pushSender.stopStages(stage.getDefinition().getStage()::equals);
     stage.markFinished();
     Set<SliceRead> unusedReads = new HashSet<>(stage.createBroadcastReads().values());
     attempts.values().stream()
@@ -221,8 +192,6 @@ public final class BatchRuntime implements AutoCloseable {
 
   private void deleteStageData(Predicate<StageKey> condition) {
     outputs.deleteStages(condition);
-    pushSender.stopStages(condition);
-    pushReceiver.deleteStages(condition);
     broadcasts.removeStages(condition);
     stages.forEach(
         (key, stage) -> {
@@ -442,9 +411,6 @@ public final class BatchRuntime implements AutoCloseable {
   private void recordSuccess(Attempt attempt, AttemptOutcome.Succeeded success) {
     if (success.output() != null) {
       outputs.addOutput(success.output());
-      if (attempt.stage != null) {
-        pushSender.addOutput(success.output());
-      }
     }
     if (attempt.stage != null) {
       attempt.stage.recordRunTime(success.result().getRunTimeMicros());
@@ -466,7 +432,6 @@ public final class BatchRuntime implements AutoCloseable {
     threads.close();
     attempts.values().forEach(prefetcher::closeInputs);
     broadcasts.removeStages(_ -> true);
-    pushReceiver.deleteStages(_ -> true);
     deletionLoop.close();
     outputs.close();
   }

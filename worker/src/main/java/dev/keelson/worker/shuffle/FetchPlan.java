@@ -89,16 +89,9 @@ final class FetchPlan {
       return new Round(List.of(parent), slice.toBuilder().addAllRelaySourceIds(sources).build());
     }
     if (roundCount++ == 0) {
-      SliceRead.Builder firstRead =
-          slice.toBuilder()
-              .setIncludesCopies(slice.getIncludesCopies() || !hintedSources.isEmpty());
-      int missingCount = missingMaps.cardinality();
-      // The input has the other maps already, because they were pushed.
-      if (missingCount < slice.getMapEnd() - slice.getMapStart()
-          && missingCount <= MAX_LISTED_MAP_COUNT) {
-        missingMaps.stream().forEach(firstRead::addMapIndexes);
-      }
-      return new Round(hintedSources.isEmpty() ? sources : hintedSources, firstRead.build());
+      return hintedSources.isEmpty()
+          ? new Round(sources, slice)
+          : new Round(hintedSources, slice.toBuilder().setIncludesCopies(true).build());
     }
     hasAskedAll = true;
     listedFromMissingCount = missingMaps.cardinality();

@@ -65,10 +65,6 @@ public final class MapOutput {
     return isApproved && (read.getIncludesCopies() || result.getKind() == Assignment.Kind.COMPUTE);
   }
 
-  List<Segment> getSegments() {
-    return segments;
-  }
-
   List<Segment> getSegments(int nodeIndex) {
     return segments.stream().filter(segment -> segment.getNodeIndex() == nodeIndex).toList();
   }

@@ -75,18 +75,6 @@ final class Segment {
     return partitionStarts == null ? entry : partitionStarts[entry];
   }
 
-  /** Describes the entries {@code [start, end)} of an ungrouped segment as a segment. */
-  OutputFooter.Segment describeEntries(int start, int end) {
-    OutputFooter.Segment.Builder description =
-        OutputFooter.Segment.newBuilder().setNodeIndex(nodeIndex);
-    for (int entry = start; entry < end; entry++) {
-      description
-          .addByteCounts(byteOffsets[entry + 1] - byteOffsets[entry])
-          .addRowCounts(rowOffsets[entry + 1] - rowOffsets[entry]);
-    }
-    return description.build();
-  }
-
   /** Appends the bytes of the entries {@code [start, end)} to {@code target}. */
   void appendEntries(int start, int end, SliceData target) {
     int byteCount = byteOffsets[end] - byteOffsets[start];

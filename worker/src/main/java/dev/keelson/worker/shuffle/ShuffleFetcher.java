@@ -28,7 +28,6 @@ public final class ShuffleFetcher {
 
   private final WorkerServices services;
   private final OutputStore outputs;
-  private final PushReceiver pushedData;
   private final Runnable stateListener;
   private final PeerPool peers;
   private final long memoryBudgetBytes;
@@ -42,12 +41,10 @@ public final class ShuffleFetcher {
   public ShuffleFetcher(
       WorkerServices services,
       OutputStore outputs,
-      PushReceiver pushedData,
       long memoryBudgetBytes,
       Runnable stateListener) {
     this.services = services;
     this.outputs = outputs;
-    this.pushedData = pushedData;
     this.stateListener = stateListener;
     this.peers =
         new PeerPool(
@@ -139,10 +136,6 @@ public final class ShuffleFetcher {
             availableMemoryBytes, services.temporaryDirectory().resolve("fetch-" + inputCount++));
     ExchangeInput input = new ExchangeInput(slice, plan, chunkStore);
     incompleteInputs.add(input);
-    SliceData pushedMaps = pushedData.selectData(slice);
-    if (pushedMaps.getMapCount() > 0) {
-      addAnswer(input, pushedMaps);
-    }
     advanceInput(input);
     return input;
   }
