@@ -26,11 +26,7 @@ class BrokenPathSimulationTest {
   void copiesTheOutputsOfAWorkerThatNinetyOthersCannotReach(double progress) {
     NightRun run = new NightRun(SEED);
     run.cluster.waitForProgress(run.job, progress);
-    SimulatedHost faultyHost = run.cluster.hosts.get(7);
-    for (SimulatedHost host : run.cluster.hosts.subList(100, 190)) {
-      faultyHost.blockedReaders.add(host);
-      host.blockedReaders.add(faultyHost);
-    }
+    run.breakPaths(90);
 
     assertThat(run.finishJob()).isLessThan(FAILURE_FREE_MILLIS + 15_000);
     assertThat(run.job.rerunMillis).isZero();

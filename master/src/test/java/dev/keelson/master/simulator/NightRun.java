@@ -40,6 +40,15 @@ final class NightRun {
     }
   }
 
+  /** Breaks the paths between one worker and {@code peerCount} others for good, both ways. */
+  void breakPaths(int peerCount) {
+    SimulatedHost faultyHost = cluster.hosts.get(7);
+    for (SimulatedHost host : cluster.hosts.subList(100, 100 + peerCount)) {
+      faultyHost.blockedReaders.add(host);
+      host.blockedReaders.add(faultyHost);
+    }
+  }
+
   void injectFaultSchedule() {
     cluster.waitForProgress(job, 0.25);
     pauseRack(20_000);

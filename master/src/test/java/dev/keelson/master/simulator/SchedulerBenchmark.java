@@ -28,6 +28,8 @@ public final class SchedulerBenchmark {
     scenarios.put("1 lost at 75%", atProgress(0.75, run -> run.destroyWorkers(1)));
     scenarios.put("60 lost at 75%", atProgress(0.75, run -> run.destroyWorkers(60)));
     scenarios.put("60 lost at 96%", atProgress(0.96, run -> run.destroyWorkers(60)));
+    scenarios.put("1 path broken", atProgress(0.4, run -> run.breakPaths(1)));
+    scenarios.put("90 paths broken", atProgress(0.4, run -> run.breakPaths(90)));
     scenarios.forEach(
         (name, scenario) -> {
           NightRun run = new NightRun(1, Map.of("batch.lineage-checkpoint.mode", mode));
