@@ -27,12 +27,12 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A service is down while a batch job reads or commits. The job reads S3 and Kafka, and writes S3,
@@ -134,8 +134,9 @@ class BatchOutageTest {
     assertOutputsHoldInputOnce(jobId);
   }
 
-  @Test
-  void readerOfKafkaWaitsForACommitThatHasChangedAnotherTable() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"kafka_output", "postgres_output"})
+  void readerWaitsForACommitThatHasChangedAnotherTable(String table) throws Exception {
     Breakpoint publication =
         services.storage.addBreakpoint(name + "/_delta_log/0", Phase.AFTER_WRITE);
     String jobId = submitJob();
@@ -146,7 +147,7 @@ class BatchOutageTest {
             () ->
                 cluster
                     .getRunner()
-                    .runQuery(declareOutputTables() + "SELECT COUNT(*) FROM kafka_output"));
+                    .runQuery(declareOutputTables() + "SELECT COUNT(*) FROM " + table));
     runHealthyJobs(Duration.ofSeconds(2));
     publication.forwardRequest();
 
@@ -165,18 +166,11 @@ class BatchOutageTest {
             inputTables
                 + declareOutputTables()
                 + """
-        CREATE TABLE postgres_output (id BIGINT) WITH (
-          'connector' = 'jdbc', 'url' = '%s', 'table-name' = '%s', 'username' = '%s', 'password' = '${env:%s}');
         CREATE VIEW matches AS SELECT id FROM delta_input JOIN kafka_input USING (id);
         INSERT INTO delta_output SELECT id FROM matches;
         INSERT INTO kafka_output SELECT id FROM matches;
         INSERT INTO postgres_output SELECT id FROM matches
-        """
-                    .formatted(
-                        services.postgres.getJdbcUrl(),
-                        name,
-                        PostgresServer.USERNAME,
-                        KafkaBillingEndpoints.PASSWORD_VARIABLE)));
+        """));
   }
 
   private static void stopService(Service service) throws IOException {
@@ -232,7 +226,17 @@ class BatchOutageTest {
 
   private String declareOutputTables() {
     return DELTA_TABLE.formatted("delta_output", MinioServer.BUCKET, name)
-        + declareKafkaTable("kafka_output", name);
+        + declareKafkaTable("kafka_output", name)
+        +
+"""
+        CREATE TABLE postgres_output (id BIGINT) WITH (
+          'connector' = 'jdbc', 'url' = '%s', 'table-name' = '%s', 'username' = '%s', 'password' = '${env:%s}');
+"""
+            .formatted(
+                services.postgres.getJdbcUrl(),
+                name,
+                PostgresServer.USERNAME,
+                KafkaBillingEndpoints.PASSWORD_VARIABLE);
   }
 
   private static String declareKafkaTable(String tableName, String topic) {
