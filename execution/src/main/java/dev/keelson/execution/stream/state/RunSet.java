@@ -40,6 +40,11 @@ final class RunSet implements AutoCloseable {
       this.written = written;
       this.uploaded = uploaded;
     }
+
+    /** Requires that the run is written. */
+    SnapshotDescriber.Part toPart() {
+      return new SnapshotDescriber.Part(written.join(), uploaded, written.equals(uploaded));
+    }
   }
 
   private record Merge(List<Member> inputs, Member output) {}
@@ -47,6 +52,7 @@ final class RunSet implements AutoCloseable {
   private final StateFiles files;
   private final KeyGroupRange keyGroups;
   private final Executor executor;
+  private final SnapshotDescriber describer;
   private final List<Member> members = new ArrayList<>();
   private final List<Merge> merges = new ArrayList<>();
 
@@ -59,6 +65,7 @@ final class RunSet implements AutoCloseable {
     this.files = files;
     this.keyGroups = keyGroups;
     this.executor = executor;
+    this.describer = new SnapshotDescriber(files, keyGroups, executor);
   }
 
   /** Starts to fetch the files of a checkpoint that hold any of this set's key groups. */
@@ -127,14 +134,7 @@ final class RunSet implements AutoCloseable {
     startMerge(isExpired, isAbsent);
     List<Member> snapshot = List.copyOf(members);
     return Futures.combineResults(snapshot.stream().map(member -> member.written).toList())
-        .thenCompose(
-            _ -> {
-              List<RunSnapshot.Part> parts =
-                  snapshot.stream()
-                      .map(member -> new RunSnapshot.Part(member.written.join(), member.uploaded))
-                      .toList();
-              return new RunSnapshot(parts, files, keyGroups, executor).describeRuns();
-            });
+        .thenCompose(_ -> describer.describeRuns(snapshot.stream().map(Member::toPart).toList()));
   }
 
   private void installIfFinished(Merge merge) {

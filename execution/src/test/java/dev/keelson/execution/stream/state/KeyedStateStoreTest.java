@@ -38,6 +38,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -56,6 +57,7 @@ final class KeyedStateStoreTest {
   private final ObjectStores objectStore = new ObjectStores();
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private volatile CountDownLatch uploadGate = new CountDownLatch(0);
+  private final AtomicInteger uploadCount = new AtomicInteger();
   private InlineLimits inlineLimits = InlineLimits.NONE;
 
   @AfterEach
@@ -156,7 +158,7 @@ final class KeyedStateStoreTest {
     List<StateFile> included = List.of();
     try (KeyedStateStore store = openStore("local", ALL_KEY_GROUPS, List.of(), threads)) {
       uploadGate = new CountDownLatch(1);
-      for (int version = 0; version < 20; version++) {
+      for (int version = 0; version < 150; version++) {
         store.writeValues(
             encodeKeys(keys),
             (BytesColumn)
@@ -168,7 +170,6 @@ final class KeyedStateStoreTest {
       CompletableFuture<List<StateFile>> large =
           store.takeSnapshot(KeyExpiry.NEVER, ValueExpiry.NEVER);
 
-      assertThat(directory.resolve("durable")).doesNotExist();
       assertThat(included).singleElement().matches(file -> !file.getContent().isEmpty());
       assertThat(large).isNotDone();
       uploadGate.countDown();
@@ -179,7 +180,7 @@ final class KeyedStateStoreTest {
     try (KeyedStateStore restored = openStore("other", ALL_KEY_GROUPS, included, Runnable::run)) {
       List<StateFile> uploaded = restored.takeSnapshot(KeyExpiry.NEVER, ValueExpiry.NEVER).join();
       assertThat(uploaded).singleElement().matches(file -> file.getContent().isEmpty());
-      assertThat(readValues(restored, keys)).containsOnly("v19");
+      assertThat(readValues(restored, keys)).containsOnly("v149");
     }
   }
 
@@ -324,7 +325,10 @@ final class KeyedStateStoreTest {
         executor);
   }
 
-  /** Returns a view of {@code objectStore} whose uploads wait for {@code uploadGate}. */
+  /**
+   * Returns a view of {@code objectStore} in which two of three uploads wait for {@code
+   * uploadGate}.
+   */
   private ObjectStore createGatedStore() {
     return (ObjectStore)
         Proxy.newProxyInstance(
@@ -332,7 +336,9 @@ final class KeyedStateStoreTest {
             new Class<?>[] {ObjectStore.class},
             (_, method, arguments) -> {
               if (method.getName().equals("createUpload")) {
-                uploadGate.await();
+                if (uploadCount.getAndIncrement() % 3 != 2) {
+                  uploadGate.await();
+                }
               }
               return method.invoke(objectStore, arguments);
             });
