@@ -35,6 +35,33 @@ Beside a batch on one-core machines with S3, at a 2 s interval, p99 was 2.06 s o
 saturated the store. Two changes followed: batch threads of a one-slot worker with stream tasks run at nice 10, and a small state file whose
 upload takes over 150 ms goes into the log entry. Their separate effects were not measured.
 
+## Lag beside a batch
+
+With those changes p99 was still 3.3 to 10 s on 600 and 1,000 machines, and the log did not say why. The leader now logs the phases of each
+slow checkpoint. On 300 machines with an overloaded store, every slow one had waited for an upload, for 1.3 to 39 s: each checkpoint included
+all runs whose uploads were pending, so the third or fourth exceeded the limit.
+
+| Change | Evidence |
+|---|---|
+| Pending runs are merged before they are included | A test takes 150 checkpoints while uploads are stuck. The first version merged each group of consecutive pending runs, which uploads that finish out of order multiply, and merged from scratch, which ends after 40 s. Both were found by reading. |
+| The coordinator has its own thread | Not measured by itself; no logged checkpoint has blamed the leader loop. |
+| The period is 0.9 intervals - 3 d, at most 0.5, where d is a peak that halves each minute | Not measured by itself. A window of 30 samples forgot a shuffle's slow checkpoint before the next shuffle. |
+| The scheduler keeps batch tasks off stream workers | By itself, on 60 machines: p99 from 2.6 to 1.39 s, one run |
+
+With the first three, beside the 100M batch on 12 cores of a shared machine, p99 was 1.54 s at a 2 s interval, in one run.
+
+## A 200 ms interval
+
+On an idle machine the goal is met. On a loaded one p99 was 0.224 s, and a typical checkpoint was: period 53 ms, trigger 4, alignment 3,
+snapshot 5, upload 6, transit 3, log append 9, publish 40. The slow ones had 70 to 155 ms in publish, because they queued behind their
+predecessor in PostgreSQL. A barrier is now delayed until its checkpoint would find the sinks free.
+
+| p99, s, three alternating runs on the idle machine | Before | After |
+|---|---|---|
+| 300,000 events/s, 25 s | 0.129; 0.134; 0.134 | 0.147; 0.149; 0.151 |
+
+That comparison shows no gain, and is not even: other benchmarks were running beside the later commit only.
+
 ## Faults
 
 Three workers, a target of 300,000 events/s; the loaded producer reached 232,000 to 358,000 per interval. The figure is the greatest lag
@@ -49,7 +76,7 @@ those recorded with its runner on a similar machine, and were not repeated.
 
 A pause costs the time until the worker is `SUSPECT`, plus a delay that starts at 0.5 s and doubles; the last three pauses were in one job.
 With the deduplicated view, a kill cost 0.96 s and, in the next interval, 3.64 s; the state was 449 and 841 MiB at the end of those intervals.
-A new worker downloads its part first, so this time grows with the state.
+A new worker then downloaded its part first; `stream-state.md` has the change.
 The benchmark first reported the lag of the appends in the 50 ms after a fault, and printed 0 whenever the producer had none there.
 
 ## Throughput beside Flink 2.2.1
@@ -71,3 +98,23 @@ Keelson's warm runs had more warm-up than Flink's. Cold against cold, its one ru
 its target of 6 when cold. Compilation is the likely reason: it was still 14% of a third run's CPU time, and these runs had no AOT cache.
 
 The totals view ran at 772, 1,153 and 1,305 before the connector fetched record batches without `KafkaConsumer`.
+
+The same comparison on an idle machine, with the AOT cache and a fresh cluster per run, at commit 665a7a3:
+
+| View | Engine | Cold | Second job |
+|---|---|---|---|
+| Totals | Keelson | 1,153; 1,377; 1,422 | 1,926; 2,082; 2,322 |
+| | Flink SQL | 321; 297; 309 | 425; 422; 376 |
+| | Flink DataStream | 659; 524; 564 | 1,042; 844; 879 |
+| Deduplicated | Keelson | 595; 612; 649 | 813; 993; 997 |
+| | Flink SQL | 106; 104; 104 | 132; 117; 120 |
+| | Flink DataStream | 243; 228; 204 | 358; 281; 297 |
+
+Before Kafka batches were decompressed into a reused buffer, the deduplicated view ran at 429, 604 and 584 cold, and 805, 974 and 914 warm;
+the gain is within the noise. The cold profile: compilers 26%, source 26%, state files 14%, `DISTINCT` 9%, collector 7%, class loading 4%.
+
+## An unreachable broker looked idle
+
+A reader's backlog came from each partition's last response, so it stayed 0 through an outage. The horizon then passed that partition, and
+its events were late when the broker returned. The backlog is now unknown after 1 s without a response. A watermark delay below about
+2 s can still be passed in that second.

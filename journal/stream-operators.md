@@ -43,6 +43,33 @@ parsing. A throwaway driver around `LocalStreamRunner`, with a profiler attached
 The buffer only grows for the last two rows and the interval join; the differences in the others are noise. Flink was not run on these
 queries. The weak case remains: a running sum reads a key's whole history at each checkpoint that touches it.
 
+## Beside Flink SQL
+
+`benchmarks/stream-operators`, 2M orders, an idle machine; worker CPU-seconds of three alternating runs of commits dd14143 and 665a7a3.
+`docs/performance.md` has Flink's figures. The host's speed varied by 1.5x between the rounds.
+
+| Query | Before | After | Change |
+|---|---|---|---|
+| `SESSION` | 11.4; 6.7; 8.5 | 3.7; 3.1; 3.1 | Partial aggregates per session, instead of its rows |
+| Interval join | 13.7; 7.3; 9.0 | 9.9; 7.8; 6.7 | A key's entry is read once per evaluation, and prefetched |
+| Top-N | 4.2; 2.7; 2.7 | 2.5; 2.5; 2.4 | One ranking gives the result and the stored rows; an unchanged list is not written |
+| Deduplication | 5.1; 3.0; 3.3 | 4.6; 3.3; 3.3 | The same; no gain |
+| Inner join | 7.4; 5.5; 5.9 | 7.3; 5.2; 6.0 | No gain |
+
+A session that stored its rows retracted all of them whenever its end moved, and the busiest user's session never ends. Flink's state
+changelog halved its wall time for the inner join (34 to 18 s on a loaded machine) at the same CPU time, so the comparison uses it there.
+Flink sums `MOD(bigint, int)` as a 32-bit integer, which first made its checksums differ.
+
+## Large keys
+
+One key's rows had to fit in memory. They are now read a few chunks at a time, and the buffers for the new rows and the difference spill
+beyond 16 and 32 MiB. The limits are fixed, because the memory table takes whatever the task's reservation allows.
+
+A backlog hides a second cost, since the buffer grows with the rows that are read. At a steady rate, a top-N or `MAX` over updated rows read
+and rewrote the whole key at every checkpoint. `OverflowRows` keeps only the leading rows in the evaluated list. It needs no comparator: it
+stores the best row that it has set aside, and reads the others if adding that row would change the result. An old checkpoint is a valid state
+of it, with nothing set aside. `MIN` or `MAX` beside other functions, and running sums, still read the whole key.
+
 ## What went wrong
 
 - **Sessions as three window functions** (`LAG`, a running `MAX`, a `MAX` per session) gave the right rows, but no analysis could see
@@ -53,3 +80,5 @@ queries. The weak case remains: a running sum reads a key's whole history at eac
   its own horizon, and the job takes the earliest.
 - **All touched keys were read at once.** One change per key of a small table read the whole other side of a join. Keys are now halved
   until they have at most 131,072 rows.
+- **Sessions expired only when their key changed again.** With a key per visitor the state never shrank, and the test's 12 keys hid that.
+  A merge that includes the oldest run now drops a list whose rows have all expired.
