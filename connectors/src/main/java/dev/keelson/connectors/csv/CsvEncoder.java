@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -21,12 +22,20 @@ final class CsvEncoder implements RowEncoder {
   private final CsvDialect dialect;
   private final List<DataType> types;
   private final byte[] nullLiteral;
+
+  /** Whether no number, date or time can need quotes, as with every usual dialect. */
+  private final boolean hasPlainScalars;
+
   private final ByteWriter text = new ByteWriter(0);
 
   CsvEncoder(CsvDialect dialect, List<DataType> types) {
     this.dialect = dialect;
     this.types = types;
     this.nullLiteral = dialect.nullLiteral().toByteArray();
+    hasPlainScalars =
+        nullLiteral.length == 0
+            && ",;\t|".indexOf(dialect.delimiter()) >= 0
+            && (dialect.quote() == '"' || dialect.quote() == CsvDialect.NO_QUOTE);
   }
 
   @Override
@@ -41,6 +50,8 @@ final class CsvEncoder implements RowEncoder {
       } else if (types.get(index).kind() == TypeKind.VARCHAR
           && column instanceof BytesColumn strings) {
         writeField(strings.getData(), strings.getStart(rowIndex), strings.getEnd(rowIndex), output);
+      } else if (hasPlainScalars && column.getLayout() != ColumnLayout.BYTES) {
+        ValueWriter.writeValue(types.get(index), column, rowIndex, output);
       } else {
         text.setSize(0);
         ValueWriter.writeValue(types.get(index), column, rowIndex, text);

@@ -1,12 +1,13 @@
 package dev.keelson.connectors.text;
 
-import io.airlift.compress.v3.zstd.ZstdInputStream;
-import io.airlift.compress.v3.zstd.ZstdOutputStream;
+import com.github.luben.zstd.ZstdInputStream;
+import com.github.luben.zstd.ZstdOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
@@ -17,6 +18,8 @@ enum TextCompression {
   NONE("");
 
   private static final int GZIP_BUFFER_BYTES = 64 * 1024;
+
+  private static final int ZSTD_LEVEL = 1;
 
   private final String suffix;
 
@@ -45,9 +48,17 @@ enum TextCompression {
 
   OutputStream compress(OutputStream output) throws IOException {
     return switch (this) {
-      case GZIP -> new GZIPOutputStream(output, GZIP_BUFFER_BYTES);
-      case ZSTD -> new ZstdOutputStream(output);
+      case GZIP -> new FastGzipOutputStream(output);
+      case ZSTD -> new ZstdOutputStream(output, ZSTD_LEVEL);
       case NONE -> output;
     };
+  }
+
+  /** The default level takes several times as long as encoding the rows; see journal/formats.md. */
+  private static final class FastGzipOutputStream extends GZIPOutputStream {
+    FastGzipOutputStream(OutputStream output) throws IOException {
+      super(output, GZIP_BUFFER_BYTES);
+      def.setLevel(Deflater.BEST_SPEED);
+    }
   }
 }

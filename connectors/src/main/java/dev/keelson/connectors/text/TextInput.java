@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.columnar.text.ByteSearch;
 import dev.keelson.connectors.io.BufferPool;
-import io.airlift.compress.v3.MalformedInputException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -70,7 +69,7 @@ public final class TextInput implements AutoCloseable {
     } catch (CharacterCodingException e) {
       throw TextValues.createRecordError(
           "the following text is not valid in the table's 'encoding'");
-    } catch (IOException | MalformedInputException e) {
+    } catch (IOException e) {
       throw TextValues.createRecordError(
           "the following compressed data is corrupt or truncated: " + e.getMessage());
     }

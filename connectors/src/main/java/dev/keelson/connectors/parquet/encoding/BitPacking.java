@@ -17,9 +17,45 @@ final class BitPacking {
   static void unpackInts(
       byte[] bytes, long bitOffset, int bitWidth, int[] output, int offset, int count) {
     long mask = (1L << bitWidth) - 1;
-    for (int index = offset; index < offset + count; index++, bitOffset += bitWidth) {
+    int index = offset;
+    if (4 * bitWidth <= MAX_SINGLE_WORD_WIDTH) {
+      for (; index < offset + count - 3; index += 4, bitOffset += 4L * bitWidth) {
+        long word = LittleEndian.getLong(bytes, (int) (bitOffset >>> 3)) >>> (bitOffset & 7);
+        output[index] = (int) (word & mask);
+        output[index + 1] = (int) ((word >>> bitWidth) & mask);
+        output[index + 2] = (int) ((word >>> (2 * bitWidth)) & mask);
+        output[index + 3] = (int) ((word >>> (3 * bitWidth)) & mask);
+      }
+    }
+    for (; index < offset + count; index++, bitOffset += bitWidth) {
       long word = LittleEndian.getLong(bytes, (int) (bitOffset >>> 3));
       output[index] = (int) ((word >>> (bitOffset & 7)) & mask);
+    }
+  }
+
+  /** Writes the entries of {@code dictionary} at the packed indexes, which the JVM range-checks. */
+  static void unpackEntries(
+      byte[] bytes,
+      long bitOffset,
+      int bitWidth,
+      long[] dictionary,
+      long[] output,
+      int offset,
+      int count) {
+    long mask = (1L << bitWidth) - 1;
+    int index = offset;
+    if (4 * bitWidth <= MAX_SINGLE_WORD_WIDTH) {
+      for (; index < offset + count - 3; index += 4, bitOffset += 4L * bitWidth) {
+        long word = LittleEndian.getLong(bytes, (int) (bitOffset >>> 3)) >>> (bitOffset & 7);
+        output[index] = dictionary[(int) (word & mask)];
+        output[index + 1] = dictionary[(int) ((word >>> bitWidth) & mask)];
+        output[index + 2] = dictionary[(int) ((word >>> (2 * bitWidth)) & mask)];
+        output[index + 3] = dictionary[(int) ((word >>> (3 * bitWidth)) & mask)];
+      }
+    }
+    for (; index < offset + count; index++, bitOffset += bitWidth) {
+      long word = LittleEndian.getLong(bytes, (int) (bitOffset >>> 3));
+      output[index] = dictionary[(int) ((word >>> (bitOffset & 7)) & mask)];
     }
   }
 

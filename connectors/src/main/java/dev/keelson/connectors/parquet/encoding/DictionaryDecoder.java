@@ -2,6 +2,8 @@ package dev.keelson.connectors.parquet.encoding;
 
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.LongColumn;
 import java.util.Arrays;
 
 /** Decodes dictionary indexes. Byte strings keep referring to the dictionary and are not copied. */
@@ -28,6 +30,9 @@ public final class DictionaryDecoder implements ValueDecoder {
 
   @Override
   public Column decodeValues(int count) {
+    if (dictionary instanceof LongColumn longs && longs.getValues().length == longs.getRowCount()) {
+      return decodeLongs(longs.getValues(), count);
+    }
     int[] indexes = new int[count];
     indexDecoder.decodeInts(indexes, count);
     int maxIndex = dictionary.getRowCount() - 1;
@@ -36,13 +41,28 @@ public final class DictionaryDecoder implements ValueDecoder {
       signBits |= index | (maxIndex - index);
     }
     if (signBits < 0) {
-      throw PageInput.createFormatError(
-          "a dictionary index exceeds the last index, %d".formatted(maxIndex));
+      throw createIndexError();
     }
     if (dictionary instanceof BytesColumn bytes) {
       return new BytesColumn(
           count, bytes.getData(), bytes.getOffsets(), bytes.getEntryCount(), indexes, null);
     }
     return dictionary.gather(indexes, 0, count);
+  }
+
+  /** Unpacks, checks and looks up the indexes in one pass. */
+  private Column decodeLongs(long[] entries, int count) {
+    long[] values = new long[count];
+    try {
+      indexDecoder.decodeEntries(entries, values);
+    } catch (IndexOutOfBoundsException e) {
+      throw createIndexError();
+    }
+    return new LongColumn(count, values, null);
+  }
+
+  private KeelsonException createIndexError() {
+    return PageInput.createFormatError(
+        "a dictionary index exceeds the last index, %d".formatted(dictionary.getRowCount() - 1));
   }
 }

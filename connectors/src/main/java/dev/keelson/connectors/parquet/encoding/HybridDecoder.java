@@ -49,6 +49,27 @@ public final class HybridDecoder {
     }
   }
 
+  /**
+   * Fills {@code output} with the entries of {@code dictionary} that the next values index.
+   *
+   * @throws IndexOutOfBoundsException if a value is not an index of {@code dictionary}
+   */
+  void decodeEntries(long[] dictionary, long[] output) {
+    for (int offset = 0; offset < output.length; ) {
+      startRunIfNeeded();
+      int length = Math.min(output.length - offset, runRemainingCount);
+      if (isPackedRun) {
+        BitPacking.unpackEntries(
+            input.getArray(), bitOffset, bitWidth, dictionary, output, offset, length);
+        bitOffset += (long) length * bitWidth;
+      } else {
+        Arrays.fill(output, offset, offset + length, dictionary[runValue]);
+      }
+      runRemainingCount -= length;
+      offset += length;
+    }
+  }
+
   private void startRunIfNeeded() {
     while (runRemainingCount == 0) {
       long header = input.readVarint();
