@@ -24,6 +24,14 @@ final class DeltaCheckpoints {
   private static final DataType STRINGS = DeltaSchema.createArrayType(DataType.VARCHAR);
   private static final DataType STRING_MAP =
       DeltaSchema.createMapType(DataType.VARCHAR, DataType.VARCHAR);
+  private static final Field DELETION_VECTOR =
+      createRow(
+          "deletionVector",
+          new Field("storageType", DataType.VARCHAR),
+          new Field("pathOrInlineDv", DataType.VARCHAR),
+          new Field("offset", DataType.INTEGER),
+          new Field("sizeInBytes", DataType.INTEGER),
+          new Field("cardinality", DataType.BIGINT));
   private static final Field ENTRY =
       createRow(
           "entry",
@@ -59,12 +67,14 @@ final class DeltaCheckpoints {
               new Field("modificationTime", DataType.BIGINT),
               new Field("dataChange", DataType.BOOLEAN),
               new Field("stats", DataType.VARCHAR),
-              new Field("tags", STRING_MAP)),
+              new Field("tags", STRING_MAP),
+              DELETION_VECTOR),
           createRow(
               "remove",
               new Field("path", DataType.VARCHAR),
               new Field("deletionTimestamp", DataType.BIGINT),
-              new Field("dataChange", DataType.BOOLEAN)));
+              new Field("dataChange", DataType.BOOLEAN),
+              DELETION_VECTOR));
   private static final List<Field> COLUMNS = ENTRY.type().fields();
   private static final List<DataType> TYPES = COLUMNS.stream().map(Field::type).toList();
 

@@ -18,7 +18,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Some files of one version of a Delta table. */
-record DeltaListing(ObjectStore store, List<Field> columns, List<AddedFile> files)
+record DeltaListing(ObjectStore store, String tableUri, List<Field> columns, List<AddedFile> files)
     implements FileListing {
   /** Returns the latest version, after checking that it has {@code declaredColumns}. */
   static DeltaListing readLatestVersion(
@@ -50,7 +50,7 @@ record DeltaListing(ObjectStore store, List<Field> columns, List<AddedFile> file
                     columns.stream().map(Field::name).toList()));
       }
     }
-    return new DeltaListing(store, columns, snapshot.getFiles());
+    return new DeltaListing(store, snapshot.getTableUri(), columns, snapshot.getFiles());
   }
 
   @Override
@@ -78,7 +78,10 @@ record DeltaListing(ObjectStore store, List<Field> columns, List<AddedFile> file
     return selected.stream()
         .map(
             file ->
-                new DataFile(requireNonNull(objects.get(file.uri())), file.getPartitionValues()))
+                new DataFile(
+                    requireNonNull(objects.get(file.uri())),
+                    file.getPartitionValues(),
+                    DeltaDeletionVectors.findVector(tableUri, file.action())))
         .toList();
   }
 }

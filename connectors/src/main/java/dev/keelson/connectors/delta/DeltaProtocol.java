@@ -19,6 +19,9 @@ final class DeltaProtocol {
   private static final Set<String> SUPPORTED_FEATURES =
       Set.of(TIMESTAMP_NTZ, "vacuumProtocolCheck", "appendOnly", "invariants");
 
+  /** A table may declare variantType without using it; a column of that type is refused. */
+  private static final Set<String> READ_ONLY_FEATURES = Set.of("deletionVectors", "variantType");
+
   /** The feature that each legacy writer version from 3 adds. */
   private static final List<String> LEGACY_WRITER_FEATURES =
       List.of("checkConstraints", "changeDataFeed", "columnMapping", "identityColumns");
@@ -34,6 +37,7 @@ final class DeltaProtocol {
     if (protocol.path("minReaderVersion").asInt() > READER_FEATURES_VERSION) {
       features.add("minReaderVersion " + protocol.path("minReaderVersion"));
     }
+    features.removeAll(READ_ONLY_FEATURES);
     checkFeatures(snapshot, "read", features);
   }
 
@@ -42,6 +46,7 @@ final class DeltaProtocol {
     int version = snapshot.getProtocol().path("minWriterVersion").asInt();
     List<String> features =
         new ArrayList<>(DeltaJson.getStrings(snapshot.getProtocol().path("writerFeatures")));
+    features.addAll(DeltaJson.getStrings(snapshot.getProtocol().path("readerFeatures")));
     if (version > WRITER_FEATURES_VERSION) {
       features.add("minWriterVersion " + version);
     } else if (version > 2 && version < WRITER_FEATURES_VERSION) {

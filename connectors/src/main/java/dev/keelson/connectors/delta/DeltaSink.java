@@ -67,7 +67,9 @@ record DeltaSink(
   /** Returns a source of the rows of {@code files}. */
   TableSource.Bounded openFiles(List<AddedFile> files) {
     return new FileTableSource(
-        layout.columns(), format, () -> new DeltaListing(getStore(), layout.columns(), files));
+        layout.columns(),
+        format,
+        () -> new DeltaListing(getStore(), tableUri, layout.columns(), files));
   }
 
   /** Emits all columns of the rows of {@code files}, in order. */

@@ -50,8 +50,16 @@ final class DeltaSnapshot {
           tombstones.remove(uri);
         }
         case "remove" -> {
-          files.remove(resolveUri(action));
-          tombstones.put(resolveUri(action), action);
+          String uri = resolveUri(action);
+          AddedFile file = files.get(uri);
+          // A commit that deletes rows adds the file with a new vector, maybe before it removes the
+          // old.
+          if (file == null
+              || DeltaDeletionVectors.getUniqueId(file.action())
+                  .equals(DeltaDeletionVectors.getUniqueId(action))) {
+            files.remove(uri);
+            tombstones.put(uri, action);
+          }
         }
         default -> {}
       }
@@ -138,7 +146,11 @@ final class DeltaSnapshot {
   }
 
   private String resolveUri(JsonNode action) {
-    String path = action.path("path").asText();
+    return resolvePath(tableUri, action.path("path").asText());
+  }
+
+  /** Returns the storage URI of a percent-encoded {@code path} in the log. */
+  static String resolvePath(String tableUri, String path) {
     if (ABSOLUTE_URI.matcher(path).matches()) {
       return PartitionPaths.decodePath(path)
           .replaceFirst("^file:/+", "file:///")

@@ -1,8 +1,19 @@
 package dev.keelson.connectors.file;
 
 import dev.keelson.columnar.Field;
+import dev.keelson.connectors.proto.DeletionVector;
 import dev.keelson.storage.ObjectMetadata;
 import java.util.List;
+import java.util.Optional;
 
-/** The {@code columns} of the rows of a {@link FileRange} of {@code file}. */
-public record FileRead(ObjectMetadata file, long start, long end, List<Field> columns) {}
+/**
+ * The {@code columns} of the rows of a {@link FileRange} of {@code file}.
+ *
+ * @param deletionVector only a Parquet file has one
+ */
+public record FileRead(
+    ObjectMetadata file,
+    long start,
+    long end,
+    List<Field> columns,
+    Optional<DeletionVector> deletionVector) {}

@@ -112,7 +112,8 @@ public final class FileTableSource implements TableSource.Bounded {
         getObject(split),
         split.getStart(),
         split.getEnd(),
-        selectStoredColumns(columns, split.getPartitionValuesList()));
+        selectStoredColumns(columns, split.getPartitionValuesList()),
+        split.hasDeletionVector() ? Optional.of(split.getDeletionVector()) : Optional.empty());
   }
 
   private static boolean canPartitionMatch(List<PartitionValue> values, RangeFilter filter) {
@@ -168,16 +169,17 @@ public final class FileTableSource implements TableSource.Bounded {
   }
 
   private static Split createSplit(DataFile file, FileRange range) {
-    FileSplit split =
+    FileSplit.Builder split =
         FileSplit.newBuilder()
             .setUri(file.object().uri())
             .setLength(file.object().length())
             .setVersion(file.object().version())
             .addAllPartitionValues(file.partitionValues())
             .setStart(range.start())
-            .setEnd(range.end())
-            .build();
-    return new Split(split.toByteString(), range.rowCount(), range.byteCount(), split.getUri());
+            .setEnd(range.end());
+    file.deletionVector().ifPresent(split::setDeletionVector);
+    return new Split(
+        split.build().toByteString(), range.rowCount(), range.byteCount(), split.getUri());
   }
 
   private List<FileRange> listRanges(DataFile file, int[] columns, RangeFilter filter) {

@@ -86,6 +86,11 @@ record ParquetFooter(
         .sum();
   }
 
+  /** Returns the index, in the file, of a row group's first row. */
+  long getFirstRow(int rowGroupIndex) {
+    return rowGroups.subList(0, rowGroupIndex).stream().mapToLong(RowGroup::getNum_rows).sum();
+  }
+
   /** Returns the position that assigns a row group to a range of the file. */
   long getMidpoint(int rowGroupIndex) {
     return midpoints.get(rowGroupIndex);

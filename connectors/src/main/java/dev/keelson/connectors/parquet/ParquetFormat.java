@@ -116,7 +116,8 @@ public final class ParquetFormat implements FileFormat {
   public void readFile(ObjectMetadata file, List<Field> columns, BatchConsumer output) {
     try (SplitReader reader =
         openReader(
-            List.of(new FileRead(file, 0, Long.MAX_VALUE, columns)), new FixedReservation())) {
+            List.of(new FileRead(file, 0, Long.MAX_VALUE, columns, Optional.empty())),
+            new FixedReservation())) {
       reader.readNextSplit(output);
     }
   }

@@ -4,6 +4,7 @@ import dev.keelson.api.connector.SplitReader;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.connectors.file.FileRead;
+import dev.keelson.connectors.proto.DeletionVector;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUris;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a task's row groups. Those of remote files are fetched in groups, ahead of their decoding,
@@ -35,10 +37,12 @@ final class ParquetScan implements SplitReader {
   private static final long UNRESERVED_PAGE_BYTES = Math.max(HEAP_BYTES / 64, 24 << 20);
 
   private final ObjectStore store;
+  private final List<FileRead> reads;
   private final RowGroupSequence sequence;
   private final Consumer<RowGroupSequence.Entry> validator;
   private final MemoryReservation memory;
   private final Deque<Group> groups = new ArrayDeque<>();
+  private @Nullable DeletedRows deletedRows;
   private int readIndex;
   private long fetchedBytes;
   private long reservedPageBytes;
@@ -67,6 +71,7 @@ final class ParquetScan implements SplitReader {
       Consumer<RowGroupSequence.Entry> validator,
       MemoryReservation memory) {
     this.store = store;
+    this.reads = reads;
     this.sequence = new RowGroupSequence(store, reads);
     this.validator = validator;
     this.memory = memory;
@@ -80,6 +85,7 @@ final class ParquetScan implements SplitReader {
       Group group = groups.element();
       RowGroupSequence.Entry entry = group.entries.remove();
       validator.accept(entry);
+      BatchConsumer rows = removeDeletedRows(entry, output);
       try (RowGroupReader reader =
           new RowGroupReader(
               store,
@@ -90,7 +96,7 @@ final class ParquetScan implements SplitReader {
             entry.columns(),
             batch -> {
               reservePages(reader.getRetainedBytes());
-              output.addBatch(batch);
+              rows.addBatch(batch);
             });
       }
       if (group.entries.isEmpty()) {
@@ -105,6 +111,17 @@ final class ParquetScan implements SplitReader {
     groups.forEach(group -> group.chunks.close());
     groups.clear();
     memory.close();
+  }
+
+  private BatchConsumer removeDeletedRows(RowGroupSequence.Entry entry, BatchConsumer output) {
+    DeletionVector vector = reads.get(entry.readIndex()).deletionVector().orElse(null);
+    if (vector == null) {
+      return output;
+    }
+    if (deletedRows == null || !deletedRows.source().equals(vector)) {
+      deletedRows = DeletedRows.readVector(store, vector);
+    }
+    return deletedRows.filterRows(entry.footer().getFirstRow(entry.rowGroupIndex()), output);
   }
 
   private void startFetches() {

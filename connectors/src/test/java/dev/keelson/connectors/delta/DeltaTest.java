@@ -23,11 +23,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DeltaTest {
   private static final List<Field> COLUMNS =
@@ -187,20 +190,32 @@ class DeltaTest {
     assertThat(tables.readRows(table)).isEmpty();
   }
 
-  @Test
-  void refusesUnsupportedFeatureByName() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"columnMapping,false", "v2Checkpoint,false", "deletionVectors,true"})
+  void refusesUnsupportedFeatureByName(String feature, boolean isReadable) throws IOException {
     tables.writeRows(table, Mode.CREATE, List.of());
     Files.writeString(
         tablePath.resolve("_delta_log/00000000000000000001.json"),
         """
-        {"protocol":{"minReaderVersion":3,"minWriterVersion":7,"readerFeatures":["deletionVectors"]}}
-        """);
+      {"protocol":{"minReaderVersion":3,"minWriterVersion":7,"readerFeatures":["%s"]}}
+      """
+            .formatted(feature));
 
-    assertFailure(ErrorCode.UNSUPPORTED, () -> tables.readRows(table), "deletionVectors");
+    if (isReadable) {
+      assertThat(tables.readRows(table)).isEmpty();
+    } else {
+      assertFailure(ErrorCode.UNSUPPORTED, () -> tables.readRows(table), feature);
+    }
     assertFailure(
-        ErrorCode.UNSUPPORTED,
-        () -> tables.writeRows(table, Mode.APPEND, List.of()),
-        "deletionVectors");
+        ErrorCode.UNSUPPORTED, () -> tables.writeRows(table, Mode.APPEND, List.of()), feature);
+  }
+
+  @Test
+  void namesV2CheckpointOfCleanedLog() throws IOException {
+    Path log = Files.createDirectories(tablePath.resolve("_delta_log"));
+    Files.createFile(log.resolve("%020d.checkpoint.%s.json".formatted(10, UUID.randomUUID())));
+
+    assertFailure(ErrorCode.UNSUPPORTED, () -> tables.readRows(table), "v2Checkpoint");
   }
 
   @Test
