@@ -2,10 +2,12 @@ package dev.keelson.connectors.delta;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
+import dev.keelson.connectors.file.ColumnMapping;
 import dev.keelson.connectors.file.DataFile;
 import dev.keelson.connectors.file.FileListing;
 import dev.keelson.connectors.io.ObjectLookup;
@@ -17,8 +19,17 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/** Some files of one version of a Delta table. */
-record DeltaListing(ObjectStore store, String tableUri, List<Field> columns, List<AddedFile> files)
+/**
+ * Some files of one version of a Delta table.
+ *
+ * @param storedColumns {@code columns} with the names that the files and the log use
+ */
+record DeltaListing(
+    ObjectStore store,
+    String tableUri,
+    List<Field> columns,
+    List<Field> storedColumns,
+    List<AddedFile> files)
     implements FileListing {
   /** Returns the latest version, after checking that it has {@code declaredColumns}. */
   static DeltaListing readLatestVersion(
@@ -50,7 +61,14 @@ record DeltaListing(ObjectStore store, String tableUri, List<Field> columns, Lis
                     columns.stream().map(Field::name).toList()));
       }
     }
-    return new DeltaListing(store, snapshot.getTableUri(), columns, snapshot.getFiles());
+    return new DeltaListing(
+        store,
+        snapshot.getTableUri(),
+        columns,
+        DeltaProtocol.mapsColumns(snapshot)
+            ? DeltaSchema.decodeStoredColumns(snapshot.getSchema())
+            : columns,
+        snapshot.getFiles());
   }
 
   @Override
@@ -61,7 +79,7 @@ record DeltaListing(ObjectStore store, String tableUri, List<Field> columns, Lis
   @Override
   public List<DataFile> listFiles(Predicate<List<PartitionValue>> partitionFilter) {
     return resolveFiles(
-        files.stream().filter(file -> partitionFilter.test(file.getPartitionValues())).toList());
+        files.stream().filter(file -> partitionFilter.test(getPartitionValues(file))).toList());
   }
 
   @Override
@@ -75,13 +93,31 @@ record DeltaListing(ObjectStore store, String tableUri, List<Field> columns, Lis
             store,
             selected.stream().collect(Collectors.toMap(AddedFile::uri, AddedFile::getSize)),
             "Delta data file");
+    ColumnMapping mapping =
+        storedColumns.equals(columns)
+            ? ColumnMapping.NONE
+            : ColumnMapping.createMapping(columns, storedColumns);
     return selected.stream()
         .map(
             file ->
                 new DataFile(
                     requireNonNull(objects.get(file.uri())),
-                    file.getPartitionValues(),
-                    DeltaDeletionVectors.findVector(tableUri, file.action())))
+                    getPartitionValues(file),
+                    DeltaDeletionVectors.findVector(tableUri, file.action()),
+                    mapping))
+        .toList();
+  }
+
+  private List<PartitionValue> getPartitionValues(AddedFile file) {
+    List<String> storedNames = Lists.transform(storedColumns, Field::name);
+    return file.getPartitionValues().stream()
+        .map(
+            value -> {
+              int index = storedNames.indexOf(value.getColumn());
+              return index < 0
+                  ? value
+                  : value.toBuilder().setColumn(columns.get(index).name()).build();
+            })
         .toList();
   }
 }

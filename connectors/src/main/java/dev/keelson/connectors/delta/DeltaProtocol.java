@@ -8,6 +8,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 
@@ -20,7 +21,8 @@ final class DeltaProtocol {
       Set.of(TIMESTAMP_NTZ, "vacuumProtocolCheck", "appendOnly", "invariants");
 
   /** A table may declare variantType without using it; a column of that type is refused. */
-  private static final Set<String> READ_ONLY_FEATURES = Set.of("deletionVectors", "variantType");
+  private static final Set<String> READ_ONLY_FEATURES =
+      Set.of("columnMapping", "deletionVectors", "variantType");
 
   /** The feature that each legacy writer version from 3 adds. */
   private static final List<String> LEGACY_WRITER_FEATURES =
@@ -31,8 +33,8 @@ final class DeltaProtocol {
   static void checkReadable(DeltaSnapshot snapshot) {
     JsonNode protocol = snapshot.getProtocol();
     List<String> features = new ArrayList<>(DeltaJson.getStrings(protocol.path("readerFeatures")));
-    if (!snapshot.getProperty("delta.columnMapping.mode").orElse("none").equals("none")) {
-      features.add("columnMapping");
+    if (!Set.of("none", "name").contains(getColumnMappingMode(snapshot))) {
+      features.add("columnMapping mode " + getColumnMappingMode(snapshot));
     }
     if (protocol.path("minReaderVersion").asInt() > READER_FEATURES_VERSION) {
       features.add("minReaderVersion " + protocol.path("minReaderVersion"));
@@ -47,6 +49,9 @@ final class DeltaProtocol {
     List<String> features =
         new ArrayList<>(DeltaJson.getStrings(snapshot.getProtocol().path("writerFeatures")));
     features.addAll(DeltaJson.getStrings(snapshot.getProtocol().path("readerFeatures")));
+    if (mapsColumns(snapshot)) {
+      features.add("columnMapping");
+    }
     if (version > WRITER_FEATURES_VERSION) {
       features.add("minWriterVersion " + version);
     } else if (version > 2 && version < WRITER_FEATURES_VERSION) {
@@ -56,6 +61,14 @@ final class DeltaProtocol {
       features.add("delta.invariants");
     }
     checkFeatures(snapshot, "write", features);
+  }
+
+  static boolean mapsColumns(DeltaSnapshot snapshot) {
+    return !getColumnMappingMode(snapshot).equals("none");
+  }
+
+  private static String getColumnMappingMode(DeltaSnapshot snapshot) {
+    return snapshot.getProperty("delta.columnMapping.mode").orElse("none").toLowerCase(Locale.ROOT);
   }
 
   /** Returns the protocol action that {@code columns} need, unless the table already has it. */

@@ -12,6 +12,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -48,10 +49,25 @@ final class DeltaSchema {
   }
 
   static List<Field> decodeColumns(JsonNode struct) {
+    return decodeFields(struct, field -> field.path("name").asText());
+  }
+
+  /** Returns the columns with the names that files have under column mapping. */
+  static List<Field> decodeStoredColumns(JsonNode struct) {
+    return decodeFields(
+        struct,
+        field ->
+            field
+                .path("metadata")
+                .path("delta.columnMapping.physicalName")
+                .asText(field.path("name").asText()));
+  }
+
+  private static List<Field> decodeFields(JsonNode struct, Function<JsonNode, String> getName) {
     return struct
         .path("fields")
         .valueStream()
-        .map(field -> new Field(field.path("name").asText(), decodeType(field.path("type"))))
+        .map(field -> new Field(getName.apply(field), decodeType(field.path("type"), getName)))
         .toList();
   }
 
@@ -97,7 +113,7 @@ final class DeltaSchema {
     };
   }
 
-  private static DataType decodeType(JsonNode type) {
+  private static DataType decodeType(JsonNode type, Function<JsonNode, String> getName) {
     String name = type.isObject() ? type.path("type").asText() : type.asText();
     Matcher decimal = DECIMAL.matcher(name);
     if (decimal.matches()) {
@@ -105,10 +121,12 @@ final class DeltaSchema {
           Integer.parseInt(decimal.group(1)), Integer.parseInt(decimal.group(2)));
     }
     return switch (name) {
-      case "struct" -> new DataType(TypeKind.ROW, 0, 0, decodeColumns(type));
-      case "array" -> createArrayType(decodeType(type.path("elementType")));
+      case "struct" -> new DataType(TypeKind.ROW, 0, 0, decodeFields(type, getName));
+      case "array" -> createArrayType(decodeType(type.path("elementType"), getName));
       case "map" ->
-          createMapType(decodeType(type.path("keyType")), decodeType(type.path("valueType")));
+          createMapType(
+              decodeType(type.path("keyType"), getName),
+              decodeType(type.path("valueType"), getName));
       default ->
           Optional.ofNullable(PRIMITIVE_TYPES.get(name))
               .orElseThrow(

@@ -69,7 +69,7 @@ record DeltaSink(
     return new FileTableSource(
         layout.columns(),
         format,
-        () -> new DeltaListing(getStore(), tableUri, layout.columns(), files));
+        () -> new DeltaListing(getStore(), tableUri, layout.columns(), layout.columns(), files));
   }
 
   /** Emits all columns of the rows of {@code files}, in order. */

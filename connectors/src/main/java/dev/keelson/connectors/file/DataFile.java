@@ -1,6 +1,8 @@
 package dev.keelson.connectors.file;
 
+import dev.keelson.api.connector.Split;
 import dev.keelson.connectors.proto.DeletionVector;
+import dev.keelson.connectors.proto.FileSplit;
 import dev.keelson.connectors.proto.PartitionValue;
 import dev.keelson.storage.ObjectMetadata;
 import java.util.List;
@@ -10,8 +12,32 @@ import java.util.Optional;
 public record DataFile(
     ObjectMetadata object,
     List<PartitionValue> partitionValues,
-    Optional<DeletionVector> deletionVector) {
+    Optional<DeletionVector> deletionVector,
+    ColumnMapping columnMapping) {
   public DataFile(ObjectMetadata object, List<PartitionValue> partitionValues) {
-    this(object, partitionValues, Optional.empty());
+    this(object, partitionValues, Optional.empty(), ColumnMapping.NONE);
+  }
+
+  static DataFile ofSplit(FileSplit split) {
+    return new DataFile(
+        new ObjectMetadata(split.getUri(), split.getLength(), split.getVersion()),
+        split.getPartitionValuesList(),
+        split.hasDeletionVector() ? Optional.of(split.getDeletionVector()) : Optional.empty(),
+        new ColumnMapping(split.getStoredNamesMap()));
+  }
+
+  Split createSplit(FileRange range) {
+    FileSplit.Builder split =
+        FileSplit.newBuilder()
+            .setUri(object.uri())
+            .setLength(object.length())
+            .setVersion(object.version())
+            .addAllPartitionValues(partitionValues)
+            .setStart(range.start())
+            .setEnd(range.end())
+            .putAllStoredNames(columnMapping.storedNamesByPath());
+    deletionVector.ifPresent(split::setDeletionVector);
+    return new Split(
+        split.build().toByteString(), range.rowCount(), range.byteCount(), object.uri());
   }
 }

@@ -19,7 +19,6 @@ import dev.keelson.connectors.io.FixedReservation;
 import dev.keelson.connectors.proto.FileSplit;
 import dev.keelson.connectors.proto.PartitionValue;
 import dev.keelson.protocol.plan.Expression;
-import dev.keelson.storage.ObjectMetadata;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -65,7 +64,7 @@ public final class FileTableSource implements TableSource.Bounded {
     List<Split> splits = new ArrayList<>();
     for (int index = 0; index < files.size(); index++) {
       DataFile file = files.get(index);
-      ranges.get(index).forEach(range -> splits.add(createSplit(file, range)));
+      ranges.get(index).forEach(range -> splits.add(file.createSplit(range)));
     }
     return splits;
   }
@@ -108,12 +107,13 @@ public final class FileTableSource implements TableSource.Bounded {
   }
 
   private FileRead createRead(FileSplit split, int[] columns) {
+    DataFile file = DataFile.ofSplit(split);
     return new FileRead(
-        getObject(split),
+        file.object(),
         split.getStart(),
         split.getEnd(),
-        selectStoredColumns(columns, split.getPartitionValuesList()),
-        split.hasDeletionVector() ? Optional.of(split.getDeletionVector()) : Optional.empty());
+        selectStoredColumns(columns, file),
+        file.deletionVector());
   }
 
   private static boolean canPartitionMatch(List<PartitionValue> values, RangeFilter filter) {
@@ -130,7 +130,7 @@ public final class FileTableSource implements TableSource.Bounded {
     Map<String, List<FileRange>> rangesByUri = new HashMap<>();
     return descriptor -> {
       FileSplit split = Messages.parseMessage(FileSplit.parser(), descriptor);
-      DataFile file = new DataFile(getObject(split), split.getPartitionValuesList());
+      DataFile file = DataFile.ofSplit(split);
       return canPartitionMatch(file.partitionValues(), filter)
           && (!format.needsMetadataToSplit()
               || rangesByUri
@@ -151,7 +151,8 @@ public final class FileTableSource implements TableSource.Bounded {
     }
     LongSummaryStatistics values = new LongSummaryStatistics();
     for (DataFile file : sampledFiles.get()) {
-      for (ValueRange range : format.readValueRanges(file.object(), column)) {
+      for (ValueRange range :
+          format.readValueRanges(file.object(), file.columnMapping().renameColumn(column))) {
         if (range.bounds() instanceof LongColumn bounds) {
           values.accept(bounds.getLong(0));
           values.accept(bounds.getLong(1));
@@ -164,24 +165,6 @@ public final class FileTableSource implements TableSource.Bounded {
     return values.getCount() > 0 && width > 0 ? OptionalLong.of(width) : OptionalLong.empty();
   }
 
-  private static ObjectMetadata getObject(FileSplit split) {
-    return new ObjectMetadata(split.getUri(), split.getLength(), split.getVersion());
-  }
-
-  private static Split createSplit(DataFile file, FileRange range) {
-    FileSplit.Builder split =
-        FileSplit.newBuilder()
-            .setUri(file.object().uri())
-            .setLength(file.object().length())
-            .setVersion(file.object().version())
-            .addAllPartitionValues(file.partitionValues())
-            .setStart(range.start())
-            .setEnd(range.end());
-    file.deletionVector().ifPresent(split::setDeletionVector);
-    return new Split(
-        split.build().toByteString(), range.rowCount(), range.byteCount(), split.getUri());
-  }
-
   private List<FileRange> listRanges(DataFile file, int[] columns, RangeFilter filter) {
     // A partition value overrides a stored column of the same name, and so its statistics.
     RangeFilter fileFilter =
@@ -190,15 +173,15 @@ public final class FileTableSource implements TableSource.Bounded {
                 column ->
                     PartitionPaths.findConstant(file.partitionValues(), column)
                         .map(ValueRange::ofConstant)
-                        .orElseGet(() -> ranges.apply(column)));
-    return format.listRanges(
-        file.object(), selectStoredColumns(columns, file.partitionValues()), fileFilter);
+                        .orElseGet(() -> ranges.apply(file.columnMapping().renameColumn(column))));
+    return format.listRanges(file.object(), selectStoredColumns(columns, file), fileFilter);
   }
 
-  private List<Field> selectStoredColumns(int[] columns, List<PartitionValue> partitionValues) {
+  private List<Field> selectStoredColumns(int[] columns, DataFile file) {
     return Arrays.stream(columns)
         .mapToObj(getColumns()::get)
-        .filter(column -> PartitionPaths.findConstant(partitionValues, column).isEmpty())
+        .filter(column -> PartitionPaths.findConstant(file.partitionValues(), column).isEmpty())
+        .map(file.columnMapping()::renameColumn)
         .toList();
   }
 

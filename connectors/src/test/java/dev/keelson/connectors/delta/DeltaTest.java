@@ -5,6 +5,8 @@ import static dev.keelson.connectors.TestTables.assertFailure;
 import static dev.keelson.connectors.TestTables.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import dev.keelson.api.connector.FencingToken;
 import dev.keelson.api.connector.SinkCommit;
@@ -14,6 +16,7 @@ import dev.keelson.api.connector.TableSource;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
+import dev.keelson.columnar.TypeKind;
 import dev.keelson.connectors.RandomRows;
 import dev.keelson.connectors.TestTables;
 import dev.keelson.connectors.io.ParallelRequests;
@@ -23,6 +26,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -191,7 +195,7 @@ class DeltaTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"columnMapping,false", "v2Checkpoint,false", "deletionVectors,true"})
+  @CsvSource({"columnMapping,true", "v2Checkpoint,false", "deletionVectors,true"})
   void refusesUnsupportedFeatureByName(String feature, boolean isReadable) throws IOException {
     tables.writeRows(table, Mode.CREATE, List.of());
     Files.writeString(
@@ -208,6 +212,65 @@ class DeltaTest {
     }
     assertFailure(
         ErrorCode.UNSUPPORTED, () -> tables.writeRows(table, Mode.APPEND, List.of()), feature);
+  }
+
+  @Test
+  void readsColumnsByPhysicalName() throws IOException {
+    DataType row =
+        new DataType(
+            TypeKind.ROW,
+            0,
+            0,
+            List.of(new Field("a", DataType.BIGINT), new Field("b", DataType.BIGINT)));
+    List<Field> columns =
+        List.of(
+            new Field("x", DataType.BIGINT),
+            new Field("y", DataType.BIGINT),
+            new Field("p", DataType.VARCHAR),
+            new Field("r", row));
+    tables.writeRows(
+        defineTable(columns).toBuilder().addPartitionColumns("p").build(),
+        Mode.CREATE,
+        List.of(createRow(1L, 100L, "v", List.of(2L, 3L))));
+    Path log = tablePath.resolve("_delta_log");
+    ObjectNode entry =
+        (ObjectNode)
+            DeltaJson.parseLines(Files.readAllBytes(log.resolve("%020d.json".formatted(0))), "log")
+                .filter(line -> line.has("metaData"))
+                .findFirst()
+                .orElseThrow();
+    ObjectNode metadata = entry.withObjectProperty("metaData");
+    Map<String, String> newNames =
+        Map.of("x", "y", "y", "x", "p", "region", "r", "pair", "a", "b", "b", "a");
+    JsonNode schema = DeltaJson.parseJson(metadata.get("schemaString").asText(), "schema");
+    for (JsonNode fields : List.of(schema.get("fields"), schema.at("/fields/3/type/fields"))) {
+      for (JsonNode field : fields) {
+        String name = field.get("name").asText();
+        ((ObjectNode) field)
+            .put("name", newNames.get(name))
+            .putObject("metadata")
+            .put("delta.columnMapping.physicalName", name);
+      }
+    }
+    metadata
+        .put("schemaString", schema.toString())
+        .putObject("configuration")
+        .put("delta.columnMapping.mode", "name");
+    metadata.putArray("partitionColumns").add("region");
+    Files.writeString(log.resolve("%020d.json".formatted(1)), entry.toString());
+    TableDefinition renamed =
+        defineTable(
+            List.of(
+                new Field("X", DataType.BIGINT),
+                new Field("region", DataType.VARCHAR),
+                new Field("pair", row)));
+
+    assertThat(tables.readRows(renamed, TestTables.compareColumn(0, "greater", 50)))
+        .containsExactly(createRow(100L, "v", List.of(3L, 2L)));
+    assertFailure(
+        ErrorCode.UNSUPPORTED,
+        () -> tables.writeRows(renamed, Mode.APPEND, List.of()),
+        "columnMapping");
   }
 
   @Test
