@@ -25,7 +25,7 @@ public final class FastValueParser {
   private static final int DATE_LENGTH = "2027-01-04".length();
   private static final int TIMESTAMP_LENGTH = "2027-01-04 15:19:33".length();
   private static final int MICROSECOND_DIGIT_COUNT = 6;
-  private static final long[] POWERS_OF_TEN =
+  static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> 10 * power).limit(MAX_DIGIT_COUNT + 1).toArray();
   private static final byte[] TRUE_TEXT = "true".getBytes(UTF_8);
   private static final byte[] FALSE_TEXT = "false".getBytes(UTF_8);
@@ -186,7 +186,7 @@ public final class FastValueParser {
     return (quadruples * 10_000 + (quadruples >>> 32)) & 0xFFFFFFFFL;
   }
 
-  private static long createPattern(String text) {
+  static long createPattern(String text) {
     return LittleEndian.getLong(text.getBytes(US_ASCII), 0);
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.TypeKind;
+import dev.keelson.columnar.ValueText;
 import java.time.LocalDate;
 
 /** Writes numbers, dates and timestamps as {@link ValueText} spells them, without Java objects. */
@@ -13,18 +14,23 @@ public final class FastValueWriter {
   private static final long MICROS_PER_DAY = 86_400 * MICROS_PER_SECOND;
   private static final long FIRST_DAY = LocalDate.of(1, 1, 1).toEpochDay();
   private static final long LAST_DAY = LocalDate.of(9999, 12, 31).toEpochDay();
-  private static final int MAX_DIGIT_COUNT = 19;
+  private static final int WORD_LIMIT = 100_000_000;
+  private static final long ZEROS = FastValueParser.createPattern("00000000");
+  private static final long YEAR_MONTH = FastValueParser.createPattern("0000-00-");
+  private static final long TIME = FastValueParser.createPattern("00:00:00");
 
   private FastValueWriter() {}
 
   /** Writes a stored value, or returns false and writes nothing. */
   public static boolean tryWriteLong(DataType type, long value, ByteWriter output) {
     switch (type.kind()) {
-      case TINYINT, SMALLINT, INTEGER, BIGINT, DECIMAL -> writeDecimal(value, type.scale(), output);
-      case DOUBLE -> {
-        byte[] text = Double.toString(Double.longBitsToDouble(value)).getBytes(US_ASCII);
-        output.writeBytes(text, 0, text.length);
+      case TINYINT, SMALLINT, INTEGER, BIGINT, DECIMAL -> {
+        if (value == Long.MIN_VALUE) {
+          return false;
+        }
+        writeDecimal(value, type.scale(), output);
       }
+      case DOUBLE -> writeDouble(Double.longBitsToDouble(value), output);
       case DATE -> {
         return tryWriteDate(value, output);
       }
@@ -48,24 +54,31 @@ public final class FastValueWriter {
     if (unscaled < 0) {
       output.writeByte('-');
     }
-    // Digits come from the negative of the magnitude, which exists for Long.MIN_VALUE too.
-    long remainder = unscaled < 0 ? unscaled : -unscaled;
-    int digitCount = 1;
-    for (long bound = -10; digitCount < MAX_DIGIT_COUNT && remainder <= bound; bound *= 10) {
-      digitCount++;
+    long magnitude = Math.abs(unscaled);
+    if (scale == 0) {
+      writeMagnitude(magnitude, output);
+    } else {
+      long unit = FastValueParser.POWERS_OF_TEN[scale];
+      writeMagnitude(magnitude / unit, output);
+      output.writeByte('.');
+      writeDigits(magnitude % unit, scale, output);
     }
-    int length = Math.max(digitCount, scale + 1) + (scale > 0 ? 1 : 0);
-    byte[] bytes = output.reserve(length);
-    int end = output.getSize() + length;
-    for (int count = 0; count < length; count++) {
-      if (count == scale && scale > 0) {
-        bytes[end - 1 - count] = '.';
-      } else {
-        bytes[end - 1 - count] = (byte) ('0' - remainder % 10);
-        remainder /= 10;
+  }
+
+  private static void writeDouble(double value, ByteWriter output) {
+    double magnitude = Math.abs(value);
+    long scaled = (long) (magnitude * WORD_LIMIT + 0.5);
+    // No other decimal of at most 15 digits has the same double, so this one is the shortest.
+    if (magnitude >= 1e-3 && magnitude < 1e7 && (double) scaled / WORD_LIMIT == magnitude) {
+      if (value < 0) {
+        output.writeByte('-');
       }
+      writeMagnitude(scaled / WORD_LIMIT, output);
+      writeFraction((int) (scaled % WORD_LIMIT), output);
+    } else {
+      byte[] text = Double.toString(value).getBytes(US_ASCII);
+      output.writeBytes(text, 0, text.length);
     }
-    output.setSize(end);
   }
 
   private static boolean tryWriteDate(long epochDay, ByteWriter output) {
@@ -73,38 +86,65 @@ public final class FastValueWriter {
       return false;
     }
     LocalDate date = LocalDate.ofEpochDay(epochDay);
-    writeDigits(date.getYear(), 4, output);
-    writeField('-', date.getMonthValue(), 2, output);
-    writeField('-', date.getDayOfMonth(), 2, output);
+    output.writeLong(splitDigits(10_000 * date.getYear() + 10 * date.getMonthValue()) + YEAR_MONTH);
+    writeDigits(date.getDayOfMonth(), 2, output);
     return true;
   }
 
   private static void writeTime(long microsOfDay, ByteWriter output) {
     int seconds = (int) (microsOfDay / MICROS_PER_SECOND);
-    writeField(' ', seconds / 3600, 2, output);
-    writeField(':', seconds / 60 % 60, 2, output);
-    writeField(':', seconds % 60, 2, output);
+    output.writeByte(' ');
+    output.writeLong(
+        splitDigits(seconds / 3600 * 1_000_000 + seconds / 60 % 60 * 1000 + seconds % 60) + TIME);
     int fraction = (int) (microsOfDay % MICROS_PER_SECOND);
     if (fraction > 0) {
-      int digitCount = 6;
-      for (; fraction % 10 == 0; fraction /= 10) {
-        digitCount--;
-      }
-      writeField('.', fraction, digitCount, output);
+      writeFraction(100 * fraction, output);
     }
   }
 
-  private static void writeField(char separator, int value, int digitCount, ByteWriter output) {
-    output.writeByte(separator);
-    writeDigits(value, digitCount, output);
+  /** Writes a point and eight digits without their trailing zeros, but at least one. */
+  private static void writeFraction(int fraction, ByteWriter output) {
+    long digits = splitDigits(fraction);
+    output.writeByte('.');
+    writeWord(digits, Long.BYTES - Long.numberOfLeadingZeros(digits | 1) / Byte.SIZE, output);
   }
 
-  private static void writeDigits(int value, int digitCount, ByteWriter output) {
-    byte[] bytes = output.reserve(digitCount);
-    int start = output.getSize();
-    for (int offset = start + digitCount - 1; offset >= start; offset--, value /= 10) {
-      bytes[offset] = (byte) ('0' + value % 10);
+  private static void writeMagnitude(long value, ByteWriter output) {
+    if (value >= WORD_LIMIT) {
+      writeMagnitude(value / WORD_LIMIT, output);
+      writeDigits(value % WORD_LIMIT, Long.BYTES, output);
+    } else {
+      long digits = splitDigits((int) value);
+      int zeroCount = Long.numberOfTrailingZeros(digits | Long.MIN_VALUE) / Byte.SIZE;
+      writeWord(digits >>> (Byte.SIZE * zeroCount), Long.BYTES - zeroCount, output);
     }
-    output.setSize(start + digitCount);
+  }
+
+  /** Writes {@code value} with leading zeros. */
+  private static void writeDigits(long value, int digitCount, ByteWriter output) {
+    if (digitCount > Long.BYTES) {
+      writeDigits(value / WORD_LIMIT, digitCount - Long.BYTES, output);
+      writeWord(splitDigits((int) (value % WORD_LIMIT)), Long.BYTES, output);
+    } else {
+      writeWord(
+          splitDigits((int) value) >>> (Byte.SIZE * (Long.BYTES - digitCount)), digitCount, output);
+    }
+  }
+
+  private static void writeWord(long digits, int digitCount, ByteWriter output) {
+    output.writeLong(digits + ZEROS);
+    output.setSize(output.getSize() - Long.BYTES + digitCount);
+  }
+
+  /**
+   * Returns the eight digits of {@code value}, the first in the lowest byte. Each step halves every
+   * group of digits, and divides by multiplying with a reciprocal.
+   */
+  private static long splitDigits(int value) {
+    long quadruples = value / 10_000 | (long) (value % 10_000) << 32;
+    long hundreds = (quadruples * 10_486 >>> 20) & 0x0000007F0000007FL;
+    long pairs = hundreds | (quadruples - 100 * hundreds) << 16;
+    long tens = (pairs * 103 >>> 10) & 0x000F000F000F000FL;
+    return tens | (pairs - 10 * tens) << 8;
   }
 }
