@@ -22,7 +22,7 @@ record StateMachines(
     return new StateMachines(
         loop,
         streamLoop,
-        new WorkerSessions(epoch),
+        new WorkerSessions(epoch, settings.suspectTimeoutMillis()),
         new Membership(settings, loop.getNowMillis()),
         new BatchScheduler(epoch, loop.getNowMillis()),
         new StreamCoordinator(epoch));

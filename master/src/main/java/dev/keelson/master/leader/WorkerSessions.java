@@ -40,6 +40,7 @@ final class WorkerSessions {
   }
 
   private final long epoch;
+  private final long suspectTimeoutMillis;
   private final Map<String, Session> sessionsByWorkerId = new ConcurrentHashMap<>();
   private final Map<Integer, Session> sessionsByIndex = new HashMap<>();
   private final List<DirectoryUpdate.Entry> directoryChanges = new ArrayList<>();
@@ -47,7 +48,8 @@ final class WorkerSessions {
   private final Map<String, BitSet> workerIndexesByJobId = new HashMap<>();
   private long nextBroadcastMillis;
 
-  WorkerSessions(long epoch) {
+  WorkerSessions(long epoch, long suspectTimeoutMillis) {
+    this.suspectTimeoutMillis = suspectTimeoutMillis;
     this.epoch = epoch;
   }
 
@@ -156,7 +158,10 @@ final class WorkerSessions {
     session.connection.send(
         MasterMessage.newBuilder()
             .setEpoch(epoch)
-            .setDirectoryUpdate(DirectoryUpdate.newBuilder().addAllEntries(entries))
+            .setDirectoryUpdate(
+                DirectoryUpdate.newBuilder()
+                    .addAllEntries(entries)
+                    .setSuspectTimeoutMillis(suspectTimeoutMillis))
             .build());
   }
 }

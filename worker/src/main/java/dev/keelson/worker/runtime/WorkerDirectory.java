@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class WorkerDirectory {
   private final Map<String, DirectoryUpdate.Entry> entriesById = new ConcurrentHashMap<>();
   private final Map<Integer, String> idsByIndex = new TreeMap<>();
+  private long suspectTimeoutMillis;
 
   /** Forgets the worker indexes, which are valid only within one registration. */
   public void clearIndexes() {
@@ -24,6 +25,7 @@ public final class WorkerDirectory {
   }
 
   public void applyUpdate(DirectoryUpdate update) {
+    suspectTimeoutMillis = update.getSuspectTimeoutMillis();
     for (DirectoryUpdate.Entry entry : update.getEntriesList()) {
       entriesById.put(entry.getWorker().getWorkerId(), entry);
       idsByIndex.put(entry.getWorkerIndex(), entry.getWorker().getWorkerId());
@@ -32,6 +34,10 @@ public final class WorkerDirectory {
 
   public DirectoryUpdate.@Nullable Entry findEntry(String workerId) {
     return entriesById.get(workerId);
+  }
+
+  public long getSuspectTimeoutMillis() {
+    return suspectTimeoutMillis;
   }
 
   public int getWorkerCount() {

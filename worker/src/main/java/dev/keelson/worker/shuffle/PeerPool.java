@@ -20,8 +20,9 @@ final class PeerPool {
   /** Timeouts are counted in ticks, so that a pause of this process is not blamed on its peers. */
   static final Duration TICK_INTERVAL = Duration.ofMillis(100);
 
-  private static final int UNRESPONSIVE_TICKS = 50;
-  private static final int RECONNECT_TICKS = 150;
+  private static final int MIN_UNRESPONSIVE_TICKS = 50;
+  private static final int SUSPECT_MARGIN_TICKS = 20;
+  private static final int RECONNECT_FACTOR = 3;
   private static final int IDLE_PEER_CHECK_TICKS = 50;
 
   /** A handshake costs about a millisecond on each side. */
@@ -39,6 +40,8 @@ final class PeerPool {
   private final long totalPayloadBytes;
   private final Peer.Listener listener;
   private final Map<String, Peer> peers = new HashMap<>();
+  // The peers that have been asked and are not yet seen idle.
+  private final Set<Peer> askedPeers = new LinkedHashSet<>();
   private final Set<Peer> peersWithRequests = new LinkedHashSet<>();
   private final TransferWindow<Peer> window = new TransferWindow<>(MAX_ACTIVE_TRANSFER_COUNT);
   private final Deque<String> workersToConnect = new ArrayDeque<>();
@@ -80,7 +83,13 @@ final class PeerPool {
   /** Returns whether an answer from {@code peer} is still worth waiting for. */
   boolean isResponsive(Peer peer) {
     return services.workers().isAlive(peer.getWorker().getWorkerId())
-        && peer.getSilentTickCount() < UNRESPONSIVE_TICKS;
+        && peer.getSilentTickCount() < computeUnresponsiveTicks();
+  }
+
+  /** Exceeds the suspect timeout, so that a paused source is not taken for a broken path. */
+  private long computeUnresponsiveTicks() {
+    long suspectTicks = services.workers().getSuspectTimeoutMillis() / TICK_INTERVAL.toMillis();
+    return Math.max(MIN_UNRESPONSIVE_TICKS, suspectTicks + SUSPECT_MARGIN_TICKS);
   }
 
   /** Returns whether the last connection to {@code workerId} failed, or the worker is not ALIVE. */
@@ -115,6 +124,7 @@ final class PeerPool {
   }
 
   private void sendRequest(Peer peer) {
+    askedPeers.add(peer);
     int senderCount = Math.min(peers.size(), 2 * MAX_ACTIVE_TRANSFER_COUNT);
     peer.sendRequest(
         Math.clamp(totalPayloadBytes / senderCount, MIN_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES));
@@ -128,13 +138,9 @@ final class PeerPool {
       getPeer(workersToConnect.removeFirst());
     }
     boolean includesIdlePeers = ++tickCount % IDLE_PEER_CHECK_TICKS == 0;
-    List<Peer> checkedPeers =
-        peers.values().stream()
-            .filter(
-                peer ->
-                    includesIdlePeers || peer.hasPendingReads() || peer.getSilentTickCount() > 0)
-            .toList();
-    for (Peer peer : checkedPeers) {
+    askedPeers.removeIf(
+        peer -> peer.hasFailed() || (!peer.hasPendingReads() && peer.getSilentTickCount() == 0));
+    for (Peer peer : List.copyOf(includesIdlePeers ? peers.values() : askedPeers)) {
       DirectoryUpdate.Entry entry = services.workers().findEntry(peer.getWorker().getWorkerId());
       if (peer.hasFailed() || entry == null) {
         continue;
@@ -146,7 +152,7 @@ final class PeerPool {
           || entry.getWorker().getIncarnation() != peer.getWorker().getIncarnation()) {
         peer.failPeer("the worker was lost or restarted");
       } else if (entry.getState() == WorkerState.ALIVE
-          && peer.getSilentTickCount() > RECONNECT_TICKS) {
+          && peer.getSilentTickCount() > RECONNECT_FACTOR * computeUnresponsiveTicks()) {
         peer.failPeer("the connection is silent");
       }
     }

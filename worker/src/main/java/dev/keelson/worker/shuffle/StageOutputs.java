@@ -18,7 +18,24 @@ final class StageOutputs {
   private static final int MAX_CACHED_SELECTION_COUNT = 32;
 
   private record SelectionKey(
-      int nodeIndex, int mapStart, int mapEnd, List<Integer> mapIndexes, boolean includesCopies) {}
+      int nodeIndex, int mapStart, int mapEnd, List<Integer> mapIndexes, boolean includesCopies) {
+    // The generated methods use method handles, which only C2 makes fast. Every read looks one key
+    // up.
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof SelectionKey key
+          && nodeIndex == key.nodeIndex
+          && mapStart == key.mapStart
+          && mapEnd == key.mapEnd
+          && includesCopies == key.includesCopies
+          && mapIndexes.equals(key.mapIndexes);
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * (31 * mapStart + mapIndexes.hashCode()) + nodeIndex;
+    }
+  }
 
   // A map may have several outputs, which are interchangeable.
   private final NavigableMap<Integer, List<MapOutput>> outputsByMap = new TreeMap<>();
