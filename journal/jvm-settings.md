@@ -113,3 +113,5 @@ workers had peaked at 153 to 158 MiB, and the host held 720,000 sockets. With 19
 timeouts treat starvation as failure: 857 `SUSPECT` transitions, backup attempts for 594 of 600 scan tasks, two healthy workers
 excluded for failed fetches, three failures of the stream job's connections, and one election despite the masters' priority. In one
 worker, the event loop had used 2.0 CPU-seconds, the data connections 2.7, the compiler 1.6 and the live task threads 1.5.
+
+[packed-cluster.md](packed-cluster.md) continues from here.

@@ -1,0 +1,79 @@
+# 600 workers on one machine
+
+## The problem
+
+The night run at 100M scans with 2,000 partitions did not finish on 600 workers of 176 MB on 32 cores. It was stopped at 39%,
+with 857 `SUSPECT` transitions; see [jvm-settings.md](jvm-settings.md).
+
+**Method.** Smaller clusters of about the same density, with per-thread CPU times from `/proc` and async-profiler. Other work loaded
+the machine, which inflates CPU times by up to 2x. Variants in one table ran at the same time. All figures are single runs.
+
+## Where the CPU time went
+
+100 workers on 4 cores took 349 s for 20M scans and 400 partitions. At 1,047 CPU-seconds, shortly before the end:
+
+| Threads | CPU-seconds |
+|---|---|
+| Tasks | 217 |
+| C1 compiler | 184 |
+| Shuffle connections | 180 |
+| Control connection and heartbeats | 122 |
+| Event loop | 121 |
+| Start-up | 83 |
+| Garbage collector | 55 |
+
+The job's rows are a fifth of it. The rest is paid once per process or per pair of processes, in code that is interpreted or not
+in the processor's cache. I had suspected TLS and idle threads; the cluster uses no TLS, and a worker has about 20 threads.
+
+## Fixed costs per process
+
+Small workers have no C2, so the Vector API is useless to them, but loading its module disabled class linking in the AOT cache.
+Binding zstd's native functions alone took 17% of the samples during the scan. They now have their own cache.
+
+| 19 workers, 5M scans | Workers' CPU-seconds |
+|---|---|
+| The shared cache | 169 |
+| Their own cache | 140 |
+| The same, without replaying its method profiles | 152 |
+
+| With that cache | CPU-seconds | Of these, C1 |
+|---|---|---|
+| Whole heap from the start, `MetaspaceSize=64m` | 134 | 31 |
+| And `CompileThresholdScaling=4` | 142 | 23 |
+| And `C1MaxInlineSize=12` | 141 | 26 |
+| And `CompileThresholdScaling=0.3` | 124 | 37 |
+
+The wrong guess was to compile less, because the compiler was the second largest item. Interpreting costs more. The setting is
+0.2, which was not compared with 0.3. The heap and metaspace options were within the noise (130 without them).
+
+## False suspicions
+
+A full collection of 20 MB of live objects takes 180 to 260 ms. With 19 to 25 busy workers per core that is 4 to 6 s without a
+heartbeat, and the suspect timeout is 3 s. The launcher knows the density, so it sets the timeout to 0.5 s per worker and core.
+With this and the JVM options, the 100 workers took 181 s instead of 349 s, part of which is a quieter machine. 75 workers then had no
+false suspicion in two jobs, against 106 in the first run.
+
+The longer timeout exposed a second fault at 600 workers. Readers called a source silent after a fixed 5 s, so a long
+collection looked like a broken path between two `ALIVE` workers. Healthy workers were excluded, and their outputs copied. The
+leader now sends its timeout to the workers, which wait 2 s longer than that.
+
+## Fixed costs per pair
+
+At 600 workers, shuffle connections and the event loop took 60% of all CPU time: 9,500 of 15,700 CPU-seconds in two jobs.
+
+| Finding | Change |
+|---|---|
+| A timer walked all 600 peers ten times a second: 7% of the samples | It walks only the peers that have been asked. |
+| A record's generated `hashCode` and `equals`, without C2: 2.7% | Written out |
+| Workers of a confined stage run 20 tasks, but grouping looked at the cluster's mean of 3.3, so blocks had one row | It counts the worker's own tasks. Such a stage's output is 20 MiB. |
+
+These were not timed apart. What remains is the number of requests. A stage of 2,000 tasks should take one request per pair. But the 200
+tasks that do not divide evenly are assigned later, and every task that is moved to an idle worker, or gets a backup, starts 600 new
+requests. The next thing to try is to assign the remainder at once, and to move a task only when its wait exceeds the measured
+time of a fetch. The rounds per stage were not counted.
+
+## 50,000 maps
+
+`benchmarks/many-maps` needed no change to the shuffle or the scheduler, only an option that keeps the planner from combining
+small files. A map takes 1.06 ms. No part dominates the second job's profile: C2 26%, reading Parquet 16%, the event loop 10%,
+merging partitions 5%, appending to packs 4%. I had expected the 100 million map indexes in the answers to matter; they are about 1%.
