@@ -90,6 +90,14 @@ final class ProgressReporter {
                     dispatcher.isRecoveryThrottled(job) ? "; the recovery budget is in use" : ""));
       }
     }
+    int otherAttemptCount =
+        workers.getWorkers().stream().mapToInt(worker -> worker.slotAttempts.size()).sum()
+            - job.slotAttemptCount;
+    if (job.readyTasks.hasRegularTasks() && otherAttemptCount > 0) {
+      causes.add(
+          "Other jobs have %d tasks on the cluster's %d slots; this job's share follows job.weight, which is %d"
+              .formatted(otherAttemptCount, workers.getSlotCount(), job.options.weight()));
+    }
     job.delayedTasks.stream()
         .findFirst()
         .ifPresent(task -> causes.add("Retrying: " + task.getOrCreateFailures().lastMessage));
