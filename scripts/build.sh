@@ -2,7 +2,18 @@
 # Sourced by the launchers in this checkout, which set $root to its directory.
 : "${root:?}"
 
+# The protobuf plugin keeps the classes of deleted messages, which then do not compile.
+delete_stale_protobuf_classes() {
+  local generated
+  for generated in "$root"/*/target/generated-sources/protobuf; do
+    if [[ -d $generated && -n $(find "${generated%/target/*}/src/main/protobuf" -newer "$generated" -print -quit) ]]; then
+      rm -rf "$generated"
+    fi
+  done
+}
+
 run_maven() {
+  delete_stale_protobuf_classes
   (cd "$root" && ./mvnw --batch-mode --no-transfer-progress "$@")
 }
 
