@@ -47,3 +47,44 @@ queries written to imitate what people type found the real faults, and a test of
 
 Enabling Calcite's liberal conformance for `LEFT SEMI JOIN` failed: the validator accepts it and the converter then
 asserts. The join is rewritten to `EXISTS` before validation.
+
+## What Spark and Flink users type
+
+Of 137 model-written queries that imitate Spark SQL and Flink SQL, 104 were refused, and one ran with a wrong result
+(`CONCAT_WS` of an array printed the array). Now 25 are refused; `docs/sql.md` lists them. The 49 expressions that test
+Spark's functions in `function_results.txt` were also run on Spark 4.3, which gave the same values.
+
+| Option | Outcome |
+|---|---|
+| Calcite's Spark and BigQuery operator libraries | Not built. They supply signatures and no kernels, and the parser gives `DATEDIFF`, `FIRST` and `DATE_DIFF` another dialect's syntax: `DATEDIFF(a, b)` read `a` as a time unit. |
+| Rewriting Calcite's tree | Too late for those names, and for syntax that does not parse. |
+| Rewriting tokens | Chosen. An alias is one line of `function_aliases.txt`, and errors keep the call's position. A name counts as a call only where an expression can start, so `WITH mean(x) AS` is untouched. |
+
+`AT TIME ZONE` and `DIV` are operators, and tokens do not tell where their operands end. They become `a * 'marker' * b`, so that
+Calcite finds the operands, and the tree is repaired afterwards.
+
+## Conditions that can fail
+
+`JOIN ... WHERE CAST(code AS INT) > 1` failed on rows that the join removes, because the filter was pushed to the scan. Not
+pushing it would shuffle the rows that it drops. The scan now gets `true_or_failing(condition)`, which keeps the rows that
+fail, and the condition stays above the join. Keeping a whole batch after a failure would be cheaper than the bisection
+that finds those rows, but a task's output would then depend on how its input was batched.
+
+## LIMIT without ORDER BY
+
+The result must not depend on retries or on the cluster's size, so `LIMIT` used to return the least rows, and read everything.
+The first rows of each task would depend on the number of tasks. The first rows in split order do not, because tasks read
+consecutive splits. Every task still reads its first row group. Dropping splits at planning time would need exact row counts, which
+the split lists of large tables do not have.
+
+## WITH RECURSIVE
+
+The stage planner already adds stages as sizes become known, so a recursion is unrolled one iteration per step and ends at an
+empty exchange. The step is optimized as part of the DAG and then moved into the operator, so that placement never sees a node
+without rows. DuckDB 1.5.6 is no oracle for a recursion that counts the rows of another in a correlated subquery: it counted
+0 rows at depth 0, where its own result had 2.
+
+## Random queries with failures
+
+The test runner now shares broadcast tables between tasks, fails each task once at a random batch, and recomputes map
+outputs between the tasks that read them. The generator gained frames, `CUBE`, several `DISTINCT` lists and more subqueries.

@@ -42,3 +42,5 @@ WITH enriched AS (
 SELECT e.id, e.excess, s.total FROM enriched e JOIN (SELECT status, SUM(doubled) AS total FROM enriched WHERE id > 5 GROUP BY 1) s ON e.status = s.status;
 SELECT o.id, r.name FROM orders o, customers c, regions r
 WHERE o.customer_id = c.id AND c.region_id = r.id AND o.id IN (SELECT id * 3 FROM customers);
+SELECT o.id, c.id FROM orders o FULL JOIN customers c ON o.price + 1 >= c.credit * 2 AND o.price < c.credit * 2 + 3 AND o.id + c.id > 9;
+SELECT id FROM customers c WHERE NOT EXISTS (SELECT * FROM regions r WHERE r.id * 2 > c.id - 1 AND LENGTH(r.name) <> c.id);

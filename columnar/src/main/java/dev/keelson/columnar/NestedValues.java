@@ -1,5 +1,6 @@
 package dev.keelson.columnar;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -79,8 +80,14 @@ public final class NestedValues {
     } else {
       List<?> components = (List<?>) value;
       for (int index = 0; index < components.size(); index++) {
-        byte[] component = encodeComponent(type, index, components.get(index));
-        output.writeBytes(component, 0, component.length);
+        if (components.get(index) instanceof String text
+            && getComponentType(type, index).kind() == TypeKind.VARCHAR) {
+          byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+          writeBytesComponent(bytes, 0, bytes.length, output);
+        } else {
+          byte[] component = encodeComponent(type, index, components.get(index));
+          output.writeBytes(component, 0, component.length);
+        }
       }
     }
     return output.toByteArray();

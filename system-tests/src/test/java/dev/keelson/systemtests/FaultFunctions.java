@@ -20,12 +20,24 @@ final class FaultFunctions {
    * poison}.
    */
   static String buildDeclarations(Path directory) throws IOException {
-    Path source = Files.createDirectories(directory).resolve("Faults.java");
-    try (InputStream input = FaultFunctions.class.getResourceAsStream("/functions/Faults.java")) {
+    return """
+        ADD JAR '%s';
+        CREATE FUNCTION barrier AS 'example.Faults$Barrier';
+        CREATE FUNCTION delay AS 'example.Faults$Delay';
+    CREATE FUNCTION poison AS 'example.Faults$Poison';
+        """
+        .formatted(buildJar(directory, "Faults"));
+  }
+
+  /** Compiles {@code functions/CLASS_NAME.java}, and returns its JAR. */
+  static Path buildJar(Path directory, String className) throws IOException {
+    Path source = Files.createDirectories(directory).resolve(className + ".java");
+    try (InputStream input =
+        FaultFunctions.class.getResourceAsStream("/functions/" + source.getFileName())) {
       Files.copy(input, source);
     }
     String classes = directory.resolve("classes").toString();
-    String jar = directory.resolve("faults.jar").toString();
+    String jar = directory.resolve("functions.jar").toString();
     runTool(
         "javac",
         "-proc:none",
@@ -35,13 +47,7 @@ final class FaultFunctions {
         classes,
         source.toString());
     runTool("jar", "--create", "--file", jar, "-C", classes, ".");
-    return """
-        ADD JAR '%s';
-        CREATE FUNCTION barrier AS 'example.Faults$Barrier';
-        CREATE FUNCTION delay AS 'example.Faults$Delay';
-    CREATE FUNCTION poison AS 'example.Faults$Poison';
-        """
-        .formatted(jar);
+    return Path.of(jar);
   }
 
   private static void runTool(String name, String... arguments) {

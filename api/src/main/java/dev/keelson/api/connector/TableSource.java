@@ -8,6 +8,7 @@ import dev.keelson.protocol.plan.Expression;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 
@@ -36,6 +37,14 @@ public sealed interface TableSource {
      */
     default Predicate<ByteString> createSplitFilter(List<Expression> conditions) {
       return _ -> true;
+    }
+
+    /**
+     * Estimates, for a column with the LONG layout, the fraction of rows whose stored value is from
+     * {@code min} to {@code max}, among the splits that may have such a row.
+     */
+    default OptionalDouble estimateRangeFraction(int column, long min, long max) {
+      return OptionalDouble.empty();
     }
 
     /** Returns an estimated upper bound of a column's distinct count, if statistics give one. */

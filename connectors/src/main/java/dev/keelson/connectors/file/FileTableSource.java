@@ -27,9 +27,11 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.DoubleStream;
 
 /** A bounded table of files in one format. Partition columns come from the files' locations. */
 public final class FileTableSource implements TableSource.Bounded {
@@ -140,6 +142,26 @@ public final class FileTableSource implements TableSource.Bounded {
                       range ->
                           range.start() >= split.getStart() && range.start() < split.getEnd()));
     };
+  }
+
+  /** Assumes evenly spread values within each row group of a sample of the files. */
+  @Override
+  public OptionalDouble estimateRangeFraction(int columnIndex, long min, long max) {
+    Field column = getColumns().get(columnIndex);
+    DoubleStream.Builder fractions = DoubleStream.builder();
+    for (DataFile file :
+        column.type().isFloatingPoint() ? List.<DataFile>of() : sampledFiles.get()) {
+      for (ValueRange range : format.readValueRanges(file.object(), column)) {
+        if (range.bounds() instanceof LongColumn bounds) {
+          double overlap =
+              (double) Math.min(max, bounds.getLong(1))
+                  - (double) Math.max(min, bounds.getLong(0))
+                  + 1;
+          fractions.add(overlap / ((double) bounds.getLong(1) - (double) bounds.getLong(0) + 1));
+        }
+      }
+    }
+    return fractions.build().filter(fraction -> fraction > 0).average();
   }
 
   /** Returns the width of the range of an integer or date column in a sample of the files. */

@@ -6,6 +6,7 @@ import dev.keelson.planner.optimizer.TableStatistics;
 import dev.keelson.protocol.planner.PinnedSplit;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.OptionalLong;
 
 /** The statistics that the sources know once their splits are listed. */
@@ -22,5 +23,14 @@ record SplitStatistics(
     return scanSources.get(scan) instanceof TableSource.Bounded source
         ? source.estimateDistinctCount(scan.getOperator().getScan().getColumns(columnIndex))
         : OptionalLong.empty();
+  }
+
+  @Override
+  public OptionalDouble estimateRangeFraction(
+      LogicalNode scan, int columnIndex, long min, long max) {
+    return scanSources.get(scan) instanceof TableSource.Bounded source
+        ? source.estimateRangeFraction(
+            scan.getOperator().getScan().getColumns(columnIndex), min, max)
+        : OptionalDouble.empty();
   }
 }

@@ -72,6 +72,9 @@ public final class RowEstimator {
   /** Returns the estimated fraction of rows that satisfy {@code condition}. */
   public static double estimateSelectivity(Expression condition) {
     List<Expression> arguments = Expressions.getArguments(condition);
+    if (condition.getCall().hasSelectivity()) {
+      return condition.getCall().getSelectivity();
+    }
     if (Predicates.isTolerant(condition)) {
       return estimateSelectivity(arguments.getFirst());
     }

@@ -36,10 +36,12 @@ public final class Optimizer {
     }
     narrowPlan(plan);
     if (statistics.isPresent()) {
+      plan.listNodes().forEach(node -> RangeSelectivity.annotateFilter(node, statistics.get()));
       plan.listNodes().forEach(SelectionAggregates::rewriteAggregate);
       SemiJoinPushdown.pushSemiJoins(plan, new JoinCardinality(statistics.get()));
       JoinOrdering.orderJoins(plan, new JoinCardinality(statistics.get()));
       LeftJoinBypass.bypassJoins(plan);
+      plan.listNodes().forEach(NestedLoopOperands::precomputeOperands);
       narrowPlan(plan);
       ColumnMasking.maskColumns(plan);
       ProjectMerging.mergeProjects(plan);

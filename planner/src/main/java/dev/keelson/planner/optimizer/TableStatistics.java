@@ -3,6 +3,7 @@ package dev.keelson.planner.optimizer;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.protocol.planner.PinnedSplit;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.OptionalLong;
 
 /** What is known about the scans of a batch job before it runs. */
@@ -16,4 +17,7 @@ public interface TableStatistics {
 
   /** Returns an upper bound on the distinct values of an output column of {@code scan}. */
   OptionalLong getDistinctCount(LogicalNode scan, int columnIndex);
+
+  /** Returns the fraction of the rows of {@code scan} whose stored value is within the bounds. */
+  OptionalDouble estimateRangeFraction(LogicalNode scan, int columnIndex, long min, long max);
 }

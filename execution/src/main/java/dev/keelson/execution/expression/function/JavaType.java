@@ -112,6 +112,9 @@ record JavaType(Class<?> javaClass, DataType sqlType, List<JavaType> components)
     if (value == null || components.isEmpty()) {
       return value;
     }
+    if (javaClass == List.class && components.getFirst().components().isEmpty() && !isToRecord) {
+      return value;
+    }
     if (value instanceof Map<?, ?> map) {
       Map<@Nullable Object, @Nullable Object> result = new LinkedHashMap<>();
       for (Map.Entry<?, ?> entry : map.entrySet()) {

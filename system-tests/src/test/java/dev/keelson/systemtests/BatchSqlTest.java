@@ -1,0 +1,108 @@
+package dev.keelson.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.cli.cluster.ClusterSettings;
+import dev.keelson.cli.node.MemorySize;
+import dev.keelson.storage.ObjectStores;
+import dev.keelson.systemtests.harness.ProcessCluster;
+import dev.keelson.systemtests.harness.ProxyNetwork;
+import dev.keelson.testservices.MinioServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The SQL features that involve the leader, the workers and S3, and not only the planner. */
+@Timeout(300)
+class BatchSqlTest {
+  private static final String BUCKET_URI = "s3://" + MinioServer.BUCKET;
+  private static final String NUMBERS =
+      "CREATE TABLE numbers WITH ('connector' = 'range', 'end' = '1000000');\n";
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  static Path directory;
+
+  private static MinioServer minio;
+  private static ProcessCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    minio = MinioServer.start();
+    cluster =
+        new ProcessCluster(
+            directory.resolve("cluster"),
+            ClusterSettings.create(1, 2).withWorkerSize(2, MemorySize.parse("512m")),
+            ProxyNetwork.Scope.NO_LINKS,
+            minio.getClientEnvironment());
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+    minio.close();
+  }
+
+  private static List<List<String>> runQuery(String script) {
+    return cluster.getRunner().runQuery(SubmitJobRequest.forScript(NUMBERS + script));
+  }
+
+  @Test
+  void runsTableAndAggregateFunctionsFromJarInS3() throws IOException {
+    try (ObjectStores store = new ObjectStores(minio.getClientEnvironment())) {
+      store.writeObject(
+          BUCKET_URI + "/digits.jar",
+          Files.readAllBytes(FaultFunctions.buildJar(directory.resolve("jar"), "Digits")));
+    }
+
+    assertThat(
+            runQuery(
+                """
+                ADD JAR '%s/digits.jar';
+                CREATE FUNCTION digits AS 'example.Digits$Split';
+                CREATE FUNCTION squares AS 'example.Digits$SumSquares';
+                SELECT d.exponent, squares(d.digit) FROM numbers, LATERAL TABLE(digits(id)) d
+                WHERE d.exponent IN (0, 5) GROUP BY d.exponent ORDER BY 1"""
+                    .formatted(BUCKET_URI)))
+        .containsExactly(List.of("0", "28500000"), List.of("5", "28500000"));
+  }
+
+  @Test
+  void analyzesJoinThatSkipsPartitions() {
+    String table =
+        "CREATE TABLE events %s WITH ('connector' = 'delta', 'path' = '" + BUCKET_URI + "/events')";
+    runQuery(
+        table.formatted("PARTITIONED BY (bucket)")
+            + " AS SELECT id, id % 20 AS bucket FROM numbers; SELECT 1");
+
+    List<List<String>> profile =
+        runQuery(
+            table.formatted("")
+                + """
+                ; EXPLAIN ANALYZE SELECT MAX(e.id) FROM events e
+                JOIN (SELECT id FROM numbers WHERE id * id IN (9, 169) LIMIT 5) b ON e.bucket = b.id""");
+
+    assertThat(profile)
+        .filteredOn(row -> row.getLast().contains("SCAN events"))
+        .extracting(row -> row.get(2))
+        .containsExactly("100000");
+  }
+
+  @Test
+  void runsRecursionUntilItEnds() {
+    assertThat(
+            runQuery(
+                """
+                WITH RECURSIVE tree(id, depth) AS (
+                  SELECT CAST(1 AS BIGINT), 0 UNION ALL SELECT n.id, depth + 1 FROM tree t JOIN numbers n ON n.id / 2 = t.id)
+                SELECT COUNT(*), MAX(depth) FROM tree"""))
+        .containsExactly(List.of("999999", "19"));
+  }
+}
