@@ -7,7 +7,7 @@ delete_stale_protobuf_classes() {
   local generated
   for generated in "$root"/*/target/generated-sources/protobuf; do
     if [[ -d $generated && -n $(find "${generated%/target/*}/src/main/protobuf" -newer "$generated" -print -quit) ]]; then
-      rm -rf "$generated"
+      rm -rf "$generated" "${generated%/generated-sources/*}/protobuf-maven-plugin"
     fi
   done
 }

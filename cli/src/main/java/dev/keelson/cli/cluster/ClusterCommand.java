@@ -4,6 +4,7 @@ import dev.keelson.api.client.ApiJson;
 import dev.keelson.api.client.ClientException;
 import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.api.client.NodeStatus;
+import dev.keelson.cli.CommandException;
 import dev.keelson.cli.node.MemorySize;
 import dev.keelson.cli.output.TextTable;
 import dev.keelson.storage.ObjectUris;
@@ -208,7 +209,15 @@ public final class ClusterCommand {
   void restartNode(
       @Mixin DirectoryOption location, @Parameters(paramLabel = "NODE_ID") String nodeId)
       throws IOException {
-    LocalCluster.open(location.directory).restartNode(nodeId);
+    LocalCluster cluster = LocalCluster.open(location.directory);
+    for (String name : cluster.getDefinition().settings().allowedVariableNames()) {
+      if (System.getenv(name) == null) {
+        throw CommandException.createUsageError(
+            "The node would start without the variable %s of --allow-env, which fails the jobs that read it; export it first"
+                .formatted(name));
+      }
+    }
+    cluster.restartNode(nodeId);
     getOutput().println("Restarted " + nodeId + ".");
   }
 
