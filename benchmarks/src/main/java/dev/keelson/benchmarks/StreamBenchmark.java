@@ -8,7 +8,6 @@ import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.api.client.StreamStatus;
 import dev.keelson.cli.CommandException;
-import dev.keelson.cli.KeelsonCommand;
 import dev.keelson.cli.output.JobReport;
 import dev.keelson.examples.galvor.ScanEvents;
 import dev.keelson.examples.nightrun.BillingStream;
@@ -30,7 +29,6 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -104,14 +102,7 @@ public final class StreamBenchmark implements Callable<Integer> {
   private final PrintWriter output = new PrintWriter(System.out, true, UTF_8);
 
   public static void main(String[] arguments) {
-    StreamBenchmark benchmark = new StreamBenchmark();
-    System.exit(
-        KeelsonCommand.execute(
-            new CommandLine(benchmark),
-            () -> true,
-            benchmark.output,
-            new PrintWriter(System.err, true, UTF_8),
-            arguments));
+    BenchmarkLauncher.runCommand(new StreamBenchmark(), arguments);
   }
 
   @Override

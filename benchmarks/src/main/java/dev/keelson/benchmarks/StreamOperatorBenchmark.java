@@ -11,7 +11,6 @@ import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.CommandException;
-import dev.keelson.cli.KeelsonCommand;
 import dev.keelson.cli.cluster.ClusterSettings;
 import dev.keelson.cli.node.MemorySize;
 import dev.keelson.cli.output.JobReport;
@@ -39,7 +38,6 @@ import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -87,14 +85,7 @@ public final class StreamOperatorBenchmark implements Callable<Integer> {
   private final PrintWriter output = new PrintWriter(System.out, true, UTF_8);
 
   public static void main(String[] arguments) {
-    StreamOperatorBenchmark benchmark = new StreamOperatorBenchmark();
-    System.exit(
-        KeelsonCommand.execute(
-            new CommandLine(benchmark),
-            () -> true,
-            benchmark.output,
-            new PrintWriter(System.err, true, UTF_8),
-            arguments));
+    BenchmarkLauncher.runCommand(new StreamOperatorBenchmark(), arguments);
   }
 
   @Override

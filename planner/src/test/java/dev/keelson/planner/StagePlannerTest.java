@@ -70,6 +70,16 @@ class StagePlannerTest {
   }
 
   @Test
+  void readsOneSplitPerTaskWithSmallestScanTaskRows() {
+    JobResult job = runScript("SET 'batch.scan.max-task-rows' = '1'; SELECT SUM(id) FROM numbers");
+
+    assertThat(job.stages().getFirst().getTasksList())
+        .hasSize(10)
+        .allMatch(task -> task.getSplitsCount() == 1);
+    assertThat(job.getRows()).containsExactly(List.of(179_999_700_000L));
+  }
+
+  @Test
   void broadcastsSmallInputWhicheverSideItIsOn() {
     JobResult job = runScript("SELECT SUM(d.id) FROM digits d JOIN events e ON d.id = e.digit");
 

@@ -3,7 +3,7 @@ package dev.keelson.benchmarks.query;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Doubles;
-import dev.keelson.cli.KeelsonCommand;
+import dev.keelson.benchmarks.BenchmarkLauncher;
 import dev.keelson.cli.client.ConnectionOptions;
 import dev.keelson.examples.nightrun.Percentiles;
 import dev.keelson.testservices.TpchData;
@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -79,14 +78,7 @@ public final class QueryBenchmark implements Callable<Integer> {
   private final List<QueryEngine> engines = new ArrayList<>();
 
   public static void main(String[] arguments) {
-    QueryBenchmark benchmark = new QueryBenchmark();
-    System.exit(
-        KeelsonCommand.execute(
-            new CommandLine(benchmark),
-            () -> true,
-            benchmark.output,
-            new PrintWriter(System.err, true, UTF_8),
-            arguments));
+    BenchmarkLauncher.runCommand(new QueryBenchmark(), arguments);
   }
 
   @Override
