@@ -46,6 +46,10 @@ final class Sizing {
 
   private static final int MAX_PARTITION_COUNT = 1 << 15;
 
+  /** If a writer's memory holds fewer rows per partition, it is cheaper to let readers spill. */
+  private static final double MIN_BLOCK_ROWS =
+      128;
+
   /** An operator's memory per byte of its input. */
   private static final double WORKING_SET_FACTOR = 3;
 
@@ -87,7 +91,8 @@ final class Sizing {
     double parallelCount = 2.0 * TASKS_PER_SLOT * cluster.slotCount();
     double count = Math.min(parallelCount, 2 * rowCount / MIN_TASK_ROWS);
     count = Math.max(count, Math.min(MAX_CACHE_PARTITION_COUNT, rowCount / CACHED_TASK_ROWS));
-    count = Math.max(count, rowCount / getMemoryRows(rowBytes));
+    double memoryRows = getMemoryRows(rowBytes);
+    count = Math.max(count, Math.min(rowCount / memoryRows, memoryRows / MIN_BLOCK_ROWS));
     return (int) Math.clamp(Math.ceil(count), 2, MAX_PARTITION_COUNT);
   }
 
