@@ -15,6 +15,9 @@ final class BitPacking {
 
   private static final int MIN_VECTOR_COUNT = 64;
 
+  /** This many values take a whole number of bytes. */
+  private static final int GROUP_VALUE_COUNT = 8;
+
   private BitPacking() {}
 
   static long getPackedBytes(int count, int width) {
@@ -27,14 +30,7 @@ final class BitPacking {
     range[1] = Long.MIN_VALUE;
     int doneCount =
         usesVectors(count) ? VectorBitPacking.findRange(values, offset, count, range) : 0;
-    long min = range[0];
-    long max = range[1];
-    for (int index = offset + doneCount; index < offset + count; index++) {
-      min = Math.min(min, values[index]);
-      max = Math.max(max, values[index]);
-    }
-    range[0] = min;
-    range[1] = max;
+    LongRanges.extendRange(values, offset + doneCount, offset + count, range);
   }
 
   /** Packs {@code values[offset..offset + count)} into {@code bytes} from {@code start}. */
@@ -109,7 +105,62 @@ final class BitPacking {
     return count >= MIN_VECTOR_COUNT && VectorWarmUp.isReady(count);
   }
 
+  /** Joins four or two narrow values before it stores them, which shortens the dependency chain. */
   private static void packScalars(
+      long[] values, int offset, int count, long base, int width, byte[] bytes, int start) {
+    int doneCount = 0;
+    if (width <= MAX_PACKED_WIDTH / 2) {
+      doneCount = count & -GROUP_VALUE_COUNT;
+      if (width <= MAX_PACKED_WIDTH / 4) {
+        packQuadruples(values, offset, doneCount, base, width, bytes, start);
+      } else {
+        packPairs(values, offset, doneCount, base, width, bytes, start);
+      }
+    }
+    int position = start + doneCount / GROUP_VALUE_COUNT * width;
+    packSingles(values, offset + doneCount, count - doneCount, base, width, bytes, position);
+  }
+
+  /** Four values take a whole number of bytes, or half a byte more. */
+  private static void packQuadruples(
+      long[] values, int offset, int count, long base, int width, byte[] bytes, int start) {
+    int halfBytes = width / 2;
+    int oddBits = 4 * (width & 1);
+    int position = start;
+    for (int index = offset; index < offset + count; index += GROUP_VALUE_COUNT) {
+      long first =
+          joinPair(values, index, base, width)
+              | joinPair(values, index + 2, base, width) << 2 * width;
+      long second =
+          joinPair(values, index + 4, base, width)
+              | joinPair(values, index + 6, base, width) << 2 * width;
+      LittleEndian.setLong(bytes, position, first);
+      LittleEndian.setLong(
+          bytes, position + halfBytes, first >>> Byte.SIZE * halfBytes | second << oddBits);
+      position += width;
+    }
+  }
+
+  private static void packPairs(
+      long[] values, int offset, int count, long base, int width, byte[] bytes, int start) {
+    long pendingBits = 0;
+    int pendingBitCount = 0;
+    int position = start;
+    for (int index = offset; index < offset + count; index += 2) {
+      pendingBits |= joinPair(values, index, base, width) << pendingBitCount;
+      LittleEndian.setLong(bytes, position, pendingBits);
+      pendingBitCount += 2 * width;
+      position += pendingBitCount >>> 3;
+      pendingBits >>>= pendingBitCount & ~7;
+      pendingBitCount &= 7;
+    }
+  }
+
+  private static long joinPair(long[] values, int index, long base, int width) {
+    return (values[index] - base) | (values[index + 1] - base) << width;
+  }
+
+  private static void packSingles(
       long[] values, int offset, int count, long base, int width, byte[] bytes, int start) {
     long pendingBits = 0;
     int pendingBitCount = 0;

@@ -1,5 +1,6 @@
 package dev.keelson.execution.hash;
 
+import dev.keelson.columnar.LongRanges;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -19,16 +20,17 @@ record KeyComponent(long @Nullable [] values, boolean @Nullable [] nulls) {
   record Bounds(long min, long max) {}
 
   Bounds computeBounds(int rowCount) {
-    long min = Long.MAX_VALUE;
-    long max = Long.MIN_VALUE;
-    long[] source = values == null ? new long[0] : values;
-    for (int row = 0; row < Math.min(rowCount, source.length); row++) {
-      if (nulls == null || !nulls[row]) {
-        min = Math.min(min, source[row]);
-        max = Math.max(max, source[row]);
+    long[] range = {Long.MAX_VALUE, Long.MIN_VALUE};
+    if (values != null && nulls == null) {
+      LongRanges.extendRange(values, 0, rowCount, range);
+    }
+    for (int row = 0; values != null && nulls != null && row < rowCount; row++) {
+      if (!nulls[row]) {
+        range[0] = Math.min(range[0], values[row]);
+        range[1] = Math.max(range[1], values[row]);
       }
     }
-    return new Bounds(min, max);
+    return new Bounds(range[0], range[1]);
   }
 
   /** Returns a copy of the rows {@code [start, start + count)}. */

@@ -47,8 +47,7 @@ final class Sizing {
   private static final int MAX_PARTITION_COUNT = 1 << 15;
 
   /** If a writer's memory holds fewer rows per partition, it is cheaper to let readers spill. */
-  private static final double MIN_BLOCK_ROWS =
-      128;
+  private static final double MIN_BLOCK_ROWS = 128;
 
   /** An operator's memory per byte of its input. */
   private static final double WORKING_SET_FACTOR = 3;
