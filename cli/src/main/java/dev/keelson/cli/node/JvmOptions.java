@@ -117,7 +117,7 @@ public final class JvmOptions {
     long totalMebibytes = requireMemory(memory, MIN_WORKER_MEBIBYTES, "worker");
     boolean isSmall = totalMebibytes < SMALL_WORKER_MEBIBYTES;
     boolean isOptimizing = totalMebibytes >= MIN_OPTIMIZING_WORKER_MEBIBYTES;
-    long runtimeMebibytes = isOptimizing ? Math.clamp(totalMebibytes * 44 / 100, 101, 160) : 86;
+    long runtimeMebibytes = isOptimizing ? Math.clamp(totalMebibytes * 47 / 100, 106, 160) : 86;
     List<String> options =
         createMemoryOptions(
             totalMebibytes, Math.clamp(totalMebibytes / 16, 16, 1024), runtimeMebibytes);
