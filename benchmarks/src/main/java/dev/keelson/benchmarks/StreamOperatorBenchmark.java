@@ -11,8 +11,6 @@ import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.CommandException;
-import dev.keelson.cli.cluster.ClusterSettings;
-import dev.keelson.cli.node.MemorySize;
 import dev.keelson.cli.output.JobReport;
 import dev.keelson.systemtests.harness.ProcessCluster;
 import dev.keelson.systemtests.harness.ProxyNetwork;
@@ -39,6 +37,7 @@ import java.util.concurrent.Callable;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The command behind {@code benchmarks/stream-operators}. */
@@ -82,6 +81,8 @@ public final class StreamOperatorBenchmark implements Callable<Integer> {
       description = "A taskset list to pin the workers to.")
   private @Nullable String workerCpus;
 
+  @Mixin private final LocalClusterOptions clusterOptions = new LocalClusterOptions(2);
+
   private final PrintWriter output = new PrintWriter(System.out, true, UTF_8);
 
   public static void main(String[] arguments) {
@@ -114,11 +115,7 @@ public final class StreamOperatorBenchmark implements Callable<Integer> {
             DriverManager.getConnection(
                 postgres.getJdbcUrl(), PostgresServer.USERNAME, PostgresServer.PASSWORD);
         ProcessCluster cluster =
-            new ProcessCluster(
-                directory,
-                ClusterSettings.create(3, 2).withWorkerSize(2, MemorySize.parse("2g")),
-                ProxyNetwork.Scope.NO_LINKS,
-                Map.of())) {
+            clusterOptions.startCluster(directory, ProxyNetwork.Scope.NO_LINKS, Map.of())) {
       new WorkerProcesses(cluster).pinToCpus(workerCpus);
       for (int orderCount : orderCounts) {
         OrderTopics topics = new OrderTopics(kafka.getBootstrapServers(), orderCount);
