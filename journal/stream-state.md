@@ -58,7 +58,27 @@ worker with two slots. The totals were correct. The files were in the page cache
 
 The cause of minute 2 was not found. The RocksDB benchmark shared two of the worker's four cores throughout.
 
+The same without the page cache: `--memory 320m --seconds 360`, while a shell loop ran `dd of=FILE oflag=nocache conv=notrunc,fdatasync
+count=0` on the worker's state files twice a second. `fincore` found at most 52 MiB of them cached in all samples but one, which had 190.
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| State, MiB | 615 | 1,234 | 1,766 | 2,274 | 2,796 | 3,310 |
+| Thousands of events produced per second | 327 | 364 | 296 | 298 | 297 | 297 |
+| Lag p99, s | 0.47 | 0.49 | 1.24 | 0.70 | 0.43 | 0.45 |
+
+That is the third run. In the first two, on a busier machine, the producer fell to between 143,000 and 249,000 events/s, and p99 reached 2.6
+and 1.3 s. The billing ids increase and retransmissions are recent, so few lookups reach old files. Updates of random old keys would cost a
+disk read each, one at a time; that case was not run.
+
+## Restoring large state
+
+A new worker used to download its whole part before it started: 3.6 s of lag at under 1 GiB. It now opens each file at once and downloads
+it in 2 MiB blocks in the background. A lookup reads a missing bucket from storage, and first fetches the run's filter if the key ranges do not
+rule it out. With 0.8 GiB of state, a worker kill then cost a greatest lag of 1.15 s, in one run at 263,000 events/s with storage on the local
+disk. It was not run against S3, or with more state.
+
 ## Not built
 
-- Reading a restored file from storage while it downloads. A new worker waits for its whole part of the state.
+- Concurrent reads of the buckets that one batch of keys needs.
 - Splitting large runs by key group. A merge of the largest run needs its size again in local disk.
