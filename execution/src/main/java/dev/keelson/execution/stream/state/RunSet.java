@@ -31,19 +31,21 @@ final class RunSet implements AutoCloseable {
   private static final class Member {
     final CompletableFuture<SortedRun> written;
     final CompletableFuture<SortedRun> uploaded;
+    final boolean isRestored;
     boolean isMerging;
 
     /** Whether the memory table still has every entry of the run, so that lookups can skip it. */
     boolean isInMemory;
 
-    Member(CompletableFuture<SortedRun> written, CompletableFuture<SortedRun> uploaded) {
+    Member(CompletableFuture<SortedRun> written, CompletableFuture<SortedRun> uploaded, boolean isRestored) {
+      this.isRestored = isRestored;
       this.written = written;
       this.uploaded = uploaded;
     }
 
     /** Requires that the run is written. */
     SnapshotDescriber.Part toPart() {
-      return new SnapshotDescriber.Part(written.join(), uploaded, written.equals(uploaded));
+      return new SnapshotDescriber.Part(written.join(), uploaded, isRestored);
     }
   }
 
@@ -84,7 +86,7 @@ final class RunSet implements AutoCloseable {
       } else {
         CompletableFuture<SortedRun> run =
             CompletableFuture.supplyAsync(() -> files.restoreRun(file, range, executor), executor);
-        members.add(new Member(run, run));
+        members.add(new Member(run, run, true));
       }
     }
   }
@@ -203,7 +205,7 @@ final class RunSet implements AutoCloseable {
               return run;
             },
             executor);
-    return new Member(written, uploaded);
+    return new Member(written, uploaded, false);
   }
 
   private static SortedRun awaitRun(CompletableFuture<SortedRun> run) {
