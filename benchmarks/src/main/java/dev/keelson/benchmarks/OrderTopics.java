@@ -95,7 +95,7 @@ record OrderTopics(String bootstrapServers, int orderCount) {
   }
 
   private void sendOrder(KafkaProducer<byte[], byte[]> producer, int id, SplittableRandom random) {
-    long timeMillis = id / ORDERS_PER_MILLISECOND + random.nextInt(1000);
+    long timeMillis = (long) id / ORDERS_PER_MILLISECOND + random.nextInt(1000);
     String order =
         "{\"id\":"
             + id

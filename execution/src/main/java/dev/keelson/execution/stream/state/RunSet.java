@@ -37,7 +37,10 @@ final class RunSet implements AutoCloseable {
     /** Whether the memory table still has every entry of the run, so that lookups can skip it. */
     boolean isInMemory;
 
-    Member(CompletableFuture<SortedRun> written, CompletableFuture<SortedRun> uploaded, boolean isRestored) {
+    Member(
+        CompletableFuture<SortedRun> written,
+        CompletableFuture<SortedRun> uploaded,
+        boolean isRestored) {
       this.isRestored = isRestored;
       this.written = written;
       this.uploaded = uploaded;
