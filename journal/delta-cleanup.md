@@ -21,4 +21,5 @@ If version N is gone, the outcome is unknown, and the committer reloads the tabl
 rules out batch deletes for the log, so a stream job does it in the background. Readers list from the hint instead of trusting it.
 
 An upsert can rewrite a table every 2 s, so Delta's default of 7 days would keep 300,000 copies. A table that a stream job creates gets
-15 minutes, as table properties that other engines honor. An existing table keeps its own, because its history is not the job's to shorten.
+15 minutes, as table properties that other engines honor. An existing table keeps its own, because its history is not the job's to shorten;
+only the job's own rewrites expire early there.

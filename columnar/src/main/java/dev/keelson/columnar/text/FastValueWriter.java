@@ -141,10 +141,10 @@ public final class FastValueWriter {
    * group of digits, and divides by multiplying with a reciprocal.
    */
   private static long splitDigits(int value) {
-    long quadruples = value / 10_000 | (long) (value % 10_000) << 32;
-    long hundreds = (quadruples * 10_486 >>> 20) & 0x0000007F0000007FL;
-    long pairs = hundreds | (quadruples - 100 * hundreds) << 16;
-    long tens = (pairs * 103 >>> 10) & 0x000F000F000F000FL;
-    return tens | (pairs - 10 * tens) << 8;
+    long quadruples = (value / 10_000) | ((long) (value % 10_000) << 32);
+    long hundreds = ((quadruples * 10_486) >>> 20) & 0x0000007F0000007FL;
+    long pairs = hundreds | ((quadruples - 100 * hundreds) << 16);
+    long tens = ((pairs * 103) >>> 10) & 0x000F000F000F000FL;
+    return tens | ((pairs - 10 * tens) << 8);
   }
 }

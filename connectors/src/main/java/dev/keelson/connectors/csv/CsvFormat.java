@@ -64,6 +64,12 @@ public final class CsvFormat implements FileFormat {
           "The table of CSV file %s needs a column list, or a header and 'csv.header' = 'true'"
               .formatted(file.uri()));
     }
+    if (2 * Collections.frequency(names, "") > names.size()) {
+      throw new KeelsonException(
+          ErrorCode.MALFORMED_INPUT,
+          "Most names in the header of CSV file %s are empty; set 'csv.skip-lines' if it is a title, or declare the columns"
+              .formatted(file.uri()));
+    }
     return names.stream()
         .filter(name -> !name.isEmpty())
         .map(name -> new Field(name, DataType.VARCHAR))

@@ -81,6 +81,7 @@ record PreambleReader(TextFiles files, CsvDialect dialect, List<Field> storedCol
                 input.getPosition() + tokenizer.getRecordLength());
         // A query that reads no column, such as COUNT(*), must not take a title for the header.
         (countMatches(preamble) == 0 ? storedColumns : columns).forEach(preamble::findField);
+
         return preamble;
       } catch (KeelsonException e) {
         throw files.addLocation(file, input.getPosition(), e);
@@ -100,12 +101,14 @@ record PreambleReader(TextFiles files, CsvDialect dialect, List<Field> storedCol
     return List.of();
   }
 
-  /** A misspelled header or a row of data has too many values to pass for a title. */
+  /**
+   * Only declared names confirm a later header. A misspelled one has too many values for a title.
+   */
   private boolean isTitle(List<String> texts) {
     long valueCount = texts.stream().filter(text -> !text.isEmpty()).count();
-    return storedColumns.isEmpty()
-        ? 2 * valueCount < texts.size()
-        : valueCount <= Math.max(1, storedColumns.size() / 2) && countMatches(texts) == 0;
+    return !storedColumns.isEmpty()
+        && valueCount <= Math.max(1, storedColumns.size() / 2)
+        && countMatches(texts) == 0;
   }
 
   private long countMatches(CsvPreamble preamble) {

@@ -61,7 +61,7 @@ final class DeltaMaintenance implements AutoCloseable {
               snapshot.getVersion() - log.getCheckpointVersion() >= CHECKPOINT_INTERVAL;
           // A nightly job would reach a checkpoint only every few months.
           boolean hasDeletedFiles =
-              (isCheckpointDue || !isStream) && deleteExpiredDataFiles(snapshot);
+              (isCheckpointDue || !isStream) && deleteExpiredDataFiles(snapshot, isStream);
           if (isCheckpointDue || hasDeletedFiles) {
             DeltaTransactions.expireBatchMarkers(snapshot);
             log.writeCheckpoint();
@@ -102,22 +102,18 @@ final class DeltaMaintenance implements AutoCloseable {
   }
 
   /** Returns whether a tombstone has expired. The next checkpoint omits those that have. */
-  private boolean deleteExpiredDataFiles(DeltaSnapshot snapshot) {
-    long cutoffMillis =
-        Math.min(
-            sink.retention()
-                .findVacuumRetention(snapshot)
-                .map(retention -> System.currentTimeMillis() - retention.toMillis())
-                .orElse(0L),
-            sink.context().pins().findOldestPinMillis(sink.tableUri()).orElse(Long.MAX_VALUE)
-                - PIN_MARGIN.toMillis());
+  private boolean deleteExpiredDataFiles(DeltaSnapshot snapshot, boolean isStream) {
+    long cutoffMillis = computeCutoffMillis(snapshot, false);
+    long rewriteCutoffMillis = computeCutoffMillis(snapshot, isStream);
     Map<String, JsonNode> tombstones = snapshot.getTombstones();
     List<String> expiredUris =
         tombstones.entrySet().stream()
             .filter(
                 entry ->
                     entry.getValue().path("deletionTimestamp").asLong(Long.MAX_VALUE)
-                        <= cutoffMillis)
+                        <= (rewrittenFiles.containsUri(entry.getKey())
+                            ? rewriteCutoffMillis
+                            : cutoffMillis))
             .map(Map.Entry::getKey)
             .toList();
     List<String> deletedUris = expiredUris.stream().filter(this::isInsideTable).toList();
@@ -128,6 +124,16 @@ final class DeltaMaintenance implements AutoCloseable {
         .forEach(this::deleteEmptyDirectories);
     expiredUris.forEach(tombstones::remove);
     return !expiredUris.isEmpty();
+  }
+
+  private long computeCutoffMillis(DeltaSnapshot snapshot, boolean isStreamRewrite) {
+    return Math.min(
+        sink.retention()
+            .findVacuumRetention(snapshot, isStreamRewrite)
+            .map(retention -> System.currentTimeMillis() - retention.toMillis())
+            .orElse(0L),
+        sink.context().pins().findOldestPinMillis(sink.tableUri()).orElse(Long.MAX_VALUE)
+            - PIN_MARGIN.toMillis());
   }
 
   private void deleteEmptyDirectories(String directoryUri) {

@@ -45,10 +45,18 @@ record DeltaRetention(Optional<Duration> vacuumOption, Optional<Duration> logOpt
             });
   }
 
-  /** Returns nothing if removed data files are kept forever. */
-  Optional<Duration> findVacuumRetention(DeltaSnapshot snapshot) {
+  /**
+   * Returns nothing if removed data files are kept forever.
+   *
+   * @param isStreamRewrite selects the default for the files that a stream job has rewritten
+   */
+  Optional<Duration> findVacuumRetention(DeltaSnapshot snapshot, boolean isStreamRewrite) {
     return vacuumOption.or(
-        () -> parseProperty(snapshot, VACUUM_PROPERTY, DEFAULT_VACUUM_RETENTION));
+        () ->
+            parseProperty(
+                snapshot,
+                VACUUM_PROPERTY,
+                isStreamRewrite ? STREAM_RETENTION : DEFAULT_VACUUM_RETENTION));
   }
 
   /** Returns nothing if log files are kept forever. */

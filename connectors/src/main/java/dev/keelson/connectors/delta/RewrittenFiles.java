@@ -29,6 +29,10 @@ final class RewrittenFiles {
                 token.clusterId(), token.epoch(), UUID.randomUUID().getLeastSignificantBits());
   }
 
+  boolean containsUri(String uri) {
+    return uri.startsWith(directoryUri + "/");
+  }
+
   /** Any thread may call it. */
   PartitionedWriter createWriter() {
     String writerName = ownPrefix + Long.toHexString(UUID.randomUUID().getLeastSignificantBits());

@@ -29,7 +29,7 @@ final class CommitTable {
   CommitTable(SqlSession session, TargetTable target) throws SQLException {
     this.session = session;
     this.target = target;
-    qualifiedName = target.getSchemaName() + "." + NAME;
+    qualifiedName = getQualifiedName(target);
     if (!session.tableExists(qualifiedName)) {
       // IF NOT EXISTS alone fails when the sinks of two tables race.
       session.execute("SELECT pg_advisory_xact_lock(hashtext(?))", qualifiedName);
@@ -41,6 +41,10 @@ final class CommitTable {
           """
               .formatted(qualifiedName));
     }
+  }
+
+  static String getQualifiedName(TargetTable target) {
+    return target.getSchemaName() + "." + NAME;
   }
 
   long readEpoch(FencingToken token) throws SQLException {
@@ -64,6 +68,14 @@ final class CommitTable {
     writeEntry(
         getKind(commit),
         new Entry(commit.ownerId(), CommitMarker.ofCommit(commit), target.hasRows()));
+  }
+
+  void deleteBatchMarker(String jobId) throws SQLException {
+    session.execute(
+        "DELETE FROM %s WHERE table_id = CAST(? AS regclass) AND kind = 'batch' AND owner_id = ?"
+            .formatted(qualifiedName),
+        target.getQualifiedName(),
+        jobId);
   }
 
   void releaseStreamOwner() throws SQLException {

@@ -79,9 +79,26 @@ final class PostgresCommitter implements SinkCommitter {
         });
   }
 
+  /**
+   * The rows are in the job's directory, which the leader deletes. This deletes the marker of a
+   * batch job: no leader publishes an ended job, except an earlier one, which the epoch rejects.
+   */
   @Override
   public void deleteStagedData(String jobId, List<ByteString> decidedWrites) {
-    // The rows are in the job's directory, which the leader deletes.
+    try {
+      runTransaction(
+          (session, target) -> {
+            if (target.exists() && session.tableExists(CommitTable.getQualifiedName(target))) {
+              CommitTable commits = new CommitTable(session, target);
+              advanceEpoch(commits);
+              commits.deleteBatchMarker(jobId);
+            }
+            return true;
+          });
+    } catch (KeelsonException e) {
+      // The database may be gone for good, and the leader sweeps a job several times.
+      LOGGER.warn("Cannot delete the commit marker of job {}: {}", jobId, e.getMessage());
+    }
   }
 
   /** Closing the connection also rolls back its transaction. */

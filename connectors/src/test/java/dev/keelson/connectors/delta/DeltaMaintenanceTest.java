@@ -116,6 +116,30 @@ class DeltaMaintenanceTest {
   }
 
   @Test
+  void expiresOnlyRewrittenFilesEarlyInExistingTable() throws IOException {
+    tables.writeRows(table, Mode.CREATE, List.of());
+    StringBuilder removals = new StringBuilder();
+    for (String path : List.of("merged/old-rewrite", "old-load")) {
+      store.writeObject(ObjectUris.toUri(directory.resolve(path)), new byte[1]);
+      removals
+          .append(
+              DeltaJson.createEntry(
+                  "remove",
+                  DeltaJson.createObject()
+                      .put("path", path)
+                      .put("deletionTimestamp", System.currentTimeMillis() - 3_600_000)))
+          .append('\n');
+    }
+    Files.writeString(directory.resolve("_delta_log/00000000000000000001.json"), removals);
+
+    try (SinkCommitter committer = tables.createSink(table, Mode.APPEND).createCommitter(TOKEN)) {
+      LongStream.rangeClosed(1, 100).forEach(id -> committer.publishCommit(stageAppend(id)));
+    }
+
+    assertThat(listNames("/old-")).containsExactly("old-load");
+  }
+
+  @Test
   @Timeout(120)
   void boundsFilesOfStreamAndKeepsItsMarkers() {
     long commitCount = 0;

@@ -171,10 +171,12 @@ class TextFormatsTest {
   }
 
   @Test
-  void infersColumnsBelowTitle() throws IOException {
+  void guessesNoTitleWithoutColumnList() throws IOException {
     Path file = Files.writeString(directory.resolve("file"), "Report;;\na;b;c\n1,5;2;3\n");
+    TableDefinition table = defineFiles(List.of(), file, "csv", "csv.header", "true");
 
-    assertThat(tables.readRows(defineFiles(List.of(), file, "csv", "csv.header", "true")))
+    assertFailure(ErrorCode.MALFORMED_INPUT, () -> tables.readRows(table), "csv.skip-lines");
+    assertThat(tables.readRows(table.toBuilder().putOptions("csv.skip-lines", "1").build()))
         .containsExactly(createRow("1,5", "2", "3"));
   }
 

@@ -96,6 +96,20 @@ class PostgresSinkTest extends SinkContract {
   }
 
   @Test
+  void deletesMarkerOfEndedBatchJobAndFencesEarlierLeader() throws SQLException {
+    SinkCommit commit = new SinkCommit("job", 1, false, stageAppend("job", 1, 1).pendingWrites());
+    SinkCommitter staleCommitter = createCommitter(Mode.APPEND, TOKEN);
+    staleCommitter.publishCommit(commit);
+
+    createCommitter(Mode.APPEND, NEXT_TOKEN).deleteStagedData("job", commit.pendingWrites());
+
+    assertThat(
+            execute("SELECT kind FROM keelson_commits_v1 WHERE table_id = CAST('%s' AS regclass)"))
+        .containsExactly(List.of("epoch"));
+    assertFailure(ErrorCode.STALE_EPOCH, () -> staleCommitter.publishCommit(commit), "epoch 2");
+  }
+
+  @Test
   void readsEveryScalarType() {
     List<List<Object>> rows = new RandomRows(2).createRows(RandomRows.SCALAR_COLUMNS, 500);
     table = defineTable(RandomRows.SCALAR_COLUMNS);
