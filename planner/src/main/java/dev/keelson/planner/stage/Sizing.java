@@ -40,6 +40,7 @@ final class Sizing {
 
   private static final double MERGE_FACTOR = 4;
   private static final int TASKS_PER_SLOT = 2;
+  private static final int SPLIT_TASKS_PER_SLOT = 6;
 
   /** Beyond this, shuffle blocks are so small that only memory justifies more partitions. */
   private static final int MAX_CACHE_PARTITION_COUNT = 1024;
@@ -122,6 +123,14 @@ final class Sizing {
     }
     double taskRows = rowCount / cluster.slotCount() / LARGE_CLUSTER_SCAN_WAVE_COUNT;
     return Math.clamp(taskRows, MAX_SCAN_TASK_ROWS / 4, MAX_SCAN_TASK_ROWS);
+  }
+
+  /**
+   * Returns the rows per task that shares a hot join partition. Each such task builds the same hash
+   * table and streams its rows, so they are as few as the balance between slots allows.
+   */
+  double getSplitTaskRows(double rowCount, int rangeCount) {
+    return rowCount / Math.min(rangeCount, SPLIT_TASKS_PER_SLOT * cluster.slotCount());
   }
 
   double getLocalTaskRows() {

@@ -193,7 +193,7 @@ final class TaskLayout {
             start,
             end,
             splitRows,
-            Math.max(taskRows, rowCount / rangeRows.length));
+            Math.max(taskRows, sizing.getSplitTaskRows(rowCount, rangeRows.length)));
       }
     }
   }

@@ -1,0 +1,59 @@
+# The nightly job in a fifth of its input's memory
+
+## Problem
+
+Eight workers of 230 MB took 42 to 44 s for 100M scans, against 16.5 s with 2 GB each. The target is twice the time. The guess was
+that the missing optimizing compiler explained most of it.
+
+## Profile
+
+Of 230 MB, the JVM needs 86 to 108 outside its heap, and about 20 of the heap hold classes, strings and buffer pools. That leaves
+about 16 MB per task. The CPU-seconds of all workers for a cold job, on the idle machine, after the changes below:
+
+| Threads | 2 GB | 230 MB |
+|---|---|---|
+| Tasks | 136 | 253 |
+| Collector | 6 | 138 |
+| Compilers | 63 | 83 |
+| Shuffle connections and event loop | 7 | 44 |
+
+The guess was wrong: the largest gap is the collector. It is serial and stops both slots, so its 17 s per worker are 17 s of the job's 41.
+A worker allocates about 40 GB through an eden of 18 MB. A task's buffers outlive dozens of young collections, and a full collection costs
+30 ms for the 165,000 objects and 6,300 classes that are always live, whatever the data.
+
+Tasks take longer because the table of `lane_days` (54 MB) cannot be broadcast, which adds two shuffles of all scans, and because the
+deduplication and the window spill (3.2 GB). Spill files themselves are 7.5% of the samples.
+
+## Options
+
+Single runs on the shared machine, at load averages of 50 to 300; variants in one table ran at the same time. Collection counts are the reliable figures.
+
+| One worker, 5M scans, heap of 110 MB | Young | Full | Collector CPU-seconds |
+|---|---|---|---|
+| Default generations | 457 | 89 | 6.4 |
+| **Half young, in three equal spaces (chosen)** | 895 | 24 | 4.2 |
+| 60% young | 752 | 45 | 4.4 |
+| 67% young | 674 | 68 | 5.4 |
+| 16 MB young | 1,157 | 81 | 7.1 |
+
+| Two workers, 25M scans | Young | Full | Collector | Tasks |
+|---|---|---|---|---|
+| The chosen settings | 2,182 | 105 | 23.2 | 54.5 |
+| Fetched input on disk instead of in the heap | 2,080 | 82 | 19.8 | 53.7 |
+| That, and half the task memory | 2,704 | 50 | 19.1 | 71.0 |
+| Fetched input on disk, and a third young | 2,902 | 132 | 30.1 | 55.2 |
+
+Fetching to disk moved half of its gain to the connection threads, and was not adopted.
+
+| Change | Result |
+|---|---|
+| C2 from 208 MB | Task CPU fell from 109 to 67 s at 25M scans, and the compilers rose from 5 to 31 s. It takes 21 MB from the heap: with an unchanged heap the process peaked at 251 MiB. |
+| The parallel collector | 57 collector seconds against 40 |
+| G1 | 45 collector seconds against 33 for the serial collector with 63% young |
+| At most one partition per 128 rows that a writer holds | 376 instead of 1,460 or more tasks in the first shuffle, and readers spill. On the idle machine, one run each: 40.9 s with a profiler, against 45.5 s. |
+| One spill file per window instead of 64 | Opening and closing spill files had been 1.8% of the samples; afterwards opening was 0.5%. Not timed alone. |
+
+## Next
+
+Fewer collections need less allocation, and most of it is column arrays that die with their batch. Reusing them needs a rule for who
+may keep a batch, which today is anyone. Fewer and larger workers with the same total avoid the fixed costs; `docs/performance.md` has that figure.
