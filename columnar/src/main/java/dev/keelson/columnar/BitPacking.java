@@ -130,13 +130,13 @@ final class BitPacking {
     for (int index = offset; index < offset + count; index += GROUP_VALUE_COUNT) {
       long first =
           joinPair(values, index, base, width)
-              | joinPair(values, index + 2, base, width) << 2 * width;
+              | (joinPair(values, index + 2, base, width) << (2 * width));
       long second =
           joinPair(values, index + 4, base, width)
-              | joinPair(values, index + 6, base, width) << 2 * width;
+              | (joinPair(values, index + 6, base, width) << (2 * width));
       LittleEndian.setLong(bytes, position, first);
       LittleEndian.setLong(
-          bytes, position + halfBytes, first >>> Byte.SIZE * halfBytes | second << oddBits);
+          bytes, position + halfBytes, (first >>> (Byte.SIZE * halfBytes)) | (second << oddBits));
       position += width;
     }
   }
@@ -157,7 +157,7 @@ final class BitPacking {
   }
 
   private static long joinPair(long[] values, int index, long base, int width) {
-    return (values[index] - base) | (values[index + 1] - base) << width;
+    return (values[index] - base) | ((values[index + 1] - base) << width);
   }
 
   private static void packSingles(

@@ -248,9 +248,8 @@ public final class FragmentRunner implements AutoCloseable {
     boolean isOutputNeeded() {
       for (Edge edge : consumers) {
         RunningNode consumer = edge.consumer();
-        if (consumer.plan.hasProject() && !consumer.isTerminal
-            ? consumer.isOutputNeeded()
-            : edge.operator().needsMoreRows()) {
+        boolean passesRowsOn = consumer.plan.hasProject() && !consumer.isTerminal;
+        if (passesRowsOn ? consumer.isOutputNeeded() : edge.operator().needsMoreRows()) {
           return true;
         }
       }

@@ -106,6 +106,7 @@ final class CallEvaluator extends Evaluator {
    * Returns the results per entry, once as many rows as the dictionary has entries have used it.
    * That threshold at most doubles the work for a dictionary that is not used again.
    */
+  @SuppressWarnings("ReferenceEquality") // The array's identity stands for its entries.
   private @Nullable Column findEntryResults(BytesColumn column) {
     if (dictionary == null
         || dictionary.getOffsets() != column.getOffsets()

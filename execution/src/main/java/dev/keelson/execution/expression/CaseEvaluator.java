@@ -80,6 +80,7 @@ final class CaseEvaluator extends Evaluator {
   }
 
   /** Copies the NULL flags of the rows whose condition is not {@code otherFlag}. */
+  @SuppressWarnings("ShortCircuitBoolean") // A branch would be mispredicted.
   private static void addNulls(
       boolean @Nullable [] source, long[] flags, int otherFlag, boolean[] target) {
     for (int rowIndex = 0; source != null && rowIndex < target.length; rowIndex++) {

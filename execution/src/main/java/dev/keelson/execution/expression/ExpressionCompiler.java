@@ -163,7 +163,7 @@ public final class ExpressionCompiler {
   private static Evaluator bindCall(
       String name, DataType type, List<Evaluator> operands, List<DataType> types) {
     Kernel kernel = FunctionLibrary.bindFunction(createSignature(name, type, operands, types));
-    return kernel == Kernel.IDENTITY
+    return kernel.equals(Kernel.IDENTITY)
         ? operands.getFirst()
         : new CallEvaluator(name, kernel, operands, true);
   }

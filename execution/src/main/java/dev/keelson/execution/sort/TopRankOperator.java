@@ -225,7 +225,7 @@ public final class TopRankOperator implements Operator {
         RowBatches.appendColumns(uniqueBatch, new LongColumn(uniqueCount, firstRanks, null)));
   }
 
-  /** Fills {@code uniqueRows} and {@code candidateRows}, and returns the number of candidates. */
+  /** Fills {@link #uniqueRows} and {@link #candidateRows}, and returns the number of candidates. */
   private int divideRows(long[] candidateBits, int batchRowCount) {
     int candidateCount = 0;
     for (int rowIndex = 0; rowIndex < batchRowCount; rowIndex++) {

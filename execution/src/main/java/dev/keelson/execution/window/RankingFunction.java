@@ -66,7 +66,7 @@ final class RankingFunction implements WindowFunction {
     for (int index = 0; index < values.length; index++) {
       if (!tileCounts.isNull(index)) {
         long tileCount = ValueFunction.checkPositive(tileCounts.getLong(index), "ntile");
-        long position = chunk.getOffset() + index - starts[index];
+        long position = (long) chunk.getOffset() + index - starts[index];
         long smallSize = (ends[index] - starts[index]) / tileCount;
         // The first tiles have one row more than the others.
         long largeCount = (ends[index] - starts[index]) % tileCount;

@@ -191,7 +191,7 @@ class ExpressionCompilerTest {
           row -> {
             Boolean first = left.model.apply(row);
             Boolean second = decidingValue.equals(first) ? first : right.model.apply(row);
-            return first == null && !decidingValue.equals(second) ? null : second;
+            return (first == null && !decidingValue.equals(second)) ? null : second;
           });
     }
     DataType type = chooseElement(random, NUMBER_TYPES);

@@ -45,6 +45,8 @@ class WindowOperatorTest {
           DataType.DOUBLE,
           DataType.BIGINT,
           DataType.BOOLEAN);
+
+  @SuppressWarnings("InlineFormatString") // It belongs beside COLUMNS and TYPES.
   private static final String TABLE_SQL =
       """
       CREATE OR REPLACE TABLE t AS SELECT i AS id,

@@ -18,7 +18,7 @@ enum Comparison {
 
   /** Returns 1 or 0 for the result {@code order} of a comparator. */
   long getResult(int order) {
-    return (resultBits >>> (Integer.signum(order) + 1)) & 1;
+    return ((long) resultBits >>> (Integer.signum(order) + 1)) & 1;
   }
 
   Comparison swapOperands() {

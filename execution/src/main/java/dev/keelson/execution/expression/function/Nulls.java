@@ -39,6 +39,7 @@ final class Nulls {
     return nulls != null && nulls[rowIndex];
   }
 
+  @SuppressWarnings("ShortCircuitBoolean") // A branch would prevent vectorization.
   private static boolean[] computeUnion(boolean[] left, boolean[] right, int rowCount) {
     boolean[] result = new boolean[rowCount];
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {

@@ -110,8 +110,8 @@ final class RowKernels {
 
   /** Applies {@code second} to the result of {@code first}. */
   static Kernel chainKernels(Kernel first, Kernel second) {
-    if (first == Kernel.IDENTITY || second == Kernel.IDENTITY) {
-      return first == Kernel.IDENTITY ? second : first;
+    if (first.equals(Kernel.IDENTITY) || second.equals(Kernel.IDENTITY)) {
+      return first.equals(Kernel.IDENTITY) ? second : first;
     }
     return (arguments, rowCount) ->
         second.computeColumn(new Column[] {first.computeColumn(arguments, rowCount)}, rowCount);
