@@ -43,7 +43,8 @@ public final class JobSubmitter {
   private static final Logger logger = LoggerFactory.getLogger(JobSubmitter.class);
 
   // Bounds the memory and the CPU that planning takes from the rest of the leader.
-  private static final int MAX_CONCURRENT_PLAN_COUNT = 8;
+  private static final int MAX_CONCURRENT_PLAN_COUNT =
+      Math.clamp(Runtime.getRuntime().maxMemory() / (320 << 20), 2, 8);
 
   private final LeaderContext context;
   private final EventLoop loop;
@@ -55,6 +56,7 @@ public final class JobSubmitter {
   private final Map<String, CompletableFuture<Void>> submissionsByRequestId =
       new ConcurrentHashMap<>();
   private final StreamAdmission streamAdmission;
+  private final PlanBudget planBudget;
 
   JobSubmitter(
       LeaderContext context,
@@ -67,6 +69,7 @@ public final class JobSubmitter {
     this.loop = loop;
     this.workers = workers;
     this.jobs = jobs;
+    this.planBudget = new PlanBudget(context.state(), Runtime.getRuntime().maxMemory());
     this.streamAdmission = new StreamAdmission(context);
     this.readIsolation = readIsolation;
     this.maxUnfinishedJobCount = maxUnfinishedJobCount;
@@ -94,6 +97,7 @@ public final class JobSubmitter {
           createJob(jobId, now, request, pins);
         } finally {
           context.jobIds().releaseId(jobId);
+          planBudget.releaseJob(jobId);
         }
       }
       return getSubmittedJobId(request);
@@ -161,19 +165,30 @@ public final class JobSubmitter {
     // The loop runs only after recovery, so this call also waits until `readIsolation` knows the
     // inherited publications.
     Optional<ClusterShape> shape = loop.call(workers::findClusterShape);
-    JobPlan plan = planJob(jobId, request, now, pins);
-    List<PlanStep> steps =
-        shape
-            .filter(_ -> !plan.hasStream())
-            .flatMap(
-                known -> StagePlanner.planNextStep(plan.getBatchPlannerState(), List.of(), known))
-            .stream()
-            .toList();
+    JobPlan plan;
+    List<PlanStep> steps;
+    planPermits.acquireUninterruptibly();
+    try {
+      plan = planJob(jobId, request, now, pins);
+      steps =
+          shape
+              .filter(_ -> !plan.hasStream())
+              .flatMap(
+                  known -> StagePlanner.planNextStep(plan.getBatchPlannerState(), List.of(), known))
+              .stream()
+              .toList();
+    } finally {
+      planPermits.release();
+    }
+    long planBytes =
+        plan.getSerializedSize() + steps.stream().mapToLong(PlanStep::getSerializedSize).sum();
+    planBudget.reserveJob(jobId, planBytes);
     Submission.Builder submission =
         Submission.newBuilder()
             .setRequestId(request.requestId())
             .setRequestDigest(computeDigest(request))
             .setIsStream(plan.hasStream())
+            .setPlanBytes(planBytes)
             .putAllPinMillis(pins.getPinMillisByTable())
             .addAllResults(plan.getResultsList());
     context.blobs().writeSinks(plan.getSinksList(), submission);
@@ -210,15 +225,12 @@ public final class JobSubmitter {
             Objects.requireNonNullElse(request.baseDirectory(), "/"),
             ChronoUnit.MICROS.between(Instant.EPOCH, now));
 
-    planPermits.acquireUninterruptibly();
     try (ReadIsolation.ReadSession session = readIsolation.openSession()) {
       ObservedObjectStore store = new ObservedObjectStore(shared.objectStore(), session::beginRead);
       return ScriptPlanner.planScript(
           script,
           new ConnectorContext(
               store, shared.storageUri(), shared.environment(), session.observePins(pins)));
-    } finally {
-      planPermits.release();
     }
   }
 

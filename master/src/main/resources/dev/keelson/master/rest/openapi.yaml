@@ -169,11 +169,13 @@ components:
       content: { application/json: { schema: { $ref: "#/components/schemas/ApiError" } } }
   schemas:
     ApiError:
+      type: object
       properties:
         code: { type: string }
         message: { type: string }
         leaderUrl: { type: [string, "null"], description: With status 421. }
     SubmitJobRequest:
+      type: object
       required: [requestId, script]
       properties:
         requestId: { type: string, maxLength: 200, description: A retry with the same id creates one job. }
@@ -182,12 +184,15 @@ components:
         baseDirectory: { type: [string, "null"], description: Resolves the script's relative paths. }
         resumeJobId: { type: [string, "null"] }
     SubmitJobResponse:
+      type: object
       properties:
         jobId: { type: string }
     JobList:
+      type: object
       properties:
         jobs: { type: array, items: { $ref: "#/components/schemas/JobStatus" } }
     JobStatus:
+      type: object
       properties:
         id: { type: string }
         name: { type: string, description: The tables that the job writes. }
@@ -202,6 +207,7 @@ components:
         stages: { type: array, items: { $ref: "#/components/schemas/StageStatus" } }
         stream: { oneOf: [{ $ref: "#/components/schemas/StreamStatus" }, { type: "null" }] }
     TaskTotals:
+      type: object
       properties:
         finishedTaskCount: { type: integer }
         taskSeconds: { type: number }
@@ -210,6 +216,7 @@ components:
         failedAttemptCount: { type: integer }
         spilledBytes: { type: integer }
     StageStatus:
+      type: object
       properties:
         id: { type: integer }
         name: { type: string }
@@ -226,6 +233,7 @@ components:
         endSeconds: { type: number }
         checkpointed: { type: boolean }
     StreamStatus:
+      type: object
       properties:
         checkpointId: { type: integer, description: The last checkpoint that all sinks hold. }
         checkpointTimeMillis: { type: integer }
@@ -240,17 +248,21 @@ components:
         deadLetterCount: { type: integer }
         stateBytes: { type: integer }
     JobLog:
+      type: object
       properties:
         entries: { type: array, items: { $ref: "#/components/schemas/Entry" } }
     Entry:
+      type: object
       properties:
         timeMillis: { type: integer }
         level: { enum: [INFO, WARN, ERROR] }
         message: { type: string }
     JobSamples:
+      type: object
       properties:
         samples: { type: array, items: { $ref: "#/components/schemas/Sample" } }
     Sample:
+      type: object
       properties:
         timeMillis: { type: integer }
         progress: { type: number }
@@ -259,21 +271,25 @@ components:
         lagMillis: { type: integer }
         checkpointDurationMillis: { type: integer }
     ResultPage:
+      type: object
       properties:
         columns: { type: array, items: { $ref: "#/components/schemas/ResultColumn" } }
         rows: { type: array, items: { type: array, items: { type: [string, "null"] } } }
         nextPageToken: { type: [string, "null"] }
     ResultColumn:
+      type: object
       properties:
         name: { type: string }
         type: { type: string }
     ClusterStatus:
+      type: object
       properties:
         clusterId: { type: string }
         epoch: { type: integer }
         leaderCpuSeconds: { type: number }
         nodes: { type: array, items: { $ref: "#/components/schemas/NodeStatus" } }
     NodeStatus:
+      type: object
       properties:
         id: { type: string }
         role: { enum: [master, worker] }
@@ -284,6 +300,7 @@ components:
         slotCount: { type: integer }
         runningTaskCount: { type: integer }
     ReplaceMasterRequest:
+      type: object
       properties:
         newNodeId: { type: [string, "null"] }
         newAddress: { type: [string, "null"], description: HOST:PORT of the new master's node port. }

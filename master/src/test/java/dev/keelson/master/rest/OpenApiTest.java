@@ -63,6 +63,7 @@ class OpenApiTest {
           NESTED_RECORDS.containsKey(schema.getKey())
               ? NESTED_RECORDS.get(schema.getKey())
               : Class.forName("dev.keelson.api.client." + schema.getKey());
+      assertThat(schema.getValue().path("type").asText()).as(schema.getKey()).isEqualTo("object");
       assertThat(schema.getValue().get("properties").properties())
           .as(schema.getKey())
           .map(Map.Entry::getKey)
