@@ -31,5 +31,10 @@ Two of the three were faults of the system, although each looked like a timing p
 
 A delayed probe alone did not reproduce the second: on a busy simulated cluster, no slot is idle for a backup attempt.
 
-One gap remains in the crash count, found by reading and not observed: if the leader moves a queued task that its worker has
-just started, that worker's crash is not attributed to the task.
+Reading the code showed another gap: if the leader moves a queued task that its worker has just started, that worker's
+crash was not attributed to the task. A simulated task that crashes at its start, over 300 seeds, found two more:
+
+| Cause | Crashes | Fix |
+|---|---|---|
+| The next isolated attempt started before the exit probe had confirmed the previous crash | All 8 workers, at the first seed | Wait up to 3 s for the probe |
+| A moved task crashed both workers, and a backup started between their disconnections | 4, at seed 146 | A task moves at most once, and is isolated after its first possible crash |
