@@ -3,19 +3,16 @@ package dev.keelson.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.api.client.JobState;
-import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.cluster.ClusterSettings;
 import dev.keelson.cli.node.MemorySize;
 import dev.keelson.systemtests.harness.KafkaBillingEndpoints;
-import dev.keelson.systemtests.harness.ProcessCluster;
 import dev.keelson.systemtests.harness.ProxyNetwork;
 import dev.keelson.systemtests.harness.StorageProxy.Breakpoint;
 import dev.keelson.systemtests.harness.StorageProxy.Phase;
 import dev.keelson.testservices.MinioServer;
 import dev.keelson.testservices.PostgresServer;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -24,12 +21,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.CleanupMode;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,7 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Kafka and PostgreSQL.
  */
 @Timeout(300)
-class BatchOutageTest {
+class BatchOutageTest extends ServiceClusterFixture {
   private static final int ROW_COUNT = 200_000;
   private static final String KAFKA_TABLE =
       """
@@ -56,27 +50,19 @@ class BatchOutageTest {
     POSTGRES
   }
 
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  static Path directory;
+  private String inputTables;
+  // Of the Delta table, the topic and the PostgreSQL table that the current test writes.
+  private String name;
 
-  private static ServiceCluster services;
-  private static ProcessCluster cluster;
-  private static KeelsonClient client;
-
-  private static String inputTables;
+  BatchOutageTest() {
+    super(
+        ClusterSettings.create(1, 2).withWorkerSize(2, MemorySize.parse("512m")),
+        ProxyNetwork.Scope.NO_LINKS);
+  }
 
   @BeforeAll
-  static void startServers() throws Exception {
-
-    services =
-        new ServiceCluster(
-            directory,
-            ClusterSettings.create(1, 2).withWorkerSize(2, MemorySize.parse("512m")),
-            ProxyNetwork.Scope.NO_LINKS);
-    cluster = services.cluster;
-    client = services.client;
-
-    services.kafka.createTopic("input", 4);
+  void writeInputs() {
+    kafka.createTopic("input", 4);
     inputTables =
         declareKafkaTable("kafka_input", "input")
             + DELTA_TABLE.formatted("delta_input", MinioServer.BUCKET, "input");
@@ -92,18 +78,10 @@ class BatchOutageTest {
                         .formatted(ROW_COUNT)));
   }
 
-  @AfterAll
-  static void stopServers() throws Exception {
-    services.close();
+  @BeforeEach
+  void chooseOutputName() {
+    name = "output_" + UUID.randomUUID().toString().replace("-", "");
   }
-
-  @AfterEach
-  void restoreCluster() throws IOException {
-
-    services.restoreCluster();
-  }
-
-  private final String name = "output_" + UUID.randomUUID().toString().replace("-", "");
 
   @ParameterizedTest
   @EnumSource(names = {"STORAGE", "KAFKA"})
@@ -122,8 +100,7 @@ class BatchOutageTest {
   @ParameterizedTest
   @EnumSource
   void commitOutlastsAnOutage(Service service) throws Exception {
-    Breakpoint publication =
-        services.storage.addBreakpoint(name + "/_delta_log/0", Phase.BEFORE_WRITE);
+    Breakpoint publication = storage.addBreakpoint(name + "/_delta_log/0", Phase.BEFORE_WRITE);
     String jobId = submitJob();
     publication.waitUntilReached();
 
@@ -137,8 +114,7 @@ class BatchOutageTest {
   @ParameterizedTest
   @ValueSource(strings = {"kafka_output", "postgres_output"})
   void readerWaitsForACommitThatHasChangedAnotherTable(String table) throws Exception {
-    Breakpoint publication =
-        services.storage.addBreakpoint(name + "/_delta_log/0", Phase.AFTER_WRITE);
+    Breakpoint publication = storage.addBreakpoint(name + "/_delta_log/0", Phase.AFTER_WRITE);
     String jobId = submitJob();
     publication.waitUntilReached();
 
@@ -156,8 +132,8 @@ class BatchOutageTest {
   }
 
   private String submitJob() throws SQLException {
-    services.kafka.createTopic(name, 2);
-    try (Connection connection = services.postgres.openConnection();
+    kafka.createTopic(name, 2);
+    try (Connection connection = postgres.openConnection();
         Statement statement = connection.createStatement()) {
       statement.execute("CREATE TABLE %s (id BIGINT)".formatted(name));
     }
@@ -173,28 +149,28 @@ class BatchOutageTest {
         """));
   }
 
-  private static void stopService(Service service) throws IOException {
+  private void stopService(Service service) throws IOException {
     switch (service) {
-      case STORAGE -> services.minio.kill();
-      case KAFKA -> services.kafka.kill();
-      case POSTGRES -> services.postgres.kill();
+      case STORAGE -> minio.kill();
+      case KAFKA -> kafka.kill();
+      case POSTGRES -> postgres.kill();
     }
   }
 
-  private static void restartServiceAfterOutage(Service service, String jobId) throws Exception {
+  private void restartServiceAfterOutage(Service service, String jobId) throws Exception {
     try {
       runHealthyJobs(FaultDurations.OUTAGE);
       assertThat(client.getJob(jobId).state()).isIn(JobState.RUNNING, JobState.COMMITTING);
     } finally {
       switch (service) {
-        case STORAGE -> services.minio.restart();
-        case KAFKA -> services.kafka.restart();
-        case POSTGRES -> services.postgres.restart();
+        case STORAGE -> minio.restart();
+        case KAFKA -> kafka.restart();
+        case POSTGRES -> postgres.restart();
       }
     }
   }
 
-  private static void runHealthyJobs(Duration duration) throws InterruptedException {
+  private void runHealthyJobs(Duration duration) throws InterruptedException {
     long startNanos = System.nanoTime();
     while (System.nanoTime() - startNanos < duration.toNanos()) {
       assertThat(
@@ -216,7 +192,7 @@ class BatchOutageTest {
           .as(table)
           .containsExactly(expectedRow);
     }
-    try (Connection connection = services.postgres.openConnection();
+    try (Connection connection = postgres.openConnection();
         Statement statement = connection.createStatement();
         ResultSet rows = statement.executeQuery(query + name)) {
       rows.next();
@@ -233,13 +209,13 @@ class BatchOutageTest {
           'connector' = 'jdbc', 'url' = '%s', 'table-name' = '%s', 'username' = '%s', 'password' = '${env:%s}');
 """
             .formatted(
-                services.postgres.getJdbcUrl(),
+                postgres.getJdbcUrl(),
                 name,
                 PostgresServer.USERNAME,
                 KafkaBillingEndpoints.PASSWORD_VARIABLE);
   }
 
-  private static String declareKafkaTable(String tableName, String topic) {
-    return KAFKA_TABLE.formatted(tableName, topic, services.kafka.getBootstrapServers());
+  private String declareKafkaTable(String tableName, String topic) {
+    return KAFKA_TABLE.formatted(tableName, topic, kafka.getBootstrapServers());
   }
 }

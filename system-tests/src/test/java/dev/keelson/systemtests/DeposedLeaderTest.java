@@ -4,63 +4,28 @@ import static dev.keelson.systemtests.harness.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.api.client.JobState;
-import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.cluster.ClusterSettings;
 import dev.keelson.cli.node.MemorySize;
-import dev.keelson.systemtests.harness.ProcessCluster;
 import dev.keelson.systemtests.harness.ProxyNetwork;
 import dev.keelson.systemtests.harness.StorageProxy.Breakpoint;
 import dev.keelson.systemtests.harness.StorageProxy.Phase;
 import dev.keelson.testservices.MinioServer;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.CleanupMode;
-import org.junit.jupiter.api.io.TempDir;
 
 /** A deposed leader keeps scheduling and deleting. {@link CommitFaultTest} covers its commits. */
 @Timeout(180)
-class DeposedLeaderTest {
+class DeposedLeaderTest extends ServiceClusterFixture {
   private static final List<String> WORKER_IDS = List.of("worker-1", "worker-2", "worker-3");
 
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  static Path directory;
-
-  private static ServiceCluster services;
-  private static ProcessCluster cluster;
-  private static KeelsonClient client;
-  private static String declarations;
-
-  @BeforeAll
-  static void startServers() throws Exception {
-
-    services =
-        new ServiceCluster(
-            directory,
-            ClusterSettings.create(3, 3).withWorkerSize(1, MemorySize.parse("512m")),
-            ProxyNetwork.Scope.ALL_LINKS);
-    cluster = services.cluster;
-    client = services.client;
-    declarations = FaultFunctions.buildDeclarations(directory.resolve("functions"));
-  }
-
-  @AfterAll
-  static void stopServers() throws Exception {
-    services.close();
-  }
-
-  @AfterEach
-  void restoreCluster() throws IOException {
-
-    services.restoreCluster();
+  DeposedLeaderTest() {
+    super(
+        ClusterSettings.create(3, 3).withWorkerSize(1, MemorySize.parse("512m")),
+        ProxyNetwork.Scope.ALL_LINKS);
   }
 
   @Test
@@ -95,11 +60,10 @@ class DeposedLeaderTest {
     String table =
         "CREATE TABLE ids (id BIGINT) WITH ('connector' = 'delta', 'path' = 's3://%s/ids');"
             .formatted(MinioServer.BUCKET);
-    try (PrefixCheckedStream stream = services.createStream()) {
-      String streamJobId = services.startStreamJob(stream, Map.of());
+    try (PrefixCheckedStream stream = createStream()) {
+      String streamJobId = startStreamJob(stream, Map.of());
       Breakpoint deletion =
-          services.storage.addBreakpoint(
-              "DELETE", "cluster/jobs/" + streamJobId, Phase.BEFORE_WRITE);
+          storage.addBreakpoint("DELETE", "cluster/jobs/" + streamJobId, Phase.BEFORE_WRITE);
       deletion.waitUntilReached();
       String oldLeaderId = cluster.getLeaderId();
       long oldEpoch = client.getCluster().epoch();

@@ -5,12 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
-import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.api.client.NodeStatus;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.cluster.ClusterSettings;
 import dev.keelson.cli.node.MemorySize;
-import dev.keelson.systemtests.harness.ProcessCluster;
 import dev.keelson.systemtests.harness.ProxyNetwork;
 import dev.keelson.systemtests.harness.SmallDisk;
 import java.io.IOException;
@@ -21,59 +19,43 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.CleanupMode;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Fills the disk of a worker or of the leader while jobs run. */
 @Timeout(180)
-class FullDiskTest {
+class FullDiskTest extends ServiceClusterFixture {
   private static final List<String> NODE_IDS =
       List.of("master-1", "master-2", "master-3", "worker-1", "worker-2", "worker-3");
-  private static final Map<String, SmallDisk> disks = new HashMap<>();
+  private final Map<String, SmallDisk> disks = new HashMap<>();
 
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  static Path directory;
+  FullDiskTest() {
+    super(
+        ClusterSettings.create(3, 3).withWorkerSize(1, MemorySize.parse("512m")),
+        ProxyNetwork.Scope.NO_LINKS);
+  }
 
-  private static ServiceCluster services;
-  private static ProcessCluster cluster;
-  private static KeelsonClient client;
-  private static String declarations;
-
-  @BeforeAll
-  static void startServers() throws Exception {
+  @Override
+  void prepareNodeDirectories(Path nodesDirectory) throws IOException {
     for (String nodeId : NODE_IDS) {
-      disks.put(nodeId, new SmallDisk(directory.resolve("cluster/nodes").resolve(nodeId)));
+      disks.put(nodeId, new SmallDisk(nodesDirectory.resolve(nodeId)));
     }
-    services =
-        new ServiceCluster(
-            directory,
-            ClusterSettings.create(3, 3).withWorkerSize(1, MemorySize.parse("512m")),
-            ProxyNetwork.Scope.NO_LINKS);
-    cluster = services.cluster;
-    client = services.client;
-    declarations = FaultFunctions.buildDeclarations(directory.resolve("functions"));
   }
 
   @AfterAll
-  static void stopServers() throws Exception {
-    try (ServiceCluster _ = services) {
-      for (SmallDisk disk : disks.values()) {
-        disk.close();
-      }
+  void unmountDisks() throws IOException {
+    for (SmallDisk disk : disks.values()) {
+      disk.close();
     }
   }
 
   @AfterEach
-  void restoreCluster() throws IOException {
+  void freeDisks() throws IOException {
     for (String nodeId : NODE_IDS) {
       freeDisk(nodeId);
     }
     // A restart ends a worker's exclusion.
     cluster.killNodes(NODE_IDS.subList(3, 6));
-    services.restoreCluster();
   }
 
   @Test
@@ -123,8 +105,8 @@ class FullDiskTest {
 
   @Test
   void streamJobContinuesWhenItsWorkerIsFull() throws Exception {
-    try (PrefixCheckedStream stream = services.createStream()) {
-      String jobId = services.startStreamJob(stream, Map.of());
+    try (PrefixCheckedStream stream = createStream()) {
+      String jobId = startStreamJob(stream, Map.of());
 
       fillDisk(client.getJob(jobId).stream().workerIds().getFirst());
 
@@ -141,8 +123,8 @@ class FullDiskTest {
     String leaderId = cluster.getLeaderId();
     String text = "x".repeat(50_000);
     List<String> jobIds = new ArrayList<>();
-    try (PrefixCheckedStream stream = services.createStream()) {
-      services.startStreamJob(stream, Map.of());
+    try (PrefixCheckedStream stream = createStream()) {
+      startStreamJob(stream, Map.of());
 
       fillDisk(leaderId);
       while (cluster.getLeaderId().equals(leaderId)) {
@@ -166,11 +148,11 @@ class FullDiskTest {
     }
   }
 
-  private static void fillDisk(String nodeId) throws IOException {
+  private void fillDisk(String nodeId) throws IOException {
     disks.get(nodeId).fillDisk(cluster.getLocalCluster().getProcess(nodeId));
   }
 
-  private static void freeDisk(String nodeId) throws IOException {
+  private void freeDisk(String nodeId) throws IOException {
     disks.get(nodeId).freeDisk(cluster.getLocalCluster().getProcess(nodeId));
   }
 }

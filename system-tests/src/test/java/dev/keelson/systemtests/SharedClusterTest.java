@@ -4,29 +4,20 @@ import static dev.keelson.systemtests.harness.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.api.client.JobState;
-import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.api.client.SubmitJobRequest;
-import dev.keelson.systemtests.harness.ProcessCluster;
 import dev.keelson.systemtests.harness.ProxyNetwork;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.CleanupMode;
-import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Healthy jobs progress beside a batch job that holds every slot or recovers. Progress is counted,
  * not timed.
  */
 @Timeout(180)
-class SharedClusterTest {
+class SharedClusterTest extends ServiceClusterFixture {
   private static final String HEALTHY_QUERY =
       """
       SET 'batch.shuffle.partitions' = '2000';
@@ -34,41 +25,17 @@ class SharedClusterTest {
       SELECT SUM(delay(n, 15)) FROM (SELECT id % 4000, COUNT(*) AS n FROM numbers GROUP BY 1) t
       """;
 
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  static Path directory;
-
-  private static ServiceCluster services;
-  private static ProcessCluster cluster;
-  private static KeelsonClient client;
-  private static String declarations;
-
-  @BeforeAll
-  static void startServers() throws Exception {
-
-    services = new ServiceCluster(directory, BlockedJob.SETTINGS, ProxyNetwork.Scope.NO_LINKS);
-    cluster = services.cluster;
-    client = services.client;
-    declarations = FaultFunctions.buildDeclarations(directory.resolve("functions"));
-  }
-
-  @AfterAll
-  static void stopServers() throws Exception {
-    services.close();
-  }
-
-  @AfterEach
-  void restoreCluster() throws IOException {
-
-    services.restoreCluster();
+  SharedClusterTest() {
+    super(BlockedJob.SETTINGS, ProxyNetwork.Scope.NO_LINKS);
   }
 
   /** P4. An event may just miss the first barrier after its append, but not the second. */
   @Test
   void eventsAreVisibleWithinTwoCheckpointsWhileAllBatchSlotsAreBusy() throws Exception {
     BlockedJob job = new BlockedJob(cluster, declarations, directory, "off");
-    try (PrefixCheckedStream stream = services.createStream()) {
+    try (PrefixCheckedStream stream = createStream()) {
       stream.setCheckpointInterval(Duration.ofSeconds(2));
-      String jobId = services.startStreamJob(stream, Map.of());
+      String jobId = startStreamJob(stream, Map.of());
 
       for (int round = 0; round < 3; round++) {
         long appendedCount = stream.flushEvents();

@@ -5,19 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
-import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.api.client.StreamStatus;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.cluster.ClusterSettings;
 import dev.keelson.cli.node.MemorySize;
 import dev.keelson.examples.demo.FileBillingEndpoints;
 import dev.keelson.examples.nightrun.BillingStream;
-import dev.keelson.systemtests.harness.ProcessCluster;
 import dev.keelson.systemtests.harness.ProxyNetwork;
-import dev.keelson.testservices.KafkaServer;
-import dev.keelson.testservices.MinioServer;
-import dev.keelson.testservices.PostgresServer;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -25,13 +19,9 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -39,52 +29,24 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Runs stream jobs on real processes, with their checkpoints in S3, while a reader checks that the
  * sink only ever shows growing prefixes of the input.
  */
-final class StreamFaultTest {
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  static Path directory;
-
-  private static ServiceCluster services;
-  private static MinioServer minio;
-  private static KafkaServer kafka;
-  private static PostgresServer postgres;
-  private static ProcessCluster cluster;
-  private static KeelsonClient client;
-
+final class StreamFaultTest extends ServiceClusterFixture {
   private PrefixCheckedStream stream;
   private String jobId;
 
-  @BeforeAll
-  static void startServers() throws Exception {
-    services =
-        new ServiceCluster(
-            directory,
-            ClusterSettings.create(3, 3).withWorkerSize(2, MemorySize.parse("512m")),
-            ProxyNetwork.Scope.MASTER_LINKS);
-    minio = services.minio;
-    kafka = services.kafka;
-    postgres = services.postgres;
-    cluster = services.cluster;
-    client = services.client;
-  }
-
-  @AfterAll
-  static void stopServers() throws Exception {
-    services.close();
+  StreamFaultTest() {
+    super(
+        ClusterSettings.create(3, 3).withWorkerSize(2, MemorySize.parse("512m")),
+        ProxyNetwork.Scope.MASTER_LINKS);
   }
 
   @BeforeEach
   void startLoad() throws Exception {
-    stream = new PrefixCheckedStream(kafka, postgres);
+    stream = createStream();
   }
 
   @AfterEach
-  void stopJobAndRestoreNodes() throws IOException {
-    try (PrefixCheckedStream _ = stream) {
-      cluster.restoreAllNodes();
-      if (!client.getJob(jobId).state().isTerminal()) {
-        client.cancelJob(jobId);
-      }
-    }
+  void stopLoad() {
+    stream.close();
   }
 
   @Test
