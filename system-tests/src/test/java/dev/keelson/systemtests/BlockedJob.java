@@ -27,7 +27,8 @@ import java.util.stream.IntStream;
  */
 final class BlockedJob {
   private static final int RACK_SIZE = Integer.getInteger("keelson.test.rack-size", 2);
-  private static final int RACK_COUNT = 3;
+  // The proxies need two descriptors for each pair of workers, which limits the cluster's size.
+  private static final int RACK_COUNT = RACK_SIZE > 20 ? 2 : 3;
   static final List<String> RACK_IDS =
       IntStream.range(0, RACK_SIZE)
           .mapToObj(index -> "worker-" + (1 + index * RACK_COUNT))
