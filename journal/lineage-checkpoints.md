@@ -23,8 +23,29 @@ time rerun.
 | 60 lost at 96% | 51.0 s, 0.1% | 63.0 s, 8.1% | 63.3 s, 9.6% |
 
 A replica is a little better for one loss and nearly useless for 10%: about 1% of the outputs lose both copies, and each
-of those reads every map of the previous shuffle, so all lost ancestors are needed anyway. For the same reason replicas
-cannot justify deleting ancestors. **Storage is the default.**
+of those reads every map of the previous shuffle, so all lost ancestors are needed anyway. These replicas kept their ancestors.
+
+Keeping them leaves the workers' disks unbounded, so both kinds now delete what they cover. That makes the difference larger.
+In the same simulation (48.6 s without faults), 60 workers lost at 96% give:
+
+| Storage | Replica, ancestors kept | Replica, ancestors deleted | Off |
+|---|---|---|---|
+| 52.0 s, 0.2% | 63.7 s, 8.1% | 89.9 s, 78.5% | 64.5 s, 9.6% |
+
+On real processes: `benchmarks/night-run --workers 8 --slots 1 --memory 1g --events-per-second 0 --faults WORKER_LOSS`, 20M
+scans, 4 cores, storage on the local disk, one of 8 workers lost at about 75%, seeds 1 to 3 with the modes alternating. All
+outputs were verified.
+
+| | Storage | Replica | Off |
+|---|---|---|---|
+| Task-seconds recomputed | 2.7, 0.2, 1.9 | 0.7, 0.5, 0.2 | 7.8, 9.4, 6.3 |
+| As a share of the run's task-seconds (the bound 2/N is 25%) | 4.7%, 0.2%, 1.8% | 0.3%, 0.6%, 0.2% | 8.1%, 9.2%, 6.1% |
+| Wall time without the fault, s | 11.1, 32.0, 22.8 | 33.5, 17.2, 20.8 | 26.6, 19.8, 23.0 |
+| Wall time with it, s | 11.1, 17.9, 25.1 | 42.7, 15.6, 20.5 | 21.8, 23.3, 24.3 |
+
+The host was overloaded, so the wall times rank nothing. Either kind removes most of the recomputation for one loss, and the
+replica a little more. A loss across racks was compared only in the simulator, where the replica is far worse than no
+checkpoint. P7 promises that case, so **storage is the default.**
 
 ## What and when
 
@@ -40,4 +61,36 @@ The price of the second change is in the table: the middle of the job now has no
 more. The next idea is to measure the upload rate instead of assuming it, which would restore early checkpoints on fast
 stores.
 
-Outputs of nondeterministic stages are always copied, because losing one restarts all its descendants.
+## One object per worker
+
+An object per task made 2,000 small uploads per stage. A worker now writes its outputs of a stage to one object, and the log
+records each task's range. Method: four 2,000-way shuffles of 8M rows on 4 workers, every stage checkpointed, local disk. The
+figure is the workers' CPU time with `storage` minus that with `off`, in the last three of five alternating pairs, on a
+loaded host. Other changes lie between the two commits, but they are in both terms of each difference.
+
+| Object per task (d1b0c70) | Object per worker |
+|---|---|
+| 5.7, 4.3, 1.6 CPU-seconds | 1.6, 0.8, 0.4 CPU-seconds |
+
+## Deleting checkpoints during the job
+
+A checkpoint is obsolete once no stage can read it. The decision that says so also names its directory as garbage. Garbage is
+swept again two minutes later, so such a stage never gets a second checkpoint, even if a corrupt successor makes it run again.
+
+Deleting ancestors exposed a gap. With a deposed leader holding 40 of 600 simulated workers, the new leader reran 20.6% of the
+job. Those workers held the only record of some finished sink tasks, whose input had been deleted, so the whole scan ran again.
+The leader now logs the staged files of each finished sink stage, which brings that run under its bound of 13%.
+
+## Nondeterministic outputs
+
+Losing one restarts all its descendants, and a pause must discard nothing, so the job used to wait 35 to 60 s for `LOST`
+whenever a silent worker held one without a copy. Copies started only when the whole stage had finished.
+
+| Option | Outcome |
+|---|---|
+| Copy each output when its task finishes | Built. The exposure shrinks from the stage's duration to that of one upload. |
+| Run a backup, and accept it if the digest is equal | Built. Most user code is repeatable, so it no longer waits at all. |
+| Choose an attempt only once it is uploaded | Not built: it puts storage on the critical path of every stage with user code. |
+| Start a new generation before `LOST` | Not built: a pause would discard outputs. |
+
+A `RAND` output whose worker goes silent during its upload still waits for `LOST`.

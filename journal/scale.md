@@ -33,7 +33,7 @@ benchmark printed its fault lines regardless. That run was discarded. In an earl
 
 The simulator had missed the first, because its network is either perfect or broken, and no scenario had a reader that reaches nobody. One
 now does. The size of a cluster also brings faults of its own: one of the 600 machines lost its paths to about 90 others. The job continued, but
-that shuffle took 77 s, because readers were excluded one by one, 26 s after blocking. That worker was then stopped by hand.
+that shuffle took 77 s, because readers were excluded one by one, 26 s after blocking. That worker was then stopped by hand. `broken-paths.md` has the fix.
 
 The two large shuffles remain the largest gap: 64 to 77 s against about 14 s for their tasks and bytes. Each worker opens 600 transfers at once, so
 the next thing to try is a limit of about 32 in flight, in a staggered order. That is a guess from retransmission counters, not a diagnosis.

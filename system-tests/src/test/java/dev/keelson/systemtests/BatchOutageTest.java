@@ -35,11 +35,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(300)
 class BatchOutageTest extends ServiceClusterFixture {
   private static final int ROW_COUNT = 200_000;
-  private static final String KAFKA_TABLE =
-      """
-      CREATE TABLE %s (id BIGINT) WITH ('connector' = 'kafka', 'topic' = '%s', 'properties.bootstrap.servers' = '%s',
-        'format' = 'json', 'scan.startup.mode' = 'earliest-offset', 'scan.bounded.mode' = 'latest-offset');
-      """;
   private static final String DELTA_TABLE =
       "CREATE TABLE %s (id BIGINT) WITH ('connector' = 'delta', 'path' = 's3://%s/%s');";
   private static final List<String> WORKER_IDS = List.of("worker-1", "worker-2");
@@ -216,6 +211,10 @@ class BatchOutageTest extends ServiceClusterFixture {
   }
 
   private String declareKafkaTable(String tableName, String topic) {
-    return KAFKA_TABLE.formatted(tableName, topic, kafka.getBootstrapServers());
+    return """
+      CREATE TABLE %s (id BIGINT) WITH ('connector' = 'kafka', 'topic' = '%s', 'properties.bootstrap.servers' = '%s',
+        'format' = 'json', 'scan.startup.mode' = 'earliest-offset', 'scan.bounded.mode' = 'latest-offset');
+      """
+        .formatted(tableName, topic, kafka.getBootstrapServers());
   }
 }
