@@ -83,14 +83,15 @@ public final class MasterNode implements AutoCloseable {
             options.snapshotIntervalEntries);
     ReplicatedLog log = addResource(new ReplicatedLog(raftConfiguration, transport, state));
     LeaderHost leaderHost =
-        new LeaderHost(
-            clusterId,
-            options.leaderSettings,
-            state,
-            transport,
-            connectorContext,
-            key,
-            termination);
+        addResource(
+            new LeaderHost(
+                clusterId,
+                options.leaderSettings,
+                state,
+                transport,
+                connectorContext,
+                key,
+                termination));
     addResource(
         transport.listen(
             configuration.nodeBindAddress(),

@@ -9,6 +9,8 @@ import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.cluster.ClusterSettings;
+import dev.keelson.cli.cluster.LocalCluster;
+import dev.keelson.cli.cluster.NodeDefinition;
 import dev.keelson.cli.node.MemorySize;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStores;
@@ -286,6 +288,7 @@ class CommitFaultTest {
 
     minio.kill();
     try {
+      restartFollowers(); // They may have prefetched the plan.
       cluster.killNodes(List.of(cluster.getLeaderId()));
       waitUntil(
           "the job states its cause",
@@ -299,6 +302,23 @@ class CommitFaultTest {
     List<List<String>> rows = new ArrayList<>();
     client.readResult(jobId, page -> rows.addAll(page.rows()));
     assertThat(rows).containsExactly(List.of(text));
+  }
+
+  private void restartFollowers() throws IOException {
+    LocalCluster localCluster = cluster.getLocalCluster();
+    String leaderId = cluster.getLeaderId();
+    for (NodeDefinition master : localCluster.getDefinition().listMasters()) {
+      if (!master.id().equals(leaderId)) {
+        localCluster.restartNode(master.id());
+        // A follower redirects to the leader once it votes again.
+        try (KeelsonClient follower =
+            new KeelsonClient(
+                List.of(URI.create("http://127.0.0.1:" + master.restPort())),
+                localCluster.getCredentials().readNodeToken())) {
+          follower.getCluster();
+        }
+      }
+    }
   }
 
   @Test

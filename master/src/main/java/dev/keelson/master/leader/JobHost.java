@@ -80,7 +80,8 @@ final class JobHost {
 
   private void recoverLiveJob(JobRecord job) {
     BlobStore blobs = context.blobs();
-    JobPlan plan = blobs.readBlob(job.getSubmission().getPlan(), JobPlan.parser());
+    JobPlan plan =
+        blobs.takePrefetchedBlob(job.getSubmission().getPlan(), JobPlan.class, JobPlan.parser());
     if (JobRecords.isStream(job)) {
       streamJobs.addJob(
           job,
@@ -96,7 +97,8 @@ final class JobHost {
                   .gather(
                       Gatherers.mapConcurrent(
                           MAX_CONCURRENT_READ_COUNT,
-                          step -> blobs.readBlob(step, PlanStep.parser())))
+                          step ->
+                              blobs.takePrefetchedBlob(step, PlanStep.class, PlanStep.parser())))
                   .toList(),
               job.getSchedulerDecisionsList().stream()
                   .map(decision -> blobs.readBlob(decision, SchedulerDecision.parser()))

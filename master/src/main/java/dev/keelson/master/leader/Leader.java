@@ -98,7 +98,15 @@ public final class Leader {
   }
 
   private void runMainLoop() throws InterruptedException {
+    long startMillis = loop.getNowMillis();
     jobs.recoverJobs();
+    long recoveryMillis = loop.getNowMillis() - startMillis;
+    loop.execute(
+        () ->
+            logger.info(
+                "Read the inherited jobs in {} ms, and handled the messages that had queued up in {} ms",
+                recoveryMillis,
+                loop.getNowMillis() - startMillis - recoveryMillis));
     // The registrations that have queued up precede the timeout for adopting stream tasks.
     loop.execute(streamThread::start);
     loop.runEvents(this::endIteration);

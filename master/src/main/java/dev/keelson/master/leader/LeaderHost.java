@@ -24,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs a {@link Leader} for each epoch that this master leads. Thread-safe. */
-public final class LeaderHost implements LeadershipListener {
+public final class LeaderHost implements LeadershipListener, AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(LeaderHost.class);
 
   private final String clusterId;
@@ -33,7 +33,8 @@ public final class LeaderHost implements LeadershipListener {
   private final Transport transport;
   private final WorkerGateway gateway;
   private final ConnectorContext connectorContext;
-  private final EncryptionKey key;
+  private final BlobStore blobs;
+  private final Thread prefetchThread;
   private final CompletableFuture<Void> termination;
   private volatile LeaderDescriptor descriptor = LeaderDescriptor.getDefaultInstance();
   private volatile @Nullable Leader leader;
@@ -53,8 +54,14 @@ public final class LeaderHost implements LeadershipListener {
     this.transport = transport;
     this.gateway = new WorkerGateway(state);
     this.connectorContext = connectorContext;
-    this.key = key;
+    this.blobs = new BlobStore(connectorContext.objectStore(), connectorContext.storageUri(), key);
     this.termination = termination;
+    PlanPrefetcher prefetcher = new PlanPrefetcher(state, blobs);
+    prefetchThread =
+        Thread.ofPlatform()
+            .name("plan-prefetch")
+            .daemon()
+            .start(() -> prefetcher.prefetchUntilInterrupted(() -> leader == null));
   }
 
   /** Sets what this master logs when it leads, so that the others can redirect clients to it. */
@@ -79,7 +86,7 @@ public final class LeaderHost implements LeadershipListener {
             new FencingToken(clusterId, leaderLog.getEpoch()),
             state,
             log,
-            new BlobStore(connectorContext.objectStore(), connectorContext.storageUri(), key),
+            blobs,
             connectorContext,
             new ConnectorRegistry(connectorContext.withPins(pinnedTables.openSession()))
                 ::createSink,
@@ -106,5 +113,10 @@ public final class LeaderHost implements LeadershipListener {
   public void handleLogFailure(Throwable cause) {
     logger.error("The replicated log has failed", cause);
     termination.completeExceptionally(cause);
+  }
+
+  @Override
+  public void close() {
+    prefetchThread.interrupt();
   }
 }

@@ -1,5 +1,6 @@
 package dev.keelson.master.state;
 
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -14,7 +15,9 @@ import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.storage.ObjectStore;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentMap;
 import java.util.zip.CRC32C;
 
 /** Keeps the messages that are too large for the log in durable storage. Thread-safe; blocks. */
@@ -28,6 +31,8 @@ public final class BlobStore {
   private final ObjectStore objectStore;
   private final String storageUri;
   private final EncryptionKey key;
+  private final ConcurrentMap<Blob, Object> prefetchedMessages =
+      CacheBuilder.newBuilder().softValues().<Blob, Object>build().asMap();
 
   public BlobStore(ObjectStore objectStore, String storageUri, EncryptionKey key) {
     this.objectStore = objectStore;
@@ -88,6 +93,23 @@ public final class BlobStore {
     String uri = getDirectory(jobId) + "/" + UUID.randomUUID();
     objectStore.writeObject(uri, content);
     return Blob.newBuilder().setUri(uri).setCrc32C(computeChecksum(content));
+  }
+
+  /** Reads a blob ahead of {@link #takePrefetchedBlob}. Memory pressure can drop the result. */
+  public void prefetchBlob(Blob blob, Parser<?> parser) {
+    if (!prefetchedMessages.containsKey(blob)) {
+      prefetchedMessages.put(blob, readBlob(blob, parser));
+    }
+  }
+
+  public void retainPrefetchedBlobs(Set<Blob> blobs) {
+    prefetchedMessages.keySet().retainAll(blobs);
+  }
+
+  /** As {@link #readBlob}, without any work if the blob was prefetched as a {@code type}. */
+  public <M> M takePrefetchedBlob(Blob blob, Class<M> type, Parser<M> parser) {
+    Object message = prefetchedMessages.remove(blob);
+    return type.isInstance(message) ? type.cast(message) : readBlob(blob, parser);
   }
 
   public <M> M readBlob(Blob blob, Parser<M> parser) {
