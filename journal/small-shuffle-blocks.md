@@ -52,3 +52,30 @@ there is nothing to merge.
 
 A small stage still takes 0.3 to 0.45 s for 2,000 tasks. About 0.7 ms of CPU per task remain, spread over thread wake-ups,
 building operators, lists of maps in answers, and lineage uploads.
+
+## A second profile
+
+In a warm job at 100M scans, merging took 14% of the workers' samples, writing output files 7%, and sorting rows by partition 8%.
+
+| Finding | Share | Change |
+|---|---|---|
+| Each task and each window allocates its sort arrays, which are never in the cache | 5.3% | A bounded pool of arrays |
+| A window reads one block of each map: one system call per 256 rows | 4.7% | Up to four blocks per window and read |
+| Outputs of 0.7 to 1 MB are too large for a pack, so each creates a file | 3.5% | Packs take up to 2 MiB. |
+
+The three were measured only together, in commit c112d83 against its parent. Both ran at the same time on the same overloaded
+cores, with 6 workers and three jobs.
+
+| CPU-seconds | Before | After |
+|---|---|---|
+| Task threads | 497 | 459 |
+| Shuffle connections, which merge | 146 | 123 |
+| Garbage collector | 93 | 123 |
+| All workers; of that, in the kernel | 1,199; 245 | 1,173; 201 |
+
+The third job took 96.0 and 94.6 s. The targeted threads use a tenth less, but the total is a tie, and the collector's increase is not
+explained. Alternating runs at 20M scans varied too much to decide it: 22.1, 26.3 and 15.1 s before, 20.1 and 15.6 s after.
+
+The bytes per row did not change. The scans arrive in random order, so delta coding has nothing to remove, and the first shuffle
+has 19 bytes per row. Sorting each block by its widest column should save about log2(rows per block) bits per row, around 5%,
+for a sort per block; it was not built.
