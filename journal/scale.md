@@ -46,3 +46,38 @@ ran serially from the scan, whose tasks take 12 s on average. Smaller scan tasks
 Two workers per core, with keepalive and confinement, completed with and without faults. Only the 140 injected victims and one other worker
 became suspect. The leader needed about one core. At a tenth of the data the job still took 114 to 127 s, so fixed costs per worker pair
 dominate: a cluster of this size should run a small job on a part of its workers in every stage, not only in the cheap ones.
+
+## 300 workers: the large shuffles were short of direct memory
+
+A 600-worker cluster is too expensive to debug on, and paths go cold only above 256 machines. So the two large shuffles were reproduced on 300: a
+cross join turns 75M shipments into 3 billion rows, and two windows shuffle them twice, 50 GB each time, with 1,000 partitions.
+
+| Version | First shuffle | Second shuffle | Job, warm |
+|---|---|---|---|
+| 32 transfers in flight, frames of up to 512 KiB | 18.4 s | 39.3 s | 68.5 s |
+| Partial frames on the heap, unsent frames bounded | about 10 s | about 9 s | about 32 s (sampled every 2 s) |
+| The same with push | 12.6 s | 4.6 s | 33.2 s |
+
+The guess of the previous section, too many transfers, had led to the first row, and it did not help. Workers were 85% idle, and a few were excluded as
+unreachable in every run. A sender's socket was limited by the receive window for 99.8% of the time, which first looked like a kernel problem with
+60,000-byte segments. But that receiver was excluded as a source too, so its I/O thread was stalled. Its log had the cause: `Cannot reserve 8388608
+bytes of direct buffer memory`. Netty's adaptive allocator keeps a whole 8 MiB chunk for one partial frame, and the server had one frame per client with no
+total. Each failed allocation runs a full collection, sleeps for half a second on the I/O thread and closes a connection, and heartbeats continue on their own
+thread meanwhile. The larger frames that came with the window made it worse. The logs of the first 600-worker run were not searched for this message, so
+that it was the cause there too is an inference. The window's own gain was not measured apart; it stays because it bounds the partial frames.
+
+The lesson: the workers' logs should have been read before the retransmission counters.
+
+## Recovery: retries competed with the recomputation
+
+Found by reading the code, after the 91 s stall. A blocked reader asked every source again every 2 to 4 s, and the three or four blocked readers of a worker did
+so at different times. At 600 workers and 1.7 ms per request that is most of every core. The leader announces recomputed maps anyway, so retries are now 8 ms per source apart
+and a worker's readers retry together. Scans on 32 or more workers also have ten waves of tasks instead of three, so a rerun of the scan takes 3 s instead of 12.
+With both, the loss of 30 of 300 workers stalled the job (600M scans) for 18 s: 12 s for the scan, on a store sized for 60 workers, and 6 s for six later stages.
+
+The smaller tasks also shortened the scan's tail at 60 workers: 46.2 s before and 38.5 s after, with 200 and 1,024 partitions.
+
+## Stream lag
+
+With four of 60 workers left to the stream, p99 fell from 2.08 to 1.39 s; the coordinator got its own thread in the same build. At 300 workers on the same
+store p99 was 39 s, and the new phase log showed that all of it was single uploads to the overloaded store.
