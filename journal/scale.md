@@ -81,3 +81,24 @@ The smaller tasks also shortened the scan's tail at 60 workers: 46.2 s before an
 
 With four of 60 workers left to the stream, p99 fell from 2.08 to 1.39 s; the coordinator got its own thread in the same build. At 300 workers on the same
 store p99 was 39 s, and the new phase log showed that all of it was single uploads to the overloaded store.
+
+## 600 and 1,000 workers again
+
+| 600 workers, 6 billion scans | Before | After | Likely cause; the changes were not run apart |
+|---|---|---|---|
+| Scan | 49 s | 40 s | 6,000 tasks instead of 1,800; fewer and larger S3 requests |
+| First and second shuffle | 44 to 57 s; 20 s | 11.6 s; 10.8 s | Direct memory; keepalive |
+| Longest task after the scan | 7 to 10 s | 4.9 s | The hot key's tasks are interleaved |
+| T | 247.5 s | 143.4 s | |
+| Stall after losing 60 workers | 91 s | 28 s | Retries; smaller scan tasks |
+| Stream lag p99 without faults | 6.7 s | 1.09 s | Reserved workers; small state never waits for storage |
+
+No worker's log had an allocation failure. In the cold job one reader was excluded for a minute, for a path to one source.
+
+The bottleneck has moved to the failover. The new leader served nothing for 6.8 s after its election, while it read about 15 plan steps from S3 on a cold JVM and
+600 workers registered. That is all of the stream's worst lag and of the small jobs' p95. At 60 workers the same step is too short to notice, and the simulator
+charges nothing for it. The stall after the loss is seven stages rerun one after the other, 3 to 5 s each; the checkpoint of the last of them had not finished uploading.
+
+At 1,000 workers and 600M scans T fell from about 114 s to 78 s. Each all-to-all stage still takes 8 to 11 s for 1 s of tasks per worker, all of it requests.
+Confining every stage by the square-root rule, not only those under 60 CPU-seconds, should remove about half of that. It was not tried, because a cost estimate
+that is far too low would then confine an expensive stage.
