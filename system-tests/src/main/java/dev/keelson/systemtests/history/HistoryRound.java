@@ -72,7 +72,7 @@ final class HistoryRound {
       }
       runStep("round", _ -> runLoad(duration, nemeses, appender));
       runStep("batch retries", _ -> jobs.retryAllJobs());
-      if (history.listEvents(ClientFailure.class).isEmpty()) {
+      if (!hasFailed()) {
         runStep("last events", _ -> appender.finishCycle());
         runStep("catch-up", _ -> waitUntilCaughtUp(appender.getEventCount()));
         history.addEvent(new Quiescence(history.getTimeMicros()));
@@ -80,7 +80,10 @@ final class HistoryRound {
         runStep("final query", _ -> jobs.queryTables(Content.STREAM_TOTALS));
       }
       for (StreamClient stream : streams) {
-        runStep("final stop", _ -> stream.endJob(JobState.STOPPED));
+        // After one timeout, waiting for each stuck job would only add further ones.
+        runStep(
+            "final stop",
+            hasFailed() ? _ -> stream.requestCancellation() : _ -> stream.endJob(JobState.STOPPED));
       }
     }
     for (SinkReader reader : readers) {
@@ -187,6 +190,10 @@ final class HistoryRound {
       case POSTGRES -> new PostgresReader(history, table, services, clusterId);
       case KAFKA -> new KafkaReader(history, table, services, clusterId);
     };
+  }
+
+  private boolean hasFailed() {
+    return !history.listEvents(ClientFailure.class).isEmpty();
   }
 
   private void runStep(String name, Step step) {

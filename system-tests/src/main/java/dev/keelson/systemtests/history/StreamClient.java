@@ -40,6 +40,12 @@ final class StreamClient {
         Submission.CONFLICT);
   }
 
+  void requestCancellation() throws InterruptedException {
+    if (jobId != null) {
+      client.endJob(jobId, JobState.CANCELLED);
+    }
+  }
+
   void endJob(JobState state) throws InterruptedException {
     if (jobId != null) {
       client.endJob(jobId, state);
