@@ -58,3 +58,26 @@ class-loading log showed picocli starting for 0.2 s of 0.9 s, and Jackson and th
 
 The rewrite would add to the gain, but it ships a modified library. With the changes in [raft.md](raft.md#second-attempt-the-code-is-cold),
 the small job there takes 237, 325 and 455 ms through the command, against 307, 480 and 592 ms before.
+
+## A new leader reads the plans
+
+On 600 machines a new leader served nothing for 6.8 s after its election. The guess was the plans of the running batch job: a
+follower has never read, decrypted or parsed one. Now each follower does that twice a second, and holds the results by soft references.
+
+Seconds from `SIGKILL` of the leader to the first accepted submission, with six plans of 3.4 MB in file storage; alternating
+runs on the shared machine, at a load of 42 to 135, without an AOT cache:
+
+| Followers | Runs |
+|---|---|
+| Read nothing | 2.02, 2.46, 4.03 |
+| Prefetch | 0.69, 0.76, 2.04 |
+
+A new leader logs how long it read and how long the queued messages took. Not built: serving stream jobs and submissions before
+the batch jobs are read, which needs the scheduler to keep registrations for jobs that it does not know yet.
+
+## Admission by size
+
+Thirty-two clients submitted jobs of 65,536 splits to masters of 1 GiB. Before any was acknowledged, the leader was in full
+collections and lost its epoch: the limits counted only jobs. `PlanBudget` now counts the serialized bytes of plans, and the number of
+concurrent plannings follows the heap. In a second run of 1,300 submissions, a tenth of them that large, 46 were accepted and 1,254 refused,
+the leader stayed, and its heap held 231 MB. The factor of 24 comes from no other measurement. One plan that is too large by itself can still exhaust the heap.

@@ -134,3 +134,6 @@ Ratis's source against our use of it. "Read" means that no test produces the fau
 | Ignores a later term in the replies to a restarted appender | That follower refuses entries until the next election | The leader resigns | Read |
 | Retries the same request without limit | A 5 MiB append never passes a 3 s timeout below 14 Mbit/s | The timeout grows with the size | Read |
 | Warns for every tenth failed append | Two entries a second while a follower is down | One warning, and one line when it answers again | Seen |
+
+Seen once and not fixed: a leader that steps down holds the server's lock while it waits for its appenders, and an appender that has
+just seen the later term waits for that lock. Ratis gives up after 5 s, during which that master answers no append.

@@ -37,3 +37,6 @@ checksum of the cluster id.
 
 Still not deleted: a file that a paused worker writes for an ended execution of a stream job, more than two minutes later, stays until
 that job ends; and staged files in a sink, if the pause outlasts the job's time in the history.
+
+Twelve minutes with `jobs.max-history=20`, a 2 s stream, and 78 rounds of a query with a JAR and a stored result and of a refused script with
+a JAR: from the 21st round on, the storage held 4.4 to 4.9 MB. The JARs rose to 15 and 41, and each scan removed them.

@@ -1,10 +1,6 @@
 package dev.keelson.master;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.keelson.api.connector.ConnectorContext;
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.KeelsonException;
 import dev.keelson.master.leader.LeaderHost;
 import dev.keelson.master.leader.PlannerWarmup;
 import dev.keelson.master.raft.RaftConfiguration;
@@ -29,7 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class MasterNode implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(MasterNode.class);
-  private static final String STORAGE_FORMAT_VERSION = "1";
+
   private static final int IO_THREAD_COUNT = 2;
 
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
@@ -60,10 +56,7 @@ public final class MasterNode implements AutoCloseable {
             configuration.storageUri(),
             configuration.environment());
     EncryptionKey key = new EncryptionKey(configuration.encryptionKey());
-    Thread.ofPlatform()
-        .name("storage-check")
-        .daemon()
-        .start(() -> checkStorage(connectorContext, clusterId, key));
+    addResource(new StorageVerifier(connectorContext, clusterId, key, termination));
     Thread.ofPlatform()
         .name("planner-warmup")
         .daemon()
@@ -113,39 +106,6 @@ public final class MasterNode implements AutoCloseable {
         nodeId,
         configuration.nodeBindAddress(),
         restServer.getAdvertisedUrl());
-  }
-
-  /**
-   * Stops the master if its storage is unusable, for example because it ignores put-if-absent. An
-   * outage does not stop it. The check also initializes the storage client ahead of a failover.
-   */
-  private void checkStorage(ConnectorContext context, String clusterId, EncryptionKey key) {
-    try {
-      checkMarker(
-          context,
-          "format-version",
-          STORAGE_FORMAT_VERSION,
-          "does not contain %s, the version that this build reads"
-              .formatted(STORAGE_FORMAT_VERSION));
-      checkMarker(
-          context,
-          "key-digests/" + clusterId,
-          key.computeDigest("key check", clusterId).toString(),
-          "was written under another encryption.key; give all masters the same file");
-    } catch (KeelsonException e) {
-      logger.error("Cannot use the cluster's storage: {}", e.getMessage());
-      if (e.getErrorCode().getCategory() != ErrorCode.Category.EXTERNAL) {
-        termination.completeExceptionally(e);
-      }
-    }
-  }
-
-  private static void checkMarker(
-      ConnectorContext context, String name, String expectedContent, String mismatchDescription) {
-    String uri = context.storageUri() + "/" + name;
-    if (!context.objectStore().putIfAbsent(uri, expectedContent.getBytes(UTF_8))) {
-      throw new KeelsonException(ErrorCode.UNSUPPORTED, uri + " " + mismatchDescription);
-    }
   }
 
   private synchronized <R extends AutoCloseable> R addResource(R resource) {
