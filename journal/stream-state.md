@@ -26,6 +26,10 @@ outside the memory limit, a memtable filter, `multiGet` and write batches, and k
 | Increasing ids | 766; 845; 1,150 | 8,932; 10,299; 9,685 |
 | Random ids | 1,120; 1,153; 1,545 | 9,243; 10,132; 10,026 |
 
+Those files were in the page cache. With both backends' files evicted three times a second and random ids, one run each on a loaded
+machine: the built-in store took 1,514 ns of CPU and 4,198 ns of wall time per key, 101 s in all, and RocksDB had not finished when it was
+stopped at 280 s.
+
 RocksDB was not profiled, and was tuned only by the settings above. It would also bring a native library and memory outside the
 manager's accounts.
 
