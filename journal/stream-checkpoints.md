@@ -113,6 +113,10 @@ The same comparison on an idle machine, with the AOT cache and a fresh cluster p
 Before Kafka batches were decompressed into a reused buffer, the deduplicated view ran at 429, 604 and 584 cold, and 805, 974 and 914 warm;
 the gain is within the noise. The cold profile: compilers 26%, source 26%, state files 14%, `DISTINCT` 9%, collector 7%, class loading 4%.
 
+Adding a stream job to the AOT cache's training did not help, and was dropped: 516, 539 and 406 without it, and 527, 435 and 451 with it,
+alternating on 4 cores of a loaded machine. The cache holds no compiled code, and the training has no Kafka. The next idea is to keep the memory
+table's pages outside the heap, since the collector takes 7 to 12%.
+
 ## An unreachable broker looked idle
 
 A reader's backlog came from each partition's last response, so it stayed 0 through an outage. The horizon then passed that partition, and

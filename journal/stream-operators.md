@@ -60,6 +60,9 @@ A session that stored its rows retracted all of them whenever its end moved, and
 changelog halved its wall time for the inner join (34 to 18 s on a loaded machine) at the same CPU time, so the comparison uses it there.
 Flink sums `MOD(bigint, int)` as a 32-bit integer, which first made its checksums differ.
 
+`HOP` is the weakest, at 2.2 times Flink. It copies each row into every window before it aggregates, where Flink aggregates each slide once.
+Aggregating before that expansion would keep the state's layout; it was not built, and the query was not profiled.
+
 ## Large keys
 
 One key's rows had to fit in memory. They are now read a few chunks at a time, and the buffers for the new rows and the difference spill

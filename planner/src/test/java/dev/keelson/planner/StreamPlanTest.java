@@ -167,6 +167,19 @@ final class StreamPlanTest {
   }
 
   @Test
+  void storesSessionAggregatesUnlessRowsAreRequested() {
+    String query =
+        "SELECT 1, MAX(n) FROM (SELECT COUNT(*) AS n FROM TABLE(SESSION(TABLE a PARTITION BY k, DESCRIPTOR(t), INTERVAL '1' SECOND)) GROUP BY k, window_end)";
+
+    assertThat(listOperatorIds(query)).hasSize(2).first().asString().startsWith("session-");
+    assertThat(listOperatorIds(query + "; SET 'stream.session.state' = 'rows'"))
+        .hasSize(3)
+        .first()
+        .asString()
+        .startsWith("window-");
+  }
+
+  @Test
   void combinesBeforeOnlyExchangeOfGroupedTotals() {
     StreamPlan plan =
         planScript(UPSERT_SINK + "INSERT INTO sink SELECT k, COUNT(*) FROM a GROUP BY k")
