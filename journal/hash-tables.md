@@ -119,8 +119,22 @@ four passes that miss the cache. Two of them got separate load loops. The other 
 gathering through it, became one scatter. For 6M keys: 36, 29, 43 after and 72, 81, 78 before. A join with four matches per
 key did not change (109, 107, 112 against 108, 103, 110).
 
+## 8. Failure: adjacent states
+
+In `hot-key`, a count, a sum and a maximum over 100,000 groups were 23% of the samples. Their three arrays and the index exceed the L2 together.
+Commit 40037cd put the 64-bit states of a group side by side in one array, so that the first accumulator's loop would load a batch's lines
+for the others. It was slower in `HashOperatorBenchmark` (a sum and a count; pairs of JVMs at the same time), and is reverted.
+
+| Case | Adjacent | One array each |
+|---|---|---|
+| 1,000 dense groups | 3.8, 3.8, 3.6 | 3.6, 3.4, 3.5 |
+| 100,000 dense groups | 6.8, 6.0, 6.3 | 5.3, 5.3, 5.4 |
+| 100,000 sparse groups | 12.5, 11.3, 12.7 | 10.7, 10.9, 10.0 |
+| Three Zipf keys | 39, 44, 40 | 36, 46, 37 |
+
+Tables far beyond the L3, and many calls, were not measured.
+
 ## Not tried
 
-- One array for all accumulators of a group. It would save about the 1% of the nightly job that its counts cost.
 - Waiting tasks helping to build a shared table.
 - Radix partitioning inside an operator. The planner's partitions already bound most tables.

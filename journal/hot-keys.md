@@ -34,4 +34,11 @@ before; the test now requires under 70,000.
 The window's other partitions could have up to 4M rows, the size from which a split pays for its four stages. Once one partition
 pays, every partition above 0.75 of a slot's share is now split with it.
 
+On 600 machines, with this and that day's other changes, no task after the scan took over 5 s.
+
 At 100M scans on 16 cores the largest customer has 0.7M lines. Its task takes 0.4 s in a stage of 0.5 s, and is not split.
+
+## Fewer tasks for a hot join partition
+
+Each task that shares a hot partition builds the same hash table and emits its own partial aggregates. In the `hot-key` workload on 8 slots,
+such tasks had 400,000 rows, and the join's stage emitted 18.8M partial rows for 100,000 groups. They now get a sixth of a slot's share. This was not timed alone.

@@ -70,6 +70,24 @@ the cache, raised the collector's CPU from 5.5 s to 19 s; huge pages made no mea
 What is left: at 100M scans the compilers of 8 workers still use 94 CPU-seconds in the first job and 25 in the second. JDK 25's
 cache holds no compiled code. One worker per machine pays this once.
 
+### Later optimization of methods that run once per batch
+
+In a cold job, C2 made about 1,100 compilations per worker, and the operators' loops were a minority. `Tier4InvocationThreshold=60000` and
+`Tier4CompileThreshold=200000` are 12 and 13 times the defaults; a loop over 4,096 rows still qualifies after 50 calls. Two workers, 25M scans,
+on the shared machine, all variants at the same time. CPU-seconds of task threads + C2:
+
+| Variant | First job | Second job | Third job |
+|---|---|---|---|
+| Before | 31.3 + 13.6 | 22.1 + 4.0 | 22.2 + 2.3 |
+| **The two thresholds (chosen)** | 32.9 + 7.4 | 24.6 + 1.3 | 23.1 + 1.1 |
+| `MaxInlineLevel=7` | 31.6 + 13.1 | 22.2 + 4.0 | 22.4 + 2.2 |
+
+Two other pairs, with the thresholds, that inlining limit and `LoopOptsCount=10`, agreed: a first job's total fell from 47.8 to 43.8 and from 43.7 to 39.9.
+On the idle machine at 100M scans, one cold run of that combination took 15.9 s against 17.3 s.
+
+Two more options gained nothing that one run on the idle machine could show. `UseFastStosb` made filling a new 32 KB array 30% faster on Zen 5, and the
+cold job took 18.6 s. `NewRatio=1` with `MaxTenuringThreshold=1` took 17.3 s.
+
 ## Collector
 
 100M scans, 8 workers with 2 slots. The two clusters of each pair ran at the same time on the same 24 cores.

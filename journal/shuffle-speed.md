@@ -56,6 +56,19 @@ a first job. Now a background thread calls the loops on 16 values until they sto
 use them. In a second job, 9.5 CPU-seconds were in the vector loops and 0.4 in scalar packing, so the switch does happen. The
 warm-up itself took 0.9 CPU-seconds per worker, 6% of a cold job at 5M scans, so it starts only after 250M values.
 
+## Scalar packing
+
+On the idle machine, a second job still spent 11% of its samples in the scalar loops, of which the search for a block's range was 2.4%. That
+search is ten times faster where C2 has AVX-512, so that machine's processor probably lacks it. Nanoseconds per value in blocks of 512, on the shared machine with
+`-XX:UseAVX=2`, the best of ten rounds:
+
+| Loop | Before | After | Change |
+|---|---|---|---|
+| Range | 1.17 | 0.29 | Compare 32-bit differences from the first value. Four accumulators gave 0.98, and a predicted branch 0.40. With AVX-512 it costs 0.21 instead of 0.13. |
+| Pack 11 bits | 1.17 | 0.58 | Join four values per store |
+| Pack 27 bits | 1.20 | 0.99 | Join two values per store |
+| Unpack 11; 27 bits | 0.74; 0.80 | 0.71; 0.84 | Four or two values per load: no gain, removed |
+
 ## Run size
 
 The writer sorts a run of rows by partition, one column at a time. A small run stays in the cache, but a block costs about

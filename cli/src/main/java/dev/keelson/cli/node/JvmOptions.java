@@ -44,14 +44,16 @@ public final class JvmOptions {
 
   /**
    * Operators are loops over a few thousand rows, called often. These options compile each one
-   * once, on entry, instead of once per running loop, and inline less into them.
-   * journal/jvm-settings.md has the gains.
+   * once, on entry, instead of once per running loop, and inline less into them. Methods that run
+   * once per batch or per task are optimized later. journal/jvm-settings.md has the gains.
    */
   private static final List<String> BATCH_COMPILER_OPTIONS =
       List.of(
           "-XX:Tier3MinInvocationThreshold=2",
           "-XX:Tier4MinInvocationThreshold=20",
           "-XX:Tier4BackEdgeThreshold=1500000",
+          "-XX:Tier4InvocationThreshold=60000",
+          "-XX:Tier4CompileThreshold=200000",
           "-XX:FreqInlineSize=120",
           "-XX:InlineSmallCode=1000");
 
