@@ -16,18 +16,13 @@ public final class Accumulators {
 
   /** Throws {@code UNSUPPORTED} for a call that has no intermediate state. */
   public static Accumulator createAccumulator(AggregateCall call) {
-    return createAccumulator(call, new GroupWords());
-  }
-
-  /** Creates an accumulator whose groups are those of the other users of {@code words}. */
-  static Accumulator createAccumulator(AggregateCall call, GroupWords words) {
     AggregateFunctions.checkHasState(call);
     return switch (call.getFunctionName()) {
-      case "sum" -> createSum(call, words);
-      case "max", "bool_or" -> createExtremum(getArgumentType(call), true, words);
-      case "min", "bool_and", "any_value" -> createExtremum(getArgumentType(call), false, words);
+      case "sum" -> createSum(call);
+      case "max", "bool_or" -> createExtremum(getArgumentType(call), true);
+      case "min", "bool_and", "any_value" -> createExtremum(getArgumentType(call), false);
       case "bit_and", "bit_or", "bit_xor" -> new BitwiseAccumulator(call.getFunctionName());
-      default -> createRetractable(call, words);
+      default -> createRetractable(call);
     };
   }
 
@@ -42,10 +37,6 @@ public final class Accumulators {
 
   /** The state of a retractable {@code sum} has the types of that of {@code avg}. */
   public static RetractableAccumulator createRetractable(AggregateCall call) {
-    return createRetractable(call, new GroupWords());
-  }
-
-  private static RetractableAccumulator createRetractable(AggregateCall call, GroupWords words) {
     AggregateFunctions.checkHasState(call);
     String name = call.getFunctionName();
     if (!isRetractable(call)) {
@@ -53,9 +44,8 @@ public final class Accumulators {
           ErrorCode.UNSUPPORTED, "The aggregate function %s cannot retract rows".formatted(name));
     }
     return switch (name) {
-      case "count", "count_if" -> new CountAccumulator(name.equals("count_if"), words);
-      case "sum", "avg" ->
-          new CountedSumAccumulator(createSum(call, words), name.equals("avg"), words);
+      case "count", "count_if" -> new CountAccumulator(name.equals("count_if"));
+      case "sum", "avg" -> new CountedSumAccumulator(createSum(call), name.equals("avg"));
       default ->
           new MomentAccumulator(
               Statistic.findStatistic(name).orElseThrow(),
@@ -63,20 +53,20 @@ public final class Accumulators {
     };
   }
 
-  private static SumAccumulator createSum(AggregateCall call, GroupWords words) {
+  private static SumAccumulator createSum(AggregateCall call) {
     DataType argumentType = getArgumentType(call);
     DataType resultType = TypeCodec.decodeType(call.getResultType());
     if (argumentType.isFloatingPoint()) {
       return new DoubleSumAccumulator(resultType);
     }
     return argumentType.getLayout() == ColumnLayout.LONG
-        ? new LongSumAccumulator(argumentType, resultType, words)
+        ? new LongSumAccumulator(argumentType, resultType)
         : new Int128SumAccumulator(argumentType, resultType);
   }
 
-  private static Accumulator createExtremum(DataType type, boolean isMaximum, GroupWords words) {
+  private static Accumulator createExtremum(DataType type, boolean isMaximum) {
     return switch (type.getLayout()) {
-      case LONG -> new LongExtremumAccumulator(isMaximum, type.isFloatingPoint(), words);
+      case LONG -> new LongExtremumAccumulator(isMaximum, type.isFloatingPoint());
       case INT128 -> new Int128ExtremumAccumulator(isMaximum);
       case BYTES -> new BytesExtremumAccumulator(isMaximum);
     };

@@ -27,9 +27,8 @@ final class AggregationTable {
     groups = new GroupTable(keyTypes);
     accumulators = new Accumulator[calls.size()];
     stateColumnCounts = new int[calls.size()];
-    GroupWords words = new GroupWords();
     for (int index = 0; index < accumulators.length; index++) {
-      accumulators[index] = Accumulators.createAccumulator(calls.get(index), words);
+      accumulators[index] = Accumulators.createAccumulator(calls.get(index));
       stateColumnCounts[index] = AggregateFunctions.getIntermediateTypes(calls.get(index)).size();
     }
   }

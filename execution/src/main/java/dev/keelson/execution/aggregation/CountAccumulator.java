@@ -4,6 +4,7 @@ import dev.keelson.columnar.Column;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.NullMasks;
+import dev.keelson.execution.hash.ArrayGrowth;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,22 +14,23 @@ import org.jspecify.annotations.Nullable;
  */
 final class CountAccumulator implements RetractableAccumulator {
   private final boolean countsTrueOnly;
-  private final GroupWords words;
-  private final int offset;
+  private long[] counts = new long[0];
 
-  CountAccumulator(boolean countsTrueOnly, GroupWords words) {
-    this.words = words;
-    this.offset = words.addWord();
+  CountAccumulator() {
+    this(false);
+  }
+
+  CountAccumulator(boolean countsTrueOnly) {
     this.countsTrueOnly = countsTrueOnly;
   }
 
   long getCount(int groupIndex) {
-    return words.getWord(groupIndex, offset);
+    return counts[groupIndex];
   }
 
   @Override
   public void ensureCapacity(int groupCount) {
-    words.ensureCapacity(groupCount);
+    counts = ArrayGrowth.ensureLength(counts, groupCount);
   }
 
   @Override
@@ -42,17 +44,16 @@ final class CountAccumulator implements RetractableAccumulator {
   }
 
   private void addCounts(int[] groupIndexes, RowBatch arguments, long increment) {
-    long[] target = words.getWords();
-    int stride = words.getStride();
+    long[] target = counts;
     boolean[] nulls = findIgnoredRows(arguments);
     int rowCount = arguments.getRowCount();
     if (nulls == null) {
       for (int row = 0; row < rowCount; row++) {
-        target[groupIndexes[row] * stride + offset] += increment;
+        target[groupIndexes[row]] += increment;
       }
     } else {
       for (int row = 0; row < rowCount; row++) {
-        target[groupIndexes[row] * stride + offset] += increment & ((nulls[row] ? 1L : 0L) - 1);
+        target[groupIndexes[row]] += increment & ((nulls[row] ? 1L : 0L) - 1);
       }
     }
   }
@@ -84,8 +85,11 @@ final class CountAccumulator implements RetractableAccumulator {
 
   @Override
   public void mergeStates(int[] groupIndexes, RowBatch states) {
-    words.addValues(
-        offset, groupIndexes, states.getLongColumn(0).getValues(), states.getRowCount());
+    long[] target = counts;
+    long[] values = states.getLongColumn(0).getValues();
+    for (int row = 0; row < states.getRowCount(); row++) {
+      target[groupIndexes[row]] += values[row];
+    }
   }
 
   @Override
@@ -106,11 +110,11 @@ final class CountAccumulator implements RetractableAccumulator {
 
   @Override
   public Column gatherResults(int[] groupIndexes, int count) {
-    return new LongColumn(count, words.gatherWords(offset, groupIndexes, count), null);
+    return new LongColumn(count, StateColumns.gatherLongs(counts, groupIndexes, count), null);
   }
 
   @Override
   public long getRetainedBytes() {
-    return (long) Long.BYTES * words.getCapacity();
+    return (long) Long.BYTES * counts.length;
   }
 }

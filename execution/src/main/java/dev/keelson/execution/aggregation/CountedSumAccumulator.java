@@ -12,11 +12,10 @@ import java.util.List;
  */
 final class CountedSumAccumulator implements RetractableAccumulator {
   private final SumAccumulator sums;
-  private final CountAccumulator counts;
+  private final CountAccumulator counts = new CountAccumulator();
   private final boolean isAverage;
 
-  CountedSumAccumulator(SumAccumulator sums, boolean isAverage, GroupWords words) {
-    this.counts = new CountAccumulator(false, words);
+  CountedSumAccumulator(SumAccumulator sums, boolean isAverage) {
     this.sums = sums;
     this.isAverage = isAverage;
   }

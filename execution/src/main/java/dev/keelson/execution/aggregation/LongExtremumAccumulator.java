@@ -3,6 +3,8 @@ package dev.keelson.execution.aggregation;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.hash.ArrayGrowth;
+import java.util.Arrays;
 
 /**
  * The minimum or maximum of 64-bit values. It maps them to keys of which it keeps the signed
@@ -11,23 +13,19 @@ import dev.keelson.columnar.RowBatch;
 final class LongExtremumAccumulator implements SingleValueAccumulator {
   private final long directionMask;
   private final long negativeMask;
-
-  /** A word is the key plus 2^63, so that a new group has the smallest key. */
-  private final GroupWords words;
-
-  private final int offset;
+  private long[] keys = new long[0];
   private final ValueFlags valueFlags = new ValueFlags();
 
-  LongExtremumAccumulator(boolean isMaximum, boolean isFloatingPoint, GroupWords words) {
-    this.words = words;
-    this.offset = words.addWord();
+  LongExtremumAccumulator(boolean isMaximum, boolean isFloatingPoint) {
     this.directionMask = isMaximum ? 0 : -1;
     this.negativeMask = isFloatingPoint ? Long.MAX_VALUE : 0;
   }
 
   @Override
   public void ensureCapacity(int groupCount) {
-    words.ensureCapacity(groupCount);
+    int previousLength = keys.length;
+    keys = ArrayGrowth.ensureLength(keys, groupCount);
+    Arrays.fill(keys, previousLength, keys.length, Long.MIN_VALUE);
     valueFlags.ensureCapacity(groupCount);
   }
 
@@ -39,28 +37,23 @@ final class LongExtremumAccumulator implements SingleValueAccumulator {
   @Override
   public void addRows(int[] groupIndexes, RowBatch arguments) {
     LongColumn column = arguments.getLongColumn(0);
-    long[] target = words.getWords();
-    int stride = words.getStride();
+    long[] target = keys;
     long[] values = column.getValues();
     boolean[] nulls = column.getNulls();
     if (nulls == null) {
       for (int row = 0; row < column.getRowCount(); row++) {
         long key = orderBits(values[row]) ^ directionMask;
-        raiseKey(target, groupIndexes[row] * stride + offset, key);
+        target[groupIndexes[row]] = Math.max(target[groupIndexes[row]], key);
       }
     } else {
       // The value of a NULL row is zero, so this mask turns its key into Long.MIN_VALUE.
       long nullMask = directionMask ^ Long.MIN_VALUE;
       for (int row = 0; row < column.getRowCount(); row++) {
         long key = orderBits(values[row]) ^ directionMask ^ (nullMask & -(nulls[row] ? 1L : 0L));
-        raiseKey(target, groupIndexes[row] * stride + offset, key);
+        target[groupIndexes[row]] = Math.max(target[groupIndexes[row]], key);
       }
     }
     valueFlags.markValues(groupIndexes, column);
-  }
-
-  private static void raiseKey(long[] target, int position, long key) {
-    target[position] = Math.max(target[position] ^ Long.MIN_VALUE, key) ^ Long.MIN_VALUE;
   }
 
   @Override
@@ -69,15 +62,13 @@ final class LongExtremumAccumulator implements SingleValueAccumulator {
     for (int index = 0; index < count; index++) {
       int groupIndex = groupIndexes[index];
       values[index] =
-          valueFlags.hasValue(groupIndex)
-              ? orderBits(words.getWord(groupIndex, offset) ^ Long.MIN_VALUE ^ directionMask)
-              : 0;
+          valueFlags.hasValue(groupIndex) ? orderBits(keys[groupIndex] ^ directionMask) : 0;
     }
     return new LongColumn(count, values, valueFlags.gatherNulls(groupIndexes, count));
   }
 
   @Override
   public long getRetainedBytes() {
-    return (Long.BYTES + 1L) * words.getCapacity();
+    return (Long.BYTES + 1L) * keys.length;
   }
 }

@@ -7,6 +7,7 @@ import dev.keelson.columnar.Int128Column;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.TypeKind;
+import dev.keelson.execution.hash.ArrayGrowth;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
@@ -15,42 +16,39 @@ import java.util.List;
 final class LongSumAccumulator extends SumAccumulator {
   private final int scale;
   private final WrapCounts wrapCounts = new WrapCounts();
-  private final GroupWords words;
-  private final int offset;
+  private long[] sums = new long[0];
 
   /** An upper bound on the sum of the magnitudes of all values so far. */
   private double magnitudeBound;
 
-  LongSumAccumulator(DataType argumentType, DataType resultType, GroupWords words) {
+  LongSumAccumulator(DataType argumentType, DataType resultType) {
     super(resultType);
-    this.words = words;
-    this.offset = words.addWord();
     this.scale = argumentType.scale();
   }
 
   @Override
   public void ensureCapacity(int groupCount) {
     super.ensureCapacity(groupCount);
-    words.ensureCapacity(groupCount);
+    sums = ArrayGrowth.ensureLength(sums, groupCount);
   }
 
   @Override
   void addValues(int[] groupIndexes, Column column) {
-
+    long[] target = sums;
     long[] values = ((LongColumn) column).getValues();
     int rowCount = column.getRowCount();
     if (!canWrap(values, rowCount)) {
-      words.addValues(offset, groupIndexes, values, rowCount);
+      for (int row = 0; row < rowCount; row++) {
+        target[groupIndexes[row]] += values[row];
+      }
       return;
     }
-    long[] target = words.getWords();
-    int stride = words.getStride();
     for (int row = 0; row < rowCount; row++) {
       int groupIndex = groupIndexes[row];
       long value = values[row];
-      long previous = target[groupIndex * stride + offset];
+      long previous = target[groupIndex];
       long sum = previous + value;
-      target[groupIndex * stride + offset] = sum;
+      target[groupIndex] = sum;
       if (((previous ^ sum) & (value ^ sum)) < 0) {
         wrapCounts.addCount(groupIndex, value < 0 ? -1 : 1);
       }
@@ -72,9 +70,9 @@ final class LongSumAccumulator extends SumAccumulator {
     magnitudeBound = Double.POSITIVE_INFINITY;
     long[] values = ((LongColumn) column).getValues();
     for (int row = 0; row < column.getRowCount(); row++) {
-      long previous = words.getWord(groupIndexes[row], offset);
+      long previous = sums[groupIndexes[row]];
       long difference = previous - values[row];
-      words.getWords()[groupIndexes[row] * words.getStride() + offset] = difference;
+      sums[groupIndexes[row]] = difference;
       if (((previous ^ values[row]) & (previous ^ difference)) < 0) {
         wrapCounts.addCount(groupIndexes[row], values[row] < 0 ? 1 : -1);
       }
@@ -95,7 +93,7 @@ final class LongSumAccumulator extends SumAccumulator {
   private LongColumn gatherSums(int[] groupIndexes, int count) {
     return new LongColumn(
         count,
-        words.gatherWords(offset, groupIndexes, count),
+        StateColumns.gatherLongs(sums, groupIndexes, count),
         valueFlags.gatherNulls(groupIndexes, count));
   }
 
@@ -130,19 +128,18 @@ final class LongSumAccumulator extends SumAccumulator {
   void appendQuotient(int groupIndex, long divisor, ColumnBuilder results) {
     long wrapCount = wrapCounts.getCount(groupIndex);
     if (wrapCount == 0) {
-      ExactNumbers.appendQuotient(
-          words.getWord(groupIndex, offset), scale, divisor, resultType, results);
+      ExactNumbers.appendQuotient(sums[groupIndex], scale, divisor, resultType, results);
       return;
     }
     BigInteger sum =
         BigInteger.valueOf(wrapCount)
             .shiftLeft(Long.SIZE)
-            .add(BigInteger.valueOf(words.getWord(groupIndex, offset)));
+            .add(BigInteger.valueOf(sums[groupIndex]));
     ExactNumbers.appendQuotient(new BigDecimal(sum, scale), divisor, resultType, results);
   }
 
   @Override
   public long getRetainedBytes() {
-    return (Long.BYTES + 1L) * words.getCapacity() + wrapCounts.getRetainedBytes();
+    return (Long.BYTES + 1L) * sums.length + wrapCounts.getRetainedBytes();
   }
 }

@@ -23,7 +23,7 @@ final class MomentAccumulator implements RetractableAccumulator {
   private final Statistic statistic;
   private final List<DataType> argumentTypes;
   private final DoubleSumAccumulator[] sums;
-  private final CountAccumulator counts = new CountAccumulator(false, new GroupWords());
+  private final CountAccumulator counts = new CountAccumulator();
 
   MomentAccumulator(Statistic statistic, List<DataType> argumentTypes) {
     this.statistic = statistic;
