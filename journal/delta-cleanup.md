@@ -23,3 +23,18 @@ rules out batch deletes for the log, so a stream job does it in the background. 
 An upsert can rewrite a table every 2 s, so Delta's default of 7 days would keep 300,000 copies. A table that a stream job creates gets
 15 minutes, as table properties that other engines honor. An existing table keeps its own, because its history is not the job's to shorten;
 only the job's own rewrites expire early there.
+
+## A month of commits
+
+`DeltaHistoryBenchmark` made 1,296,000 commits of 100 rows in 22 minutes, on a tmpfs of a loaded host. Its retention of 1 s holds 500 to 1,200 commits,
+where 15 minutes at a 2 s interval hold 450. One run; the first plan is cold.
+
+| Commits | Live files | Stored files, with the log | Log files | Stored MB | Plan | Scan |
+|---|---|---|---|---|---|---|
+| 259,200 | 115 | 1,623 | 812 | 210 | 438 ms | 1.2 s |
+| 518,400 | 71 | 2,017 | 975 | 420 | 29 ms | 1.1 s |
+| 777,600 | 75 | 2,285 | 1,122 | 629 | 85 ms | 1.1 s |
+| 1,036,800 | 84 | 2,481 | 1,245 | 836 | 65 ms | 1.2 s |
+| 1,296,000 | 88 | 2,193 | 1,049 | 1,045 | 39 ms | 1.7 s |
+
+The rows themselves are 1,037 MB. A table with a log retention of 30 days would keep all 1.3 million log files, and was not measured.

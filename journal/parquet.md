@@ -3,8 +3,20 @@
 ## Reader
 
 trino-parquet brings 41 MB of jars or more, and its blocks would be copied into Keelson's columns. The own reader decodes
-into those columns and holds one page per column. trino-parquet was not timed against it. Each of 39 files from
+into those columns and holds one page per column. Each of 39 files from
 apache/parquet-testing was copied through the reader and the writer, and DuckDB or pyarrow found the copy equal.
+
+All columns of three tables were decoded by each reader, with a worker's JVM options, in concurrent processes on a host with a load average above 100.
+The figures are CPU nanoseconds per row: the median of the warm passes of each of three runs, and the range of the first pass. Trino's blocks were not
+converted to Keelson's columns, which favors it.
+
+| Table | Own reader | trino-parquet 483 | First pass, own | First pass, Trino |
+|---|---|---|---|---|
+| Galvor `scans`, Snappy, by DuckDB | 201, 223, 213 | 276, 272, 256 | 513 to 759 | 1,216 to 1,620 |
+| Galvor `scans`, Zstandard, by Keelson | 190, 158, 166 | 205, 170, 189 | 547 to 810 | 1,024 to 1,134 |
+| TPC-H `lineitem`, Snappy | 197, 182, 178 | 254, 224, 230 | 360 to 1,053 | 1,270 to 2,084 |
+
+The own reader stays: it is 10 to 25% faster warm and about twice as fast cold.
 
 ## Snappy
 
@@ -44,3 +56,25 @@ Zstandard is the default, because tables usually cross a network.
 The first version read every footer on the leader and made one request per column chunk. Tables of more than 128 files now
 get byte ranges extrapolated from 32 footers, adjacent chunks share a request, and the next row group is fetched during
 decoding. These changes follow from request counts; their gain was not measured.
+
+## Request size
+
+A store reads and verifies whole blocks (1 MiB in MinIO), so each request wastes some at both ends, and the store was the limit of the 600-worker scan. A
+task now sees all its splits, joins adjacent row groups into requests of about 16 MiB, and keeps two in flight. One core read 20 million scans (40 files,
+about 800 MB) from a two-drive MinIO, in one run of each build:
+
+| | Requests | Bytes that the server read | Server CPU | Client CPU per row | Wall time per row with 30 ms and 90 MB/s added per request |
+|---|---|---|---|---|---|
+| 4 MiB requests, one split ahead | 225 | 1,001 MB | 1.24 s | 164 ns | 460 ns |
+| 16 MiB requests | 80 | 849 MB | 0.87 s | 115 ns | 304 ns |
+
+Fewer bytes per row was the other idea. pyarrow rewrote each column with every encoding: the best choice per column, mostly BYTE_STREAM_SPLIT, saves
+1.8 of 40.4 bytes, because barcodes, coordinates and timestamps are nearly random. It was not built.
+
+## Decoding under filters
+
+In a scan of 14 `lineitem` columns, about 55% of the samples were Snappy, 20% dictionary decoding and 8% copying plain values. Unpacking, checking and
+gathering dictionary indexes in one pass took seven such columns from about 30 to 27 ns per row, which is within the noise.
+
+Late materialization, page indexes and dictionary filters were not built. TPC-H's filters select scattered rows, so no page could be skipped, and every
+page would still be decompressed; only a part of that 28% is avoidable. They would pay on large row groups that are sorted by the filtered column.

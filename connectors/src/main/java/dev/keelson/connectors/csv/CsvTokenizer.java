@@ -26,6 +26,7 @@ final class CsvTokenizer {
   private final CsvDialect dialect;
   private final TextInput input;
   private final boolean mayGroupWithPoints;
+  private final boolean acceptsCommonText;
   private final ByteWriter unescaped = new ByteWriter(0);
 
   /** The start of each field, with its quotes, and then the end of the record plus 1. */
@@ -39,6 +40,7 @@ final class CsvTokenizer {
     this.input = input;
     // Spreadsheets separate fields by semicolons where the comma starts a fraction.
     mayGroupWithPoints = dialect.detectsDelimiter() && dialect.delimiter() == ';';
+    acceptsCommonText = !mayGroupWithPoints && !dialect.values().hasOptions();
   }
 
   /**
@@ -143,7 +145,7 @@ final class CsvTokenizer {
     if (ByteSearch.isBlank(bytes, start, end)
         && column.getColumn().type().getLayout() != ColumnLayout.BYTES) {
       column.setNull(rowIndex);
-    } else {
+    } else if (!acceptsCommonText || !column.trySetCommonText(rowIndex, bytes, start, end)) {
       dialect.values().parseValue(column, rowIndex, bytes, start, end, mayGroupWithPoints);
     }
   }
