@@ -48,7 +48,8 @@ all runs whose uploads were pending, so the third or fourth exceeded the limit.
 | The period is 0.9 intervals - 3 d, at most 0.5, where d is a peak that halves each minute | Not measured by itself. A window of 30 samples forgot a shuffle's slow checkpoint before the next shuffle. |
 | The scheduler keeps batch tasks off stream workers | By itself, on 60 machines: p99 from 2.6 to 1.39 s, one run |
 
-With the first three, beside the 100M batch on 12 cores of a shared machine, p99 was 1.54 s at a 2 s interval, in one run.
+With the first three, beside the 100M batch on 12 cores of a shared machine, p99 was 1.54 s at a 2 s interval, in one run. With all four, on 600
+machines, it was 1.09 s, also in one run.
 
 ## A 200 ms interval
 

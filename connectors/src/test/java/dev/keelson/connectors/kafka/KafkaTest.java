@@ -319,9 +319,15 @@ class KafkaTest extends SinkContract {
     sendTransaction(true, 0, "{\"id\":1}");
     try (StreamReader reader = openReader(0, 1, Map.of())) {
       pollUntil(reader, 1);
+      while (reader.getBacklog().orElse(1) > 0) {
+        reader.pollRecords(Duration.ofMillis(10), _ -> {});
+      }
 
       server.kill();
       assertThat(reader.pollRecords(Duration.ofMillis(200), _ -> {})).isZero();
+      // A backlog of zero would let event time pass the unreachable partitions.
+      assertThat(reader.pollRecords(Duration.ofSeconds(2), _ -> {})).isZero();
+      assertThat(reader.getBacklog()).isEmpty();
       server.restart();
       sendTransaction(true, 0, "{\"id\":2}");
 
