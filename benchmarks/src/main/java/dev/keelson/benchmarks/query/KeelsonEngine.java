@@ -5,6 +5,7 @@ import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.testservices.TpchData;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,10 +13,15 @@ import java.util.List;
 /** Submits each query as a job, so its time includes planning, the master log and the result. */
 final class KeelsonEngine implements QueryEngine {
   private final KeelsonClient client;
+  private final String addJarStatement;
   private final StringBuilder declarations = new StringBuilder();
 
   KeelsonEngine(KeelsonClient client, Path dataDirectory) {
     this.client = client;
+    String functionJar =
+        BenchmarkFunctions.class.getProtectionDomain().getCodeSource().getLocation().toString();
+    this.addJarStatement =
+        "ADD JAR %s;".formatted(TpchData.quotePath(Path.of(URI.create(functionJar))));
     for (String table : TpchData.listTableNames()) {
       declarations.append(
           "CREATE TABLE %s WITH ('connector' = 'filesystem', 'format' = 'parquet', 'path' = %s);%n"
@@ -30,7 +36,8 @@ final class KeelsonEngine implements QueryEngine {
 
   @Override
   public List<String> queryValues(String sql) {
-    String jobId = client.submitJob(SubmitJobRequest.forScript(declarations + sql));
+    String script = declarations + (sql.contains("CREATE FUNCTION") ? addJarStatement : "") + sql;
+    String jobId = client.submitJob(SubmitJobRequest.forScript(script));
     JobStatus status = client.waitForJob(jobId, _ -> {});
     if (status.state() != JobState.SUCCEEDED) {
       throw new IllegalStateException(

@@ -161,7 +161,7 @@ public final class QueryBenchmark implements Callable<Integer> {
     for (int index = 0; index < values.size(); index++) {
       Double number = Doubles.tryParse(values.get(index));
       Double peerNumber = Doubles.tryParse(peerValues.get(index));
-      if (number == null || peerNumber == null
+      if ((number == null || peerNumber == null)
           ? !values.get(index).equals(peerValues.get(index))
           : Math.abs(number - peerNumber)
               > Math.max(ABSOLUTE_TOLERANCE, RELATIVE_TOLERANCE * Math.abs(number))) {

@@ -39,8 +39,9 @@ final class MarkerSyntax extends SqlBasicVisitor<@Nullable Void> {
       rewriteOperator(product, QueryText.TIME_ZONE_MARKER, "AT_TIME_ZONE");
       rewriteOperator(product, QueryText.DIV_MARKER, "DIV");
     }
+    SqlNodeList keys = call instanceof SqlSelect select ? select.getGroup() : null;
     if (call instanceof SqlSelect select
-        && select.getGroup() instanceof SqlNodeList keys
+        && keys != null
         && keys.size() == 1
         && isMarker(keys.getFirst(), QueryText.ALL_KEYS_MARKER)) {
       select.setGroupBy(listKeyOrdinals(select.getSelectList(), keys.getParserPosition()));
