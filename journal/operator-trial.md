@@ -19,7 +19,7 @@ the unit passed `systemd-analyze verify`, so its restart policy, limits and sand
 | Wait causes | Site, local | A paused worker, a stopped database and other jobs are named. The recovery budget and a late barrier were not provoked. | Waiting for other jobs had no cause. |
 | Join during a job, drain | Site | The new worker took tasks. The drain took 8 s and added no recomputation; the tables equal those of a plain run. | A drained worker that stopped was `LOST` for ever. |
 | Replace a master during a job | Site | The job succeeded, and its log survived three leader changes | The first attempt timed out on the overloaded machine, and showed overlapping appends ([raft.md](raft.md)); a later one succeeded. |
-| Rolling restart in the night run | Local, 10M scans; three runs | In the second, workers restarted one by one beside batch jobs, the last two also beside the stream. In the third, all masters and one worker restarted within one batch job and the stream. Both recomputed nothing in the measured job, and equal DuckDB and the producer. No run fitted all seven nodes into one batch job. | In the first, `cluster restart` from a shell without the password variable failed the stream job. It is now refused. |
+| Rolling restart in the night run | Local, 20M scans in 12,000 partitions | Three masters and three workers restarted within one batch job, beside 303,157 events/s and 48 small jobs. Nothing was recomputed, the tables equal DuckDB's, and the totals of 73 million events are exact. The last worker's drain and restart took about 80 s. In two shorter runs the batch ended before the last restart. | In an earlier run, `cluster restart` from a shell without the password variable failed the stream job. It is now refused. |
 | Versions | Local, against d1b0c70 | An old worker and an old master are refused by name. A running stream job survived the upgrade. | The error for a later log format advised deleting the log. A refused node wrote three warnings a second. |
 | Weights | Local | Weights 1 and 3 got 19.6 and 59.6 task-seconds | |
 | Admission | Local | Status 429 | Large plans exhausted the leader's heap ([leader.md](leader.md#admission-by-size)). |
