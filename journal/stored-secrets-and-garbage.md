@@ -40,3 +40,6 @@ that job ends; and staged files in a sink, if the pause outlasts the job's time 
 
 Twelve minutes with `jobs.max-history=20`, a 2 s stream, and 78 rounds of a query with a JAR and a stored result and of a refused script with
 a JAR: from the 21st round on, the storage held 4.4 to 4.9 MB. The JARs rose to 15 and 41, and each scan removed them.
+
+The soak under faults found what that run could not: with epochs of about 30 s, no job left the history in 30 minutes (3,801 jobs,
+limit 1,000), because each leader restarted the two-minute schedule. The schedule now counts from the logged time.

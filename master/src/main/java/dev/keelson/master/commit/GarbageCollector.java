@@ -27,20 +27,28 @@ public final class GarbageCollector {
   private static final Logger logger = LoggerFactory.getLogger(GarbageCollector.class);
 
   // A cancelled attempt can still write for a moment, and one on a paused worker for much longer.
-  private static final List<Long> DIRECTORY_SWEEP_DELAYS_MILLIS = List.of(0L, 3_000L, 120_000L);
+  private static final List<Long> DIRECTORY_SWEEP_DELAYS_MILLIS = List.of(0L, 3_000L, 123_000L);
   private static final List<Long> FILE_SWEEP_DELAYS_MILLIS = List.of(0L);
   private static final long RETRY_DELAY_MILLIS = 10_000;
   // A finished job whose sink is gone for good must still leave the history.
   private static final int MAX_JOB_FAILURE_COUNT = 360;
-  private static final int MAX_EXPIRED_JOBS_PER_SWEEP = 1000;
+  // A pass logs its progress at its end, so it must be short against an epoch.
+  private static final int MAX_JOBS_PER_PASS = 200;
   private static final long FIRST_SCAN_DELAY_MILLIS = 20_000;
   private static final long SCAN_INTERVAL_MILLIS = 300_000;
 
-  /** The soft state of one garbage entry or job. A new leader starts its sweeps again. */
+  /**
+   * The soft state of one garbage entry or job. The delays count from a logged time, so a new
+   * leader continues the schedule, and short epochs still complete it.
+   */
   private static final class SweepProgress {
-    int sweepCount;
+    final long startMillis;
     int failureCount;
     long nextSweepMillis = Long.MIN_VALUE;
+
+    SweepProgress(long startMillis) {
+      this.startMillis = startMillis;
+    }
   }
 
   private final LeaderContext context;
@@ -72,6 +80,7 @@ public final class GarbageCollector {
               : FILE_SWEEP_DELAYS_MILLIS;
       if (advanceSweeps(
           "garbage " + garbage.getGarbageId(),
+          garbage.getTimeMillis(),
           delaysMillis,
           Integer.MAX_VALUE,
           nowMillis,
@@ -84,8 +93,10 @@ public final class GarbageCollector {
     resweptJobIds.removeIf(jobId -> context.state().findJob(jobId).isEmpty());
     for (JobRecord job : finishedJobs) {
       if (needsSweep(job)
+          && sweep.getSweptJobIdsCount() < MAX_JOBS_PER_PASS
           && advanceSweeps(
               "job " + job.getJobId(),
+              resweptJobIds.contains(job.getJobId()) ? nowMillis : job.getEndTimeMillis(),
               DIRECTORY_SWEEP_DELAYS_MILLIS,
               MAX_JOB_FAILURE_COUNT,
               nowMillis,
@@ -112,7 +123,7 @@ public final class GarbageCollector {
   private void addExpiredJobs(Sweep.Builder sweep, List<JobRecord> jobs) {
     jobs.stream()
         .sorted(Comparator.comparingLong(JobRecord::getEndTimeMillis))
-        .limit(Math.clamp(jobs.size() - maxHistoryJobCount, 0, MAX_EXPIRED_JOBS_PER_SWEEP))
+        .limit(Math.clamp(jobs.size() - maxHistoryJobCount, 0, MAX_JOBS_PER_PASS))
         .filter(job -> !needsSweep(job))
         .forEach(
             job -> {
@@ -137,18 +148,31 @@ public final class GarbageCollector {
 
   /** Runs {@code deletion} if it is due, and returns whether that was its last run. */
   private boolean advanceSweeps(
-      String name, List<Long> delaysMillis, int maxFailureCount, long nowMillis, Runnable deletion)
+      String name,
+      long startMillis,
+      List<Long> delaysMillis,
+      int maxFailureCount,
+      long nowMillis,
+      Runnable deletion)
       throws InterruptedException {
     if (Thread.interrupted()) {
       throw new InterruptedException();
     }
-    SweepProgress progress = progressByName.computeIfAbsent(name, _ -> new SweepProgress());
+    // An earlier leader's clock may have been ahead.
+    SweepProgress progress =
+        progressByName.computeIfAbsent(
+            name, _ -> new SweepProgress(Math.min(startMillis, nowMillis)));
     if (nowMillis < progress.nextSweepMillis) {
       return false;
     }
     try {
       deletion.run();
-      progress.sweepCount++;
+      for (long delayMillis : delaysMillis) {
+        progress.nextSweepMillis = progress.startMillis + delayMillis;
+        if (progress.nextSweepMillis > nowMillis) {
+          return false;
+        }
+      }
     } catch (RuntimeException e) {
       if (progress.failureCount++ == 0) {
         logger.warn("Cannot delete the files of {}; retrying: {}", name, e.toString());
@@ -159,11 +183,6 @@ public final class GarbageCollector {
       }
       logger.warn(
           "Leaving the files of {} after {} failures: {}", name, maxFailureCount, e.toString());
-      progress.sweepCount = delaysMillis.size();
-    }
-    if (progress.sweepCount < delaysMillis.size()) {
-      progress.nextSweepMillis = nowMillis + delaysMillis.get(progress.sweepCount);
-      return false;
     }
     progressByName.remove(name);
     return true;

@@ -181,8 +181,9 @@ public final class ReplicatedState implements LogApplication {
       return;
     }
     putJob(next);
-    addGarbage(record.getCommitDecision().getGarbage().toBuilder());
-    addGarbage(record.getObsoleteCheckpoints().toBuilder());
+    addGarbage(
+        record.getCommitDecision().getGarbage().toBuilder().setTimeMillis(record.getTimeMillis()));
+    addGarbage(record.getObsoleteCheckpoints().toBuilder().setTimeMillis(record.getTimeMillis()));
     Set<String> supersededUris = listCommitUris(job);
     supersededUris.removeAll(listCommitUris(next));
     addGarbage(Garbage.newBuilder().addAllFileUris(supersededUris.stream().sorted().toList()));

@@ -209,6 +209,35 @@ class GarbageCollectorTest {
     assertThat(listFiles("jobs")).containsExactly(laterEpochUri);
   }
 
+  @Test
+  void completesItsSweepsWhenEveryEpochIsShorterThanTheirDelay() throws Exception {
+    runBatchJobs("old", "new");
+    fixture.submitJob("stream", true, "a");
+    fixture.decideCheckpoint(
+        "stream",
+        StreamCheckpoint.newBuilder(),
+        Garbage.newBuilder()
+            .addDirectoryUris(fixture.connectorContext.getJobDirectory("stream"))
+            .build());
+    long startMillis = fixture.getJob("new").getEndTimeMillis();
+
+    runShortEpoch(startMillis + 60_000);
+    assertThat(fixture.getJob("old").getIsSwept()).isFalse();
+    assertThat(fixture.context.state().listGarbage()).hasSize(1);
+
+    for (int epochIndex = 0; epochIndex < 3; epochIndex++) {
+      runShortEpoch(startMillis + 300_000 + 30_000L * epochIndex);
+    }
+    assertThat(listJobIds()).containsExactly("new", "stream");
+    assertThat(fixture.context.state().listGarbage()).isEmpty();
+  }
+
+  private void runShortEpoch(long timeMillis) throws InterruptedException {
+    fixture.failOver();
+    new GarbageCollector(fixture.context, MAX_HISTORY_JOB_COUNT, timeMillis)
+        .collectGarbage(timeMillis);
+  }
+
   private void runStreamJob(String jobId, String stateUri) throws InterruptedException {
     fixture.submitJob(jobId, true, jobId);
     fixture.decideCheckpoint(jobId, createCheckpoint(stateUri), Garbage.getDefaultInstance());
