@@ -59,7 +59,7 @@ leader now sends its timeout to the workers, which wait 2 s longer than that.
 
 ## Fixed costs per pair
 
-At 600 workers, shuffle connections and the event loop took 60% of all CPU time: 9,500 of 15,700 CPU-seconds in two jobs.
+At 600 workers, shuffle connections and the event loop took 60% of all CPU time: 9,500 of 15,700 CPU-seconds, until late in the second job.
 
 | Finding | Change |
 |---|---|
@@ -67,13 +67,16 @@ At 600 workers, shuffle connections and the event loop took 60% of all CPU time:
 | A record's generated `hashCode` and `equals`, without C2: 2.7% | Written out |
 | Workers of a confined stage run 20 tasks, but grouping looked at the cluster's mean of 3.3, so blocks had one row | It counts the worker's own tasks. Such a stage's output is 20 MiB. |
 
-These were not timed apart. What remains is the number of requests. A stage of 2,000 tasks should take one request per pair. But the 200
+Only the last change was in the 600-worker run; the first two, and the longer wait for a silent source, were not measured. What remains is the number of requests. A stage of 2,000 tasks should take one request per pair. But the 200
 tasks that do not divide evenly are assigned later, and every task that is moved to an idle worker, or gets a backup, starts 600 new
 requests. The next thing to try is to assign the remainder at once, and to move a task only when its wait exceeds the measured
 time of a fetch. The rounds per stage were not counted.
+
+The leader also lost its quorum once, for 1.4 s, outside the fault schedule. The cause was not found; the masters' links pass through
+proxies in the benchmark's own busy process.
 
 ## 50,000 maps
 
 `benchmarks/many-maps` needed no change to the shuffle or the scheduler, only an option that keeps the planner from combining
 small files. A map takes 1.06 ms. No part dominates the second job's profile: C2 26%, reading Parquet 16%, the event loop 10%,
-merging partitions 5%, appending to packs 4%. I had expected the 100 million map indexes in the answers to matter; they are about 1%.
+merging partitions 5%, appending to packs 4%. I had expected the 100 million map indexes in the answers to matter; they are not prominent.
