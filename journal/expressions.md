@@ -37,9 +37,22 @@ The nightly job, 100M scans, 8 workers of 2 slots on 16 cores, a new cluster per
 | Wall time in seconds, first pair | 25.2, 15.6 | 23.9, 15.8 |
 | Wall time in seconds, second pair | 26.8, 17.8, 18.0, 17.5 | 33.6, 18.8, 18.3, 16.7 |
 
+The night run, with the stream at 100,000 events/s and small jobs: 25M scans, 4 one-slot workers. The generated loops were restored by reverting
+29f2b5b and switched by their row threshold. The two runs of each pair ran at the same time on the shared machine, and all six were verified.
+
+| Three pairs | Kernels | Generated |
+|---|---|---|
+| Wall time without faults, s | 21.8, 16.9, 19.3 | 20.5, 16.3, 19.6 |
+| Wall time with faults, s | 36.1, 21.8, 23.8 | 35.9, 21.7, 22.6 |
+| Task-seconds without faults | 62.0, 50.1, 50.6 | 58.3, 45.9, 52.2 |
+| Task-seconds with faults | 65.1, 44.0, 44.6 | 69.0, 41.7, 42.2 |
+| Stream lag p99 without faults, s | 0.77, 0.73, 0.67 | 0.63, 0.70, 0.77 |
+
+Generated code was ahead in five of the six wall times, by 2% on average. The pairs differ from each other by far more.
+
 ## Decision
 
-Kernels. Generated code was 27% faster in isolation and made no measurable difference to the job, for 700 more lines, a
+Kernels. Generated code was 27% faster in isolation and gained about 2% of the night run, which is within its noise, for 700 more lines, a
 class per expression, and a second implementation of the error and NULL rules.
 
 The guess was wrong about where the time went. With generated loops on, gathers for filters and branches, single calls
