@@ -102,3 +102,9 @@ charges nothing for it. The stall after the loss is seven stages rerun one after
 At 1,000 workers and 600M scans T fell from about 114 s to 78 s. Each all-to-all stage still takes 8 to 11 s for 1 s of tasks per worker, all of it requests.
 Confining every stage by the square-root rule, not only those under 60 CPU-seconds, should remove about half of that. It was not tried, because a cost estimate
 that is far too low would then confine an expensive stage.
+
+The night run at 60 workers, at f69c034, had followers that keep the plans parsed. The new leader read its jobs in 138 ms, and the whole fault schedule added 7.7 s.
+Cold it took 112.3 s, 4.5 times less than Spark's 505.7 s on an earlier set of the same machines. What separates it from 5x: the scan takes 40 s against 31 s for the store's
+bandwidth, the first shuffle 13 s on cold JVMs against 7 s, and the scan of `shipments` (4 s) waits for an adaptive choice although the store is idle before it.
+
+`run-on-hosts` was run once, with ten network namespaces and an SSH server in each. It passed, but a fault injector whose moment never came kept polling; `stop-host` now ends it.
