@@ -57,7 +57,7 @@ Local clusters of three masters and three or four workers, on a machine that oth
 | 2, with `--server` and S3 | 70 s | Outside: the leader, S3, PostgreSQL and Kafka were killed |
 | 101, 102 | 150 s each | The nemesis |
 
-Over the six rounds, workers stayed at 15 to 20 MB of heap and 175 descriptors. Durable storage grew by about 6 MB per
+Over the six rounds (the [soak](soak.md) has since replaced this table), workers stayed at 15 to 20 MB of heap and 175 descriptors. Durable storage grew by about 6 MB per
 round; the run ended before the job history was full, so it does not show that this growth stops. The nemesis restarts
 every node within a few rounds, so a leak in a long-lived process needs a run with `--no-faults`, which was not made.
 
@@ -69,3 +69,107 @@ with its disk; a worker paused for 20 s. The check passed, over 391 acknowledged
 
 An earlier attempt never committed, because the benchmark's single broker had no replication setting for its transaction log. The jobs waited
 and named the Kafka timeout as the cause.
+
+# The second check
+
+The checker of this round wrote none of the product, and listed the promises of the design and the docs before it read the first
+check. The list had these, which the first check did not test:
+
+| Promise | Added |
+|---|---|
+| P3 for joins, windows, top-N and window functions | A job whose one updated table sums the rows of ten queries. One of them counts the events per partition, so any state reveals its prefix, and `StreamQuery` recomputes the other nine. It goes to Delta, PostgreSQL and Kafka, with deletions. |
+| A late event is never dropped; replay makes nothing late | A job with final rows. Which delayed events are late depends on timing, so the check is a conservation law: the windows are those of all events minus the dead letters. |
+| The source reads committed records | A client that appends in aborted transactions |
+| A sink has one stream job, and a job is resumed once | A conflicting submission before each restart |
+| P1 with `RAND`, and with each kind of lineage checkpoint | Batch jobs that add a random number on one side of a join and subtract it on the other |
+| Delta cleanup, drain, TLS | A retention of 40 s and an audit of the stored files; drains as a fault; `--tls` with access probes |
+
+The fault injectors moved to the package `nemesis`, which the [soak](soak.md) shares. They keep their faults and timing. The disk faults now count
+acknowledged jobs in the leader's job list instead of the history.
+
+## Faults found
+
+| How | Fault | Outcome |
+|---|---|---|
+| A warning in a passing run: "holds commit 0; expected commit 161" | The Kafka sink read its marker and epoch with `requireStable`, assuming that this waits for an open transaction. The admin client instead omits the partition, which the sink took for "no marker, epoch 0". A second stream job could be accepted, and a first commit could look unapplied. A program of ten lines confirmed it. | Fixed. The owner had found it at the same time. |
+| Seed 202 | After a failover, a worker was `DRAINED` while two running stream jobs still listed it. | The status showed the previous placement while no tasks were deployed. Fixed. |
+| A caveat: "An idle partition does not hold the horizon back" | An unreachable broker counted as idle, so an outage could make events late. | Fixed |
+| Caveats | Removed Delta files, Delta logs, JARs, plans of failed submissions and late writes were never deleted. Literal passwords were stored in the log. A request id expired after as little as two minutes. `EXTRACT(SECOND)` dropped the fraction, and `NOT NULL` was not enforced. | Fixed |
+| A new caveat: a CSV title "needs no option" | Without a column list, a header with unnamed columns was taken for a title, and it and the first rows were dropped silently. | Fixed |
+
+The first one shows a limit of the method: the retry hid the fault from every client, and only the nodes' logs had it. Read the warnings of
+a passing run too.
+
+## The epoch mutation with real leaders
+
+A leader that resumes from a pause resigns at its next poll, within 50 ms, and that interrupts its commits. With the epoch check disabled, the
+commit markers still make a repeated commit a no-op. The only write that is left is the fence of a Delta table, which lowers its epoch. So the
+pause must end just before a fence.
+
+| Attempt, without the stale writer | Deposed leaders | Of those, lowered an epoch |
+|---|---|---|
+| Pause the leader when a batch job is `COMMITTING`, and keep it isolated after the pause | 10 | 0 |
+| The same with 24 more Delta tables at the end of each commit | 9 | 0. Most pauses hit the Kafka transaction before them. |
+| The same with those tables at the start | 11 | 3, in eight tables |
+
+## Changed fault tests
+
+The two simulator corrections in [the scheduler's entry](scheduler.md) are as strict as what they replaced.
+
+- A simulated worker leaves a deposed leader after three unanswered heartbeats, which is 2 to 3 s. A real worker searches after 1.25 s
+  (`LeaderFinder`), so the model is still slower than the product, and the bound of 6 s is unchanged. The model cannot show a leader that
+  keeps answering; `DeposedLeaderSimulationTest` now does.
+- The second loss "during a recovery" follows the first finished rerun. `waitUntil` fails if there is none, whereas the earlier trigger was never
+  reached.
+
+Every later change of an existing test in `system-tests` and `master` up to 688ddae was read, and none loosens an assertion, a timeout or a seed.
+
+| Commit | Change | Judgement |
+|---|---|---|
+| 35cf8b8 | The simulator stores a checkpoint per worker and stage | Stricter: it deletes obsolete checkpoints and asserts that no decision names one. |
+| 4370f18 | The breakpoint of a lineage checkpoint matches only `lineage/`; a stalled partition is a loop of catch-ups | As strict, and stricter: the sink must advance during the whole stall. |
+| ca11f12 | One fixture for the tests with services | The same assertions |
+| 09998b2 | A rack of 40 is one of two racks, not three | The default size is unchanged, and a larger share of the cluster pauses. |
+| c467267 | The followers restart before the leader is killed | As strict: it keeps the plan out of their new cache, so the cold read still happens. |
+
+## Results of the second check
+
+Local runs shared an overloaded machine (load 50 to 650), so faults overlapped for longer than their nominal times.
+
+| Commit | Seed | Load | Options | Acknowledged submissions | Result |
+|---|---|---|---|---|---|
+| Early in the round | 201 | 40 s | TLS | 56 | Passed |
+| | 202 | 170 s | | 264 | The drain violation above |
+| | 205 | 100 s | `--server`, S3, restarts from outside | 284 | Passed |
+| | 208, 209 | 170 s each | TLS; leader faults only | 73, 152 | Passed |
+| 2eb3e22 | 212, 213 | 170 s each | TLS; no faults | 122, 792 | Passed |
+| e8326dd, the last change of code | 401 | 170 s | TLS | 384 | Passed |
+| | 402 | 2 x 170 s | | 668 | Passed |
+| | 403 | 100 s | `--server`, S3, restarts from outside | 240 | Passed |
+| | 404 | 170 s | TLS; leader faults only | 453 | Passed |
+
+`check-mutation` at a82249e, one run each:
+
+| Disabled | Seed | Violations |
+|---|---|---|
+| The sinks' epoch check, without the stale writer | 215 | 8 of P6: 3 of 13 deposed leaders lowered the epochs of Delta tables |
+| The replay offset | 216 | 24 of P3, in all three stream jobs |
+| The vote gate | 214 | 4 of P5 (acknowledged jobs no longer existed), and 9 of P7 |
+
+Two earlier runs without the vote gate were ended after 7 and 11 minutes without a verdict: jobs were stuck in `COMMITTING`, and the round waited five minutes
+for each. A round that has failed now cancels its stream jobs without waiting.
+
+Real leaders reach only Delta's epoch check in this way. For PostgreSQL and Kafka the evidence is still the stale writer.
+
+### On separate machines
+
+The project's lead ran this one: commit f69c034, seed 9107, two rounds of 180 s, without TLS, on 20 workers, 3 masters and 2 MinIO nodes, each its own machine.
+
+| Kind | Faults from outside |
+|---|---|
+| Power loss | Twice on all masters; twice on one master, whose disk was emptied; three times on workers, once with an emptied disk |
+| Destroyed machines | Two workers |
+| Partitions | Each master once; a rack for 22 s; one way between workers; a master with three workers |
+| Other | A paused master; a drain |
+
+It passed, over 667 acknowledged submissions, 31 stops and resumes, about 37,000 table reads, 288 rejected stale writes and epochs 2 to 10.
