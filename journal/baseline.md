@@ -27,6 +27,10 @@ DuckDB was slower here than the 19 to 25 s recorded for it earlier on this kind 
 Below 320 MB a worker runs without the optimizing compiler, which probably explains much of the 230 MB row: its task-seconds
 are three times those of the cold run. That run was not profiled.
 
+A later round, at f69c034 with another seed, took 16.71, 16.84 and 16.42 s cold and 13.78, 12.78 and 12.00 s warm, while `baseline` took 31.47, 32.48
+and 32.45 s. So the later JIT thresholds and the faster scalar packing, each a gain in isolation, did not show in the job, together with all other
+changes since 8b7963b. None was timed alone on the idle machine with three runs.
+
 ## Three other workloads
 
 `benchmarks/workloads`, in seconds. The first four columns are individual runs on the shared machine at load averages of 28 to 49,
@@ -43,7 +47,7 @@ an hour before 8b7963b, with 4 GB per worker; they show the order of the engines
 - In `strings`, string extrema were the largest single cost (`hash-tables.md`, section 5).
 - On the idle machine, the preparation of `deep` and `hot-key` ended after their input was generated and before their scripts
   were written, while the nightly input was being prepared beside it. Its log was not kept, and preparing `deep` alone
-  did not reproduce it.
+  did not reproduce it. Two later preparations there, also concurrent, succeeded; the cause is unknown.
 
 ## Billing stream
 

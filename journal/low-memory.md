@@ -53,7 +53,16 @@ Fetching to disk moved half of its gain to the connection threads, and was not a
 | At most one partition per 128 rows that a writer holds | 376 instead of 1,460 or more tasks in the first shuffle, and readers spill. On the idle machine, one run each: 40.9 s with a profiler, against 45.5 s. |
 | One spill file per window instead of 64 | Opening and closing spill files had been 1.8% of the samples; afterwards opening was 0.5%. Not timed alone. |
 
+## Result: worse
+
+At f69c034 the cold job took 46.4, 49.0 and 47.6 s on the idle machine, against 41.9 and 43.9 s before this work. The 40.9 s above had a heap of
+107 MB and peaked at up to 236 MiB; keeping the process within 230 MB cut the heap to 100 MB. C2 also starts later since then, and other parts
+of the engine changed. Which of these cost the 5 s is not known, and the peak with 100 MB was not measured. The next run should compare C1 with its heap of 121 MB, cold and warm;
+if C1 wins, `MIN_OPTIMIZING_WORKER_MEBIBYTES` goes back to 320.
+
+Two workers of 8 slots and 920 MB, the same total, took 31.9 s, against 18.4 s with 8 GB each (one run).
+
 ## Next
 
 Fewer collections need less allocation, and most of it is column arrays that die with their batch. Reusing them needs a rule for who
-may keep a batch, which today is anyone. Fewer and larger workers with the same total avoid the fixed costs; `docs/performance.md` has that figure.
+may keep a batch, which today is anyone. 
