@@ -1,0 +1,57 @@
+# The soak test
+
+## Problem
+
+Results must stay exact and resources bounded for an hour under random faults. The history check's long mode could not show that: it ran
+neither Galvor job, measured no native memory, asserted nothing, and restarted every process within minutes, which hides its leaks.
+
+## Design
+
+| Choice | Reason |
+|---|---|
+| One master and one worker are never killed | A leak per job, connection or epoch accumulates in them. |
+| Samples between batch runs, after a full collection | A running batch would dominate the heap and the disks. |
+| The median of the last quarter against that of the second | The Raft log and the stream state rise and fall between snapshots and merges. The job history fills in the first quarter. |
+| Two small jobs per second | The default history of 1,000 jobs is full after nine minutes. |
+| A second stream, with 200,000 keys of state and a Delta sink | The billing stream's state is too small to exercise state files. |
+
+## Runs
+
+Three masters and four workers of 1 GB on a shared, overloaded machine, so the latencies mean little. One run each. In every run all
+results were exact: each batch run equalled DuckDB's, and the streams' totals equalled the producer's.
+
+| Code | Minutes | Faults | Batch runs | Events | Resources |
+|---|---|---|---|---|---|
+| Early in the round, without the second stream | 15 | 72 | 96 | 47M | Passed, wrongly: the leak below was within the tolerance |
+| Before Delta cleanup, 1M keys | 30 | None | 346 | 54M | Failed: the Delta table's files, and the state's size |
+| 2eb3e22, seed 21 | 61 | 293, in 121 epochs | 381 | 186M | **Failed: the master's heap** |
+| e8326dd, seed 22 | 27 | 134, in 55 epochs | 225 | 86M | Passed |
+
+**The leak.** In the hour's run no job left the history: there were 3,801 after 30 minutes. The last sweep of a job was due two minutes after
+the leader's first one, and epochs lasted about 30 s. A run without faults cannot show that. e8326dd counts from the logged time, and the history
+then stayed at 1,000 jobs. **A full hour has not been run on the fixed code.**
+
+**The state's size** in the second run varied between one and five times the live state, because merges are size-tiered. That is bounded,
+but with 1M keys one cycle was longer than a quarter of the run. The key count was lowered to 200,000 for that reason, before the last two runs.
+
+Medians by quarter, in MiB or as counts:
+
+| Series | 61 minutes, 2eb3e22 | 27 minutes, e8326dd |
+|---|---|---|
+| Master heap | 37, 48, 59, 71 | 34, 36, 40, 40 |
+| Master native memory | 294, 322, 336, 339 | 278, 287, 304, 310 |
+| Master threads; descriptors | 61, 62, 61, 61; 189, 191, 190, 188 | 54, 57, 52, 59; 184, 184, 182, 186 |
+| Master log | 12, 22, 26, 34 | 11, 14, 17, 16 |
+| Worker heap | 77, 80, 81, 88 | 66, 72, 75, 79 |
+| Worker native memory | 186, 194, 200, 205 | 163, 182, 188, 187 |
+| Worker threads; descriptors | 44, 45, 46, 47; 221, 223, 225, 229 | 45, 45, 43, 43; 220, 224, 221, 222 |
+| Worker disk | 18, 21, 22, 25 | 14, 12, 14, 18 |
+| Storage; its files | 52, 51, 48, 48; 112, 116, 113, 115 | 43, 45, 48, 52; 101, 111, 127, 139 |
+| The batch's tables | 6 throughout | 6 throughout |
+| Peak resident memory of a worker, of 1,024 | 995 | 969 |
+
+## Not shown
+
+- The worker's heap, both kinds of native memory, and the storage's file count in the last run rise within the tolerance. The causes were not
+  established. The bounded cache of Parquet footers and the JIT compiler are candidates for the memory.
+- PostgreSQL is not killed here, and storage is a local directory. The history check kills PostgreSQL.
