@@ -57,8 +57,10 @@ Fetching to disk moved half of its gain to the connection threads, and was not a
 
 At f69c034 the cold job took 46.4, 49.0 and 47.6 s on the idle machine, against 41.9 and 43.9 s before this work. The 40.9 s above had a heap of
 107 MB and peaked at up to 236 MiB; keeping the process within 230 MB cut the heap to 100 MB. C2 also starts later since then, and other parts
-of the engine changed. Which of these cost the 5 s is not known, and the peak with 100 MB was not measured. The next run should compare C1 with its heap of 121 MB, cold and warm;
-if C1 wins, `MIN_OPTIMIZING_WORKER_MEBIBYTES` goes back to 320.
+of the engine changed. Which of these cost the 5 s is not known, and the peak with 100 MB was not measured.
+
+C1 with its heap of 121 MB then won three alternating cold runs on the idle machine: 44.7, 44.7 and 43.1 s against 50.7, 46.9 and 46.6 s. So workers under 320 MB
+use C1 again; d565442 has the C2 variant. Warm runs were not compared. The next idea is to allocate fewer column arrays per batch.
 
 Two workers of 8 slots and 920 MB, the same total, took 31.9 s, against 18.4 s with 8 GB each (one run).
 

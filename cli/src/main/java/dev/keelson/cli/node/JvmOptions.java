@@ -25,11 +25,11 @@ public final class JvmOptions {
   private static final long MIN_WORKER_MEBIBYTES = 160;
   private static final long MIN_MASTER_MEBIBYTES = 512;
 
-  /** Below this size a worker gives up the Vector API, huge pages and the parallel collector. */
+  /**
+   * Below this size a worker gives up the optimizing compiler, the Vector API, huge pages and the
+   * parallel collector.
+   */
   private static final long SMALL_WORKER_MEBIBYTES = 320;
-
-  /** Below this size a worker gives up the optimizing compiler and its memory. */
-  private static final long MIN_OPTIMIZING_WORKER_MEBIBYTES = 208;
 
   /** Network buffers reserve more direct memory than they touch. */
   private static final long MIN_DIRECT_LIMIT_MEBIBYTES = 48;
@@ -66,17 +66,6 @@ public final class JvmOptions {
           "-XX:Tier0InvokeNotifyFreqLog=3",
           "-XX:Tier3InvocationThreshold=16",
           "-XX:Tier3MinInvocationThreshold=8");
-
-  /**
-   * In a small heap, the rows that a task buffers outlive several young collections. Survivor
-   * spaces that hold them avoid promotions, and so full collections; see journal/low-memory.md.
-   */
-  private static final List<String> LARGE_SURVIVOR_OPTIONS =
-      List.of(
-          "-XX:NewRatio=1",
-          "-XX:SurvivorRatio=1",
-          "-XX:TargetSurvivorRatio=100",
-          "-XX:PromotedPadding=0");
 
   private JvmOptions() {}
 
@@ -118,8 +107,7 @@ public final class JvmOptions {
   public static List<String> createWorkerOptions(MemorySize memory, int slotCount) {
     long totalMebibytes = requireMemory(memory, MIN_WORKER_MEBIBYTES, "worker");
     boolean isSmall = totalMebibytes < SMALL_WORKER_MEBIBYTES;
-    boolean isOptimizing = totalMebibytes >= MIN_OPTIMIZING_WORKER_MEBIBYTES;
-    long runtimeMebibytes = isOptimizing ? Math.clamp(totalMebibytes * 47 / 100, 106, 160) : 86;
+    long runtimeMebibytes = isSmall ? 86 : Math.min(totalMebibytes * 47 / 100, 160);
     List<String> options =
         createMemoryOptions(
             totalMebibytes, Math.clamp(totalMebibytes / 16, 16, 1024), runtimeMebibytes);
@@ -129,19 +117,15 @@ public final class JvmOptions {
 
     options.add(slotCount == 1 || isSmall ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC");
     options.add("-XX:InitialRAMPercentage=100");
-    if (isOptimizing) {
-      options.addAll(BATCH_COMPILER_OPTIONS);
-    } else {
+    if (isSmall) {
       // Interpreting costs more than compiling with C1.
       options.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=0.2"));
-    }
-    if (isSmall) {
-      options.addAll(isOptimizing ? LARGE_SURVIVOR_OPTIONS : List.of());
       // Growing metaspace takes a full collection.
       options.addAll(List.of("-XX:-UsePerfData", "-XX:MetaspaceSize=64m"));
       // At a fixed address, all workers on a machine share the pages of the AOT cache.
       options.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
     } else {
+      options.addAll(BATCH_COMPILER_OPTIONS);
       options.add("-XX:+UseTransparentHugePages");
       // This module disables class linking in the AOT cache.
       options.add("--add-modules=jdk.incubator.vector");
