@@ -80,3 +80,9 @@ proxies in the benchmark's own busy process.
 `benchmarks/many-maps` needed no change to the shuffle or the scheduler, only an option that keeps the planner from combining
 small files. A map takes 1.06 ms. No part dominates the second job's profile: C2 26%, reading Parquet 16%, the event loop 10%,
 merging partitions 5%, appending to packs 4%. I had expected the 100 million map indexes in the answers to matter; they are not prominent.
+
+## A second run
+
+At 688ddae, with a warm-up job and, after it, an almost idle machine: 317.8 s cold, then 118.7 s without faults and 169.2 s with them. The first run's 369.9 s cold
+and 299.8 s with faults had shared the machine with other clusters, and its second job was still compiling. No task was recomputed without faults, against 7.5
+task-seconds before. Stream lag p99 was 4.5 and 28 s, against 53 and 29 s; the 28 s were not traced.
