@@ -103,7 +103,8 @@ class WindowOperatorTest {
   static void openDuckDb() throws SQLException {
     Properties settings = new Properties();
     settings.setProperty("autoinstall_known_extensions", "false");
-    settings.setProperty("threads", "2");
+    // With two threads, DuckDB 1.5 occasionally returned a wrong MIN under EXCLUDE.
+    settings.setProperty("threads", "1");
     duckDb = DriverManager.getConnection("jdbc:duckdb:", settings);
   }
 
