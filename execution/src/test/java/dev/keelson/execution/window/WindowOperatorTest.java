@@ -103,8 +103,7 @@ class WindowOperatorTest {
   static void openDuckDb() throws SQLException {
     Properties settings = new Properties();
     settings.setProperty("autoinstall_known_extensions", "false");
-    // With two threads, DuckDB 1.5 occasionally returned a wrong MIN under EXCLUDE.
-    settings.setProperty("threads", "1");
+    settings.setProperty("threads", "2");
     duckDb = DriverManager.getConnection("jdbc:duckdb:", settings);
   }
 
@@ -220,7 +219,7 @@ class WindowOperatorTest {
             .formatted(
                 call.getFrameUnit(),
                 formatBound(call.getFrameStart()),
-                formatBound(call.getFrameEnd()));
+                formatEndBound(call.getFrameEnd()));
     sql =
         "%s OVER (%s%s%s)"
             .formatted(sql, window, observesPeerOrder ? ", id" : "", hasFrame ? frame : "");
@@ -247,6 +246,12 @@ class WindowOperatorTest {
     return name.contains("_")
         ? name.replace('_', ' ')
         : bound.getOffset().getLiteral().getLongValue() + " " + name;
+  }
+
+  /** DuckDB 1.5 occasionally omits later peers for 0 PRECEDING, so it gets the equal bound. */
+  private static String formatEndBound(FrameBound bound) {
+    String text = formatBound(bound);
+    return text.equals("0 PRECEDING") ? "CURRENT ROW" : text;
   }
 
   private static List<List<Object>> queryRows(String sql) throws SQLException {
