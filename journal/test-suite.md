@@ -38,3 +38,15 @@ crash was not attributed to the task. A simulated task that crashes at its start
 |---|---|---|
 | The next isolated attempt started before the exit probe had confirmed the previous crash | All 8 workers, at the first seed | Wait up to 3 s for the probe |
 | A moved task crashed both workers, and a backup started between their disconnections | 4, at seed 146 | A task moves at most once, and is isolated after its first possible crash |
+
+## An oracle that is sometimes wrong
+
+With a fixed seed, `WindowOperatorTest` failed now and then on a `MIN` over a `RANGE` frame that ends at `0 PRECEDING`. A query without a window gave Keelson's value.
+
+| Attempt | Failed runs |
+|---|---|
+| DuckDB on one thread | 2 of 12, then 2 of 16 |
+| DuckDB's quadratic window algorithm, on the guess that its segment trees were wrong | 4 of 27 |
+| DuckDB gets the equal bound `CURRENT ROW` (chosen) | 0 of 20; on an overloaded host 7 of 19 runs failed without a row mismatch, probably by a timeout |
+
+`WebUiTest` and `FullDiskTest.batchJobAvoidsAFullWorker` each failed once because they saw no effect of their fault. The causes are not known.
