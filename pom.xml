@@ -13,11 +13,13 @@
   <!-- A module depends only on the modules above it. -->
   <modules>
     <module>columnar</module>
+    <module>api</module>
     <module>test-services</module>
     <module>storage</module>
     <module>protocol</module>
-    <module>api</module>
+    <module>spi</module>
     <module>execution</module>
+    <module>formats</module>
     <module>connectors</module>
     <module>planner</module>
     <module>worker</module>
@@ -73,7 +75,17 @@
       </dependency>
       <dependency>
         <groupId>dev.keelson</groupId>
+        <artifactId>keelson-spi</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.keelson</groupId>
         <artifactId>keelson-execution</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.keelson</groupId>
+        <artifactId>keelson-formats</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -10,20 +10,12 @@
   </parent>
 
   <artifactId>keelson-api</artifactId>
-  <description>The client, function and connector interfaces that users compile against</description>
+  <description>The client and function interfaces that users compile against</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.keelson</groupId>
       <artifactId>keelson-columnar</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.keelson</groupId>
-      <artifactId>keelson-storage</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.keelson</groupId>
-      <artifactId>keelson-protocol</artifactId>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

@@ -1,9 +1,5 @@
 package dev.keelson.connectors;
 
-import dev.keelson.api.connector.Connector;
-import dev.keelson.api.connector.ConnectorContext;
-import dev.keelson.api.connector.TableSink;
-import dev.keelson.api.connector.TableSource;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.delta.DeltaConnector;
@@ -13,6 +9,11 @@ import dev.keelson.connectors.kafka.KafkaConnector;
 import dev.keelson.connectors.range.RangeConnector;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.Connector;
+import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.TableOptions;
+import dev.keelson.spi.TableSink;
+import dev.keelson.spi.TableSource;
 import dev.keelson.storage.ObjectUris;
 import java.nio.file.Path;
 import java.util.List;

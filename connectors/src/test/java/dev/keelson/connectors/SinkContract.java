@@ -5,14 +5,14 @@ import static dev.keelson.connectors.TestTables.assertFailure;
 import static dev.keelson.connectors.TestTables.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.api.connector.FencingToken;
-import dev.keelson.api.connector.SinkCommit;
-import dev.keelson.api.connector.SinkCommitter;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.publish.FencingToken;
+import dev.keelson.spi.publish.SinkCommit;
+import dev.keelson.spi.publish.SinkCommitter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;

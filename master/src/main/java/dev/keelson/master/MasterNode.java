@@ -1,6 +1,5 @@
 package dev.keelson.master;
 
-import dev.keelson.api.connector.ConnectorContext;
 import dev.keelson.master.leader.LeaderHost;
 import dev.keelson.master.leader.PlannerWarmup;
 import dev.keelson.master.raft.RaftConfiguration;
@@ -11,6 +10,7 @@ import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.protocol.log.LeaderDescriptor;
 import dev.keelson.protocol.transport.ConnectionKind;
 import dev.keelson.protocol.transport.Transport;
+import dev.keelson.spi.ConnectorContext;
 import dev.keelson.storage.ObjectStores;
 import java.io.IOException;
 import java.util.ArrayDeque;

@@ -3,10 +3,10 @@ package dev.keelson.master;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.keelson.api.connector.ConnectorContext;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.master.state.EncryptionKey;
+import dev.keelson.spi.ConnectorContext;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;

@@ -1,9 +1,9 @@
 package dev.keelson.planner;
 
-import dev.keelson.api.connector.ConnectorContext;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.job.JobCompiler;
 import dev.keelson.protocol.plan.JobPlan;
+import dev.keelson.spi.ConnectorContext;
 
 /** Compiles a script into a job. */
 public final class ScriptPlanner {

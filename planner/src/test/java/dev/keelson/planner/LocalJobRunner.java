@@ -2,8 +2,6 @@ package dev.keelson.planner;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
-import dev.keelson.api.connector.ConnectorContext;
-import dev.keelson.api.connector.TableSource;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
@@ -29,6 +27,8 @@ import dev.keelson.protocol.plan.PlanStep;
 import dev.keelson.protocol.plan.ScanSplit;
 import dev.keelson.protocol.plan.Stage;
 import dev.keelson.protocol.plan.Task;
+import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.TableSource;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
 import java.nio.file.Path;

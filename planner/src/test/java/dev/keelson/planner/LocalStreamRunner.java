@@ -2,8 +2,6 @@ package dev.keelson.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.api.connector.ConnectorContext;
-import dev.keelson.api.connector.TableSource;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.RowBatch;
@@ -30,6 +28,8 @@ import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ScanNode;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.Stage;
+import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.TableSource;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
 import java.nio.file.Path;

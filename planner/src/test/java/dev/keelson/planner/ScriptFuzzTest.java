@@ -2,10 +2,10 @@ package dev.keelson.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.api.connector.ConnectorContext;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.plan.JobPlan;
+import dev.keelson.spi.ConnectorContext;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
 import java.io.IOException;

@@ -13,10 +13,12 @@ class ModuleOrderTest {
   private static final List<String> MODULES =
       List.of(
           "columnar",
+          "api",
           "storage",
           "protocol",
-          "api",
+          "spi",
           "execution",
+          "formats",
           "connectors",
           "planner",
           "worker",

@@ -1,6 +1,5 @@
 package dev.keelson.worker;
 
-import dev.keelson.api.connector.ConnectorContext;
 import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.execution.memory.MemoryManager;
 import dev.keelson.protocol.control.MasterMessage;
@@ -12,6 +11,7 @@ import dev.keelson.protocol.transport.ConnectionKind;
 import dev.keelson.protocol.transport.NodeAddress;
 import dev.keelson.protocol.transport.Transport;
 import dev.keelson.protocol.transport.TransportServer;
+import dev.keelson.spi.ConnectorContext;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.worker.batch.BatchRuntime;
 import dev.keelson.worker.control.LeaderSession;

@@ -1,7 +1,5 @@
 package dev.keelson.worker;
 
-import dev.keelson.api.connector.ConnectorContext;
-import dev.keelson.api.connector.TableSource;
 import dev.keelson.columnar.DataType;
 import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.protocol.TypeCodec;
@@ -19,6 +17,8 @@ import dev.keelson.protocol.plan.ScanNode;
 import dev.keelson.protocol.plan.ScanSplit;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.plan.Task;
+import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.TableSource;
 import dev.keelson.storage.ObjectStores;
 import java.util.List;
 import java.util.Map;

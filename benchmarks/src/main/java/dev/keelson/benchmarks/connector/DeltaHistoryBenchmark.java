@@ -1,13 +1,5 @@
 package dev.keelson.benchmarks.connector;
 
-import dev.keelson.api.connector.ConnectorContext;
-import dev.keelson.api.connector.FencingToken;
-import dev.keelson.api.connector.SinkCommit;
-import dev.keelson.api.connector.SinkCommitter;
-import dev.keelson.api.connector.SinkWriter;
-import dev.keelson.api.connector.Split;
-import dev.keelson.api.connector.TableSink;
-import dev.keelson.api.connector.TableSource;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.LongColumn;
@@ -16,6 +8,14 @@ import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.Split;
+import dev.keelson.spi.TableSink;
+import dev.keelson.spi.TableSource;
+import dev.keelson.spi.publish.FencingToken;
+import dev.keelson.spi.publish.SinkCommit;
+import dev.keelson.spi.publish.SinkCommitter;
+import dev.keelson.spi.write.SinkWriter;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;

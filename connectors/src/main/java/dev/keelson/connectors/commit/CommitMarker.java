@@ -1,10 +1,10 @@
 package dev.keelson.connectors.commit;
 
 import com.google.protobuf.ByteString;
-import dev.keelson.api.connector.SinkCommit;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowHasher;
+import dev.keelson.spi.publish.SinkCommit;
 
 /**
  * What a sink records, atomically with the rows, about the last commit of one owner.

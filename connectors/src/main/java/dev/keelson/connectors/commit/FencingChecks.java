@@ -1,9 +1,9 @@
 package dev.keelson.connectors.commit;
 
-import dev.keelson.api.connector.FencingToken;
-import dev.keelson.api.connector.SinkCommit;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.spi.publish.FencingToken;
+import dev.keelson.spi.publish.SinkCommit;
 import java.util.Collection;
 
 /** The checks that every sink makes in the same atomic step as its write. */

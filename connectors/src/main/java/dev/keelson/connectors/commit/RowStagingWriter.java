@@ -1,16 +1,16 @@
 package dev.keelson.connectors.commit;
 
 import com.google.protobuf.ByteString;
-import dev.keelson.api.connector.ConnectorContext;
-import dev.keelson.api.connector.SinkWriter;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.ResultFile;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.Messages;
-import dev.keelson.connectors.io.ParallelRequests;
-import dev.keelson.connectors.proto.StagedRows;
+import dev.keelson.formats.io.ParallelRequests;
+import dev.keelson.protocol.connector.StagedRows;
+import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.write.SinkWriter;
 import dev.keelson.storage.ObjectStore;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;

@@ -1,8 +1,8 @@
 package dev.keelson.connectors.delta;
 
 import dev.keelson.connectors.file.PartitionedWriter;
-import dev.keelson.connectors.io.ParallelRequests;
-import dev.keelson.connectors.proto.PartitionValue;
+import dev.keelson.formats.io.ParallelRequests;
+import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.protocol.plan.SinkDefinition;
 import java.util.Comparator;
 import java.util.List;

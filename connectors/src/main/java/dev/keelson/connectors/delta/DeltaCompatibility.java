@@ -6,7 +6,7 @@ import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.file.PartitionPaths;
 import dev.keelson.connectors.file.TableLayout;
-import dev.keelson.connectors.proto.StagedFile;
+import dev.keelson.protocol.connector.StagedFile;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;

@@ -1,19 +1,19 @@
 package dev.keelson.connectors.delta;
 
 import com.google.common.primitives.Ints;
-import dev.keelson.api.connector.Connector;
-import dev.keelson.api.connector.ConnectorContext;
-import dev.keelson.api.connector.TableSink;
-import dev.keelson.api.connector.TableSource;
 import dev.keelson.columnar.Field;
-import dev.keelson.connectors.TableColumns;
-import dev.keelson.connectors.TableOptions;
 import dev.keelson.connectors.file.FileTableSource;
 import dev.keelson.connectors.file.TableLayout;
-import dev.keelson.connectors.parquet.ParquetFormat;
+import dev.keelson.formats.parquet.ParquetFormat;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.Connector;
+import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.TableColumns;
+import dev.keelson.spi.TableOptions;
+import dev.keelson.spi.TableSink;
+import dev.keelson.spi.TableSource;
 import dev.keelson.storage.ObjectStore;
 import java.util.List;
 

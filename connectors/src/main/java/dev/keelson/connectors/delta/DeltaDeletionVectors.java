@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.text.Excerpts;
-import dev.keelson.connectors.proto.DeletionVector;
+import dev.keelson.protocol.connector.DeletionVector;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;

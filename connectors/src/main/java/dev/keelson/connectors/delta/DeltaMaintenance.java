@@ -3,7 +3,7 @@ package dev.keelson.connectors.delta;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.file.StagedFiles;
-import dev.keelson.connectors.io.ParallelRequests;
+import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.storage.ObjectUris;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package dev.keelson.connectors.delta;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.keelson.connectors.TableOptions;
+import dev.keelson.spi.TableOptions;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;

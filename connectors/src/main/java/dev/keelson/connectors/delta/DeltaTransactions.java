@@ -2,9 +2,9 @@ package dev.keelson.connectors.delta;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.keelson.api.connector.FencingToken;
-import dev.keelson.api.connector.SinkCommit;
 import dev.keelson.connectors.commit.CommitMarker;
+import dev.keelson.spi.publish.FencingToken;
+import dev.keelson.spi.publish.SinkCommit;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package dev.keelson.connectors.delta;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.keelson.connectors.proto.StagedFile;
+import dev.keelson.protocol.connector.StagedFile;
 import dev.keelson.storage.ObjectStore;
 import java.util.List;
 import java.util.stream.Stream;

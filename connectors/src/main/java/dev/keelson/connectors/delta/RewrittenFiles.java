@@ -1,7 +1,7 @@
 package dev.keelson.connectors.delta;
 
-import dev.keelson.api.connector.FencingToken;
 import dev.keelson.connectors.file.PartitionedWriter;
+import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectUris;
 import java.util.Set;

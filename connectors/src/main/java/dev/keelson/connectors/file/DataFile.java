@@ -1,9 +1,10 @@
 package dev.keelson.connectors.file;
 
-import dev.keelson.api.connector.Split;
-import dev.keelson.connectors.proto.DeletionVector;
-import dev.keelson.connectors.proto.FileSplit;
-import dev.keelson.connectors.proto.PartitionValue;
+import dev.keelson.formats.FileRange;
+import dev.keelson.protocol.connector.DeletionVector;
+import dev.keelson.protocol.connector.FileSplit;
+import dev.keelson.protocol.connector.PartitionValue;
+import dev.keelson.spi.Split;
 import dev.keelson.storage.ObjectMetadata;
 import java.util.List;
 import java.util.Optional;

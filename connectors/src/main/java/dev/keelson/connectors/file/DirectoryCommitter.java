@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import dev.keelson.api.connector.SinkCommit;
-import dev.keelson.api.connector.SinkCommitter;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.connectors.proto.StagedFile;
+import dev.keelson.protocol.connector.StagedFile;
+import dev.keelson.spi.publish.SinkCommit;
+import dev.keelson.spi.publish.SinkCommitter;
 import dev.keelson.storage.LocalFiles;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUris;

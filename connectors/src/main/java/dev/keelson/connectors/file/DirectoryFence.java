@@ -1,8 +1,8 @@
 package dev.keelson.connectors.file;
 
 import com.google.common.primitives.Longs;
-import dev.keelson.api.connector.FencingToken;
 import dev.keelson.connectors.commit.FencingChecks;
+import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.storage.LocalFiles;
 import dev.keelson.storage.ObjectUris;
 import java.io.IOException;

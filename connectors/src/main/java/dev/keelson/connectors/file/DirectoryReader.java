@@ -1,9 +1,6 @@
 package dev.keelson.connectors.file;
 
 import com.google.protobuf.ByteString;
-import dev.keelson.api.connector.MalformedRecordHandler;
-import dev.keelson.api.connector.RecordLocation;
-import dev.keelson.api.connector.StreamReader;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ErrorCode;
@@ -12,9 +9,12 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.columnar.text.ByteSearch;
-import dev.keelson.connectors.io.BufferPool;
-import dev.keelson.connectors.json.JsonDecoder;
-import dev.keelson.connectors.proto.PartitionValue;
+import dev.keelson.formats.io.BufferPool;
+import dev.keelson.formats.json.JsonDecoder;
+import dev.keelson.protocol.connector.PartitionValue;
+import dev.keelson.spi.read.MalformedRecordHandler;
+import dev.keelson.spi.read.RecordLocation;
+import dev.keelson.spi.read.StreamReader;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;

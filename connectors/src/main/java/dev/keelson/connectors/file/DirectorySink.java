@@ -1,9 +1,10 @@
 package dev.keelson.connectors.file;
 
-import dev.keelson.api.connector.FencingToken;
-import dev.keelson.api.connector.SinkCommitter;
-import dev.keelson.api.connector.SinkWriter;
-import dev.keelson.api.connector.TableSink;
+import dev.keelson.formats.FileFormat;
+import dev.keelson.spi.TableSink;
+import dev.keelson.spi.publish.FencingToken;
+import dev.keelson.spi.publish.SinkCommitter;
+import dev.keelson.spi.write.SinkWriter;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUris;
 

@@ -1,7 +1,7 @@
 package dev.keelson.connectors.file;
 
 import dev.keelson.columnar.Field;
-import dev.keelson.connectors.proto.PartitionValue;
+import dev.keelson.protocol.connector.PartitionValue;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;

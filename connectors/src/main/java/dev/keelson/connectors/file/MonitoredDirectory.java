@@ -2,11 +2,11 @@ package dev.keelson.connectors.file;
 
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
-import dev.keelson.api.connector.MalformedRecordHandler;
-import dev.keelson.api.connector.StreamReader;
-import dev.keelson.api.connector.TableSource;
 import dev.keelson.columnar.Field;
-import dev.keelson.connectors.text.TextFiles;
+import dev.keelson.formats.text.TextFiles;
+import dev.keelson.spi.TableSource;
+import dev.keelson.spi.read.MalformedRecordHandler;
+import dev.keelson.spi.read.StreamReader;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUris;
 import java.time.Duration;

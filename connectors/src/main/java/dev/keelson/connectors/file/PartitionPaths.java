@@ -8,7 +8,7 @@ import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.connectors.proto.PartitionValue;
+import dev.keelson.protocol.connector.PartitionValue;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.ArrayList;

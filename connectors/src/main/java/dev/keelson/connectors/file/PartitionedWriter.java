@@ -1,7 +1,6 @@
 package dev.keelson.connectors.file;
 
 import com.google.protobuf.ByteString;
-import dev.keelson.api.connector.SinkWriter;
 import dev.keelson.columnar.BatchCodec;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.BatchDecoder;
@@ -9,9 +8,11 @@ import dev.keelson.columnar.ByteReader;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.RowKeys;
-import dev.keelson.connectors.io.FixedReservation;
-import dev.keelson.connectors.proto.PartitionValue;
-import dev.keelson.connectors.proto.StagedFile;
+import dev.keelson.formats.FileFormat;
+import dev.keelson.formats.io.FixedReservation;
+import dev.keelson.protocol.connector.PartitionValue;
+import dev.keelson.protocol.connector.StagedFile;
+import dev.keelson.spi.write.SinkWriter;
 import dev.keelson.storage.ObjectStore;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -1,6 +1,9 @@
 package dev.keelson.connectors.file;
 
-import dev.keelson.connectors.io.ParallelRequests;
+import dev.keelson.formats.FileFormat;
+import dev.keelson.formats.FileRange;
+import dev.keelson.formats.RangeFilter;
+import dev.keelson.formats.io.ParallelRequests;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;

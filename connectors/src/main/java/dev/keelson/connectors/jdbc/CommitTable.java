@@ -1,8 +1,8 @@
 package dev.keelson.connectors.jdbc;
 
-import dev.keelson.api.connector.FencingToken;
-import dev.keelson.api.connector.SinkCommit;
 import dev.keelson.connectors.commit.CommitMarker;
+import dev.keelson.spi.publish.FencingToken;
+import dev.keelson.spi.publish.SinkCommit;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;

@@ -1,20 +1,20 @@
 package dev.keelson.connectors.jdbc;
 
 import com.google.common.primitives.Ints;
-import dev.keelson.api.connector.Connector;
-import dev.keelson.api.connector.ConnectorContext;
-import dev.keelson.api.connector.TableSink;
-import dev.keelson.api.connector.TableSource;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.connectors.TableColumns;
-import dev.keelson.connectors.TableOptions;
-import dev.keelson.connectors.csv.CsvFormat;
 import dev.keelson.connectors.file.FileTableSource;
+import dev.keelson.formats.csv.CsvFormat;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.Connector;
+import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.TableColumns;
+import dev.keelson.spi.TableOptions;
+import dev.keelson.spi.TableSink;
+import dev.keelson.spi.TableSource;
 import java.util.List;
 
 /** PostgreSQL tables. */

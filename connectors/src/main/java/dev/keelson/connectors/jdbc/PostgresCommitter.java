@@ -3,14 +3,14 @@ package dev.keelson.connectors.jdbc;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import dev.keelson.api.connector.FencingToken;
-import dev.keelson.api.connector.SinkCommit;
-import dev.keelson.api.connector.SinkCommitter;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.commit.CommitMarker;
 import dev.keelson.connectors.commit.FencingChecks;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
+import dev.keelson.spi.publish.FencingToken;
+import dev.keelson.spi.publish.SinkCommit;
+import dev.keelson.spi.publish.SinkCommitter;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;

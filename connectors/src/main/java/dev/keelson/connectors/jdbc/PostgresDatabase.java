@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.connectors.TableOptions;
+import dev.keelson.spi.TableOptions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Objects;

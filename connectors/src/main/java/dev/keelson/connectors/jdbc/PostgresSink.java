@@ -1,10 +1,5 @@
 package dev.keelson.connectors.jdbc;
 
-import dev.keelson.api.connector.ConnectorContext;
-import dev.keelson.api.connector.FencingToken;
-import dev.keelson.api.connector.SinkCommitter;
-import dev.keelson.api.connector.SinkWriter;
-import dev.keelson.api.connector.TableSink;
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ErrorCode;
@@ -14,6 +9,11 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.connectors.commit.RowStagingWriter;
 import dev.keelson.protocol.plan.SinkDefinition;
+import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.TableSink;
+import dev.keelson.spi.publish.FencingToken;
+import dev.keelson.spi.publish.SinkCommitter;
+import dev.keelson.spi.write.SinkWriter;
 import java.util.List;
 import java.util.stream.IntStream;
 

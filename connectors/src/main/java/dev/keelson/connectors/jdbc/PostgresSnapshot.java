@@ -2,14 +2,14 @@ package dev.keelson.connectors.jdbc;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
-import dev.keelson.api.connector.ConnectorContext;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.connectors.TableColumns;
 import dev.keelson.connectors.file.DataFile;
 import dev.keelson.connectors.file.FileListing;
-import dev.keelson.connectors.proto.PartitionValue;
+import dev.keelson.protocol.connector.PartitionValue;
+import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.TableColumns;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectUpload;
 import java.io.BufferedOutputStream;

@@ -1,7 +1,7 @@
 package dev.keelson.connectors.kafka;
 
 import dev.keelson.columnar.ByteReader;
-import dev.keelson.connectors.io.BufferPool;
+import dev.keelson.formats.io.BufferPool;
 import java.io.IOException;
 import java.io.InputStream;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;

@@ -4,15 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
-import dev.keelson.api.connector.Split;
-import dev.keelson.api.connector.TableSource;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.Messages;
-import dev.keelson.connectors.proto.KafkaRange;
+import dev.keelson.protocol.connector.KafkaRange;
 import dev.keelson.protocol.plan.Expression;
+import dev.keelson.spi.Split;
+import dev.keelson.spi.TableSource;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,10 +1,5 @@
 package dev.keelson.connectors.kafka;
 
-import dev.keelson.api.connector.ConnectorContext;
-import dev.keelson.api.connector.FencingToken;
-import dev.keelson.api.connector.SinkCommitter;
-import dev.keelson.api.connector.SinkWriter;
-import dev.keelson.api.connector.TableSink;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.BytesColumnBuilder;
 import dev.keelson.columnar.ErrorCode;
@@ -12,7 +7,12 @@ import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.commit.RowStagingWriter;
-import dev.keelson.connectors.json.JsonEncoder;
+import dev.keelson.formats.json.JsonEncoder;
+import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.TableSink;
+import dev.keelson.spi.publish.FencingToken;
+import dev.keelson.spi.publish.SinkCommitter;
+import dev.keelson.spi.write.SinkWriter;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,13 +1,13 @@
 package dev.keelson.connectors.kafka;
 
 import com.google.protobuf.ByteString;
-import dev.keelson.api.connector.RecordLocation;
-import dev.keelson.api.connector.StreamReader;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.Messages;
-import dev.keelson.connectors.proto.KafkaRange;
+import dev.keelson.protocol.connector.KafkaRange;
+import dev.keelson.spi.read.RecordLocation;
+import dev.keelson.spi.read.StreamReader;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;

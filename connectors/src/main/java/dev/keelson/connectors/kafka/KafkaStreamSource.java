@@ -1,10 +1,10 @@
 package dev.keelson.connectors.kafka;
 
 import com.google.protobuf.ByteString;
-import dev.keelson.api.connector.MalformedRecordHandler;
-import dev.keelson.api.connector.StreamReader;
-import dev.keelson.api.connector.TableSource;
 import dev.keelson.columnar.Field;
+import dev.keelson.spi.TableSource;
+import dev.keelson.spi.read.MalformedRecordHandler;
+import dev.keelson.spi.read.StreamReader;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;

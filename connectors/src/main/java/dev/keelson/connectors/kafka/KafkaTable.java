@@ -7,7 +7,7 @@ import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.connectors.TableOptions;
+import dev.keelson.spi.TableOptions;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

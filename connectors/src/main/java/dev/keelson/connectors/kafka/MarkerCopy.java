@@ -2,7 +2,7 @@ package dev.keelson.connectors.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.keelson.api.connector.ConnectorContext;
+import dev.keelson.spi.ConnectorContext;
 import dev.keelson.storage.ObjectStore;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
-import dev.keelson.connectors.TableOptions;
+import dev.keelson.spi.TableOptions;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;

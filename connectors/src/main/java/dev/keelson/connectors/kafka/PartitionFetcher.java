@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.connectors.proto.KafkaRange;
+import dev.keelson.protocol.connector.KafkaRange;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,12 +1,12 @@
 package dev.keelson.connectors.kafka;
 
-import dev.keelson.api.connector.MalformedRecordHandler;
-import dev.keelson.api.connector.RecordLocation;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.RowBatch;
-import dev.keelson.connectors.json.JsonDecoder;
-import dev.keelson.connectors.proto.KafkaRange;
+import dev.keelson.formats.json.JsonDecoder;
+import dev.keelson.protocol.connector.KafkaRange;
+import dev.keelson.spi.read.MalformedRecordHandler;
+import dev.keelson.spi.read.RecordLocation;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Deque;

@@ -1,17 +1,17 @@
 package dev.keelson.connectors.range;
 
-import dev.keelson.api.connector.Connector;
-import dev.keelson.api.connector.ConnectorContext;
-import dev.keelson.api.connector.TableSink;
-import dev.keelson.api.connector.TableSource;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.connectors.TableOptions;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.Connector;
+import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.TableOptions;
+import dev.keelson.spi.TableSink;
+import dev.keelson.spi.TableSource;
 import java.util.List;
 
 /** The integers from {@code start}, inclusive, to {@code end}, exclusive, as one BIGINT column. */

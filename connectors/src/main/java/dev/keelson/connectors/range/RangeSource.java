@@ -1,13 +1,13 @@
 package dev.keelson.connectors.range;
 
 import com.google.protobuf.ByteString;
-import dev.keelson.api.connector.Split;
-import dev.keelson.api.connector.TableSource;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.protocol.plan.Expression;
+import dev.keelson.spi.Split;
+import dev.keelson.spi.TableSource;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

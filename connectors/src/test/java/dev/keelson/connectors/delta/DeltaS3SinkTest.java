@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import dev.keelson.api.connector.SinkCommit;
-import dev.keelson.api.connector.SinkCommitter;
 import dev.keelson.connectors.SinkContract;
 import dev.keelson.connectors.TestTables;
-import dev.keelson.connectors.io.ParallelRequests;
+import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.publish.SinkCommit;
+import dev.keelson.spi.publish.SinkCommitter;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.testservices.MinioServer;
 import java.io.IOException;

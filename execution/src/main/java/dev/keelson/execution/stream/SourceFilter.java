@@ -2,8 +2,6 @@ package dev.keelson.execution.stream;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.keelson.api.connector.MalformedRecordHandler;
-import dev.keelson.api.connector.RecordLocation;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
@@ -19,6 +17,8 @@ import dev.keelson.protocol.control.EventTimeProgress;
 import dev.keelson.protocol.control.TaskSnapshot;
 import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.plan.SourceNode;
+import dev.keelson.spi.read.MalformedRecordHandler;
+import dev.keelson.spi.read.RecordLocation;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;

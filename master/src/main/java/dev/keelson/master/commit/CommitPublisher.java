@@ -1,12 +1,12 @@
 package dev.keelson.master.commit;
 
-import dev.keelson.api.connector.SinkCommit;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.protocol.control.SinkWrites;
 import dev.keelson.protocol.log.Commit;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LogRecord;
+import dev.keelson.spi.publish.SinkCommit;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Optional;

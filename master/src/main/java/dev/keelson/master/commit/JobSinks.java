@@ -1,9 +1,9 @@
 package dev.keelson.master.commit;
 
-import dev.keelson.api.connector.SinkCommit;
-import dev.keelson.api.connector.SinkCommitter;
 import dev.keelson.protocol.control.SinkWrites;
 import dev.keelson.protocol.log.Submission;
+import dev.keelson.spi.publish.SinkCommit;
+import dev.keelson.spi.publish.SinkCommitter;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;

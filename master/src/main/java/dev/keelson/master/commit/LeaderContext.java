@@ -1,12 +1,12 @@
 package dev.keelson.master.commit;
 
-import dev.keelson.api.connector.ConnectorContext;
-import dev.keelson.api.connector.FencingToken;
-import dev.keelson.api.connector.TableSink;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.DecisionLog;
 import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.protocol.plan.SinkDefinition;
+import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.TableSink;
+import dev.keelson.spi.publish.FencingToken;
 import java.util.function.Function;
 
 /** What the blocking work of one leader epoch shares. The end of the epoch interrupts that work. */

@@ -1,7 +1,7 @@
 package dev.keelson.master.commit;
 
-import dev.keelson.api.connector.TablePins;
 import dev.keelson.master.state.ReplicatedState;
+import dev.keelson.spi.TablePins;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;

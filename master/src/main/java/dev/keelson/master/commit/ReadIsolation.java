@@ -1,10 +1,10 @@
 package dev.keelson.master.commit;
 
-import dev.keelson.api.connector.TablePins;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.protocol.log.JobRecord;
+import dev.keelson.spi.TablePins;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;

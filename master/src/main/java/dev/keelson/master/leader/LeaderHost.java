@@ -1,7 +1,5 @@
 package dev.keelson.master.leader;
 
-import dev.keelson.api.connector.ConnectorContext;
-import dev.keelson.api.connector.FencingToken;
 import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.master.commit.JobIds;
 import dev.keelson.master.commit.LeaderContext;
@@ -16,6 +14,8 @@ import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.protocol.log.LeaderDescriptor;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.transport.Transport;
+import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.publish.FencingToken;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

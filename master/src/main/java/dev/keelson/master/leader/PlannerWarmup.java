@@ -1,11 +1,11 @@
 package dev.keelson.master.leader;
 
-import dev.keelson.api.connector.ConnectorContext;
 import dev.keelson.planner.ClusterShape;
 import dev.keelson.planner.ScriptPlanner;
 import dev.keelson.planner.ScriptRequest;
 import dev.keelson.planner.StagePlanner;
 import dev.keelson.protocol.plan.JobPlan;
+import dev.keelson.spi.ConnectorContext;
 import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;

@@ -8,7 +8,7 @@ import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.ResultFile;
 import dev.keelson.columnar.RowBatch;
-import dev.keelson.connectors.io.RangeInput;
+import dev.keelson.formats.io.RangeInput;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.leader.RequestRefusedException.Reason;
 import dev.keelson.master.state.JobRecords;

@@ -1,12 +1,6 @@
 package dev.keelson.master.commit;
 
 import com.google.protobuf.ByteString;
-import dev.keelson.api.connector.ConnectorContext;
-import dev.keelson.api.connector.FencingToken;
-import dev.keelson.api.connector.SinkCommit;
-import dev.keelson.api.connector.SinkCommitter;
-import dev.keelson.api.connector.SinkWriter;
-import dev.keelson.api.connector.TableSink;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.master.raft.LeadershipLostException;
@@ -27,6 +21,12 @@ import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.TableSink;
+import dev.keelson.spi.publish.FencingToken;
+import dev.keelson.spi.publish.SinkCommit;
+import dev.keelson.spi.publish.SinkCommitter;
+import dev.keelson.spi.write.SinkWriter;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
 import java.nio.file.Path;

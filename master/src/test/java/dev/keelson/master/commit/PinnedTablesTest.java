@@ -2,11 +2,11 @@ package dev.keelson.master.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.api.connector.TablePins;
 import dev.keelson.protocol.log.JobEnd;
 import dev.keelson.protocol.log.JobOutcome;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.Submission;
+import dev.keelson.spi.TablePins;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;

@@ -1,7 +1,5 @@
 package dev.keelson.planner.job;
 
-import dev.keelson.api.connector.ConnectorContext;
-import dev.keelson.api.connector.TableSource;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
@@ -33,6 +31,8 @@ import dev.keelson.protocol.plan.JobSettings;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.planner.PinnedSplit;
+import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.TableSource;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;

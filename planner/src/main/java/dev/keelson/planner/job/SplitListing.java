@@ -1,8 +1,6 @@
 package dev.keelson.planner.job;
 
 import com.google.common.primitives.Ints;
-import dev.keelson.api.connector.Split;
-import dev.keelson.api.connector.TableSource;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
@@ -11,6 +9,8 @@ import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.ScanNode;
 import dev.keelson.protocol.plan.ScanSplit;
 import dev.keelson.protocol.planner.PinnedSplit;
+import dev.keelson.spi.Split;
+import dev.keelson.spi.TableSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,9 +1,9 @@
 package dev.keelson.planner.job;
 
-import dev.keelson.api.connector.TableSource;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.optimizer.TableStatistics;
 import dev.keelson.protocol.planner.PinnedSplit;
+import dev.keelson.spi.TableSource;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;

@@ -1,6 +1,5 @@
 package dev.keelson.planner.job;
 
-import dev.keelson.api.connector.TableSource;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
@@ -14,6 +13,7 @@ import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ScanNode;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.TableSource;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

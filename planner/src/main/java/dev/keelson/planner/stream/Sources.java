@@ -1,6 +1,5 @@
 package dev.keelson.planner.stream;
 
-import dev.keelson.api.connector.TableSource;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.Nodes;
@@ -13,6 +12,7 @@ import dev.keelson.protocol.plan.StreamNode;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.protocol.planner.PinnedSplit;
+import dev.keelson.spi.TableSource;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

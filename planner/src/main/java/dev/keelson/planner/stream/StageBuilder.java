@@ -1,6 +1,5 @@
 package dev.keelson.planner.stream;
 
-import dev.keelson.api.connector.TableSource;
 import dev.keelson.execution.stream.state.KeyGroupRange;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
@@ -12,6 +11,7 @@ import dev.keelson.protocol.plan.StreamNode;
 import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.protocol.plan.StreamSettings;
 import dev.keelson.protocol.plan.Task;
+import dev.keelson.spi.TableSource;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

@@ -1,6 +1,5 @@
 package dev.keelson.planner.stream;
 
-import dev.keelson.api.connector.TableSource;
 import dev.keelson.columnar.Durations;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
@@ -16,6 +15,7 @@ import dev.keelson.protocol.plan.StreamNode;
 import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.protocol.plan.StreamSettings;
 import dev.keelson.protocol.planner.PinnedSplit;
+import dev.keelson.spi.TableSource;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

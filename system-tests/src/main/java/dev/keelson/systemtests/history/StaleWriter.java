@@ -1,14 +1,14 @@
 package dev.keelson.systemtests.history;
 
-import dev.keelson.api.connector.ConnectorContext;
-import dev.keelson.api.connector.FencingToken;
-import dev.keelson.api.connector.SinkCommit;
-import dev.keelson.api.connector.SinkCommitter;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.publish.FencingToken;
+import dev.keelson.spi.publish.SinkCommit;
+import dev.keelson.spi.publish.SinkCommitter;
 import dev.keelson.systemtests.harness.KafkaBillingEndpoints;
 import dev.keelson.systemtests.history.Event.StaleWrite;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.keelson.worker.batch;
 
-import dev.keelson.api.connector.SinkWriter;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.Operator;
 import dev.keelson.protocol.control.SinkOutput;
+import dev.keelson.spi.write.SinkWriter;
 import java.util.function.Consumer;
 
 /** Stages a task's rows with a connector, and passes on the pending writes at the end. */

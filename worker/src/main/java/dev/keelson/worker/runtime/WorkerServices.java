@@ -1,9 +1,9 @@
 package dev.keelson.worker.runtime;
 
-import dev.keelson.api.connector.ConnectorContext;
 import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.execution.memory.MemoryManager;
 import dev.keelson.protocol.transport.Transport;
+import dev.keelson.spi.ConnectorContext;
 import java.nio.file.Path;
 
 /**

@@ -1,6 +1,5 @@
 package dev.keelson.worker.shuffle;
 
-import dev.keelson.api.connector.ConnectorContext;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.LineageCheckpointUris;
@@ -10,6 +9,7 @@ import dev.keelson.protocol.control.AttemptResult;
 import dev.keelson.protocol.control.StageKey;
 import dev.keelson.protocol.control.StoredOutput;
 import dev.keelson.protocol.shuffle.SliceRead;
+import dev.keelson.spi.ConnectorContext;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectUpload;
 import java.io.IOException;

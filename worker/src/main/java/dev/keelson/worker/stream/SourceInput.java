@@ -1,8 +1,6 @@
 package dev.keelson.worker.stream;
 
 import com.google.protobuf.ByteString;
-import dev.keelson.api.connector.StreamReader;
-import dev.keelson.api.connector.TableSource;
 import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.execution.stream.SourceFilter;
 import dev.keelson.execution.stream.StreamFragment;
@@ -14,6 +12,8 @@ import dev.keelson.protocol.control.StreamTaskStatus;
 import dev.keelson.protocol.control.TaskSnapshot;
 import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.protocol.plan.SourcePositions;
+import dev.keelson.spi.TableSource;
+import dev.keelson.spi.read.StreamReader;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;

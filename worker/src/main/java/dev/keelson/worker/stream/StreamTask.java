@@ -1,6 +1,5 @@
 package dev.keelson.worker.stream;
 
-import dev.keelson.api.connector.TableSource;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.execution.TaskContext;
 import dev.keelson.execution.memory.MemoryManager.TaskKind;
@@ -16,6 +15,7 @@ import dev.keelson.protocol.plan.JobSettings;
 import dev.keelson.protocol.plan.ScanNode;
 import dev.keelson.protocol.plan.ScanSplit;
 import dev.keelson.protocol.plan.Stage;
+import dev.keelson.spi.TableSource;
 import dev.keelson.worker.runtime.TaskThread;
 import dev.keelson.worker.runtime.WorkerServices;
 import java.lang.management.ManagementFactory;

@@ -1,7 +1,6 @@
 package dev.keelson.worker.stream;
 
 import com.google.protobuf.ByteString;
-import dev.keelson.api.connector.SinkWriter;
 import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorFactory;
@@ -12,6 +11,7 @@ import dev.keelson.protocol.control.ExecutionId;
 import dev.keelson.protocol.control.StreamTaskId;
 import dev.keelson.protocol.control.TaskSnapshot;
 import dev.keelson.protocol.plan.SinkNode;
+import dev.keelson.spi.write.SinkWriter;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,8 +1,0 @@
-package dev.keelson.connectors.parquet;
-
-/** The bytes {@code [start, end)} of a file. */
-record ByteRange(long start, long end) {
-  long getLength() {
-    return end - start;
-  }
-}

@@ -1,8 +1,0 @@
-package dev.keelson.connectors.parquet;
-
-import dev.keelson.columnar.Column;
-
-/** Reads one top-level column of a row group. */
-interface ColumnReader {
-  Column readRows(int rowCount);
-}

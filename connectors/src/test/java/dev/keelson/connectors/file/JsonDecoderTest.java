@@ -1,0 +1,146 @@
+package dev.keelson.connectors.file;
+
+import static dev.keelson.connectors.TestTables.assertFailure;
+import static dev.keelson.connectors.TestTables.createRow;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.TestTables;
+import dev.keelson.formats.json.JsonDecoder;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class JsonDecoderTest {
+  private static final List<Field> COLUMNS =
+      List.of(new Field("id", DataType.INTEGER), new Field("name", DataType.VARCHAR));
+
+  @Test
+  void decodesChangingShapes() {
+    JsonDecoder decoder = new JsonDecoder(COLUMNS);
+
+    Stream.of(
+            "{\"id\":1,\"name\":\"a\"}",
+            "{\"id\": 2,\"name\": null}",
+            " {\n\"NAME\" : \"\\u00e9\\ud834\\udd1e\\n\", \"other\": [1, {\"id\": 9}], \"id\": \"3\"\t}\r",
+            "{\"name\":\"first\",\"name\":{\"a\":1.50},\"i\\u0064\":4e1}",
+            "{}")
+        .forEach(record -> decode(decoder, record));
+
+    assertThat(flushRows(decoder, COLUMNS))
+        .containsExactly(
+            createRow(1, "a"),
+            createRow(2, null),
+            createRow(3, "é𝄞\n"),
+            createRow(40, "{\"a\":1.50}"),
+            createRow(null, null));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"name":"x","id":2147483648}  | column id: 2147483648 is out of range for INTEGER
+          {"name":"x","id":1.5}         | column id
+          {"name":"x","id":true}        | column id
+          {"name":"x","id":01}          | leading zeros
+          {"name":"x","id":1,}          | a name in double quotes
+          {"name":"x","id":1}{}         | nothing after the object
+          {"name":"x","other":NaN}      | invalid JSON at 'NaN}'
+          {"name":"\\ud834"}            | surrogate
+          {"name":"x                    | the end of the record
+          [{"id":1}]                    | one object per record
+          }                             | one object per record
+          """)
+  void rejectsRecordAndContinues(String record, String expectedReason) {
+    JsonDecoder decoder = new JsonDecoder(COLUMNS);
+    decode(decoder, "{\"name\":\"a\",\"id\":1}");
+
+    assertFailure(ErrorCode.MALFORMED_INPUT, () -> decode(decoder, record), expectedReason);
+
+    decode(decoder, "{\"id\":2}");
+    assertThat(flushRows(decoder, COLUMNS)).containsExactly(createRow(1, "a"), createRow(2, null));
+  }
+
+  @Test
+  void boundsDepthAndRememberedNames() {
+    JsonDecoder decoder = new JsonDecoder(COLUMNS);
+    IntStream.range(0, 3000)
+        .forEach(
+            id -> decode(decoder, "{\"%s\":0,\"id\":%d}".formatted("k".repeat(id % 70) + id, id)));
+
+    assertFailure(
+        ErrorCode.MALFORMED_INPUT,
+        () -> decode(decoder, "{\"a\":" + "[".repeat(100_000)),
+        "levels deep");
+    assertThat(flushRows(decoder, COLUMNS))
+        .isEqualTo(IntStream.range(0, 3000).mapToObj(id -> createRow(id, null)).toList());
+  }
+
+  @Test
+  void agreesWithJacksonOnMutatedRecords() {
+    ObjectMapper mapper = new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+    List<Field> columns = COLUMNS.subList(1, 2);
+    JsonDecoder decoder = new JsonDecoder(columns);
+    String original =
+        "{\"a_long_member_name\":-10.5e+3,\"name\":\"é\\\"b\\u0041\",\"c\":[true,null,{\"d\":false}], \"e\":\"plain text\",\"f\":0}";
+    String alphabet = "{}[]\",:\\ \t\n\0-+.019eEtu/éx";
+    Random random = new Random(1);
+    for (int iteration = 0; iteration < 50_000; iteration++) {
+      StringBuilder mutated = new StringBuilder(original);
+      for (int count = random.nextInt(3); count > 0; count--) {
+        int index = random.nextInt(mutated.length());
+        mutated.replace(
+            index,
+            index + random.nextInt(3),
+            random.nextBoolean()
+                ? ""
+                : String.valueOf(alphabet.charAt(random.nextInt(alphabet.length()))));
+      }
+      String record = mutated.toString();
+      JsonNode expected;
+      try {
+        expected = mapper.readTree(record);
+      } catch (IOException e) {
+        assertThatThrownBy(() -> decode(decoder, record), "%s", record)
+            .isInstanceOf(KeelsonException.class);
+        continue;
+      }
+      decode(decoder, record);
+      assertThat(flushRows(decoder, columns))
+          .as(record)
+          .containsExactly(
+              createRow(expected.path(expected.has("namE") ? "namE" : "name").textValue()));
+    }
+  }
+
+  /** Puts the record between others, as it is in a fetch buffer. */
+  private static void decode(JsonDecoder decoder, String record) {
+    byte[] buffer = ("9" + record + "9\"}".repeat(record.length() % 2 * 30)).getBytes(UTF_8);
+    decoder.decodeRecord(buffer, 1, 1 + record.getBytes(UTF_8).length);
+  }
+
+  private static List<List<Object>> flushRows(JsonDecoder decoder, List<Field> columns) {
+    List<List<Object>> rows = new ArrayList<>();
+    decoder
+        .getBatch()
+        .flushRows(batch -> rows.addAll(ColumnValues.getRows(TestTables.getTypes(columns), batch)));
+    return rows;
+  }
+}

@@ -1,0 +1,59 @@
+package dev.keelson.connectors.file;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.connectors.RandomRows;
+import dev.keelson.connectors.TestTables;
+import dev.keelson.formats.text.ValueWriter;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class ValueWriterTest {
+  @Test
+  void spellsNumbersOfEveryLength() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int iteration = 0; iteration < 100_000; iteration++) {
+      long value = random.nextLong() >> random.nextInt(Long.SIZE);
+      int scale = random.nextInt(19);
+      double quotient = value / Math.pow(10, scale);
+
+      assertThat(writeLong(DataType.BIGINT, value)).isEqualTo(Long.toString(value));
+      assertThat(writeLong(DataType.ofDecimal(18, scale), value / 10))
+          .isEqualTo(BigDecimal.valueOf(value / 10, scale).toPlainString());
+      assertThat(writeLong(DataType.DOUBLE, LongColumn.encodeDouble(quotient)))
+          .isEqualTo(Double.toString(quotient));
+    }
+  }
+
+  @Test
+  void spellsValuesLikeValueText() {
+    List<DataType> types = TestTables.getTypes(RandomRows.SCALAR_COLUMNS);
+    RowBatch batch =
+        ColumnValues.createBatch(
+            types, new RandomRows(0).createRows(RandomRows.SCALAR_COLUMNS, 3000));
+    for (int index = 0; index < types.size(); index++) {
+      for (int row = 0; row < batch.getRowCount(); row++) {
+        ByteWriter text = new ByteWriter(0);
+
+        ValueWriter.writeValue(types.get(index), batch.getColumn(index), row, text);
+
+        assertThat(new String(text.toByteArray(), UTF_8))
+            .isEqualTo(ColumnValues.getText(types.get(index), batch.getColumn(index), row));
+      }
+    }
+  }
+
+  private static String writeLong(DataType type, long value) {
+    ByteWriter text = new ByteWriter(0);
+    ValueWriter.writeValue(type, new LongColumn(1, new long[] {value}, null), 0, text);
+    return new String(text.toByteArray(), UTF_8);
+  }
+}

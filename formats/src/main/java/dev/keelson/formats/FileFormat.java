@@ -1,0 +1,44 @@
+package dev.keelson.formats;
+
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.spi.read.SplitReader;
+import dev.keelson.storage.ObjectMetadata;
+import dev.keelson.storage.ObjectUpload;
+import java.util.List;
+
+/** Reads and writes the files of a table. Implementations are thread-safe. */
+public interface FileFormat {
+  /** Returns the end of the names of written files, such as {@code .parquet}. */
+  String getFileSuffix();
+
+  List<Field> inferColumns(ObjectMetadata file);
+
+  /** Returns the independently readable parts of {@code file} that may match {@code filter}. */
+  List<FileRange> listRanges(ObjectMetadata file, List<Field> columns, RangeFilter filter);
+
+  /**
+   * Returns what the statistics of {@code file} tell about {@code column}, for each of its parts.
+   */
+  default List<ValueRange> readValueRanges(ObjectMetadata file, Field column) {
+    return List.of(ValueRange.UNKNOWN);
+  }
+
+  /**
+   * Returns whether {@link #listRanges} reads the file, and any byte ranges that cover it are
+   * valid.
+   */
+  default boolean needsMetadataToSplit() {
+    return false;
+  }
+
+  /**
+   * Opens a reader whose splits are {@code reads}. It accounts for its buffers in {@code memory}.
+   */
+  SplitReader openReader(List<FileRead> reads, MemoryReservation memory);
+
+  /** Throws if the format cannot store one of {@code columns}. */
+  void validateWritableColumns(List<Field> columns);
+
+  FormatWriter createWriter(List<Field> columns, ObjectUpload output);
+}

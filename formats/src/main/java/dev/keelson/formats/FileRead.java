@@ -1,0 +1,19 @@
+package dev.keelson.formats;
+
+import dev.keelson.columnar.Field;
+import dev.keelson.protocol.connector.DeletionVector;
+import dev.keelson.storage.ObjectMetadata;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The {@code columns} of the rows of a {@link FileRange} of {@code file}.
+ *
+ * @param deletionVector only a Parquet file has one
+ */
+public record FileRead(
+    ObjectMetadata file,
+    long start,
+    long end,
+    List<Field> columns,
+    Optional<DeletionVector> deletionVector) {}

@@ -1,0 +1,118 @@
+package dev.keelson.formats.csv;
+
+import com.google.protobuf.ByteString;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.formats.text.TextValues;
+import dev.keelson.spi.TableOptions;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The {@code csv.*} options. Where an optional flag is absent, the reader fails if the file shows
+ * that the choice matters, and otherwise takes it as false.
+ *
+ * @param detectsDelimiter whether a file's header may show another delimiter
+ * @param header whether the first record names the columns
+ * @param skippedLineCount the lines before the header or the first record, such as a title
+ * @param skipsInitialSpace whether spaces at the start of a field are not part of it
+ * @param allowsQuotedNulls whether the NULL literal is NULL in quotes too
+ * @param skipsEmptyRecords whether a record of only delimiters is ignored
+ */
+record CsvDialect(
+    byte delimiter,
+    boolean detectsDelimiter,
+    CsvValues values,
+    byte quote,
+    ByteString nullLiteral,
+    Optional<Boolean> header,
+    long skippedLineCount,
+    Optional<Boolean> skipsInitialSpace,
+    Optional<Boolean> allowsQuotedNulls,
+    Optional<Boolean> skipsEmptyRecords) {
+  /** Stands for a disabled quote character. UTF-8 never has this byte. */
+  static final byte NO_QUOTE = -1;
+
+  static final int MAX_RECORD_BYTES = 4 << 20;
+
+  static CsvDialect parseOptions(TableOptions options) {
+    byte delimiter = parseCharacter(options, "csv.field-delimiter", ",");
+    byte quote = parseCharacter(options, "csv.quote-character", "\"");
+    if (delimiter == quote) {
+      throw options.createValueError("csv.field-delimiter", "a character other than the quote");
+    }
+    String nullLiteral = options.findString("csv.null-literal").orElse("");
+    if (nullLiteral
+        .chars()
+        .anyMatch(value -> value == delimiter || value == quote || isLineBreak(value))) {
+      throw options.createValueError(
+          "csv.null-literal", "text without a delimiter, a quote or a line break");
+    }
+    return new CsvDialect(
+        delimiter,
+        options.findString("csv.field-delimiter").isEmpty(),
+        CsvValues.parseOptions(options),
+        options.findBoolean("csv.disable-quote-character").orElse(false) ? NO_QUOTE : quote,
+        ByteString.copyFromUtf8(nullLiteral),
+        options.findBoolean("csv.header"),
+        options.findLong("csv.skip-lines").orElse(0L),
+        options.findBoolean("csv.skip-initial-space"),
+        options.findBoolean("csv.allow-quoted-nulls"),
+        options.findBoolean("csv.skip-empty-records"));
+  }
+
+  static boolean isLineBreak(int value) {
+    return value == '\n' || value == '\r';
+  }
+
+  static KeelsonException createAmbiguityError(String observation, String key) {
+    return TextValues.createRecordError(
+        "%s; set '%s' to 'true' or 'false'".formatted(observation, key));
+  }
+
+  /** Returns a dialect in which every line is a record. */
+  CsvDialect disableQuotes() {
+    return withSyntax(delimiter, NO_QUOTE, skipsInitialSpace);
+  }
+
+  CsvDialect withSyntax(byte newDelimiter, byte newQuote, Optional<Boolean> newSkipsInitialSpace) {
+    return new CsvDialect(
+        newDelimiter,
+        detectsDelimiter,
+        values,
+        newQuote,
+        nullLiteral,
+        header,
+        skippedLineCount,
+        newSkipsInitialSpace,
+        allowsQuotedNulls,
+        skipsEmptyRecords);
+  }
+
+  /** Returns this dialect, and then one for each other delimiter that a file may have. */
+  List<CsvDialect> listCandidates() {
+    return detectsDelimiter
+        ? ",;\t|"
+            .chars()
+            .filter(value -> value != quote)
+            .mapToObj(value -> withSyntax((byte) value, quote, skipsInitialSpace))
+            .toList()
+        : List.of(this);
+  }
+
+  /** Returns whether {@code value} is skipped at the start of a field. */
+  boolean isSkippedSpace(byte value) {
+    return value == ' ' && delimiter != ' ' && skipsInitialSpace.orElse(false);
+  }
+
+  boolean hasHeader() {
+    return header.orElse(false);
+  }
+
+  private static byte parseCharacter(TableOptions options, String key, String defaultValue) {
+    String value = options.findString(key).orElse(defaultValue).replace("\\t", "\t");
+    if (value.length() != 1 || value.charAt(0) >= 0x80 || isLineBreak(value.charAt(0))) {
+      throw options.createValueError(key, "one ASCII character other than a line break, or '\\t'");
+    }
+    return (byte) value.charAt(0);
+  }
+}

@@ -1,0 +1,176 @@
+package dev.keelson.formats.csv;
+
+import com.google.common.collect.Lists;
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.formats.FileFormat;
+import dev.keelson.formats.FileRange;
+import dev.keelson.formats.FileRead;
+import dev.keelson.formats.FormatWriter;
+import dev.keelson.formats.RangeFilter;
+import dev.keelson.formats.text.BatchParser;
+import dev.keelson.formats.text.TextFiles;
+import dev.keelson.formats.text.TextInput;
+import dev.keelson.formats.text.TextValues;
+import dev.keelson.spi.TableOptions;
+import dev.keelson.spi.read.SplitReader;
+import dev.keelson.storage.ObjectMetadata;
+import dev.keelson.storage.ObjectStore;
+import dev.keelson.storage.ObjectUpload;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+
+/** Delimited text. With a header, fields map to columns by name; otherwise by position. */
+public final class CsvFormat implements FileFormat {
+  private final TextFiles files;
+  private final CsvDialect dialect;
+  private final PreambleReader preambles;
+
+  /** Creates the format of files that store {@code storedColumns}, which is empty if undeclared. */
+  public CsvFormat(ObjectStore store, TableOptions options, List<Field> storedColumns) {
+    this.files = new TextFiles(store, options, CsvDialect.MAX_RECORD_BYTES);
+    this.dialect = CsvDialect.parseOptions(options);
+    this.preambles = new PreambleReader(files, dialect, storedColumns);
+    for (Field column : storedColumns) {
+      if (!column.type().fields().isEmpty()) {
+        throw new KeelsonException(
+            ErrorCode.UNSUPPORTED,
+            "Column %s has type %s, which CSV cannot store"
+                .formatted(column.name(), column.type()));
+      }
+    }
+  }
+
+  @Override
+  public String getFileSuffix() {
+    return ".csv" + files.getCompressionSuffix();
+  }
+
+  @Override
+  public List<Field> inferColumns(ObjectMetadata file) {
+    List<String> names =
+        dialect.hasHeader() ? preambles.readPreamble(file, List.of()).fieldNames() : List.of();
+    if (names.isEmpty()) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_SQL,
+          "The table of CSV file %s needs a column list, or a header and 'csv.header' = 'true'"
+              .formatted(file.uri()));
+    }
+    if (2 * Collections.frequency(names, "") > names.size()) {
+      throw new KeelsonException(
+          ErrorCode.MALFORMED_INPUT,
+          "Most names in the header of CSV file %s are empty; set 'csv.skip-lines' if it is a title, or declare the columns"
+              .formatted(file.uri()));
+    }
+    return names.stream()
+        .filter(name -> !name.isEmpty())
+        .map(name -> new Field(name, DataType.VARCHAR))
+        .toList();
+  }
+
+  @Override
+  public List<FileRange> listRanges(ObjectMetadata file, List<Field> columns, RangeFilter filter) {
+    return files.listRanges(file);
+  }
+
+  @Override
+  public SplitReader openReader(List<FileRead> reads, MemoryReservation memory) {
+    Iterator<FileRead> remainingReads = reads.iterator();
+    return output -> readRange(remainingReads.next(), output);
+  }
+
+  private void readRange(FileRead read, BatchConsumer output) {
+    ObjectMetadata file = read.file();
+    List<Field> columns = read.columns();
+    CsvPreamble preamble = preambles.readPreamble(file, columns);
+    if (preamble.fieldNames().isEmpty()) {
+      return;
+    }
+    int[] fieldIndexes = columns.stream().mapToInt(preamble::findField).toArray();
+    BatchParser batch = new BatchParser(columns);
+    CsvBoundaries boundaries =
+        new CsvBoundaries(
+            preamble.dialect(),
+            position -> files.openFile(file, position, read.end()),
+            preamble.endPosition());
+    try (TextInput input = boundaries.openAtRecord(read.start())) {
+      CsvTokenizer tokenizer = new CsvTokenizer(preamble.dialect(), input);
+
+      files.readRecords(
+          file,
+          input,
+          batch,
+          output,
+          () ->
+              input.getPosition() < read.end()
+                  && parseRecord(tokenizer, preamble, fieldIndexes, batch));
+    }
+  }
+
+  @Override
+  public void validateWritableColumns(List<Field> columns) {
+    files.validateWritable();
+    if (dialect.skippedLineCount() != 0 || dialect.values().hasOptions()) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_OPTION,
+          "Options 'csv.skip-lines', '%s' and '%s' apply only to a table that is read"
+              .formatted(CsvValues.DATE_ORDER, CsvValues.DECIMAL_SEPARATOR));
+    }
+  }
+
+  @Override
+  public FormatWriter createWriter(List<Field> columns, ObjectUpload output) {
+    ByteWriter header = new ByteWriter(0);
+    if (dialect.hasHeader()) {
+      List<DataType> types = Collections.nCopies(columns.size(), DataType.VARCHAR);
+      RowBatch names =
+          ColumnValues.createBatch(types, List.of(Lists.transform(columns, Field::name)));
+      new CsvEncoder(dialect, types).encodeRow(names, 0, header);
+      header.writeByte('\n');
+    }
+    return files.createWriter(
+        output,
+        header.toByteArray(),
+        new CsvEncoder(dialect, columns.stream().map(Field::type).toList()));
+  }
+
+  /** Returns false at the end of the file. A blank line is a NULL if records have one field. */
+  private boolean parseRecord(
+      CsvTokenizer tokenizer, CsvPreamble preamble, int[] fieldIndexes, BatchParser batch) {
+    if (!tokenizer.peekRecord()) {
+      return false;
+    }
+    int fieldCount = preamble.fieldNames().size();
+    if (tokenizer.hasOnlyDelimiters() && dialect.skipsEmptyRecords().orElse(dialect.hasHeader())) {
+      if (dialect.skipsEmptyRecords().isEmpty()) {
+        throw CsvDialect.createAmbiguityError(
+            "the record has only delimiters, so it may be a row of NULLs or spreadsheet padding",
+            "csv.skip-empty-records");
+      }
+    } else if (tokenizer.getFieldCount() == fieldCount) {
+      for (int index = 0; index < fieldIndexes.length; index++) {
+        tokenizer.parseField(
+            fieldIndexes[index],
+            batch.getColumn(index),
+            batch.getRowIndex(),
+            preamble.mayQuoteNulls());
+      }
+      batch.finishRow(tokenizer.getRecordLength());
+    } else if (!tokenizer.isBlankRecord()) {
+      throw TextValues.createRecordError(
+          "the record has %d fields; expected %d, separated by the 'csv.field-delimiter' '%c'"
+              .formatted(
+                  tokenizer.getFieldCount(), fieldCount, (char) preamble.dialect().delimiter()));
+    }
+    tokenizer.consumeRecord();
+    return true;
+  }
+}

@@ -1,0 +1,263 @@
+package dev.keelson.formats.csv;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.ColumnLayout;
+import dev.keelson.columnar.LittleEndian;
+import dev.keelson.columnar.text.ByteSearch;
+import dev.keelson.columnar.text.Utf8Validator;
+import dev.keelson.formats.io.BufferPool;
+import dev.keelson.formats.text.ColumnParser;
+import dev.keelson.formats.text.TextInput;
+import dev.keelson.formats.text.TextValues;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Splits text into records and fields as RFC 4180 does. It also accepts LF and CR as line breaks,
+ * and a quote inside an unquoted field. Not thread-safe.
+ */
+final class CsvTokenizer {
+  private static final int INCOMPLETE = -1;
+
+  private final CsvDialect dialect;
+  private final TextInput input;
+  private final boolean mayGroupWithPoints;
+  private final boolean acceptsCommonText;
+  private final ByteWriter unescaped = new ByteWriter(0);
+
+  /** The start of each field, with its quotes, and then the end of the record plus 1. */
+  private int[] fieldStarts = new int[16];
+
+  private int fieldCount;
+  private int nextRecordOffset;
+
+  CsvTokenizer(CsvDialect dialect, TextInput input) {
+    this.dialect = dialect;
+    this.input = input;
+    // Spreadsheets separate fields by semicolons where the comma starts a fraction.
+    mayGroupWithPoints = dialect.detectsDelimiter() && dialect.delimiter() == ';';
+    acceptsCommonText = !mayGroupWithPoints && !dialect.values().hasOptions();
+  }
+
+  /**
+   * Finds the fields of the next record without consuming it. Returns false at the end of the text.
+   */
+  boolean peekRecord() {
+    if (!input.hasBytes()) {
+      return false;
+    }
+    for (boolean isAtEnd = false; (nextRecordOffset = scanRecord(isAtEnd)) == INCOMPLETE; ) {
+      isAtEnd = !input.fillBuffer();
+    }
+    input.checkRecordLength(getRecordLength());
+    return true;
+  }
+
+  void consumeRecord() {
+    input.setOffset(nextRecordOffset);
+  }
+
+  /** Consumes a line without interpreting its quotes. */
+  void skipLine() {
+    CsvTokenizer lines = new CsvTokenizer(dialect.disableQuotes(), input);
+    if (lines.peekRecord()) {
+      lines.consumeRecord();
+    }
+  }
+
+  int getFieldCount() {
+    return fieldCount;
+  }
+
+  int getRecordLength() {
+    return nextRecordOffset - input.getOffset();
+  }
+
+  boolean isBlankRecord() {
+    return fieldCount == 1
+        && ByteSearch.isBlank(input.getBuffer(), fieldStarts[0], fieldStarts[1] - 1);
+  }
+
+  List<String> getTexts() {
+    List<String> texts = new ArrayList<>();
+    for (int index = 0; index < fieldCount; index++) {
+      unescapeField(getFieldStart(index), fieldStarts[index + 1] - 1);
+      if (!Utf8Validator.isWellFormed(unescaped.getArray(), 0, unescaped.getSize())) {
+        throw TextValues.createRecordError(
+            "the text is not valid UTF-8; set 'encoding', such as 'windows-1252'");
+      }
+      texts.add(new String(unescaped.getArray(), 0, unescaped.getSize(), UTF_8));
+    }
+    return texts;
+  }
+
+  /** Returns whether the record has several fields, all of them empty. */
+  boolean hasOnlyDelimiters() {
+    return fieldCount > 1 && fieldStarts[fieldCount] - fieldStarts[0] == fieldCount;
+  }
+
+  /**
+   * Returns whether each field from {@code firstIndex} starts with {@code value}, and there is one.
+   */
+  boolean allFieldsStartWith(int firstIndex, byte value) {
+    return firstIndex < fieldCount
+        && IntStream.range(firstIndex, fieldCount)
+            .allMatch(
+                index ->
+                    fieldStarts[index + 1] - fieldStarts[index] > 1
+                        && input.getBuffer()[fieldStarts[index]] == value);
+  }
+
+  /**
+   * Parses a field. The NULL literal is NULL, and so is blank text unless it is a string.
+   *
+   * @param mayQuoteNulls whether the file's writer may have put the NULL literal in quotes
+   */
+  void parseField(int fieldIndex, ColumnParser column, int rowIndex, boolean mayQuoteNulls) {
+    byte[] bytes = input.getBuffer();
+    int start = getFieldStart(fieldIndex);
+    int end = fieldStarts[fieldIndex + 1] - 1;
+    if (isNullLiteral(start, end)) {
+      column.setNull(rowIndex);
+      return;
+    }
+    if (start < end && bytes[start] == dialect.quote()) {
+      if (mayQuoteNulls && isNullLiteral(start + 1, end - 1)) {
+        if (dialect.allowsQuotedNulls().isEmpty()
+            && column.getColumn().type().getLayout() == ColumnLayout.BYTES) {
+          throw CsvDialect.createAmbiguityError(
+              "the file quotes every field, so field %d may be a string or NULL"
+                  .formatted(fieldIndex + 1),
+              "csv.allow-quoted-nulls");
+        }
+        column.setNull(rowIndex);
+        return;
+      }
+      unescapeField(start, end);
+      bytes = unescaped.getArray();
+      start = 0;
+      end = unescaped.getSize();
+    }
+    if (ByteSearch.isBlank(bytes, start, end)
+        && column.getColumn().type().getLayout() != ColumnLayout.BYTES) {
+      column.setNull(rowIndex);
+    } else if (!acceptsCommonText || !column.trySetCommonText(rowIndex, bytes, start, end)) {
+      dialect.values().parseValue(column, rowIndex, bytes, start, end, mayGroupWithPoints);
+    }
+  }
+
+  private int getFieldStart(int fieldIndex) {
+    return skipInitialSpace(fieldStarts[fieldIndex], fieldStarts[fieldIndex + 1] - 1);
+  }
+
+  private int skipInitialSpace(int offset, int limit) {
+    while (offset < limit && dialect.isSkippedSpace(input.getBuffer()[offset])) {
+      offset++;
+    }
+    return offset;
+  }
+
+  private boolean isNullLiteral(int start, int end) {
+    if (end - start != dialect.nullLiteral().size()) {
+      return false;
+    }
+    for (int index = 0; index < dialect.nullLiteral().size(); index++) {
+      if (input.getBuffer()[start + index] != dialect.nullLiteral().byteAt(index)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void unescapeField(int start, int end) {
+    byte[] bytes = input.getBuffer();
+    unescaped.setSize(0);
+    if (start == end || bytes[start] != dialect.quote()) {
+      unescaped.writeBytes(bytes, start, end - start);
+      return;
+    }
+    for (int offset = start + 1; offset < end - 1; ) {
+      // Copies through the first quote of a pair, and skips the second.
+      int runEnd = Math.min(end - 1, ByteSearch.findByte(bytes, offset, end, dialect.quote()) + 1);
+      unescaped.writeBytes(bytes, offset, runEnd - offset);
+      offset = runEnd + 1;
+    }
+    unescaped.reserve(BufferPool.PADDING_BYTES);
+  }
+
+  /** Returns the offset after the record's line break, or INCOMPLETE if that needs more input. */
+  private int scanRecord(boolean isAtEnd) {
+    byte[] bytes = input.getBuffer();
+    int limit = input.getLimit();
+    int offset = input.getOffset();
+    fieldCount = 0;
+    do {
+      if (fieldCount + 1 == fieldStarts.length) {
+        fieldStarts = Arrays.copyOf(fieldStarts, 2 * fieldStarts.length);
+      }
+      fieldStarts[fieldCount++] = offset;
+      offset = skipInitialSpace(offset, limit);
+      offset =
+          offset < limit && bytes[offset] == dialect.quote()
+              ? skipQuotedField(bytes, offset, limit, isAtEnd)
+              : skipUnquotedField(bytes, offset, limit);
+    } while (offset++ < limit && bytes[offset - 1] == dialect.delimiter());
+    fieldStarts[fieldCount] = offset;
+    if (offset >= limit) {
+      return isAtEnd ? limit : INCOMPLETE;
+    }
+    return bytes[offset - 1] == '\r' && bytes[offset] == '\n' ? offset + 1 : offset;
+  }
+
+  private int skipUnquotedField(byte[] bytes, int start, int limit) {
+    if (bytes[start] == ' ' && dialect.delimiter() != ' ') {
+      rejectIndentedQuote(bytes, start, limit);
+    }
+    for (int offset = start; offset < limit; offset += Long.BYTES) {
+      long word = LittleEndian.getLong(bytes, offset);
+      long matches =
+          ByteSearch.matchEqual(word, dialect.delimiter())
+              | ByteSearch.matchEqual(word, '\n')
+              | ByteSearch.matchEqual(word, '\r');
+      if (matches != 0) {
+        return Math.min(limit, offset + ByteSearch.getFirstIndex(matches));
+      }
+    }
+    return limit;
+  }
+
+  /** Whether the quotes of such a field are part of its value is ambiguous. */
+  private void rejectIndentedQuote(byte[] bytes, int start, int limit) {
+    int offset = start;
+    while (offset < limit && bytes[offset] == ' ') {
+      offset++;
+    }
+    if (offset < limit && bytes[offset] == dialect.quote()) {
+      throw TextValues.createRecordError(
+          "field %d has a space before its opening quote; set 'csv.skip-initial-space' to 'true'"
+              .formatted(fieldCount));
+    }
+  }
+
+  private int skipQuotedField(byte[] bytes, int start, int limit, boolean isAtEnd) {
+    int offset = start;
+    do {
+      offset = ByteSearch.findByte(bytes, offset + 1, limit, dialect.quote()) + 1;
+    } while (offset < limit && bytes[offset] == dialect.quote());
+    if (offset > limit && isAtEnd) {
+      throw TextValues.createRecordError("field %d has no closing quote".formatted(fieldCount));
+    }
+    if (offset < limit
+        && bytes[offset] != dialect.delimiter()
+        && !CsvDialect.isLineBreak(bytes[offset])) {
+      throw TextValues.createRecordError(
+          "field %d has '%c' after its closing quote; expected the 'csv.field-delimiter' '%c', or a doubled quote"
+              .formatted(fieldCount, (char) (bytes[offset] & 0xFF), (char) dialect.delimiter()));
+    }
+    return Math.min(offset, limit);
+  }
+}

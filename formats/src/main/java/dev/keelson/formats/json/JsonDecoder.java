@@ -1,0 +1,234 @@
+package dev.keelson.formats.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Lists;
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.BytesDictionary;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.text.JsonScanner;
+import dev.keelson.formats.io.BufferPool;
+import dev.keelson.formats.text.BatchParser;
+import dev.keelson.formats.text.ColumnParser;
+import dev.keelson.spi.TableColumns;
+import dev.keelson.spi.read.MalformedRecordHandler;
+import dev.keelson.spi.read.RecordLocation;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes JSON objects into columns. It checks the syntax of the whole record but converts only the
+ * requested fields, and allocates nothing for a record of scalars in their usual spellings. A
+ * missing field is NULL, and the last of repeated fields counts. Not thread-safe.
+ */
+public final class JsonDecoder {
+  private static final int MAX_PREFIX_COUNT = 1024;
+
+  private final List<Field> columns;
+  private final BatchParser batch;
+  private final BytesDictionary prefixIndexes =
+      new BytesDictionary(MAX_PREFIX_COUNT, MAX_PREFIX_COUNT * MemberPrefix.MAX_LENGTH);
+  private final List<MemberPrefix> prefixes = new ArrayList<>();
+  private final MemberPrefix recordStart =
+      new MemberPrefix(BufferPool.EMPTY_BUFFER, 0, 0, MemberPrefix.UNUSED);
+  private final ByteWriter unescaped = new ByteWriter(0);
+
+  /** Per column, the number of the last record that had it. */
+  private final long[] lastRecordNumbers;
+
+  // By row of the current batch. Only a stream allocates them.
+  private String[] eventPartitions = new String[0];
+  private long[] eventOffsets = new long[0];
+
+  private long recordNumber;
+  private byte[] paddedCopy = BufferPool.EMPTY_BUFFER;
+
+  public JsonDecoder(List<Field> columns) {
+    this.columns = columns;
+    batch = new BatchParser(columns);
+    lastRecordNumbers = new long[columns.size()];
+  }
+
+  /** Returns the batch that holds the decoded rows, which the caller flushes. */
+  public BatchParser getBatch() {
+    return batch;
+  }
+
+  /**
+   * Adds the record {@code bytes[start..end)} as a row. It overwrites {@code bytes[end]}
+   * temporarily.
+   *
+   * @throws KeelsonException with {@code MALFORMED_INPUT}, after which decoding may continue
+   */
+  public void decodeRecord(byte[] bytes, int start, int end) {
+    if (bytes.length - end < BufferPool.PADDING_BYTES) {
+      paddedCopy = BufferPool.ensureCapacity(paddedCopy, end - start + 1);
+      System.arraycopy(bytes, start, paddedCopy, 0, end - start);
+      decodeRecord(paddedCopy, 0, end - start);
+      return;
+    }
+    byte following = bytes[end];
+    bytes[end] = 0;
+    try {
+      decodeObject(bytes, start, end);
+    } finally {
+      bytes[end] = following;
+    }
+    for (int index = 0; index < lastRecordNumbers.length; index++) {
+      if (lastRecordNumbers[index] != recordNumber) {
+        batch.getColumn(index).setNull(batch.getRowIndex());
+      }
+    }
+    batch.finishRow(end - start);
+  }
+
+  /**
+   * Decodes a record of a stream, or passes it to {@code handler}, and emits a batch when it is
+   * full.
+   */
+  public void decodeEvent(
+      byte[] bytes,
+      int start,
+      int end,
+      String partition,
+      long offset,
+      MalformedRecordHandler handler,
+      BatchConsumer output) {
+    if (eventOffsets.length == 0) {
+      eventPartitions = new String[RowBatch.TARGET_ROW_COUNT];
+      eventOffsets = new long[RowBatch.TARGET_ROW_COUNT];
+    }
+    eventPartitions[batch.getRowIndex()] = partition;
+    eventOffsets[batch.getRowIndex()] = offset;
+    try {
+      decodeRecord(bytes, start, end);
+    } catch (KeelsonException e) {
+      handler.handleRecord(
+          partition, offset, Arrays.copyOfRange(bytes, start, end), e.getMessage());
+    }
+    batch.flushIfFull(output);
+  }
+
+  /** Locates a row that {@link #decodeEvent} has added to the batch that is being emitted. */
+  public RecordLocation locateEvent(int rowIndex) {
+    return new RecordLocation(eventPartitions[rowIndex], eventOffsets[rowIndex]);
+  }
+
+  private void decodeObject(byte[] bytes, int start, int end) {
+    recordNumber++;
+    int offset = start;
+    MemberPrefix previous = recordStart;
+    while (offset != end - 1 || bytes[offset] != '}' || previous == recordStart) {
+      MemberPrefix prefix = previous.successor;
+      if (prefix == null || !prefix.matches(bytes, offset)) {
+        prefix = scanPrefix(bytes, offset, end, previous);
+        if (prefix == null) {
+          return;
+        }
+      }
+      offset += prefix.length;
+      offset =
+          prefix.columnIndex == MemberPrefix.UNUSED
+              ? skipValue(bytes, offset)
+              : decodeValue(bytes, offset, prefix.columnIndex);
+      previous = prefix;
+    }
+  }
+
+  /** Returns the prefix at {@code start}, or null if the object ends there. */
+  private @Nullable MemberPrefix scanPrefix(
+      byte[] bytes, int start, int end, MemberPrefix previous) {
+    boolean isFirst = previous == recordStart;
+    int offset =
+        isFirst
+            ? JsonScanner.skipSymbol(bytes, start, '{', "one object per record")
+            : JsonScanner.skipWhitespace(bytes, start);
+    if (bytes[offset] == '}') {
+      offset = JsonScanner.skipWhitespace(bytes, offset + 1);
+      if (offset != end) {
+        throw JsonScanner.createSyntaxError(bytes, offset, "nothing after the object");
+      }
+      return null;
+    }
+    int nameStart =
+        isFirst ? offset : JsonScanner.skipSymbol(bytes, offset, ',', "a comma or a closing brace");
+    int nameEnd = JsonScanner.skipString(bytes, nameStart);
+    int valueStart = JsonScanner.skipSymbol(bytes, nameEnd, ':', "a colon");
+    int index =
+        valueStart - start > MemberPrefix.MAX_LENGTH
+            ? BytesDictionary.FULL
+            : prefixIndexes.intern(bytes, start, valueStart);
+    if (index == BytesDictionary.FULL) {
+      return new MemberPrefix(bytes, start, valueStart, findColumn(bytes, nameStart, nameEnd));
+    }
+    if (index == prefixes.size()) {
+      prefixes.add(
+          new MemberPrefix(bytes, start, valueStart, findColumn(bytes, nameStart, nameEnd)));
+    }
+    previous.successor = prefixes.get(index);
+    return previous.successor;
+  }
+
+  private int findColumn(byte[] bytes, int nameStart, int nameEnd) {
+    JsonScanner.unescapeString(bytes, nameStart, nameEnd, unescaped);
+    String name = new String(unescaped.getArray(), 0, unescaped.getSize(), UTF_8);
+    return TableColumns.findName(Lists.transform(columns, Field::name), name)
+        .orElse(MemberPrefix.UNUSED);
+  }
+
+  private static int skipValue(byte[] bytes, int start) {
+    byte first = bytes[start];
+    if (first == '"') {
+      int plainEnd = JsonScanner.skipPlainText(bytes, start + 1);
+      if (bytes[plainEnd] == '"') {
+        return plainEnd + 1;
+      }
+    } else if (first >= '-' && first <= '9') {
+      return JsonScanner.skipNumber(bytes, start);
+    }
+    return JsonScanner.skipValue(bytes, JsonScanner.skipWhitespace(bytes, start), 0);
+  }
+
+  private int decodeValue(byte[] bytes, int start, int columnIndex) {
+    lastRecordNumbers[columnIndex] = recordNumber;
+    ColumnParser column = batch.getColumn(columnIndex);
+    byte first = bytes[start];
+    int textStart = start;
+    int textEnd;
+    if (first == '"') {
+      textEnd = JsonScanner.skipPlainText(bytes, ++textStart);
+      if (bytes[textEnd] != '"') {
+        return decodeOtherValue(bytes, start, column);
+      }
+    } else if (first >= '-' && first <= '9') {
+      textEnd = JsonScanner.skipNumber(bytes, start);
+    } else {
+      return decodeOtherValue(bytes, JsonScanner.skipWhitespace(bytes, start), column);
+    }
+    column.setText(batch.getRowIndex(), bytes, textStart, textEnd);
+    return textEnd + (textStart - start);
+  }
+
+  private int decodeOtherValue(byte[] bytes, int start, ColumnParser column) {
+    int end = JsonScanner.skipValue(bytes, start, 0);
+    int rowIndex = batch.getRowIndex();
+    DataType type = column.getColumn().type();
+    if (bytes[start] == 'n') {
+      column.setNull(rowIndex);
+    } else if (!type.fields().isEmpty()) {
+      column.setObject(rowIndex, () -> NestedJson.parseValue(type, bytes, start, end));
+    } else if (bytes[start] == '"') {
+      JsonScanner.unescapeString(bytes, start, end, unescaped);
+      column.setText(rowIndex, unescaped.getArray(), 0, unescaped.getSize());
+    } else {
+      column.setText(rowIndex, bytes, start, end);
+    }
+    return end;
+  }
+}

@@ -1,0 +1,114 @@
+package dev.keelson.formats.json;
+
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.columnar.text.ByteSearch;
+import dev.keelson.formats.FileFormat;
+import dev.keelson.formats.FileRange;
+import dev.keelson.formats.FileRead;
+import dev.keelson.formats.FormatWriter;
+import dev.keelson.formats.RangeFilter;
+import dev.keelson.formats.text.TextFiles;
+import dev.keelson.formats.text.TextInput;
+import dev.keelson.spi.TableOptions;
+import dev.keelson.spi.read.SplitReader;
+import dev.keelson.storage.ObjectMetadata;
+import dev.keelson.storage.ObjectStore;
+import dev.keelson.storage.ObjectUpload;
+import java.util.Iterator;
+import java.util.List;
+
+/** Files with one JSON object per line. Blank lines are skipped. */
+public final class JsonLinesFormat implements FileFormat {
+  private static final int MAX_RECORD_BYTES = 16 << 20;
+
+  private final TextFiles files;
+
+  public JsonLinesFormat(ObjectStore store, TableOptions options) {
+    files = new TextFiles(store, options, MAX_RECORD_BYTES);
+    acceptOptions(options);
+  }
+
+  /** Accepts Flink's timestamp option. The decoder reads both of its formats. */
+  public static void acceptOptions(TableOptions options) {
+    options.getChoice("json.timestamp-format.standard", "SQL", "ISO-8601");
+  }
+
+  public TextFiles getFiles() {
+    return files;
+  }
+
+  @Override
+  public String getFileSuffix() {
+    return ".json" + files.getCompressionSuffix();
+  }
+
+  @Override
+  public List<Field> inferColumns(ObjectMetadata file) {
+    throw new KeelsonException(
+        ErrorCode.INVALID_SQL,
+        "The table of JSON file %s needs a column list".formatted(file.uri()));
+  }
+
+  @Override
+  public List<FileRange> listRanges(ObjectMetadata file, List<Field> columns, RangeFilter filter) {
+    return files.listRanges(file);
+  }
+
+  @Override
+  public SplitReader openReader(List<FileRead> reads, MemoryReservation memory) {
+    Iterator<FileRead> remainingReads = reads.iterator();
+    return output -> readRange(remainingReads.next(), output);
+  }
+
+  private void readRange(FileRead read, BatchConsumer output) {
+    ObjectMetadata file = read.file();
+    long start = read.start();
+    JsonDecoder decoder = new JsonDecoder(read.columns());
+    try (TextInput input = files.openFile(file, Math.max(0, start - 1), read.end())) {
+      try {
+        // A byte order mark belongs to the first line, and so to the first range.
+        if (start > 0) {
+          input.skipLine();
+        } else {
+          input.skipByteOrderMark();
+        }
+      } catch (KeelsonException e) {
+        throw files.addLocation(file, input.getPosition(), e);
+      }
+      long limit = start == 0 ? Math.max(read.end(), input.getPosition() + 1) : read.end();
+      files.readRecords(
+          file,
+          input,
+          decoder.getBatch(),
+          output,
+          () -> input.getPosition() < limit && decodeLine(input, decoder));
+    }
+  }
+
+  @Override
+  public void validateWritableColumns(List<Field> columns) {
+    files.validateWritable();
+  }
+
+  @Override
+  public FormatWriter createWriter(List<Field> columns, ObjectUpload output) {
+    return files.createWriter(output, new byte[0], new JsonEncoder(columns));
+  }
+
+  /** Returns false at the end of the file. */
+  private static boolean decodeLine(TextInput input, JsonDecoder decoder) {
+    if (!input.hasBytes()) {
+      return false;
+    }
+    int end = input.findLineEnd();
+    if (!ByteSearch.isBlank(input.getBuffer(), input.getOffset(), end)) {
+      decoder.decodeRecord(input.getBuffer(), input.getOffset(), end);
+    }
+    input.setOffset(Math.min(end + 1, input.getLimit()));
+    return true;
+  }
+}

@@ -1,0 +1,92 @@
+package dev.keelson.formats.parquet;
+
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.formats.parquet.encoding.PageInput;
+import dev.keelson.protocol.connector.DeletionVector;
+import dev.keelson.storage.ObjectMetadata;
+import dev.keelson.storage.ObjectStore;
+import java.io.IOException;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.zip.CRC32;
+import org.roaringbitmap.PeekableIntIterator;
+import org.roaringbitmap.RoaringBitmap;
+
+/** The rows of a file that a Delta deletion vector marks as deleted. */
+record DeletedRows(DeletionVector source, RoaringBitmap rowIndexes) {
+  private static final int MAGIC = 1681511377;
+
+  static DeletedRows readVector(ObjectStore store, DeletionVector vector) {
+    ByteBuffer bytes =
+        vector.getUri().isEmpty()
+            ? vector.getContent().asReadOnlyByteBuffer()
+            : readFile(store, vector);
+    bytes.order(ByteOrder.LITTLE_ENDIAN);
+    RoaringBitmap rowIndexes = new RoaringBitmap();
+    try {
+      if (bytes.getInt() != MAGIC) {
+        throw createError(vector, "its format is unknown");
+      }
+      // There is one bitmap for each value of the upper 32 bits of the indexes.
+      long bitmapCount = bytes.getLong();
+      if (bitmapCount > 1 || (bitmapCount == 1 && bytes.getInt() != 0)) {
+        throw createError(vector, "it has a row index of more than 32 bits");
+      }
+      if (bitmapCount == 1) {
+        rowIndexes.deserialize(bytes);
+      }
+    } catch (IOException | BufferUnderflowException e) {
+      throw createError(vector, e.toString());
+    }
+    return new DeletedRows(vector, rowIndexes);
+  }
+
+  /** Returns a consumer of the file's rows from {@code firstRow}, which emits those that remain. */
+  BatchConsumer filterRows(long firstRow, BatchConsumer output) {
+    PeekableIntIterator deleted = rowIndexes.getIntIterator();
+    deleted.advanceIfNeeded(Math.toIntExact(firstRow));
+    long[] nextRow = {firstRow};
+    return batch -> {
+      int[] remainingRows = new int[batch.getRowCount()];
+      int count = 0;
+      for (int row = 0; row < remainingRows.length; row++) {
+        if (deleted.hasNext() && deleted.peekNext() == nextRow[0] + row) {
+          deleted.next();
+        } else {
+          remainingRows[count++] = row;
+        }
+      }
+      nextRow[0] += remainingRows.length;
+      output.addBatch(
+          count == remainingRows.length ? batch : batch.gather(remainingRows, 0, count));
+    };
+  }
+
+  /** In a file, the bitmap has its length before it and its CRC-32 after it, both big-endian. */
+  private static ByteBuffer readFile(ObjectStore store, DeletionVector vector) {
+    ObjectMetadata file =
+        store
+            .getMetadata(vector.getUri())
+            .orElseThrow(() -> createError(vector, "it does not exist"));
+    if (vector.getLength() < 0 || vector.getLength() > file.length()) {
+      throw createError(vector, "its length is %d bytes".formatted(vector.getLength()));
+    }
+    ByteBuffer bytes = ByteBuffer.allocate(vector.getLength() + 2 * Integer.BYTES);
+    store.readRange(file, vector.getOffset(), bytes);
+    CRC32 checksum = new CRC32();
+    checksum.update(bytes.array(), Integer.BYTES, vector.getLength());
+    if (bytes.getInt(0) != vector.getLength()
+        || bytes.getInt(Integer.BYTES + vector.getLength()) != (int) checksum.getValue()) {
+      throw createError(vector, "it does not match its length or its checksum");
+    }
+    return bytes.slice(Integer.BYTES, vector.getLength());
+  }
+
+  private static KeelsonException createError(DeletionVector vector, String reason) {
+    return PageInput.createFormatError(
+        "Cannot read the deletion vector in %s: %s"
+            .formatted(vector.getUri().isEmpty() ? "the Delta log" : vector.getUri(), reason));
+  }
+}

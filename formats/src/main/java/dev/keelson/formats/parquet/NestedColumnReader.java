@@ -1,0 +1,107 @@
+package dev.keelson.formats.parquet;
+
+import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.BytesColumnBuilder;
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.TypeKind;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Assembles ARRAY, MAP and ROW values, in the format of {@link NestedValues}, from their leaves.
+ */
+final class NestedColumnReader implements ColumnReader {
+  private final ColumnShape shape;
+  private final List<@Nullable NestedColumnReader> components = new ArrayList<>();
+  private final List<LeafCursor> leaves = new ArrayList<>();
+  private final ByteWriter content = new ByteWriter(0);
+
+  NestedColumnReader(ColumnShape shape, Function<ColumnShape, ChunkReader> chunkOpener) {
+    this.shape = shape;
+    if (shape.isLeaf()) {
+      leaves.add(new LeafCursor(chunkOpener.apply(shape)));
+    }
+    for (Optional<ColumnShape> component : shape.components()) {
+      NestedColumnReader reader =
+          component.map(found -> new NestedColumnReader(found, chunkOpener)).orElse(null);
+      components.add(reader);
+      if (reader != null) {
+        leaves.addAll(reader.leaves);
+      }
+    }
+  }
+
+  @Override
+  public Column readRows(int rowCount) {
+    BytesColumnBuilder builder = new BytesColumnBuilder(rowCount);
+    for (int index = 0; index < rowCount; index++) {
+      if (readContent()) {
+        builder.appendBytes(content.getArray(), 0, content.getSize());
+      } else {
+        builder.appendNull();
+      }
+    }
+    return builder.build();
+  }
+
+  /** Reads the next value into {@code content}; returns false if it is NULL. */
+  private boolean readContent() {
+    content.setSize(0);
+    LeafCursor firstLeaf = leaves.getFirst();
+    int definitionLevel = firstLeaf.peekDefinitionLevel();
+    if (definitionLevel < shape.node().definitionLevel()) {
+      // A NULL or an empty collection is one entry in every leaf.
+      leaves.forEach(LeafCursor::skipEntry);
+      return definitionLevel >= shape.definitionLevel();
+    }
+    if (shape.type().kind() == TypeKind.MAP) {
+      readMapEntries(firstLeaf);
+      return true;
+    }
+    do {
+      components.forEach(component -> copyComponent(component, content));
+    } while (shape.type().kind() == TypeKind.ARRAY && hasNextElement(firstLeaf));
+    return true;
+  }
+
+  private void readMapEntries(LeafCursor firstLeaf) {
+    Map<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
+    do {
+      entries.put(readComponent(components.getFirst()), readComponent(components.getLast()));
+    } while (hasNextElement(firstLeaf));
+    entries.forEach(
+        (key, value) -> {
+          content.writeBytes(key, 0, key.length);
+          content.writeBytes(value, 0, value.length);
+        });
+  }
+
+  private boolean hasNextElement(LeafCursor leaf) {
+    return leaf.peekRepetitionLevel() >= shape.node().repetitionLevel();
+  }
+
+  private byte[] readComponent(@Nullable NestedColumnReader component) {
+    copyComponent(component, content);
+    byte[] bytes = content.toByteArray();
+    content.setSize(0);
+    return bytes;
+  }
+
+  private static void copyComponent(@Nullable NestedColumnReader component, ByteWriter output) {
+    if (component != null && component.shape.isLeaf()) {
+      component.leaves.getFirst().copyEntry(output);
+    } else if (component != null && component.readContent()) {
+      output.writeByte(1);
+      output.writeVarint(component.content.getSize());
+      output.writeBytes(component.content.getArray(), 0, component.content.getSize());
+    } else {
+      output.writeByte(0);
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package dev.keelson.formats.parquet;
+
+import dev.keelson.columnar.BytesColumn;
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.Int128Column;
+import dev.keelson.columnar.LongColumn;
+
+/** Inserts NULL rows between the values that a page stores. */
+final class NullExpansion {
+  private NullExpansion() {}
+
+  /** Returns a column with one row per element of {@code nulls}. */
+  static Column insertNulls(Column values, boolean[] nulls) {
+    return switch (values) {
+      case LongColumn longs ->
+          new LongColumn(nulls.length, expandLongs(longs.getValues(), nulls), nulls);
+      case Int128Column wide ->
+          new Int128Column(
+              nulls.length,
+              expandLongs(wide.getHighWords(), nulls),
+              expandLongs(wide.getLowWords(), nulls),
+              nulls);
+      case BytesColumn bytes -> expandBytes(bytes, nulls);
+    };
+  }
+
+  private static long[] expandLongs(long[] values, boolean[] nulls) {
+    long[] result = new long[nulls.length];
+    int valueIndex = 0;
+    for (int index = 0; index < nulls.length; index++) {
+      if (!nulls[index]) {
+        result[index] = values[valueIndex++];
+      }
+    }
+    return result;
+  }
+
+  private static Column expandBytes(BytesColumn values, boolean[] nulls) {
+    int[] offsets = values.getOffsets();
+    int[] entryIndexes = values.getEntryIndexes();
+    int[] result = new int[nulls.length + 1];
+    int valueIndex = 0;
+    if (entryIndexes == null) {
+      result[0] = offsets[0];
+      for (int index = 0; index < nulls.length; index++) {
+        valueIndex += nulls[index] ? 0 : 1;
+        result[index + 1] = offsets[valueIndex];
+      }
+      return new BytesColumn(nulls.length, values.getData(), result, nulls);
+    }
+    int emptyEntryIndex = values.getEntryCount() - 1; // See DictionaryDecoder.prepareDictionary.
+    for (int index = 0; index < nulls.length; index++) {
+      result[index] = nulls[index] ? emptyEntryIndex : entryIndexes[valueIndex++];
+    }
+    return new BytesColumn(
+        nulls.length, values.getData(), offsets, values.getEntryCount(), result, nulls);
+  }
+}

@@ -1,0 +1,152 @@
+package dev.keelson.formats.parquet;
+
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.formats.FileFormat;
+import dev.keelson.formats.FileRange;
+import dev.keelson.formats.FileRead;
+import dev.keelson.formats.FormatWriter;
+import dev.keelson.formats.RangeFilter;
+import dev.keelson.formats.ValueRange;
+import dev.keelson.formats.io.FixedReservation;
+import dev.keelson.spi.TableOptions;
+import dev.keelson.spi.read.SplitReader;
+import dev.keelson.storage.ObjectMetadata;
+import dev.keelson.storage.ObjectStore;
+import dev.keelson.storage.ObjectUpload;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.apache.parquet.format.CompressionCodec;
+
+/** Parquet files. A byte range has the row groups whose midpoints are in it. */
+public final class ParquetFormat implements FileFormat {
+  private final ObjectStore store;
+
+  private final CompressionCodec codec;
+  private final boolean allowsMissingColumns;
+
+  private ParquetFormat(ObjectStore store, CompressionCodec codec, boolean allowsMissingColumns) {
+    this.store = store;
+
+    this.codec = codec;
+    this.allowsMissingColumns = allowsMissingColumns;
+  }
+
+  /**
+   * Reads the {@code parquet.*} options.
+   *
+   * @param allowsMissingColumns whether a column that a file lacks is NULL, instead of an error
+   */
+  public static ParquetFormat createFormat(
+      ObjectStore store, TableOptions options, boolean allowsMissingColumns) {
+    String codec = options.getChoice("parquet.compression", "zstd", "snappy", "uncompressed");
+    return new ParquetFormat(
+        store, CompressionCodec.valueOf(codec.toUpperCase(Locale.ROOT)), allowsMissingColumns);
+  }
+
+  @Override
+  public String getFileSuffix() {
+    return ".parquet";
+  }
+
+  @Override
+  public List<Field> inferColumns(ObjectMetadata file) {
+    List<Field> columns = new ArrayList<>();
+    for (SchemaNode node : ParquetFooter.readFooter(store, file).root().children()) {
+      try {
+        columns.add(new Field(node.getName(), ColumnShape.resolveShape(node, null).type()));
+      } catch (KeelsonException e) {
+        throw ParquetFooter.addLocation(file, "column " + node.getName(), e);
+      }
+    }
+    return columns;
+  }
+
+  @Override
+  public List<FileRange> listRanges(ObjectMetadata file, List<Field> columns, RangeFilter filter) {
+    ParquetFooter footer = ParquetFooter.readFooter(store, file);
+    columns.forEach(column -> validateColumn(footer, column));
+    List<FileRange> ranges = new ArrayList<>();
+    for (int index = 0; index < footer.rowGroups().size(); index++) {
+      int rowGroupIndex = index;
+      long rowCount = footer.rowGroups().get(index).getNum_rows();
+      if (filter.canMatch(column -> RowGroupStatistics.getRange(footer, rowGroupIndex, column))) {
+        // Encodings shrink pages even before compression, but a value in memory has at least 4
+        // bytes.
+        long byteCount =
+            Math.max(
+                footer.getUncompressedBytes(index, columns),
+                rowCount * columns.size() * Integer.BYTES);
+        ranges.add(
+            new FileRange(
+                footer.getMidpoint(index), footer.getMidpoint(index) + 1, rowCount, byteCount));
+      }
+    }
+    return ranges;
+  }
+
+  @Override
+  public SplitReader openReader(List<FileRead> reads, MemoryReservation memory) {
+    return new ParquetScan(
+        store,
+        reads,
+        entry -> entry.columns().forEach(column -> validateColumn(entry.footer(), column)),
+        memory);
+  }
+
+  @Override
+  public boolean needsMetadataToSplit() {
+    return true;
+  }
+
+  @Override
+  public List<ValueRange> readValueRanges(ObjectMetadata file, Field column) {
+    ParquetFooter footer = ParquetFooter.readFooter(store, file);
+    return IntStream.range(0, footer.rowGroups().size())
+        .mapToObj(index -> RowGroupStatistics.getRange(footer, index, column))
+        .toList();
+  }
+
+  public void readFile(ObjectMetadata file, List<Field> columns, BatchConsumer output) {
+    try (SplitReader reader =
+        openReader(
+            List.of(new FileRead(file, 0, Long.MAX_VALUE, columns, Optional.empty())),
+            new FixedReservation())) {
+      reader.readNextSplit(output);
+    }
+  }
+
+  @Override
+  public void validateWritableColumns(List<Field> columns) {
+    LogicalTypes.createSchema(columns);
+  }
+
+  @Override
+  public FormatWriter createWriter(List<Field> columns, ObjectUpload output) {
+    return new ParquetWriter(columns, codec, output);
+  }
+
+  private void validateColumn(ParquetFooter footer, Field column) {
+    Optional<SchemaNode> node = footer.root().findChild(column.name());
+    try {
+      if (node.isPresent()) {
+        for (ColumnShape leaf : ColumnShape.resolveShape(node.get(), column.type()).getLeaves()) {
+          LeafType.resolveType(leaf.node().element(), leaf.type());
+        }
+      } else if (!allowsMissingColumns) {
+        throw new KeelsonException(
+            ErrorCode.SCHEMA_MISMATCH,
+            "the file has only "
+                + footer.root().children().stream().map(SchemaNode::getName).toList());
+      }
+    } catch (KeelsonException e) {
+      throw ParquetFooter.addLocation(footer.file(), "column " + column.name(), e);
+    }
+  }
+}

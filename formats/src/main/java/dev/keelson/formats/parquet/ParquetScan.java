@@ -1,0 +1,189 @@
+package dev.keelson.formats.parquet;
+
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.formats.FileRead;
+import dev.keelson.protocol.connector.DeletionVector;
+import dev.keelson.spi.read.SplitReader;
+import dev.keelson.storage.ObjectMetadata;
+import dev.keelson.storage.ObjectStore;
+import dev.keelson.storage.ObjectUris;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a task's row groups. Those of remote files are fetched in groups, ahead of their decoding,
+ * as far as the memory reservation allows. A row group that is not fetched is read page by page.
+ */
+final class ParquetScan implements SplitReader {
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+  /** Row groups share a fetch until it has this size, so that adjacent ones share a request. */
+  private static final long TARGET_FETCH_BYTES = Math.min(HEAP_BYTES / 64, 12 << 20);
+
+  /** Bounds the bytes in flight, which would delay the worker's other traffic. */
+  private static final long READ_AHEAD_BYTES = 2 * TARGET_FETCH_BYTES;
+
+  private static final int MAX_QUEUED_GROUP_COUNT = 16;
+  private static final long MAX_FETCH_BYTES = 256 << 20;
+
+  /**
+   * A worker leaves heap for pages of ordinary size, as it does for the batches between operators.
+   */
+  private static final long UNRESERVED_PAGE_BYTES = Math.max(HEAP_BYTES / 64, 24 << 20);
+
+  private final ObjectStore store;
+  private final List<FileRead> reads;
+  private final RowGroupSequence sequence;
+  private final Consumer<RowGroupSequence.Entry> validator;
+  private final MemoryReservation memory;
+  private final Deque<Group> groups = new ArrayDeque<>();
+  private @Nullable DeletedRows deletedRows;
+  private int readIndex;
+  private long fetchedBytes;
+  private long reservedPageBytes;
+
+  /** Consecutive row groups of one file that are not decoded yet. */
+  private static final class Group {
+    final Deque<RowGroupSequence.Entry> entries;
+    final FetchedChunks chunks;
+    final boolean canBeFetched;
+    boolean isFetched;
+
+    Group(ObjectStore store, Deque<RowGroupSequence.Entry> entries, List<ByteRange> ranges) {
+      ObjectMetadata file = entries.element().footer().file();
+      this.entries = entries;
+      chunks = new FetchedChunks(store, file, ranges);
+      canBeFetched = !ObjectUris.isFileUri(file.uri()) && chunks.getByteCount() <= MAX_FETCH_BYTES;
+    }
+  }
+
+  /**
+   * Creates a reader whose {@code validator} throws for a row group that does not fit the table.
+   */
+  ParquetScan(
+      ObjectStore store,
+      List<FileRead> reads,
+      Consumer<RowGroupSequence.Entry> validator,
+      MemoryReservation memory) {
+    this.store = store;
+    this.reads = reads;
+    this.sequence = new RowGroupSequence(store, reads);
+    this.validator = validator;
+    this.memory = memory;
+  }
+
+  @Override
+  public void readNextSplit(BatchConsumer output) {
+    for (startFetches();
+        !groups.isEmpty() && groups.element().entries.element().readIndex() == readIndex;
+        startFetches()) {
+      Group group = groups.element();
+      RowGroupSequence.Entry entry = group.entries.remove();
+      validator.accept(entry);
+      BatchConsumer rows = removeDeletedRows(entry, output);
+      try (RowGroupReader reader =
+          new RowGroupReader(
+              store,
+              entry.footer(),
+              entry.rowGroupIndex(),
+              group.isFetched ? group.chunks : null)) {
+        reader.readColumns(
+            entry.columns(),
+            batch -> {
+              reservePages(reader.getRetainedBytes());
+              rows.addBatch(batch);
+            });
+      }
+      if (group.entries.isEmpty()) {
+        removeFirstGroup();
+      }
+    }
+    readIndex++;
+  }
+
+  @Override
+  public void close() {
+    groups.forEach(group -> group.chunks.close());
+    groups.clear();
+    memory.close();
+  }
+
+  private BatchConsumer removeDeletedRows(RowGroupSequence.Entry entry, BatchConsumer output) {
+    DeletionVector vector = reads.get(entry.readIndex()).deletionVector().orElse(null);
+    if (vector == null) {
+      return output;
+    }
+    if (deletedRows == null || !deletedRows.source().equals(vector)) {
+      deletedRows = DeletedRows.readVector(store, vector);
+    }
+    return deletedRows.filterRows(entry.footer().getFirstRow(entry.rowGroupIndex()), output);
+  }
+
+  private void startFetches() {
+    if (groups.isEmpty() && !queueGroup()) {
+      return;
+    }
+    while (tryStartFetch(groups.getLast())
+        && fetchedBytes - groups.element().chunks.getByteCount() < READ_AHEAD_BYTES
+        && groups.size() < MAX_QUEUED_GROUP_COUNT) {
+      if (!queueGroup()) {
+        return;
+      }
+    }
+  }
+
+  private boolean tryStartFetch(Group group) {
+    if (group.canBeFetched
+        && !group.isFetched
+        && memory.tryResize(reservedPageBytes + fetchedBytes + group.chunks.getByteCount())) {
+      group.isFetched = true;
+      fetchedBytes += group.chunks.getByteCount();
+      group.chunks.startFetch();
+    }
+    return group.isFetched;
+  }
+
+  /** Returns false after the last row group. With nothing to decode, it waits for just one. */
+  private boolean queueGroup() {
+    if (!sequence.hasNext()) {
+      return false;
+    }
+    ObjectMetadata file = sequence.peek().footer().file();
+    Deque<RowGroupSequence.Entry> entries = new ArrayDeque<>();
+    List<ByteRange> ranges = new ArrayList<>();
+    long byteCount = 0;
+    do {
+      entries.add(sequence.next());
+      for (ByteRange range : entries.getLast().getChunkRanges()) {
+        ranges.add(range);
+        byteCount += range.getLength();
+      }
+    } while (!groups.isEmpty()
+        && byteCount < TARGET_FETCH_BYTES
+        && sequence.hasNext()
+        && sequence.peek().footer().file().equals(file));
+    groups.add(new Group(store, entries, ranges));
+    return true;
+  }
+
+  private void removeFirstGroup() {
+    Group group = groups.remove();
+    group.chunks.close();
+    if (group.isFetched) {
+      fetchedBytes -= group.chunks.getByteCount();
+      memory.resize(reservedPageBytes + fetchedBytes);
+    }
+  }
+
+  private void reservePages(long pageBytes) {
+    if (pageBytes - UNRESERVED_PAGE_BYTES > reservedPageBytes) {
+      reservedPageBytes = pageBytes - UNRESERVED_PAGE_BYTES;
+      memory.resize(reservedPageBytes + fetchedBytes);
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package dev.keelson.formats.parquet;
+
+import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.LittleEndian;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.formats.FormatWriter;
+import dev.keelson.storage.ObjectUpload;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.ColumnOrder;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.TypeDefinedOrder;
+import org.apache.parquet.format.Util;
+
+/** Writes one Parquet file, buffering one compressed row group. */
+final class ParquetWriter implements FormatWriter {
+  private static final long ROW_GROUP_BYTES = 8 << 20;
+  private static final long ROW_GROUP_ROW_COUNT = 1 << 19;
+
+  private final List<Field> columns;
+  private final List<SchemaElement> schema;
+  private final SchemaNode root;
+  private final CompressionCodec codec;
+  private final ObjectUpload output;
+  private final ChunkWriter.PageBuffers buffers =
+      new ChunkWriter.PageBuffers(new ByteWriter(0), new ByteWriter(0));
+  private final List<RowGroup> rowGroups = new ArrayList<>();
+  private final List<Consumer<Column>> columnWriters = new ArrayList<>();
+  private final List<ChunkWriter> chunks = new ArrayList<>();
+  private long bufferedRowCount;
+  private long filePosition;
+
+  ParquetWriter(List<Field> columns, CompressionCodec codec, ObjectUpload output) {
+    this.columns = columns;
+    this.schema = LogicalTypes.createSchema(columns);
+    this.root = SchemaNode.parseSchema(schema);
+    this.codec = codec;
+    this.output = output;
+    writeInt(ParquetFooter.MAGIC);
+  }
+
+  @Override
+  public void addBatch(RowBatch batch) {
+    for (int offset = 0; offset < batch.getRowCount(); ) {
+      // Slices end at multiples of the batch size, where pages end too.
+      int capacity =
+          RowBatch.TARGET_ROW_COUNT - (int) (bufferedRowCount % RowBatch.TARGET_ROW_COUNT);
+      int count = Math.min(capacity, batch.getRowCount() - offset);
+      addRows(batch.slice(offset, count));
+      offset += count;
+    }
+  }
+
+  @Override
+  public long getWrittenBytes() {
+    return filePosition + getBufferedBytes();
+  }
+
+  @Override
+  public void finishFile() {
+    flushRowGroup();
+    long rowCount = rowGroups.stream().mapToLong(RowGroup::getNum_rows).sum();
+    FileMetaData metadata =
+        new FileMetaData(1, schema, rowCount, rowGroups)
+            .setCreated_by("keelson version 1")
+            .setColumn_orders(
+                Collections.nCopies(
+                    root.getLeaves().size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
+    ByteArrayOutputStream footer = new ByteArrayOutputStream();
+    try {
+      Util.writeFileMetaData(metadata, footer);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    ByteWriter tail = new ByteWriter(footer.size() + Long.BYTES);
+    tail.writeBytes(footer.toByteArray(), 0, footer.size());
+    tail.writeInt(footer.size());
+    tail.writeInt(ParquetFooter.MAGIC);
+    output.write(tail.getArray(), 0, tail.getSize());
+  }
+
+  private void addRows(RowBatch rows) {
+    if (columnWriters.isEmpty()) {
+      startRowGroup();
+    }
+    for (int index = 0; index < columns.size(); index++) {
+      columnWriters.get(index).accept(rows.getColumn(index));
+    }
+    bufferedRowCount += rows.getRowCount();
+    if (bufferedRowCount >= ROW_GROUP_ROW_COUNT || getBufferedBytes() >= ROW_GROUP_BYTES) {
+      flushRowGroup();
+    }
+  }
+
+  private long getBufferedBytes() {
+    long byteCount = 0;
+    for (ChunkWriter chunk : chunks) {
+      byteCount += chunk.getBufferedBytes();
+    }
+    return byteCount;
+  }
+
+  private void startRowGroup() {
+    for (int index = 0; index < columns.size(); index++) {
+      ColumnShape shape =
+          ColumnShape.resolveShape(root.children().get(index), columns.get(index).type());
+      columnWriters.add(
+          shape.isLeaf()
+              ? createChunk(shape)::addRows
+              : new NestedColumnWriter(shape, this::createChunk)::addRows);
+    }
+  }
+
+  private ChunkWriter createChunk(ColumnShape leaf) {
+    chunks.add(new ChunkWriter(leaf, codec, buffers));
+    return chunks.getLast();
+  }
+
+  private void flushRowGroup() {
+    if (bufferedRowCount == 0) {
+      return;
+    }
+    List<ColumnChunk> writtenChunks = new ArrayList<>();
+    long uncompressedBytes = 0;
+    for (ChunkWriter chunk : chunks) {
+      ColumnMetaData written = chunk.writeChunk(output, filePosition);
+      writtenChunks.add(new ColumnChunk(0).setMeta_data(written));
+      filePosition += written.getTotal_compressed_size();
+      uncompressedBytes += written.getTotal_uncompressed_size();
+    }
+    rowGroups.add(new RowGroup(writtenChunks, uncompressedBytes, bufferedRowCount));
+    chunks.clear();
+    columnWriters.clear();
+    bufferedRowCount = 0;
+  }
+
+  private void writeInt(int value) {
+    byte[] bytes = new byte[Integer.BYTES];
+    LittleEndian.setInt(bytes, 0, value);
+    output.write(bytes, 0, bytes.length);
+    filePosition += bytes.length;
+  }
+}

@@ -1,0 +1,121 @@
+package dev.keelson.formats.parquet;
+
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.RowBatches;
+import dev.keelson.formats.io.ParallelRequests;
+import dev.keelson.formats.io.RangeInput;
+import dev.keelson.storage.ObjectStore;
+import dev.keelson.storage.ObjectUris;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.apache.parquet.format.ColumnMetaData;
+import org.jspecify.annotations.Nullable;
+
+/** Reads some columns of one row group, holding one page of each in memory. */
+final class RowGroupReader implements AutoCloseable {
+  private static final long TARGET_BATCH_BYTES = 2 << 20;
+  private static final int LOCAL_READ_AHEAD_BYTES = 64 * 1024;
+  private static final long REMOTE_READ_AHEAD_BYTES =
+      Math.min(Runtime.getRuntime().maxMemory() / 16, 16 << 20);
+
+  private final ObjectStore store;
+  private final ParquetFooter footer;
+  private final int rowGroupIndex;
+  private final @Nullable FetchedChunks fetchedChunks;
+  private final List<ChunkReader> chunks = new ArrayList<>();
+
+  /** Without {@code fetchedChunks}, the reader requests the pages as it needs them. */
+  RowGroupReader(
+      ObjectStore store,
+      ParquetFooter footer,
+      int rowGroupIndex,
+      @Nullable FetchedChunks fetchedChunks) {
+    this.fetchedChunks = fetchedChunks;
+    this.store = store;
+    this.footer = footer;
+    this.rowGroupIndex = rowGroupIndex;
+  }
+
+  /** Emits {@code columns}; those that the file lacks are NULL. */
+  void readColumns(List<Field> columns, BatchConsumer output) {
+    long rowCount = footer.rowGroups().get(rowGroupIndex).getNum_rows();
+
+    long byteCount = Math.max(1, footer.getUncompressedBytes(rowGroupIndex, columns));
+    boolean isRemote = !ObjectUris.isFileUri(footer.file().uri());
+    List<ColumnReader> readers = new ArrayList<>();
+    for (Field column : columns) {
+      readers.add(runForColumn(column, 0, () -> createReader(column, isRemote, byteCount)));
+    }
+    if (isRemote && fetchedChunks == null) {
+      ParallelRequests.runInParallel(chunks, ChunkReader::prefetchBytes);
+    }
+    int batchRowCount =
+        Math.clamp(
+            TARGET_BATCH_BYTES / Math.max(1, byteCount / rowCount), 1, RowBatch.TARGET_ROW_COUNT);
+    for (long firstRow = 0; firstRow < rowCount; firstRow += batchRowCount) {
+      int count = (int) Math.min(batchRowCount, rowCount - firstRow);
+      Column[] batch = new Column[readers.size()];
+      for (int index = 0; index < batch.length; index++) {
+        ColumnReader reader = readers.get(index);
+        batch[index] = runForColumn(columns.get(index), firstRow, () -> reader.readRows(count));
+      }
+      output.addBatch(new RowBatch(count, batch));
+    }
+  }
+
+  long getRetainedBytes() {
+    long byteCount = 0;
+    for (ChunkReader chunk : chunks) {
+      byteCount += chunk.getRetainedBytes();
+    }
+    return byteCount;
+  }
+
+  @Override
+  public void close() {
+    chunks.forEach(ChunkReader::close);
+  }
+
+  private ColumnReader createReader(Field column, boolean isRemote, long totalBytes) {
+    Optional<SchemaNode> node = footer.root().findChild(column.name());
+    if (node.isEmpty()) {
+      return rowCount -> RowBatches.createNullColumn(column.type().getLayout(), rowCount);
+    }
+    ColumnShape shape = ColumnShape.resolveShape(node.get(), column.type());
+    return shape.isLeaf()
+        ? new FlatColumnReader(openChunk(shape, isRemote, totalBytes))
+        : new NestedColumnReader(shape, leaf -> openChunk(leaf, isRemote, totalBytes));
+  }
+
+  private ChunkReader openChunk(ColumnShape leaf, boolean isRemote, long totalBytes) {
+    ColumnMetaData metadata = footer.getChunk(rowGroupIndex, leaf.node());
+    // A remote request is expensive, so the chunks share a budget in proportion to their sizes.
+    double share = Math.min(1, (double) metadata.getTotal_uncompressed_size() / totalBytes);
+    int readAheadBytes =
+        Math.max(LOCAL_READ_AHEAD_BYTES, isRemote ? (int) (share * REMOTE_READ_AHEAD_BYTES) : 0);
+    ByteRange range = ParquetFooter.getRange(metadata);
+    RangeInput input =
+        fetchedChunks != null
+            ? fetchedChunks.openChunk(range)
+            : new RangeInput(store, footer.file(), range.start(), range.end(), readAheadBytes);
+    ChunkReader chunk = new ChunkReader(input, metadata, leaf.node(), leaf.type());
+    chunks.add(chunk);
+    return chunk;
+  }
+
+  private <T> T runForColumn(Field column, long firstRow, Supplier<T> operation) {
+    try {
+      return operation.get();
+    } catch (KeelsonException e) {
+      String location =
+          "column %s (row group %d, from row %d)".formatted(column.name(), rowGroupIndex, firstRow);
+      throw ParquetFooter.addLocation(footer.file(), location, e);
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package dev.keelson.formats.parquet;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keelson.formats.parquet.encoding.PageInput;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Type;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node of a file's schema tree.
+ *
+ * @param definitionLevel the number of optional or repeated nodes on the path, including this one
+ * @param repetitionLevel the number of repeated nodes on the path, including this one
+ * @param leafIndex the index, in each row group, of the column chunk of this node's first leaf
+ */
+record SchemaNode(
+    SchemaElement element,
+    List<String> path,
+    int definitionLevel,
+    int repetitionLevel,
+    int leafIndex,
+    List<SchemaNode> children) {
+  private static final int MAX_DEPTH = 100;
+
+  /** Returns the root of the tree that {@code elements} list in depth-first order. */
+  static SchemaNode parseSchema(List<SchemaElement> elements) {
+    return parseNode(elements.iterator(), null, 0);
+  }
+
+  String getName() {
+    return requireNonNull(element.getName());
+  }
+
+  Type getPhysicalType() {
+    return requireNonNull(element.getType());
+  }
+
+  boolean isLeaf() {
+    return children.isEmpty() && !path.isEmpty();
+  }
+
+  boolean isRepeated() {
+    return element.getRepetition_type() == FieldRepetitionType.REPEATED;
+  }
+
+  /** Returns whether this is a top-level column with at most one value per row. */
+  boolean isFlat() {
+    return isLeaf() && path.size() == 1 && !isRepeated();
+  }
+
+  List<SchemaNode> getLeaves() {
+    return isLeaf()
+        ? List.of(this)
+        : children.stream().flatMap(child -> child.getLeaves().stream()).toList();
+  }
+
+  /** Returns the child with {@code name}, preferring an exact match to one that ignores case. */
+  Optional<SchemaNode> findChild(String name) {
+    return children.stream()
+        .filter(child -> child.getName().equalsIgnoreCase(name))
+        .min(Comparator.comparing(child -> !child.getName().equals(name)));
+  }
+
+  private static SchemaNode parseNode(
+      Iterator<SchemaElement> elements, @Nullable SchemaNode parent, int leafIndex) {
+    if (!elements.hasNext()) {
+      throw PageInput.createFormatError("the schema has fewer elements than its groups declare");
+    }
+    SchemaElement element = elements.next();
+    SchemaNode node =
+        parent == null
+            ? new SchemaNode(element, List.of(), 0, 0, 0, new ArrayList<>())
+            : parent.createChild(element, leafIndex);
+    for (int index = 0; index < element.getNum_children(); index++) {
+      SchemaNode child = parseNode(elements, node, leafIndex);
+      node.children.add(child);
+      leafIndex += child.getLeaves().size();
+    }
+    if (node.isLeaf()
+        && (!element.isSetType()
+            || (element.getType() == Type.FIXED_LEN_BYTE_ARRAY && element.getType_length() < 1))) {
+      throw PageInput.createFormatError(
+          "column %s has no valid physical type".formatted(node.path));
+    }
+    return node;
+  }
+
+  private SchemaNode createChild(SchemaElement child, int childLeafIndex) {
+    if (path.size() == MAX_DEPTH) {
+      throw PageInput.createFormatError(
+          "the schema is more than %d levels deep".formatted(MAX_DEPTH));
+    }
+    FieldRepetitionType repetition = child.getRepetition_type();
+    return new SchemaNode(
+        child,
+        Stream.concat(path.stream(), Stream.of(child.getName())).toList(),
+        definitionLevel + (repetition == FieldRepetitionType.REQUIRED ? 0 : 1),
+        repetitionLevel + (repetition == FieldRepetitionType.REPEATED ? 1 : 0),
+        childLeafIndex,
+        new ArrayList<>());
+  }
+}

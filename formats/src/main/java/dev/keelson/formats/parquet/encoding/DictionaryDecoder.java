@@ -1,0 +1,68 @@
+package dev.keelson.formats.parquet.encoding;
+
+import dev.keelson.columnar.BytesColumn;
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.LongColumn;
+import java.util.Arrays;
+
+/** Decodes dictionary indexes. Byte strings keep referring to the dictionary and are not copied. */
+public final class DictionaryDecoder implements ValueDecoder {
+  private final Column dictionary;
+  private final HybridDecoder indexDecoder;
+
+  /** Decodes {@code input} with a {@code dictionary} from {@link #prepareDictionary}. */
+  public DictionaryDecoder(Column dictionary, PageInput input) {
+    this.dictionary = dictionary;
+    this.indexDecoder = new HybridDecoder(input, input.readByte());
+  }
+
+  /** Gives a dictionary of byte strings a last, empty entry for NULL rows to refer to. */
+  public static Column prepareDictionary(Column values) {
+    if (!(values instanceof BytesColumn bytes)) {
+      return values;
+    }
+    int count = bytes.getRowCount();
+    int[] offsets = Arrays.copyOf(bytes.getOffsets(), count + 2);
+    offsets[count + 1] = offsets[count];
+    return new BytesColumn(count, bytes.getData(), offsets, count + 1, null, null);
+  }
+
+  @Override
+  public Column decodeValues(int count) {
+    if (dictionary instanceof LongColumn longs && longs.getValues().length == longs.getRowCount()) {
+      return decodeLongs(longs.getValues(), count);
+    }
+    int[] indexes = new int[count];
+    indexDecoder.decodeInts(indexes, count);
+    int maxIndex = dictionary.getRowCount() - 1;
+    int signBits = 0;
+    for (int index : indexes) {
+      signBits |= index | (maxIndex - index);
+    }
+    if (signBits < 0) {
+      throw createIndexError();
+    }
+    if (dictionary instanceof BytesColumn bytes) {
+      return new BytesColumn(
+          count, bytes.getData(), bytes.getOffsets(), bytes.getEntryCount(), indexes, null);
+    }
+    return dictionary.gather(indexes, 0, count);
+  }
+
+  /** Unpacks, checks and looks up the indexes in one pass. */
+  private Column decodeLongs(long[] entries, int count) {
+    long[] values = new long[count];
+    try {
+      indexDecoder.decodeEntries(entries, values);
+    } catch (IndexOutOfBoundsException e) {
+      throw createIndexError();
+    }
+    return new LongColumn(count, values, null);
+  }
+
+  private KeelsonException createIndexError() {
+    return PageInput.createFormatError(
+        "a dictionary index exceeds the last index, %d".formatted(dictionary.getRowCount() - 1));
+  }
+}

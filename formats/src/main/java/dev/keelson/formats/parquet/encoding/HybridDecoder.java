@@ -1,0 +1,92 @@
+package dev.keelson.formats.parquet.encoding;
+
+import dev.keelson.columnar.LittleEndian;
+import java.util.Arrays;
+
+/** Decodes the hybrid of run-length encoding and bit packing: levels and dictionary indexes. */
+public final class HybridDecoder {
+  private final PageInput input;
+  private final int bitWidth;
+  private int runRemainingCount;
+  private boolean isPackedRun;
+  private int runValue;
+  private long bitOffset;
+
+  public HybridDecoder(PageInput input, int bitWidth) {
+    if (bitWidth > Integer.SIZE) {
+      throw PageInput.createFormatError("bit width is %d; expected at most 32".formatted(bitWidth));
+    }
+    this.input = input;
+    this.bitWidth = bitWidth;
+  }
+
+  public static HybridDecoder createForLevels(PageInput input, int maxLevel) {
+    return new HybridDecoder(input, BitPacking.getBitWidth(maxLevel));
+  }
+
+  /** Skips the next {@code count} values if one run shows that all equal {@code value}. */
+  public boolean trySkipRun(int value, int count) {
+    startRunIfNeeded();
+    if (isPackedRun || runValue != value || runRemainingCount < count) {
+      return false;
+    }
+    runRemainingCount -= count;
+    return true;
+  }
+
+  public void decodeInts(int[] output, int count) {
+    for (int offset = 0; offset < count; ) {
+      startRunIfNeeded();
+      int length = Math.min(count - offset, runRemainingCount);
+      if (isPackedRun) {
+        BitPacking.unpackInts(input.getArray(), bitOffset, bitWidth, output, offset, length);
+        bitOffset += (long) length * bitWidth;
+      } else {
+        Arrays.fill(output, offset, offset + length, runValue);
+      }
+      runRemainingCount -= length;
+      offset += length;
+    }
+  }
+
+  /**
+   * Fills {@code output} with the entries of {@code dictionary} that the next values index.
+   *
+   * @throws IndexOutOfBoundsException if a value is not an index of {@code dictionary}
+   */
+  void decodeEntries(long[] dictionary, long[] output) {
+    for (int offset = 0; offset < output.length; ) {
+      startRunIfNeeded();
+      int length = Math.min(output.length - offset, runRemainingCount);
+      if (isPackedRun) {
+        BitPacking.unpackEntries(
+            input.getArray(), bitOffset, bitWidth, dictionary, output, offset, length);
+        bitOffset += (long) length * bitWidth;
+      } else {
+        Arrays.fill(output, offset, offset + length, dictionary[runValue]);
+      }
+      runRemainingCount -= length;
+      offset += length;
+    }
+  }
+
+  private void startRunIfNeeded() {
+    while (runRemainingCount == 0) {
+      long header = input.readVarint();
+      long length = Math.min(header >>> 1, Integer.MAX_VALUE);
+      isPackedRun = (header & 1) != 0;
+      if (isPackedRun) {
+        // Some writers omit the padding of the last group.
+        long byteCount = Math.min(length * bitWidth, input.getRemainingBytes());
+        bitOffset = (long) Byte.SIZE * input.consumeBytes(byteCount);
+        length = Byte.SIZE * length;
+        length = bitWidth == 0 ? length : Math.min(length, Byte.SIZE * byteCount / bitWidth);
+      } else {
+        int byteCount = Math.ceilDiv(bitWidth, Byte.SIZE);
+        long word = LittleEndian.getLong(input.getArray(), input.consumeBytes(byteCount));
+        runValue = (int) (word & ((1L << (Byte.SIZE * byteCount)) - 1));
+      }
+      runRemainingCount = (int) Math.min(length, Integer.MAX_VALUE);
+    }
+  }
+}

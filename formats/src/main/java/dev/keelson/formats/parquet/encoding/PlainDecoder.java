@@ -1,0 +1,132 @@
+package dev.keelson.formats.parquet.encoding;
+
+import dev.keelson.columnar.BytesColumn;
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.LittleEndian;
+import dev.keelson.columnar.LongColumn;
+import dev.keelson.formats.io.BufferPool;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.apache.parquet.format.Type;
+
+/** Decodes the PLAIN encoding. */
+final class PlainDecoder implements ValueDecoder {
+  private static final int INT96_BYTES = 12;
+
+  private final Type type;
+  private final int valueBytes;
+  private final PageInput input;
+  private int pendingBits;
+  private int pendingBitCount;
+
+  PlainDecoder(Type type, int typeLength, PageInput input) {
+    this.type = type;
+    this.valueBytes = getValueBytes(type, typeLength);
+    this.input = input;
+  }
+
+  /** Decodes BYTE_STREAM_SPLIT, which is the transpose of PLAIN. */
+  static PlainDecoder createFromByteStreams(Type type, int typeLength, PageInput input) {
+    int valueBytes = getValueBytes(type, typeLength);
+    int count = input.getRemainingBytes() / valueBytes;
+    byte[] plain = new byte[count * valueBytes + BufferPool.PADDING_BYTES];
+    for (int stream = 0; stream < valueBytes; stream++) {
+      int start = input.consumeBytes(count);
+      for (int index = 0; index < count; index++) {
+        plain[index * valueBytes + stream] = input.getArray()[start + index];
+      }
+    }
+    return new PlainDecoder(type, typeLength, new PageInput(plain, 0, count * valueBytes));
+  }
+
+  @Override
+  public Column decodeValues(int count) {
+    return switch (type) {
+      case BOOLEAN -> decodeBooleans(count);
+      case INT32, FLOAT -> decodeInts(count);
+      case INT64, DOUBLE -> decodeLongs(count);
+      case INT96, FIXED_LEN_BYTE_ARRAY -> decodeFixedLengthArrays(count);
+      case BYTE_ARRAY -> decodeByteArrays(count);
+    };
+  }
+
+  private static int getValueBytes(Type type, int typeLength) {
+    return switch (type) {
+      case INT32, FLOAT -> Integer.BYTES;
+      case INT64, DOUBLE -> Long.BYTES;
+      case INT96 -> INT96_BYTES;
+      case BOOLEAN, BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> typeLength;
+    };
+  }
+
+  private Column decodeBooleans(int count) {
+    long[] values = new long[count];
+    for (int index = 0; index < count; index++) {
+      if (pendingBitCount == 0) {
+        pendingBits = input.readByte();
+        pendingBitCount = Byte.SIZE;
+      }
+      values[index] = pendingBits & 1;
+      pendingBits >>= 1;
+      pendingBitCount--;
+    }
+    return new LongColumn(count, values, null);
+  }
+
+  private Column decodeInts(int count) {
+    byte[] page = input.getArray();
+    int start = input.consumeBytes((long) count * Integer.BYTES);
+    long[] values = new long[count];
+    for (int index = 0; index < count; index++) {
+      values[index] = LittleEndian.getInt(page, start + index * Integer.BYTES);
+    }
+    return new LongColumn(count, values, null);
+  }
+
+  private Column decodeLongs(int count) {
+    int start = input.consumeBytes((long) count * Long.BYTES);
+    long[] values = new long[count];
+    ByteBuffer.wrap(input.getArray(), start, count * Long.BYTES)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .asLongBuffer()
+        .get(values);
+    return new LongColumn(count, values, null);
+  }
+
+  private Column decodeFixedLengthArrays(int count) {
+    int start = input.consumeBytes((long) count * valueBytes);
+    int[] offsets = new int[count + 1];
+    Arrays.setAll(offsets, index -> index * valueBytes);
+    byte[] data = Arrays.copyOfRange(input.getArray(), start, start + offsets[count]);
+    return new BytesColumn(count, data, offsets, null);
+  }
+
+  private Column decodeByteArrays(int count) {
+    byte[] page = input.getArray();
+    int start = input.consumeBytes(0);
+    int limit = start + input.getRemainingBytes();
+    int[] offsets = new int[count + 1];
+    int position = start;
+    int byteCount = 0;
+    for (int index = 0; index < count; index++) {
+      int length = LittleEndian.getInt(page, position);
+      position += Integer.BYTES;
+      if (length < 0 || length > limit - position) {
+        throw PageInput.createFormatError(
+            "a byte array of length %d exceeds its page".formatted(length));
+      }
+      position += length;
+      byteCount += length;
+      offsets[index + 1] = byteCount;
+    }
+    input.consumeBytes(position - start);
+    byte[] data = new byte[byteCount];
+    for (int index = 0; index < count; index++) {
+      int offset = offsets[index];
+      int source = start + offset + (index + 1) * Integer.BYTES;
+      System.arraycopy(page, source, data, offset, offsets[index + 1] - offset);
+    }
+    return new BytesColumn(count, data, offsets, null);
+  }
+}

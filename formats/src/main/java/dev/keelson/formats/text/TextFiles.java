@@ -1,0 +1,178 @@
+package dev.keelson.formats.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.formats.FileRange;
+import dev.keelson.formats.FormatWriter;
+import dev.keelson.formats.io.RangeInput;
+import dev.keelson.formats.io.ReadAheadInput;
+import dev.keelson.spi.TableOptions;
+import dev.keelson.storage.ObjectMetadata;
+import dev.keelson.storage.ObjectStore;
+import dev.keelson.storage.ObjectUpload;
+import dev.keelson.storage.ObjectUris;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.charset.Charset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.BooleanSupplier;
+import org.apache.commons.io.input.ReaderInputStream;
+
+/** Opens, splits and creates the files of a text format. Positions count bytes of UTF-8 text. */
+public final class TextFiles {
+  private static final long SPLIT_BYTES = 16 << 20;
+  private static final int LOCAL_READ_AHEAD_BYTES = 256 * 1024;
+
+  private static final int ESTIMATED_RECORD_BYTES = 100;
+  private static final int ESTIMATED_COMPRESSION_RATIO = 5;
+
+  private final ObjectStore store;
+  private final Charset charset;
+  private final TextCompression outputCompression;
+  private final int maxRecordBytes;
+
+  /** Reads the options {@code encoding} and {@code compression}. */
+  public TextFiles(ObjectStore store, TableOptions options, int maxRecordBytes) {
+    this.store = store;
+    this.maxRecordBytes = maxRecordBytes;
+    outputCompression =
+        TextCompression.valueOf(
+            options.getChoice("compression", "none", "gzip", "zstd").toUpperCase(Locale.ROOT));
+    try {
+      charset = options.findString("encoding").map(Charset::forName).orElse(UTF_8);
+    } catch (IllegalArgumentException e) {
+      throw options.createValueError(
+          "encoding", "a character set such as UTF-8, UTF-16 or windows-1252");
+    }
+  }
+
+  public String getCompressionSuffix() {
+    return outputCompression.getSuffix();
+  }
+
+  /** Returns byte ranges. A range has the records that start in it. */
+  public List<FileRange> listRanges(ObjectMetadata file) {
+    if (file.length() > 0 && !isSplittable(file)) {
+      long byteCount = ESTIMATED_COMPRESSION_RATIO * file.length();
+      return List.of(
+          new FileRange(
+              0, Long.MAX_VALUE, Math.ceilDiv(byteCount, ESTIMATED_RECORD_BYTES), byteCount));
+    }
+    List<FileRange> ranges = new ArrayList<>();
+    for (long start = 0; start < file.length(); start += SPLIT_BYTES) {
+      long length = Math.min(SPLIT_BYTES, file.length() - start);
+      ranges.add(
+          new FileRange(
+              start, start + length, Math.ceilDiv(length, ESTIMATED_RECORD_BYTES), length));
+    }
+    return ranges;
+  }
+
+  public boolean isSplittable(ObjectMetadata file) {
+    return TextCompression.ofFile(file.uri()) == TextCompression.NONE && charset.equals(UTF_8);
+  }
+
+  /**
+   * Opens the text from {@code position}. The caller expects to read it up to {@code expectedEnd}.
+   */
+  public TextInput openFile(ObjectMetadata file, long position, long expectedEnd) {
+    if (isSplittable(file)) {
+      return new TextInput(openBytes(file, position, expectedEnd), position, maxRecordBytes);
+    }
+    try {
+      InputStream text =
+          TextCompression.ofFile(file.uri()).decompress(openBytes(file, 0, expectedEnd));
+      if (!charset.equals(UTF_8)) {
+        text =
+            ReaderInputStream.builder()
+                .setReader(new InputStreamReader(text, charset.newDecoder()))
+                .setCharset(UTF_8)
+                .get();
+      }
+      text.skipNBytes(position);
+      return new TextInput(text, position, maxRecordBytes);
+    } catch (IOException e) {
+      throw new KeelsonException(
+          ErrorCode.MALFORMED_INPUT, "Cannot decompress %s: %s".formatted(file.uri(), e), e);
+    }
+  }
+
+  /** Emits the rows that {@code recordParser} adds to {@code batch}, until it returns false. */
+  public void readRecords(
+      ObjectMetadata file,
+      TextInput input,
+      BatchParser batch,
+      BatchConsumer output,
+      BooleanSupplier recordParser) {
+    for (boolean hasRecord = true; hasRecord; batch.flushIfFull(output)) {
+      try {
+        hasRecord = recordParser.getAsBoolean();
+      } catch (KeelsonException e) {
+        throw addLocation(file, input.getPosition(), e);
+      }
+    }
+    batch.flushRows(output);
+  }
+
+  /** Adds the file and the line at {@code position} to an error about the text. */
+  public KeelsonException addLocation(
+      ObjectMetadata file, long position, KeelsonException failure) {
+    if (failure.getErrorCode() != ErrorCode.MALFORMED_INPUT) {
+      return failure;
+    }
+    return new KeelsonException(
+        ErrorCode.MALFORMED_INPUT,
+        "Cannot read %s, line %d: %s"
+            .formatted(file.uri(), findLineNumber(file, position), failure.getMessage()),
+        failure);
+  }
+
+  public void validateWritable() {
+    if (!charset.equals(UTF_8)) {
+      throw new KeelsonException(
+          ErrorCode.UNSUPPORTED,
+          "Option 'encoding' is %s; files are written only in UTF-8".formatted(charset));
+    }
+  }
+
+  /** Creates a writer of {@code header} and then one line per row. */
+  public FormatWriter createWriter(ObjectUpload output, byte[] header, RowEncoder encoder) {
+    return new TextWriter(output, outputCompression, header, encoder);
+  }
+
+  private InputStream openBytes(ObjectMetadata file, long start, long expectedEnd) {
+    return ObjectUris.isFileUri(file.uri())
+        ? new RangeInput(store, file, start, file.length(), LOCAL_READ_AHEAD_BYTES)
+        : new ReadAheadInput(store, file, start, expectedEnd);
+  }
+
+  /** Reads the file again, because a split does not know how many lines precede it. */
+  private long findLineNumber(ObjectMetadata file, long position) {
+    long lineNumber = 1;
+    byte previous = 0;
+    try (TextInput input = openFile(file, 0, position)) {
+      while (input.getPosition() < position && input.hasBytes()) {
+        int end =
+            (int) Math.min(input.getLimit(), input.getOffset() + position - input.getPosition());
+        for (int offset = input.getOffset(); offset < end; offset++) {
+          byte value = input.getBuffer()[offset];
+          lineNumber += value == '\r' || (value == '\n' && previous != '\r') ? 1 : 0;
+          previous = value;
+        }
+        input.setOffset(end);
+      }
+    } catch (KeelsonException e) {
+      if (e.getErrorCode() != ErrorCode.MALFORMED_INPUT) {
+        throw e;
+      }
+      // Corrupt compressed data follows within one buffer, so the count is a lower bound.
+    }
+    return lineNumber;
+  }
+}

@@ -1,0 +1,123 @@
+package dev.keelson.formats.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.TypeKind;
+import dev.keelson.columnar.ValueText;
+import dev.keelson.columnar.text.Excerpts;
+import dev.keelson.formats.IntegerTypes;
+import java.math.BigDecimal;
+import java.util.Base64;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Converts values to and from their text in CSV and JSON, one at a time. */
+public final class TextValues {
+  private static final Pattern FLOATING_POINT =
+      Pattern.compile("[+-]?(\\d+\\.?\\d*|\\.\\d+)([eE][+-]?\\d+)?");
+  private static final int MAX_SCALAR_LENGTH = 2000;
+
+  private TextValues() {}
+
+  /** Returns the object, for {@link ColumnValues}, of a scalar {@code type}. */
+  public static Object parseValue(DataType type, String text) {
+    if (type.kind() == TypeKind.VARCHAR) {
+      return text;
+    }
+    String stripped = text.strip();
+    try {
+      if (type.kind() == TypeKind.VARBINARY) {
+        return Base64.getDecoder().decode(stripped);
+      }
+      if (stripped.length() > MAX_SCALAR_LENGTH) {
+        throw createValueError(type, text);
+      }
+      if (isNumber(type)) {
+        stripped = ValueSpellings.normalizeNumber(stripped);
+      } else if (hasDate(type)) {
+        stripped = ValueSpellings.normalizeDate(stripped);
+      }
+      if (type.isFloatingPoint()) {
+        return parseFloatingPoint(type, stripped);
+      }
+      // JSON has one number type, so producers write integers as 1e6 or 5.0. In "1.000", the point
+      // could be a thousands separator.
+      if (IntegerTypes.getBitWidth(type) > 0 && !stripped.matches(".*\\.\\d{3}")) {
+        return new BigDecimal(stripped).longValueExact();
+      }
+      return ValueText.parseValue(type, stripped);
+    } catch (IllegalArgumentException | ArithmeticException | KeelsonException e) {
+      throw createValueError(type, text);
+    }
+  }
+
+  public static boolean isNumber(DataType type) {
+    return type.isFloatingPoint()
+        || type.kind() == TypeKind.DECIMAL
+        || IntegerTypes.getBitWidth(type) > 0;
+  }
+
+  public static boolean hasDate(DataType type) {
+    return type.kind() == TypeKind.DATE
+        || type.kind() == TypeKind.TIMESTAMP
+        || type.kind() == TypeKind.TIMESTAMP_TZ;
+  }
+
+  public static String formatObject(@Nullable Object value) {
+    return value instanceof byte[] bytes
+        ? Base64.getEncoder().encodeToString(bytes)
+        : ValueText.formatValue(value);
+  }
+
+  public static void writeUtf8(String text, ByteWriter output) {
+    byte[] bytes = text.getBytes(UTF_8);
+    output.writeBytes(bytes, 0, bytes.length);
+  }
+
+  /** Returns an error that the reader prefixes with the record's location. */
+  public static KeelsonException createRecordError(String reason) {
+    return new KeelsonException(ErrorCode.MALFORMED_INPUT, reason);
+  }
+
+  public static KeelsonException createValueError(DataType type, String text) {
+    String example =
+        switch (type.kind()) {
+          case BOOLEAN -> "true or false";
+          case TINYINT, SMALLINT, INTEGER, BIGINT ->
+              "digits such as -1234, within the type's range";
+          case REAL, DOUBLE, DECIMAL -> "a number such as -1234.5, within the type's range";
+          case DATE -> "YYYY-MM-DD";
+          case TIME -> "HH:MM:SS";
+          case TIMESTAMP, TIMESTAMP_TZ -> "YYYY-MM-DD HH:MM:SS";
+          case VARBINARY -> "Base64";
+          case ARRAY -> "a JSON array";
+          case MAP, ROW -> "a JSON object";
+          default -> "ISO 8601";
+        };
+    return createRecordError(
+        "'%s' is not a valid %s; expected %s. To convert other forms in SQL, declare the column as VARCHAR"
+            .formatted(Excerpts.getExcerpt(text), type, example));
+  }
+
+  private static double parseFloatingPoint(DataType type, String text) {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "nan" -> Double.NaN;
+      case "inf", "infinity" -> Double.POSITIVE_INFINITY;
+      case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
+      default -> {
+        double value =
+            type.kind() == TypeKind.REAL ? Float.parseFloat(text) : Double.parseDouble(text);
+        if (Double.isInfinite(value) || !FLOATING_POINT.matcher(text).matches()) {
+          throw createValueError(type, text);
+        }
+        yield value;
+      }
+    };
+  }
+}

@@ -1,0 +1,48 @@
+package dev.keelson.spi;
+
+import dev.keelson.storage.ObjectStore;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * What a node provides to connectors.
+ *
+ * @param objectStore serves every supported URI scheme
+ * @param storageUri the cluster's directory in durable storage
+ * @param environment the variables that the operator allows {@code ${env:NAME}} to read
+ * @param plannedJobId the job that is being planned, in whose directory a source may store data
+ */
+public record ConnectorContext(
+    ObjectStore objectStore,
+    String storageUri,
+    Map<String, String> environment,
+    TablePins pins,
+    Optional<String> plannedJobId) {
+  public ConnectorContext(
+      ObjectStore objectStore, String storageUri, Map<String, String> environment) {
+    this(objectStore, storageUri, environment, TablePins.NONE);
+  }
+
+  public ConnectorContext(
+      ObjectStore objectStore, String storageUri, Map<String, String> environment, TablePins pins) {
+    this(objectStore, storageUri, environment, pins, Optional.empty());
+  }
+
+  public ConnectorContext withPlannedJob(String jobId) {
+    return new ConnectorContext(objectStore, storageUri, environment, pins, Optional.of(jobId));
+  }
+
+  public ConnectorContext withPins(TablePins newPins) {
+    return new ConnectorContext(objectStore, storageUri, environment, newPins, plannedJobId);
+  }
+
+  /** Returns the directory for a job's data, which is deleted once nothing needs the job. */
+  public String getJobDirectory(String jobId) {
+    return storageUri + "/jobs/" + jobId;
+  }
+
+  @Override
+  public String toString() {
+    return "ConnectorContext[storageUri=" + storageUri + "]";
+  }
+}

@@ -1,0 +1,24 @@
+package dev.keelson.spi;
+
+import java.util.OptionalLong;
+
+/** Tells a sink that deletes old table versions which of them unfinished jobs may still read. */
+public interface TablePins {
+  /** For a context in which no job is planned and no commit is published. */
+  TablePins NONE =
+      new TablePins() {
+        @Override
+        public void pinTable(String tableIdentity) {}
+
+        @Override
+        public OptionalLong findOldestPinMillis(String tableIdentity) {
+          return OptionalLong.empty();
+        }
+      };
+
+  /** A source calls this before it reads which version of the table is the latest. */
+  void pinTable(String tableIdentity);
+
+  /** Returns the earliest time at which an unfinished job pinned the table. */
+  OptionalLong findOldestPinMillis(String tableIdentity);
+}

@@ -1,0 +1,98 @@
+package dev.keelson.spi;
+
+import com.google.protobuf.ByteString;
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.spi.read.MalformedRecordHandler;
+import dev.keelson.spi.read.SplitReader;
+import dev.keelson.spi.read.StreamReader;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalDouble;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+
+/**
+ * A table to read. The planner uses one instance per table and job, and the instance pins the
+ * table's version at its first I/O, so every scan in a job sees the same rows.
+ */
+public sealed interface TableSource {
+  /** Returns the declared columns, or infers them from the table. */
+  List<Field> getColumns();
+
+  /** A table with a fixed set of rows. */
+  non-sealed interface Bounded extends TableSource {
+    /**
+     * Divides the table into its smallest independently readable parts; a task reads several.
+     *
+     * @param columns indexes of the columns that will be read
+     * @param conditions conjuncts over all of the table's columns. The source may omit splits that
+     *     cannot match, and the engine still filters the rows.
+     */
+    List<Split> listSplits(int[] columns, List<Expression> conditions);
+
+    /**
+     * On a worker, returns a test that is false only for splits without a row that satisfies {@code
+     * conditions}, which are as in {@link #listSplits}. One thread calls the test.
+     */
+    default Predicate<ByteString> createSplitFilter(List<Expression> conditions) {
+      return _ -> true;
+    }
+
+    /**
+     * Estimates, for a column with the LONG layout, the fraction of rows whose stored value is from
+     * {@code min} to {@code max}, among the splits that may have such a row.
+     */
+    default OptionalDouble estimateRangeFraction(int column, long min, long max) {
+      return OptionalDouble.empty();
+    }
+
+    /** Returns an estimated upper bound of a column's distinct count, if statistics give one. */
+    default OptionalLong estimateDistinctCount(int column) {
+      return OptionalLong.empty();
+    }
+
+    /** Opens a reader of {@code splits}, which accounts for its buffers in {@code memory}. */
+    default SplitReader openSplits(
+        List<ByteString> splits, int[] columns, MemoryReservation memory) {
+      Iterator<ByteString> remainingSplits = splits.iterator();
+      return output -> readSplit(remainingSplits.next(), columns, output);
+    }
+
+    /** Reads one split on a worker. The split determines the rows, or the read fails. */
+    void readSplit(ByteString split, int[] columns, BatchConsumer output);
+  }
+
+  /** A table that grows, as a set of named partitions that each have a position. */
+  non-sealed interface Unbounded extends TableSource {
+    /** Returns the number of readers that the table can keep busy. */
+    int getMaxParallelism();
+
+    /**
+     * Returns the reader count for a job that depends on event time. A reader that reports no
+     * backlog must have every record that is older than one that another reader has.
+     */
+    default int getMaxEventTimeParallelism() {
+      return getMaxParallelism();
+    }
+
+    /** Returns the positions at which a new job starts. They are logged before any read. */
+    Map<String, ByteString> resolveStartPositions();
+
+    /**
+     * Opens one of {@code readerCount} readers, which divide the partitions among themselves.
+     *
+     * @param positions those of all readers at the restored checkpoint. A partition without one is
+     *     new, and is read from its beginning.
+     */
+    StreamReader openReader(
+        int[] columns,
+        int readerIndex,
+        int readerCount,
+        Map<String, ByteString> positions,
+        MalformedRecordHandler malformedRecordHandler);
+  }
+}

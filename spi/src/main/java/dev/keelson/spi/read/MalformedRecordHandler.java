@@ -1,0 +1,8 @@
+package dev.keelson.spi.read;
+
+/** Decides what happens to a stream record that cannot be decoded. */
+@FunctionalInterface
+public interface MalformedRecordHandler {
+  /** Returns if the record is accounted for and reading may continue; throws otherwise. */
+  void handleRecord(String partition, long offset, byte[] record, String reason);
+}
