@@ -11,12 +11,20 @@ public interface MemoryReservation extends AutoCloseable {
 
   /**
    * Sets the reserved size for memory that cannot be spilled, beyond the owner's share if needed.
+   * It may wait while other owners spill or finish.
    *
    * @throws KeelsonException with {@link ErrorCode#OUT_OF_MEMORY} if the worker cannot provide it
    */
   void resize(long byteCount);
 
   long getReservedBytes();
+
+  /**
+   * Makes this memory revocable: when another owner needs it, {@code handler} must spill or flush
+   * what it can and shrink the reservation. The handler runs on the owner's thread, and only
+   * between calls to the operator or sink writer that owns the reservation.
+   */
+  default void setRevocationHandler(Runnable handler) {}
 
   @Override
   void close();

@@ -77,6 +77,11 @@ abstract class ServiceClusterFixture {
     return jobId;
   }
 
+  /** Starts a stream job and small jobs. Closing the monitor asserts that they were unaffected. */
+  IsolationMonitor startIsolationMonitor() throws SQLException, InterruptedException {
+    return new IsolationMonitor(cluster, createStream());
+  }
+
   PrefixCheckedStream createStream() throws SQLException {
     return new PrefixCheckedStream(kafka, postgres);
   }

@@ -1,5 +1,6 @@
 package dev.keelson.worker;
 
+import dev.keelson.columnar.MemoryBudget;
 import dev.keelson.protocol.transport.ClusterCredentials;
 import dev.keelson.protocol.transport.NodeAddress;
 import java.nio.file.Path;
@@ -15,8 +16,8 @@ import java.util.Optional;
  * @param advertisedAddress where other workers reach it; by default the bound address
  * @param httpBindAddress where it serves metrics and health checks, if it does
  * @param masters the address at which this worker reaches each master
- * @param heapBytes the part of the Java heap that this worker divides among its uses, normally
- *     {@code Runtime.maxMemory()}
+ * @param heapBytes the part of the Java heap that this worker divides among its uses, normally all
+ *     of it
  * @param storageUri the cluster's directory in durable storage, {@code file://} or {@code s3://}
  * @param environment the variables that {@code ${env:NAME}} may read
  */
@@ -35,9 +36,6 @@ public record WorkerConfiguration(
     Map<String, String> environment) {
   private static final long MIN_HEAP_BYTES = 48L << 20;
 
-  /** The heap that the runtime needs whatever its size: classes, connections, plans. */
-  private static final long RESERVED_HEAP_BYTES = 24L << 20;
-
   public WorkerConfiguration {
     if (masters.isEmpty()) {
       throw new IllegalArgumentException("masters is empty; expected at least one address");
@@ -52,17 +50,8 @@ public record WorkerConfiguration(
     }
   }
 
-  /** Returns the memory for operators, over all slots. */
-  public long getTaskMemoryBytes() {
-    return (heapBytes - RESERVED_HEAP_BYTES) / 2;
-  }
-
-  /**
-   * Returns the memory for fetched shuffle input, beyond which it is stored on disk. A third as
-   * much again caches merged partitions.
-   */
-  public long getFetchMemoryBytes() {
-    return (heapBytes - RESERVED_HEAP_BYTES) / 6;
+  public MemoryBudget getMemoryBudget() {
+    return new MemoryBudget(heapBytes);
   }
 
   @Override

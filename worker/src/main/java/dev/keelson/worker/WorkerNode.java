@@ -77,7 +77,7 @@ public final class WorkerNode implements AutoCloseable {
             new BatchRuntime(
                 services,
                 configuration.slotCount(),
-                configuration.getFetchMemoryBytes(),
+                configuration.getMemoryBudget(),
                 report ->
                     session.sendMessage(
                         WorkerMessage.newBuilder().setBatchReport(report).build())));
@@ -174,7 +174,8 @@ public final class WorkerNode implements AutoCloseable {
                 configuration.credentials(), configuration.nodeId(), "worker-data", ioThreadCount)),
         connectorContext,
         new ConnectorRegistry(connectorContext),
-        new MemoryManager(configuration.getTaskMemoryBytes(), configuration.slotCount()),
+        new MemoryManager(
+            configuration.getMemoryBudget().getReservableBytes(), configuration.slotCount()),
         new JobClassLoaders(objectStores));
   }
 
@@ -193,7 +194,7 @@ public final class WorkerNode implements AutoCloseable {
         .setRack(configuration.rack())
         .setDataAddress(dataAddress.toString())
         .setSlotCount(configuration.slotCount())
-        .setTaskMemoryBytes(configuration.getTaskMemoryBytes())
+        .setTaskMemoryBytes(configuration.getMemoryBudget().getReservableBytes())
         .build();
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.cli.node;
 
+import dev.keelson.columnar.MemoryBudget;
 import dev.keelson.master.raft.RaftMember;
 import dev.keelson.protocol.transport.NodeAddress;
 import dev.keelson.worker.WorkerConfiguration;
@@ -64,7 +65,7 @@ public final class WorkerCommand extends NodeLauncher {
             parseMasters().stream().map(RaftMember::address).toList(),
             readCredentials(bindAddress, Objects.requireNonNullElse(httpAddress, bindAddress)),
             slotCount,
-            Runtime.getRuntime().maxMemory(),
+            MemoryBudget.getProcessBudget().heapBytes(),
             resolveStorageUri(),
             readAllowedEnvironment()));
   }

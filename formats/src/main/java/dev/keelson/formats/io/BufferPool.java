@@ -1,5 +1,6 @@
 package dev.keelson.formats.io;
 
+import dev.keelson.columnar.MemoryBudget;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,7 @@ public final class BufferPool {
 
   private static final int MIN_POOLED_BYTES = 16 * 1024;
   private static final long CAPACITY_BYTES =
-      Math.min(Runtime.getRuntime().maxMemory() / 12, 256L << 20);
+      MemoryBudget.getProcessBudget().getFileBufferPoolBytes();
 
   // Ordered from the least to the most recently released. Guarded by the class's monitor.
   private static final List<byte[]> FREE_BUFFERS = new ArrayList<>();

@@ -1,11 +1,11 @@
 package dev.keelson.formats.io;
 
+import dev.keelson.columnar.MemoryBudget;
 import dev.keelson.columnar.MemoryReservation;
 
 /** A constant budget, for reads and writes outside a task, which have no memory manager. */
 public final class FixedReservation implements MemoryReservation {
-  private static final long LIMIT_BYTES =
-      Math.min(Runtime.getRuntime().maxMemory() / 16, 128 << 20);
+  private static final long LIMIT_BYTES = MemoryBudget.getProcessBudget().getMaxFileBufferBytes();
 
   private long reservedBytes;
 

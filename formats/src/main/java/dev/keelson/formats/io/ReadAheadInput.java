@@ -1,5 +1,6 @@
 package dev.keelson.formats.io;
 
+import dev.keelson.columnar.MemoryBudget;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
 import java.io.InputStream;
@@ -15,7 +16,8 @@ import java.util.concurrent.Future;
 public final class ReadAheadInput extends InputStream {
   private static final int MIN_BLOCK_BYTES = 512 * 1024;
   private static final long MAX_BLOCK_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 256, MIN_BLOCK_BYTES, 4 << 20);
+      Math.clamp(
+          MemoryBudget.getProcessBudget().getMaxFileBufferBytes() / 16, MIN_BLOCK_BYTES, 4 << 20);
   private static final int MAX_BLOCK_COUNT = 4;
 
   private final ObjectStore store;

@@ -6,6 +6,7 @@ import dev.keelson.columnar.Column;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.MemoryBudget;
 import dev.keelson.formats.io.BufferPool;
 import dev.keelson.formats.io.RangeInput;
 import dev.keelson.formats.parquet.encoding.DictionaryDecoder;
@@ -238,7 +239,9 @@ final class ChunkReader implements AutoCloseable {
     if (codec == CompressionCodec.UNCOMPRESSED || length == 0) {
       return body;
     }
-    if (length < 0 || length > Math.min(MAX_PAGE_BYTES, Runtime.getRuntime().maxMemory() / 4)) {
+    if (length < 0
+        || length
+            > Math.min(MAX_PAGE_BYTES, MemoryBudget.getProcessBudget().getMaxAllocationBytes())) {
       throw new KeelsonException(
           ErrorCode.LIMIT_EXCEEDED,
           "a page has %d bytes; expected at most 1 GiB and a quarter of the heap"

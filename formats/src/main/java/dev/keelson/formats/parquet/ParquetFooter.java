@@ -7,6 +7,7 @@ import com.google.common.cache.CacheBuilder;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LittleEndian;
+import dev.keelson.columnar.MemoryBudget;
 import dev.keelson.formats.parquet.encoding.PageInput;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
@@ -41,7 +42,7 @@ record ParquetFooter(
   private static final Cache<ObjectMetadata, ParquetFooter> CACHE =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
-          .maximumWeight(Runtime.getRuntime().maxMemory() / 512)
+          .maximumWeight(MemoryBudget.getProcessBudget().getFooterCacheBytes())
           .<ObjectMetadata, ParquetFooter>weigher((_, footer) -> footer.byteCount())
           .build();
 

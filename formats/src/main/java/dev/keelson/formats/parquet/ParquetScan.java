@@ -1,6 +1,7 @@
 package dev.keelson.formats.parquet;
 
 import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.MemoryBudget;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.formats.FileRead;
 import dev.keelson.protocol.connector.DeletionVector;
@@ -20,10 +21,11 @@ import org.jspecify.annotations.Nullable;
  * as far as the memory reservation allows. A row group that is not fetched is read page by page.
  */
 final class ParquetScan implements SplitReader {
-  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+  private static final MemoryBudget BUDGET = MemoryBudget.getProcessBudget();
 
   /** Row groups share a fetch until it has this size, so that adjacent ones share a request. */
-  private static final long TARGET_FETCH_BYTES = Math.min(HEAP_BYTES / 64, 12 << 20);
+  private static final long TARGET_FETCH_BYTES =
+      Math.min(BUDGET.getMaxFileBufferBytes() / 4, 12 << 20);
 
   /** Bounds the bytes in flight, which would delay the worker's other traffic. */
   private static final long READ_AHEAD_BYTES = 2 * TARGET_FETCH_BYTES;
@@ -34,7 +36,8 @@ final class ParquetScan implements SplitReader {
   /**
    * A worker leaves heap for pages of ordinary size, as it does for the batches between operators.
    */
-  private static final long UNRESERVED_PAGE_BYTES = Math.max(HEAP_BYTES / 64, 24 << 20);
+  private static final long UNRESERVED_PAGE_BYTES =
+      Math.max(BUDGET.getMaxFileBufferBytes() / 4, 24 << 20);
 
   private final ObjectStore store;
   private final List<FileRead> reads;

@@ -4,6 +4,7 @@ import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.MemoryBudget;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.formats.io.ParallelRequests;
@@ -22,7 +23,7 @@ final class RowGroupReader implements AutoCloseable {
   private static final long TARGET_BATCH_BYTES = 2 << 20;
   private static final int LOCAL_READ_AHEAD_BYTES = 64 * 1024;
   private static final long REMOTE_READ_AHEAD_BYTES =
-      Math.min(Runtime.getRuntime().maxMemory() / 16, 16 << 20);
+      Math.min(MemoryBudget.getProcessBudget().getMaxFileBufferBytes(), 16 << 20);
 
   private final ObjectStore store;
   private final ParquetFooter footer;

@@ -2,6 +2,7 @@ package dev.keelson.worker.batch;
 
 import dev.keelson.columnar.Durations;
 import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.MemoryBudget;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.control.Assignment;
 import dev.keelson.protocol.control.AttemptId;
@@ -73,7 +74,7 @@ public final class BatchRuntime implements AutoCloseable {
   public BatchRuntime(
       WorkerServices services,
       int slotCount,
-      long fetchMemoryBytes,
+      MemoryBudget budget,
       Consumer<BatchReport> reportSender)
       throws IOException {
     this.services = services;
@@ -82,12 +83,13 @@ public final class BatchRuntime implements AutoCloseable {
         new OutputStore(
             services.directory().resolve("shuffle"),
             services.incarnation(),
-            fetchMemoryBytes / 3,
+            budget.getMergeCacheBytes(),
             deletionLoop,
             attempt -> services.eventLoop().execute(() -> handleLostOutput(attempt)));
     outputs.listResults().forEach(reporter::retainSinkResult);
     copier = new OutputCopier(outputs, services.connectorContext());
-    fetcher = new ShuffleFetcher(services, outputs, fetchMemoryBytes, this::handleInputChange);
+    fetcher =
+        new ShuffleFetcher(services, outputs, budget.getFetchBytes(), this::handleInputChange);
     broadcasts = new BroadcastCache(services, fetcher);
     server = new ShuffleServer(outputs, broadcasts);
     prefetcher = new InputPrefetcher(fetcher, broadcasts, slotCount);

@@ -43,7 +43,7 @@ public final class EventLoop implements Executor, AutoCloseable {
       event.run();
     } catch (RuntimeException e) {
       logger.error("An event failed", e);
-    } catch (VirtualMachineError e) {
+    } catch (Error e) {
       // The event may be half applied. The cluster recovers from a crash, but not from that state.
       try {
         logger.error("Halting after an error in the event loop", e);

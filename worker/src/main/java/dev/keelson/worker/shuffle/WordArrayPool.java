@@ -1,5 +1,6 @@
 package dev.keelson.worker.shuffle;
 
+import dev.keelson.columnar.MemoryBudget;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
@@ -11,7 +12,7 @@ import java.util.Iterator;
 final class WordArrayPool {
   private static final int MIN_LENGTH = 4 << 10;
   private static final int MAX_LENGTH = 256 << 10;
-  private static final long MAX_BYTES = Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 64);
+  private static final long MAX_BYTES = MemoryBudget.getProcessBudget().getSortArrayPoolBytes();
 
   // The most recently released first. Its monitor also guards `pooledBytes`.
   private static final Deque<long[]> arrays = new ArrayDeque<>();

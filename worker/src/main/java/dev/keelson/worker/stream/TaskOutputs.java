@@ -55,6 +55,7 @@ final class TaskOutputs implements OperatorFactory, AutoCloseable {
                 task.getTaskIndex());
     SinkWriter writer =
         connectors.createSink(sink.getSink()).createWriter(execution.getJobId(), writerName);
+    writer.setMemoryReservation(specification.context().createReservation("Table writer"));
     sinks.add(new Sink(sink.getSinkIndex(), writer));
     return (_, batch) -> writer.addBatch(batch);
   }
