@@ -80,8 +80,9 @@ final class LocalStreamRunner implements AutoCloseable {
       fragment = new StreamFragment(stage.getFragment(), context, environment, this::createOutput);
       fragment.readBoundedInputs(this::readBoundedTable);
       source = SourceFilter.createIfSource(stage.getFragment(), fragment);
-      if (checkpoint.hasHorizonMicros()) {
-        source.ifPresent(filter -> filter.setHorizon(checkpoint.getHorizonMicros()));
+      if (checkpoint.hasEffectiveWatermarkMicros()) {
+        source.ifPresent(
+            filter -> filter.setEffectiveWatermark(checkpoint.getEffectiveWatermarkMicros()));
       }
     }
 
@@ -182,13 +183,14 @@ final class LocalStreamRunner implements AutoCloseable {
   }
 
   /**
-   * Takes a checkpoint and commits it. Its horizon is that of the reader that is furthest ahead.
+   * Takes a checkpoint and commits it. Its effective watermark is that of the reader that is
+   * furthest ahead.
    */
   void takeCheckpoint() {
     Barrier.Builder barrier = Barrier.newBuilder();
     StreamCheckpoint.Builder next = checkpoint.toBuilder().clearOperators();
-    if (checkpoint.hasHorizonMicros()) {
-      barrier.setHorizonMicros(checkpoint.getHorizonMicros());
+    if (checkpoint.hasEffectiveWatermarkMicros()) {
+      barrier.setEffectiveWatermarkMicros(checkpoint.getEffectiveWatermarkMicros());
     }
     for (RunningTask task : tasks) {
       TaskSnapshot.Builder snapshot = TaskSnapshot.newBuilder();
@@ -198,9 +200,11 @@ final class LocalStreamRunner implements AutoCloseable {
             reader.handleBarrier(barrier.build());
             reader.addToSnapshot(snapshot);
           });
-      if (snapshot.getEventTime().hasHorizonMicros()) {
-        next.setHorizonMicros(
-            Math.max(next.getHorizonMicros(), snapshot.getEventTime().getHorizonMicros()));
+      if (snapshot.getEventTime().hasEffectiveWatermarkMicros()) {
+        next.setEffectiveWatermarkMicros(
+            Math.max(
+                next.getEffectiveWatermarkMicros(),
+                snapshot.getEventTime().getEffectiveWatermarkMicros()));
       }
       deliverBatches(channel -> channel.consumer() == task);
       task.fragment.flushOutput(barrier.build());

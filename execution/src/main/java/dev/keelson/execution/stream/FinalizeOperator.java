@@ -21,27 +21,32 @@ import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
- * Holds the rows of a changing relation until the horizon proves that they cannot change, and then
- * emits them as an append-only relation. Its state maps each row to its count.
+ * Holds the rows of a changing relation until the effective watermark proves that they cannot
+ * change, and then emits them as an append-only relation. Its state maps each row to its count.
  */
 final class FinalizeOperator implements Operator {
   private final List<DataType> types;
   private final TimeBound bound;
   private final KeyedStateStore store;
-  private final LongSupplier horizonMicros;
+  private final LongSupplier effectiveWatermarkMicros;
   private final BatchConsumer output;
   private final OperatorContext context;
 
-  /** No stored row is final at an earlier horizon. The restored rows are unknown until a scan. */
+  /**
+   * No stored row is final at an earlier effective watermark. The restored rows are unknown until a
+   * scan.
+   */
   private long nextFinalTimeMicros = Long.MIN_VALUE + 1;
 
   FinalizeOperator(
-      OperatorSpecification specification, KeyedStateStore store, LongSupplier horizonMicros) {
+      OperatorSpecification specification,
+      KeyedStateStore store,
+      LongSupplier effectiveWatermarkMicros) {
     this.types = specification.outputTypes();
     this.bound = specification.node().getStream().getKeyExpiry();
     this.store = store;
     this.context = specification.context();
-    this.horizonMicros = horizonMicros;
+    this.effectiveWatermarkMicros = effectiveWatermarkMicros;
     this.output = specification.output();
   }
 
@@ -73,7 +78,7 @@ final class FinalizeOperator implements Operator {
 
   @Override
   public void flushOutput() {
-    if (horizonMicros.getAsLong() >= nextFinalTimeMicros) {
+    if (effectiveWatermarkMicros.getAsLong() >= nextFinalTimeMicros) {
       nextFinalTimeMicros = Long.MAX_VALUE;
       store.scanKeys(keys -> emitFinalRows(RowCodec.decodeRows(types, keys)));
     }
@@ -84,7 +89,7 @@ final class FinalizeOperator implements Operator {
     int finalCount = 0;
     for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
       long finalTimeMicros = getFinalTimeMicros(rows, rowIndex);
-      if (finalTimeMicros <= horizonMicros.getAsLong()) {
+      if (finalTimeMicros <= effectiveWatermarkMicros.getAsLong()) {
         finalIndexes[finalCount++] = rowIndex;
       } else {
         nextFinalTimeMicros = Math.min(nextFinalTimeMicros, finalTimeMicros);

@@ -56,7 +56,7 @@ final class IncrementalOperator implements Operator {
   private final BatchConsumer output;
   private final OperatorContext context;
   private final MemoryReservation reservation;
-  private final LongSupplier horizonMicros;
+  private final LongSupplier effectiveWatermarkMicros;
 
   /**
    * Without keys, the result for an empty input may have a row, which is emitted once in the life
@@ -65,8 +65,10 @@ final class IncrementalOperator implements Operator {
   private @Nullable KeyedStateStore startMarker;
 
   IncrementalOperator(
-      OperatorSpecification specification, OperatorState state, LongSupplier horizonMicros) {
-    this.horizonMicros = horizonMicros;
+      OperatorSpecification specification,
+      OperatorState state,
+      LongSupplier effectiveWatermarkMicros) {
+    this.effectiveWatermarkMicros = effectiveWatermarkMicros;
     node = specification.node().getStream().getIncremental();
     body = new BodyFragment(node.getBody(), specification.context());
     reducer =
@@ -282,10 +284,11 @@ final class IncrementalOperator implements Operator {
 
   private RowBatch removeExpiredRows(RowBatch rows, TimeBound expiry) {
     long[] times = rows.getLongColumn(expiry.getColumnIndex()).getValues();
-    long horizon = horizonMicros.getAsLong();
+    long effectiveWatermark = effectiveWatermarkMicros.getAsLong();
     int[] rowIndexes =
         IntStream.range(0, rows.getRowCount())
-            .filter(row -> OperatorState.computeExpiryMicros(expiry, times[row]) > horizon)
+            .filter(
+                row -> OperatorState.computeExpiryMicros(expiry, times[row]) > effectiveWatermark)
             .toArray();
     return rows.gather(rowIndexes, 0, rowIndexes.length);
   }

@@ -32,7 +32,9 @@ final class OperatorState implements AutoCloseable {
     this.context = context;
   }
 
-  /** Returns the horizon from which no change has {@code value} in the bound's column. */
+  /**
+   * Returns the effective watermark from which no change has {@code value} in the bound's column.
+   */
   static long computeExpiryMicros(TimeBound bound, long value) {
     return value * bound.getUnitMicros() + bound.getOffsetMicros();
   }
@@ -64,32 +66,35 @@ final class OperatorState implements AutoCloseable {
     return store;
   }
 
-  List<CompletableFuture<OperatorSnapshot>> takeSnapshots(long horizonMicros) {
-    return stores.stream().map(store -> takeSnapshot(store, horizonMicros)).toList();
+  List<CompletableFuture<OperatorSnapshot>> takeSnapshots(long effectiveWatermarkMicros) {
+    return stores.stream().map(store -> takeSnapshot(store, effectiveWatermarkMicros)).toList();
   }
 
-  private CompletableFuture<OperatorSnapshot> takeSnapshot(NamedStore named, long horizonMicros) {
+  private CompletableFuture<OperatorSnapshot> takeSnapshot(
+      NamedStore named, long effectiveWatermarkMicros) {
     return named
         .store()
         .takeSnapshot(
-            createExpiry(named.keyTypes(), horizonMicros), createListExpiry(named, horizonMicros))
+            createExpiry(named.keyTypes(), effectiveWatermarkMicros),
+            createListExpiry(named, effectiveWatermarkMicros))
         .thenApply(
             files ->
                 OperatorSnapshot.newBuilder().setOperatorId(named.id()).addAllFiles(files).build());
   }
 
-  private KeyExpiry createExpiry(List<DataType> keyTypes, long horizonMicros) {
+  private KeyExpiry createExpiry(List<DataType> keyTypes, long effectiveWatermarkMicros) {
     if (!node.hasKeyExpiry()) {
       return KeyExpiry.NEVER;
     }
     TimeBound bound = node.getKeyExpiry();
     return (data, start) -> {
       OptionalLong time = RowCodec.readLong(keyTypes, bound.getColumnIndex(), data, start);
-      return time.isPresent() && computeExpiryMicros(bound, time.getAsLong()) <= horizonMicros;
+      return time.isPresent()
+          && computeExpiryMicros(bound, time.getAsLong()) <= effectiveWatermarkMicros;
     };
   }
 
-  private ValueExpiry createListExpiry(NamedStore named, long horizonMicros) {
+  private ValueExpiry createListExpiry(NamedStore named, long effectiveWatermarkMicros) {
     if (!node.getIncremental().hasListExpiry() || named.rowTypes().isEmpty()) {
       return ValueExpiry.NEVER;
     }
@@ -98,7 +103,7 @@ final class OperatorState implements AutoCloseable {
         named.keyTypes(),
         named.rowTypes(),
         bound.getColumnIndex(),
-        time -> computeExpiryMicros(bound, time) <= horizonMicros);
+        time -> computeExpiryMicros(bound, time) <= effectiveWatermarkMicros);
   }
 
   @Override

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Passes a reader's rows to a fragment, and tracks their event time. A record that is malformed or
- * earlier than the horizon goes to the dead-letter table; without one, it fails the job.
+ * earlier than the effective watermark goes to the dead-letter table; without one, it fails the
+ * job.
  */
 public final class SourceFilter implements BatchConsumer, MalformedRecordHandler {
   /** The columns of a dead-letter table. */
@@ -54,7 +55,7 @@ public final class SourceFilter implements BatchConsumer, MalformedRecordHandler
   private final RowBatchBuilder deadLetters = RowBatchBuilder.forTypes(DEAD_LETTER_TYPES, 0);
 
   private IntFunction<Optional<RecordLocation>> rowLocator = _ -> Optional.empty();
-  private long horizonMicros = NO_TIME;
+  private long effectiveWatermarkMicros = NO_TIME;
   private long latestTimeMicros = NO_TIME;
 
   /** The value of {@code latestTimeMicros} when the reader last had no backlog. */
@@ -101,8 +102,8 @@ public final class SourceFilter implements BatchConsumer, MalformedRecordHandler
     this.rowLocator = rowLocator;
   }
 
-  public void setHorizon(long horizonMicros) {
-    this.horizonMicros = horizonMicros;
+  public void setEffectiveWatermark(long effectiveWatermarkMicros) {
+    this.effectiveWatermarkMicros = effectiveWatermarkMicros;
   }
 
   @Override
@@ -115,7 +116,7 @@ public final class SourceFilter implements BatchConsumer, MalformedRecordHandler
     int[] rowIndexes = new int[batch.getRowCount()];
     int rowCount = 0;
     for (int rowIndex = 0; rowIndex < rowIndexes.length; rowIndex++) {
-      if (times.isNull(rowIndex) || times.getLong(rowIndex) < horizonMicros) {
+      if (times.isNull(rowIndex) || times.getLong(rowIndex) < effectiveWatermarkMicros) {
         rejectLateRow(batch, rowIndex);
       } else {
         latestTimeMicros = Math.max(latestTimeMicros, times.getLong(rowIndex));
@@ -137,7 +138,9 @@ public final class SourceFilter implements BatchConsumer, MalformedRecordHandler
                     timeColumn.name(),
                     time,
                     ColumnValues.getText(
-                        timeColumn.type(), new LongColumn(1, new long[] {horizonMicros}, null), 0));
+                        timeColumn.type(),
+                        new LongColumn(1, new long[] {effectiveWatermarkMicros}, null),
+                        0));
     StringJoiner record = new StringJoiner(", ");
     for (int index = 0; index < columns.size(); index++) {
       Field column = columns.get(index);
@@ -185,7 +188,10 @@ public final class SourceFilter implements BatchConsumer, MalformedRecordHandler
     }
   }
 
-  /** Records the outcome of one poll of the reader. An unknown backlog holds the horizon back. */
+  /**
+   * Records the outcome of one poll of the reader. An unknown backlog holds the effective watermark
+   * back.
+   */
   public void recordPoll(int recordCount, OptionalLong backlog) {
     hasReadSinceSnapshot |= recordCount > 0;
     hasBacklog = backlog.isEmpty() || backlog.getAsLong() > 0;
@@ -197,11 +203,14 @@ public final class SourceFilter implements BatchConsumer, MalformedRecordHandler
     }
   }
 
-  /** Emits the dead letters, which belong before the barrier, and takes over its horizon. */
+  /**
+   * Emits the dead letters, which belong before the barrier, and takes over its effective
+   * watermark.
+   */
   public void handleBarrier(Barrier barrier) {
     flushDeadLetters();
-    if (barrier.hasHorizonMicros()) {
-      horizonMicros = barrier.getHorizonMicros();
+    if (barrier.hasEffectiveWatermarkMicros()) {
+      effectiveWatermarkMicros = barrier.getEffectiveWatermarkMicros();
     }
   }
 
@@ -217,7 +226,7 @@ public final class SourceFilter implements BatchConsumer, MalformedRecordHandler
               && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - activeTimeNanos)
                   >= source.getIdleTimeoutMillis());
       if (completeTimeMicros != NO_TIME) {
-        progress.setHorizonMicros(completeTimeMicros - source.getHorizonDelayMicros());
+        progress.setEffectiveWatermarkMicros(completeTimeMicros - source.getWatermarkDelayMicros());
       }
     }
     deadLetterCount = 0;

@@ -23,7 +23,7 @@ public final class StreamFragment implements AutoCloseable {
   private final StateEnvironment environment;
   private final List<OperatorState> states = new ArrayList<>();
   private final FragmentRunner runner;
-  private long horizonMicros = Long.MIN_VALUE;
+  private long effectiveWatermarkMicros = Long.MIN_VALUE;
 
   /**
    * Creates the operators and restores their state.
@@ -59,11 +59,14 @@ public final class StreamFragment implements AutoCloseable {
       case DISTINCT ->
           new DistinctOperator(
               state.openStore(specification.outputTypes()), specification.output());
-      case INCREMENTAL -> new IncrementalOperator(specification, state, () -> horizonMicros);
-      case EPOCH -> new EpochOperator(specification);
+      case INCREMENTAL ->
+          new IncrementalOperator(specification, state, () -> effectiveWatermarkMicros);
+      case MINI_BATCH -> new MiniBatchOperator(specification);
       case FINALIZE ->
           new FinalizeOperator(
-              specification, state.openStore(specification.outputTypes()), () -> horizonMicros);
+              specification,
+              state.openStore(specification.outputTypes()),
+              () -> effectiveWatermarkMicros);
       case SOURCE, DEAD_LETTER, KIND_NOT_SET ->
           throw new IllegalArgumentException("A %s node has inputs".formatted(node.getKindCase()));
     };
@@ -90,8 +93,8 @@ public final class StreamFragment implements AutoCloseable {
 
   /** Makes the operators emit everything that the input before {@code barrier} implies. */
   public void flushOutput(Barrier barrier) {
-    if (barrier.hasHorizonMicros()) {
-      horizonMicros = barrier.getHorizonMicros();
+    if (barrier.hasEffectiveWatermarkMicros()) {
+      effectiveWatermarkMicros = barrier.getEffectiveWatermarkMicros();
     }
     runner.flushOutput();
   }
@@ -99,7 +102,7 @@ public final class StreamFragment implements AutoCloseable {
   /** Captures the state after {@link #flushOutput}. The result completes once it is durable. */
   public CompletableFuture<List<OperatorSnapshot>> takeSnapshot() {
     List<CompletableFuture<OperatorSnapshot>> snapshots = new ArrayList<>();
-    states.forEach(state -> snapshots.addAll(state.takeSnapshots(horizonMicros)));
+    states.forEach(state -> snapshots.addAll(state.takeSnapshots(effectiveWatermarkMicros)));
     return Futures.combineResults(snapshots);
   }
 

@@ -48,7 +48,7 @@ public final class CheckpointAssembler {
       Execution execution,
       List<TaskSnapshot> snapshots) {
     StreamCheckpoint.Builder builder = StreamCheckpoint.newBuilder();
-    Horizons.advanceHorizons(previous, snapshots, builder);
+    Watermarks.advanceWatermarks(previous, snapshots, builder);
     Set<String> garbageFiles = new TreeSet<>();
     previous.getOperatorsList().stream()
         .flatMap(operator -> operator.getFilesList().stream())

@@ -44,7 +44,8 @@ public final class ResumeCompatibility {
     for (Stage stage : plan.getStagesList()) {
       for (PlanNode node : stage.getFragment().getNodesList()) {
         SourceNode source = node.getStream().getSource();
-        if (checkpoint.containsHorizonsBySource(source.getSourceId()) && !source.hasTimeColumn()) {
+        if (checkpoint.containsWatermarksBySource(source.getSourceId())
+            && !source.hasTimeColumn()) {
           return Optional.of(
               "the checkpoint's state has expired by the event time of table %s, so the script must keep its WATERMARK and retention"
                   .formatted(source.getSourceId()));

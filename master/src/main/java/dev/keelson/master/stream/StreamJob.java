@@ -396,8 +396,8 @@ final class StreamJob {
   private StreamCommand.Builder createBarrierCommand() {
     Barrier.Builder barrier =
         Barrier.newBuilder().setCheckpointId(checkpoint.getCheckpointId() + 1);
-    if (checkpoint.hasHorizonMicros()) {
-      barrier.setHorizonMicros(checkpoint.getHorizonMicros());
+    if (checkpoint.hasEffectiveWatermarkMicros()) {
+      barrier.setEffectiveWatermarkMicros(checkpoint.getEffectiveWatermarkMicros());
     }
     return StreamCommand.newBuilder().setBarrier(barrier);
   }

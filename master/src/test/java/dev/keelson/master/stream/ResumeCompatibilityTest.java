@@ -37,7 +37,7 @@ final class ResumeCompatibilityTest {
 
   @Test
   void refusesToAcceptEventsWhoseStateHasExpired() {
-    StreamCheckpoint expired = CHECKPOINT.toBuilder().putHorizonsBySource("events", 100).build();
+    StreamCheckpoint expired = CHECKPOINT.toBuilder().putWatermarksBySource("events", 100).build();
 
     assertThat(
             ResumeCompatibility.findObstacle(createPlan("events", "aggregate-1"), expired)

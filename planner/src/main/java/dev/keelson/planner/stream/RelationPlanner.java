@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class RelationPlanner extends NodeAnalysis<StreamRelation> {
   private final Sources sources;
   private final Map<String, LogicalNode> sourceNodes;
-  private final boolean usesHorizon;
+  private final boolean usesEffectiveWatermark;
 
   /**
    * False only resumes a checkpoint that has the sessions' rows; see journal/stream-operators.md.
@@ -49,12 +49,12 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
   RelationPlanner(
       Sources sources,
       Map<String, LogicalNode> sourceNodes,
-      boolean usesHorizon,
+      boolean usesEffectiveWatermark,
       boolean aggregatesSessions) {
     this.aggregatesSessions = aggregatesSessions;
     this.sources = sources;
     this.sourceNodes = sourceNodes;
-    this.usesHorizon = usesHorizon;
+    this.usesEffectiveWatermark = usesEffectiveWatermark;
     this.timeBounds = new TimeBounds(sources);
     this.operatorIds = new OperatorIds(sources);
   }
@@ -82,7 +82,10 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
     return relation;
   }
 
-  /** Returns the rows of {@code node} once they are final, if the horizon ever makes them so. */
+  /**
+   * Returns the rows of {@code node} once they are final, if the effective watermark ever makes
+   * them so.
+   */
   Optional<StreamRelation> finalizeRows(LogicalNode node) {
     List<Integer> columns = Nodes.listRange(0, node.getColumnCount());
     Optional<TimeBound> bound = timeBounds.findKeyExpiry(node, columns);
@@ -206,7 +209,7 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
     return sessions.planSessions(
         createOperator("session", aggregate, keyExpiry),
         getResult(window.getInput(0)),
-        timeBounds.findOrderBound(window).filter(_ -> usesHorizon));
+        timeBounds.findOrderBound(window).filter(_ -> usesEffectiveWatermark));
   }
 
   /** A table has no order, so only a limit has an effect. */
@@ -242,11 +245,11 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
         createOperator(kind, node, timeBounds.findKeyExpiry(node.getInput(0), keyColumns));
     timeBounds
         .findRowExpiry(node)
-        .filter(_ -> usesHorizon)
+        .filter(_ -> usesEffectiveWatermark)
         .ifPresent(operator.getIncrementalBuilder()::setRowExpiry);
     timeBounds
         .findListExpiry(node)
-        .filter(_ -> usesHorizon)
+        .filter(_ -> usesEffectiveWatermark)
         .ifPresent(operator.getIncrementalBuilder()::setListExpiry);
     operator
         .getIncrementalBuilder()
@@ -365,7 +368,7 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
     requireDeterminism(node);
     StreamNode.Builder operator =
         StreamNode.newBuilder().setOperatorId(operatorIds.createId(kind, node));
-    keyExpiry.filter(_ -> usesHorizon).ifPresent(operator::setKeyExpiry);
+    keyExpiry.filter(_ -> usesEffectiveWatermark).ifPresent(operator::setKeyExpiry);
     return operator;
   }
 

@@ -102,7 +102,7 @@ final class SessionPlanner {
    * Returns the aggregate's result.
    *
    * @param input the window's input
-   * @param timeBound the bound of the window's time column, if the job has a horizon
+   * @param timeBound the bound of the window's time column, if the job has an effective watermark
    */
   StreamRelation planSessions(
       StreamNode.Builder operator, StreamRelation input, Optional<TimeBound> timeBound) {

@@ -6,9 +6,9 @@ import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.protocol.plan.AggregateCall;
-import dev.keelson.protocol.plan.EpochNode;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.FieldDescriptor;
+import dev.keelson.protocol.plan.MiniBatchNode;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.SortKey;
@@ -31,7 +31,7 @@ final class SinkPlanner {
     this.relations = relations;
   }
 
-  /** Returns whether a sink waits for the horizon before it gets a row. */
+  /** Returns whether a sink waits for the effective watermark before it gets a row. */
   boolean hasFinalizedRows() {
     return hasFinalizedRows;
   }
@@ -95,7 +95,8 @@ final class SinkPlanner {
     }
     LogicalNode body = createUpsertBody(relation.node().getTypes(), keyColumns);
     StreamNode.Builder operator =
-        StreamNode.newBuilder().setEpoch(EpochNode.newBuilder().setBody(Bodies.encodeBody(body)));
+        StreamNode.newBuilder()
+            .setMiniBatch(MiniBatchNode.newBuilder().setBody(Bodies.encodeBody(body)));
     return StreamRelation.createOutput(operator, body.getTypes(), false, null, List.of(relation))
         .node();
   }

@@ -83,7 +83,8 @@ final class Sources {
    *
    * @param retentionMicros how long state outlives the watermark; empty if it is kept forever
    * @param keepsLateRecords whether late records go to a dead-letter table, with all their columns
-   * @param idleTimeout when a table without records stops holding the horizon back; zero for never
+   * @param idleTimeout when a table without records stops holding the effective watermark back;
+   *     zero for never
    */
   Map<String, LogicalNode> createSourceNodes(
       OptionalLong retentionMicros, boolean keepsLateRecords, Duration idleTimeout) {
@@ -103,7 +104,7 @@ final class Sources {
             source
                 .setTimeColumn(columns.headSet(timeColumn).size())
                 .setIdleTimeoutMillis(idleTimeout.toMillis())
-                .setHorizonDelayMicros(
+                .setWatermarkDelayMicros(
                     table.getWatermarkDelayMicros() + retentionMicros.getAsLong());
           }
           StreamNode.Builder operator =

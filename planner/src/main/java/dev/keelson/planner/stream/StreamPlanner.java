@@ -62,7 +62,8 @@ public final class StreamPlanner {
 
   /** Plans the stages, and asks each source where it starts. */
   public StreamPlan planStream() {
-    // Rows that become final need the horizon at the watermark. Otherwise a late event corrects the
+    // Rows that become final need the effective watermark at the watermark. Otherwise a late event
+    // corrects the
     // result, unless a retention has expired the state that it belongs to.
     SinkPlanner sinks = createSinkPlanner(OptionalLong.of(0));
     List<LogicalNode> roots = plan.roots().stream().map(sinks::planSink).toList();

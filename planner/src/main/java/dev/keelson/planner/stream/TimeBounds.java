@@ -27,8 +27,9 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /**
- * Finds the columns that the horizon bounds from below in all later changes of a relation, by
- * column index; see {@code TimeBound} in {@code stream.proto}. Such a column is never NULL.
+ * Finds the columns that the effective watermark bounds from below in all later changes of a
+ * relation, by column index; see {@code TimeBound} in {@code stream.proto}. Such a column is never
+ * NULL.
  */
 final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
   private static final long DAY_MICROS = 86_400_000_000L;

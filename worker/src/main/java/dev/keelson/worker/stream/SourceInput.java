@@ -49,8 +49,8 @@ final class SourceInput implements TaskInput {
     this.filter = filter;
     this.checkpointId = deployment.getCheckpoint().getCheckpointId();
     SourceNode source = filter.getSource();
-    if (deployment.getCheckpoint().hasHorizonMicros()) {
-      filter.setHorizon(deployment.getCheckpoint().getHorizonMicros());
+    if (deployment.getCheckpoint().hasEffectiveWatermarkMicros()) {
+      filter.setEffectiveWatermark(deployment.getCheckpoint().getEffectiveWatermarkMicros());
     }
     this.reader =
         ((TableSource.Unbounded) connectors.createSource(source.getTable()))

@@ -189,13 +189,14 @@ final class KeyedStateStoreTest {
     try (KeyedStateStore store = openStore("local", ALL_KEY_GROUPS, List.of(), Runnable::run)) {
       List<StateFile> files = List.of();
       for (int start = 0; start < 20_000; start += 100) {
-        long horizon = start - 500L;
+        long effectiveWatermark = start - 500L;
         addKeys(store, start, start + 100);
         files =
             store
                 .takeSnapshot(
                     (data, offset) ->
-                        RowCodec.readLong(KEY_TYPES, 0, data, offset).orElseThrow() < horizon,
+                        RowCodec.readLong(KEY_TYPES, 0, data, offset).orElseThrow()
+                            < effectiveWatermark,
                     ValueExpiry.NEVER)
                 .join();
       }

@@ -8,16 +8,16 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
- * Advances a job's event-time horizon, which never decreases. A source's horizon is the earliest of
- * its active readers, or the latest if all are idle, and the job's is the earliest of its sources
- * that have not timed out, or the latest if all have.
+ * Advances a job's event-time effective watermark, which never decreases. A source's effective
+ * watermark is the earliest of its active readers, or the latest if all are idle, and the job's is
+ * the earliest of its sources that have not timed out, or the latest if all have.
  */
-final class Horizons {
+final class Watermarks {
   private static final long UNKNOWN = Long.MIN_VALUE;
 
-  private Horizons() {}
+  private Watermarks() {}
 
-  static void advanceHorizons(
+  static void advanceWatermarks(
       StreamCheckpoint previous, List<TaskSnapshot> snapshots, StreamCheckpoint.Builder next) {
     Map<String, List<EventTimeProgress>> readersBySource =
         snapshots.stream()
@@ -26,24 +26,27 @@ final class Horizons {
             .collect(Collectors.groupingBy(EventTimeProgress::getSourceId));
     readersBySource.forEach(
         (sourceId, readers) ->
-            next.putHorizonsBySource(
+            next.putWatermarksBySource(
                 sourceId,
                 Math.max(
-                    previous.getHorizonsBySourceOrDefault(sourceId, UNKNOWN),
+                    previous.getWatermarksBySourceOrDefault(sourceId, UNKNOWN),
                     combineReaders(readers))));
-    Map<String, Long> horizons = next.getHorizonsBySourceMap();
+    Map<String, Long> watermarks = next.getWatermarksBySourceMap();
     long sourcesMicros =
         readersBySource.entrySet().stream()
             .filter(
                 source -> !source.getValue().stream().allMatch(EventTimeProgress::getHasTimedOut))
-            .mapToLong(source -> horizons.getOrDefault(source.getKey(), UNKNOWN))
+            .mapToLong(source -> watermarks.getOrDefault(source.getKey(), UNKNOWN))
             .min()
-            .orElseGet(() -> horizons.values().stream().reduce(UNKNOWN, Math::max));
-    long horizonMicros =
+            .orElseGet(() -> watermarks.values().stream().reduce(UNKNOWN, Math::max));
+    long effectiveWatermarkMicros =
         Math.max(
-            previous.hasHorizonMicros() ? previous.getHorizonMicros() : UNKNOWN, sourcesMicros);
-    if (horizonMicros != UNKNOWN) {
-      next.setHorizonMicros(horizonMicros);
+            previous.hasEffectiveWatermarkMicros()
+                ? previous.getEffectiveWatermarkMicros()
+                : UNKNOWN,
+            sourcesMicros);
+    if (effectiveWatermarkMicros != UNKNOWN) {
+      next.setEffectiveWatermarkMicros(effectiveWatermarkMicros);
     }
   }
 
@@ -51,10 +54,11 @@ final class Horizons {
     long earliestActiveMicros = Long.MAX_VALUE;
     long latestMicros = UNKNOWN;
     for (EventTimeProgress reader : readers) {
-      long horizonMicros = reader.hasHorizonMicros() ? reader.getHorizonMicros() : UNKNOWN;
-      latestMicros = Math.max(latestMicros, horizonMicros);
+      long effectiveWatermarkMicros =
+          reader.hasEffectiveWatermarkMicros() ? reader.getEffectiveWatermarkMicros() : UNKNOWN;
+      latestMicros = Math.max(latestMicros, effectiveWatermarkMicros);
       if (!reader.getIsIdle()) {
-        earliestActiveMicros = Math.min(earliestActiveMicros, horizonMicros);
+        earliestActiveMicros = Math.min(earliestActiveMicros, effectiveWatermarkMicros);
       }
     }
     return Math.min(earliestActiveMicros, latestMicros);

@@ -8,43 +8,43 @@ import dev.keelson.protocol.control.TaskSnapshot;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-final class HorizonsTest {
+final class WatermarksTest {
   private StreamCheckpoint checkpoint = StreamCheckpoint.getDefaultInstance();
 
   @Test
   void followsSlowestActiveReaderAndIgnoresIdleOnes() {
-    assertThat(advanceHorizon(createReader("a", 50L, false), createReader("a", null, false)))
+    assertThat(advanceWatermark(createReader("a", 50L, false), createReader("a", null, false)))
         .isNull();
-    assertThat(advanceHorizon(createReader("a", 50L, false), createReader("a", 20L, false)))
+    assertThat(advanceWatermark(createReader("a", 50L, false), createReader("a", 20L, false)))
         .isEqualTo(20);
-    assertThat(advanceHorizon(createReader("a", 60L, false), createReader("a", 20L, true)))
+    assertThat(advanceWatermark(createReader("a", 60L, false), createReader("a", 20L, true)))
         .isEqualTo(60);
-    assertThat(advanceHorizon(createReader("a", 70L, true), createReader("a", 30L, false)))
+    assertThat(advanceWatermark(createReader("a", 70L, true), createReader("a", 30L, false)))
         .isEqualTo(60);
-    assertThat(advanceHorizon(createReader("a", 70L, true), createReader("a", 30L, true)))
+    assertThat(advanceWatermark(createReader("a", 70L, true), createReader("a", 30L, true)))
         .isEqualTo(70);
   }
 
   @Test
   void waitsForEverySourceAndRemembersThemAcrossRestarts() {
-    assertThat(advanceHorizon(createReader("a", 50L, true), createReader("b", null, true)))
+    assertThat(advanceWatermark(createReader("a", 50L, true), createReader("b", null, true)))
         .isNull();
-    assertThat(advanceHorizon(createReader("a", 50L, true), createReader("b", 10L, true)))
+    assertThat(advanceWatermark(createReader("a", 50L, true), createReader("b", 10L, true)))
         .isEqualTo(10);
-    assertThat(advanceHorizon(createReader("a", null, true), createReader("b", 90L, false)))
+    assertThat(advanceWatermark(createReader("a", null, true), createReader("b", 90L, false)))
         .isEqualTo(50);
   }
 
   @Test
   void ignoresSourceThatHasTimedOut() {
     assertThat(
-            advanceHorizon(
+            advanceWatermark(
                 createReader("a", 50L, false), markTimeout(createReader("b", null, true))))
         .isEqualTo(50);
-    assertThat(advanceHorizon(createReader("a", 90L, true), createReader("b", 60L, false)))
+    assertThat(advanceWatermark(createReader("a", 90L, true), createReader("b", 60L, false)))
         .isEqualTo(60);
     assertThat(
-            advanceHorizon(
+            advanceWatermark(
                 markTimeout(createReader("a", 90L, true)),
                 markTimeout(createReader("b", 60L, true))))
         .isEqualTo(90);
@@ -56,18 +56,21 @@ final class HorizonsTest {
         .build();
   }
 
-  private Long advanceHorizon(TaskSnapshot... snapshots) {
+  private Long advanceWatermark(TaskSnapshot... snapshots) {
     StreamCheckpoint.Builder next = StreamCheckpoint.newBuilder();
-    Horizons.advanceHorizons(checkpoint, List.of(snapshots), next);
+    Watermarks.advanceWatermarks(checkpoint, List.of(snapshots), next);
     checkpoint = next.build();
-    return checkpoint.hasHorizonMicros() ? checkpoint.getHorizonMicros() : null;
+    return checkpoint.hasEffectiveWatermarkMicros()
+        ? checkpoint.getEffectiveWatermarkMicros()
+        : null;
   }
 
-  private static TaskSnapshot createReader(String sourceId, Long horizonMicros, boolean isIdle) {
+  private static TaskSnapshot createReader(
+      String sourceId, Long effectiveWatermarkMicros, boolean isIdle) {
     EventTimeProgress.Builder progress =
         EventTimeProgress.newBuilder().setSourceId(sourceId).setIsIdle(isIdle);
-    if (horizonMicros != null) {
-      progress.setHorizonMicros(horizonMicros);
+    if (effectiveWatermarkMicros != null) {
+      progress.setEffectiveWatermarkMicros(effectiveWatermarkMicros);
     }
     return TaskSnapshot.newBuilder().setEventTime(progress).build();
   }

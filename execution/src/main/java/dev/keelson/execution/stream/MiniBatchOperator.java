@@ -8,15 +8,15 @@ import dev.keelson.execution.OperatorSpecification;
 import org.jspecify.annotations.Nullable;
 
 /** Runs batch operators on the rows between two barriers. It has no state at a barrier. */
-final class EpochOperator implements Operator {
+final class MiniBatchOperator implements Operator {
   private final BodyFragment body;
   private final BatchConsumer output;
   private @Nullable FragmentRunner runner;
 
-  EpochOperator(OperatorSpecification specification) {
+  MiniBatchOperator(OperatorSpecification specification) {
     body =
         new BodyFragment(
-            specification.node().getStream().getEpoch().getBody(), specification.context());
+            specification.node().getStream().getMiniBatch().getBody(), specification.context());
     output = specification.output();
   }
 
