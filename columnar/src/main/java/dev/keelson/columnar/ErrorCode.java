@@ -20,6 +20,7 @@ public enum ErrorCode {
   FUNCTION_FAILED(Category.DATA),
   ACCESS_DENIED(Category.DATA),
   SINK_CONFLICT(Category.DATA),
+  ROW_REJECTED(Category.DATA),
 
   OUT_OF_MEMORY(Category.RESOURCE),
   LOCAL_DISK_FAILURE(Category.RESOURCE),

@@ -6,6 +6,7 @@ import com.google.protobuf.Parser;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import java.util.List;
+import java.util.stream.StreamSupport;
 
 /** Parses the descriptors that this module gave to the engine. */
 public final class Messages {
@@ -20,7 +21,9 @@ public final class Messages {
     }
   }
 
-  public static <T> List<T> parseMessages(Parser<T> parser, List<ByteString> messages) {
-    return messages.stream().map(bytes -> parseMessage(parser, bytes)).toList();
+  public static <T> List<T> parseMessages(Parser<T> parser, Iterable<ByteString> messages) {
+    return StreamSupport.stream(messages.spliterator(), false)
+        .map(bytes -> parseMessage(parser, bytes))
+        .toList();
   }
 }

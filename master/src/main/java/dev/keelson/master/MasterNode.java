@@ -1,6 +1,6 @@
 package dev.keelson.master;
 
-import dev.keelson.master.leader.LeaderHost;
+import dev.keelson.master.leader.LeadershipManager;
 import dev.keelson.master.leader.PlannerWarmup;
 import dev.keelson.master.raft.RaftConfiguration;
 import dev.keelson.master.raft.ReplicatedLog;
@@ -75,9 +75,9 @@ public final class MasterNode implements AutoCloseable {
             options.skipsVoteGate,
             options.snapshotIntervalEntries);
     ReplicatedLog log = addResource(new ReplicatedLog(raftConfiguration, transport, state));
-    LeaderHost leaderHost =
+    LeadershipManager leadership =
         addResource(
-            new LeaderHost(
+            new LeadershipManager(
                 clusterId,
                 options.leaderSettings,
                 state,
@@ -90,17 +90,17 @@ public final class MasterNode implements AutoCloseable {
             configuration.nodeBindAddress(),
             Map.of(
                 ConnectionKind.RAFT, _ -> log.getCallHandler(),
-                ConnectionKind.CONTROL, _ -> leaderHost.getWorkerGateway().createControlHandler(),
+                ConnectionKind.CONTROL, _ -> leadership.getWorkerGateway().createControlHandler(),
                 ConnectionKind.HEARTBEAT,
-                    _ -> leaderHost.getWorkerGateway().createHeartbeatHandler())));
-    RestServer restServer = addResource(new RestServer(configuration, log, state, leaderHost));
+                    _ -> leadership.getWorkerGateway().createHeartbeatHandler())));
+    RestServer restServer = addResource(new RestServer(configuration, log, state, leadership));
     restPort = restServer.getPort();
-    leaderHost.setDescriptor(
+    leadership.setDescriptor(
         LeaderDescriptor.newBuilder()
             .setNodeId(nodeId)
             .setRestUrl(restServer.getAdvertisedUrl())
             .build());
-    log.start(leaderHost);
+    log.start(leadership);
     logger.info(
         "Master {} listens on {} and serves {}",
         nodeId,

@@ -1,8 +1,11 @@
 package dev.keelson.spi;
 
+import dev.keelson.columnar.FixedReservation;
+import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.storage.ObjectStore;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * What a node provides to connectors.
@@ -11,13 +14,15 @@ import java.util.Optional;
  * @param storageUri the cluster's directory in durable storage
  * @param environment the variables that the operator allows {@code ${env:NAME}} to read
  * @param plannedJobId the job that is being planned, in whose directory a source may store data
+ * @param memory creates reservations in the node's memory manager
  */
 public record ConnectorContext(
     ObjectStore objectStore,
     String storageUri,
     Map<String, String> environment,
     TablePins pins,
-    Optional<String> plannedJobId) {
+    Optional<String> plannedJobId,
+    Supplier<MemoryReservation> memory) {
   public ConnectorContext(
       ObjectStore objectStore, String storageUri, Map<String, String> environment) {
     this(objectStore, storageUri, environment, TablePins.NONE);
@@ -25,15 +30,27 @@ public record ConnectorContext(
 
   public ConnectorContext(
       ObjectStore objectStore, String storageUri, Map<String, String> environment, TablePins pins) {
-    this(objectStore, storageUri, environment, pins, Optional.empty());
+    this(objectStore, storageUri, environment, pins, Optional.empty(), FixedReservation::new);
   }
 
   public ConnectorContext withPlannedJob(String jobId) {
-    return new ConnectorContext(objectStore, storageUri, environment, pins, Optional.of(jobId));
+    return new ConnectorContext(
+        objectStore, storageUri, environment, pins, Optional.of(jobId), memory);
   }
 
   public ConnectorContext withPins(TablePins newPins) {
-    return new ConnectorContext(objectStore, storageUri, environment, newPins, plannedJobId);
+    return new ConnectorContext(
+        objectStore, storageUri, environment, newPins, plannedJobId, memory);
+  }
+
+  public ConnectorContext withMemory(Supplier<MemoryReservation> newMemory) {
+    return new ConnectorContext(
+        objectStore, storageUri, environment, pins, plannedJobId, newMemory);
+  }
+
+  /** Creates an empty reservation for one thread of a committer, which must close it. */
+  public MemoryReservation createMemoryReservation() {
+    return memory.get();
   }
 
   /** Returns the directory for a job's data, which is deleted once nothing needs the job. */

@@ -4,7 +4,7 @@ import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommitter;
 import dev.keelson.spi.write.SinkWriter;
 
-/** A table to write. Tasks stage rows with writers, and only the leader makes them visible. */
+/** A table to write. Tasks stage rows with writers, and only a committer makes them visible. */
 public interface TableSink {
   /** Returns a name, free of secrets, that is equal for all definitions of the same table. */
   String getTableIdentity();

@@ -19,6 +19,17 @@ public final class FencingChecks {
     }
   }
 
+  /** Throws {@code STALE_EPOCH} if the table has seen a higher token than {@code token}. */
+  public static void checkToken(
+      FencingToken token, long tableEpoch, long tableAttempt, String tableName) {
+    if (token.isBefore(tableEpoch, tableAttempt)) {
+      throw new KeelsonException(
+          ErrorCode.STALE_EPOCH,
+          "%s has seen epoch %d, attempt %d, and rejects epoch %d, attempt %d"
+              .formatted(tableName, tableEpoch, tableAttempt, token.epoch(), token.attempt()));
+    }
+  }
+
   /** Refuses a stream commit to a table that holds the results of another stream job. */
   public static void checkStreamOwner(
       SinkCommit commit, Collection<String> streamOwnerIds, String tableName) {

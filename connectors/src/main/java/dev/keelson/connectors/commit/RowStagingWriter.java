@@ -47,7 +47,7 @@ public final class RowStagingWriter implements SinkWriter {
 
   /** Emits the rows of {@code pendingWrites}, in order. */
   public static void readRows(
-      ObjectStore store, List<ByteString> pendingWrites, BatchConsumer output) {
+      ObjectStore store, Iterable<ByteString> pendingWrites, BatchConsumer output) {
     for (StagedRows rows : Messages.parseMessages(StagedRows.parser(), pendingWrites)) {
       byte[] content =
           rows.hasUri()
@@ -58,7 +58,7 @@ public final class RowStagingWriter implements SinkWriter {
   }
 
   /** Throws if a file that {@code pendingWrites} refer to is missing. */
-  public static void verifyRows(ObjectStore store, List<ByteString> pendingWrites) {
+  public static void verifyRows(ObjectStore store, Iterable<ByteString> pendingWrites) {
     ParallelRequests.runInParallel(
         Messages.parseMessages(StagedRows.parser(), pendingWrites),
         rows -> {

@@ -87,7 +87,7 @@ final class DeltaCommitter implements SinkCommitter {
   }
 
   @Override
-  public void deleteStagedData(String jobId, List<ByteString> decidedWrites) {
+  public void deleteStagedData(String jobId, Iterable<ByteString> decidedWrites) {
     if (sink.mode() == Mode.UPSERT) {
       return; // The rows are in the job's directory, which the leader deletes.
     }

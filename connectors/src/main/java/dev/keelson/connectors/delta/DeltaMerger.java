@@ -60,7 +60,7 @@ final class DeltaMerger {
     clearKeys();
   }
 
-  FileChanges mergeChanges(List<ByteString> pendingWrites, RewrittenFiles rewrittenFiles) {
+  FileChanges mergeChanges(Iterable<ByteString> pendingWrites, RewrittenFiles rewrittenFiles) {
     if (!files.isEmpty()) {
       RowStagingWriter.readRows(sink.getStore(), pendingWrites, this::addKeys);
       markReplacedRows();

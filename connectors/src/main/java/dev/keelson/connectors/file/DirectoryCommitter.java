@@ -3,6 +3,7 @@ package dev.keelson.connectors.file;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -84,13 +85,13 @@ final class DirectoryCommitter implements SinkCommitter {
   }
 
   @Override
-  public void deleteStagedData(String jobId, List<ByteString> decidedWrites) {
+  public void deleteStagedData(String jobId, Iterable<ByteString> decidedWrites) {
     boolean isPublished = isPublished(jobId);
     if (isPublished) {
       // The output directory itself now makes every rename fail.
       store.deleteDirectory(sink.getEpochsUri(), Set.of());
     }
-    if (decidedWrites.isEmpty() || isPublished) {
+    if (Iterables.isEmpty(decidedWrites) || isPublished) {
       store.deleteDirectory(sink.getStagingUri(jobId), Set.of());
     }
   }

@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
 public final class StagedFiles {
   private StagedFiles() {}
 
-  public static List<StagedFile> parseFiles(List<ByteString> pendingWrites) {
+  public static List<StagedFile> parseFiles(Iterable<ByteString> pendingWrites) {
     return Messages.parseMessages(StagedFile.parser(), pendingWrites);
   }
 

@@ -84,7 +84,7 @@ final class PostgresCommitter implements SinkCommitter {
    * batch job: no leader publishes an ended job, except an earlier one, which the epoch rejects.
    */
   @Override
-  public void deleteStagedData(String jobId, List<ByteString> decidedWrites) {
+  public void deleteStagedData(String jobId, Iterable<ByteString> decidedWrites) {
     try {
       runTransaction(
           (session, target) -> {

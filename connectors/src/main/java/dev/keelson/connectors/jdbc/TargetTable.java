@@ -1,5 +1,6 @@
 package dev.keelson.connectors.jdbc;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
@@ -86,7 +87,7 @@ final class TargetTable {
   }
 
   /** Applies staged rows. Without any, it still checks the columns, the key and the privileges. */
-  void applyRows(List<ByteString> pendingWrites) throws SQLException {
+  void applyRows(Iterable<ByteString> pendingWrites) throws SQLException {
     List<TargetColumn> columns = resolveColumns();
     List<TargetColumn> keys = sink.keyIndexes().stream().map(columns::get).toList();
     boolean isUpsert = sink.mode() == SinkDefinition.Mode.UPSERT;
@@ -100,7 +101,7 @@ final class TargetTable {
     String delete =
         "DELETE FROM %s WHERE (%s) IN (%s)"
             .formatted(qualifiedName, joinNames(keys), createSelect(keys));
-    if (pendingWrites.isEmpty()) {
+    if (Iterables.isEmpty(pendingWrites)) {
       sendRows(
           insert, columns, RowBatches.createEmpty(Lists.transform(sink.columns(), Field::type)));
     }

@@ -145,7 +145,7 @@ final class KafkaCommitter implements SinkCommitter {
 
   /** The records are in the job's directory, which the leader deletes. This saves the marker. */
   @Override
-  public void deleteStagedData(String jobId, List<ByteString> decidedWrites) {
+  public void deleteStagedData(String jobId, Iterable<ByteString> decidedWrites) {
     try {
       OffsetAndMetadata marker = readState(getGroupName(STREAM_GROUP_SUFFIX), true);
       if (marker.offset() > 0) {

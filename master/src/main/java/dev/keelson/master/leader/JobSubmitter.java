@@ -48,8 +48,8 @@ public final class JobSubmitter {
 
   private final LeaderContext context;
   private final EventLoop loop;
-  private final WorkerHost workers;
-  private final JobHost jobs;
+  private final WorkerManager workers;
+  private final JobManager jobs;
   private final ReadIsolation readIsolation;
   private final int maxUnfinishedJobCount;
   private final Semaphore planPermits = new Semaphore(MAX_CONCURRENT_PLAN_COUNT, true);
@@ -61,8 +61,8 @@ public final class JobSubmitter {
   JobSubmitter(
       LeaderContext context,
       EventLoop loop,
-      WorkerHost workers,
-      JobHost jobs,
+      WorkerManager workers,
+      JobManager jobs,
       ReadIsolation readIsolation,
       int maxUnfinishedJobCount) {
     this.context = context;

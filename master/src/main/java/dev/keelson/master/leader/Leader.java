@@ -35,9 +35,9 @@ public final class Leader {
   private final EventLoop loop;
   private final EventLoop streamLoop;
   private final JobExecutor executor;
-  private final WorkerHost workers;
+  private final WorkerManager workers;
 
-  private final JobHost jobs;
+  private final JobManager jobs;
   private final GarbageCollector garbageCollector;
   private final JobSubmitter submitter;
   private final StatusReporter statusReporter;
@@ -58,11 +58,12 @@ public final class Leader {
     ClusterTimeline timeline = new ClusterTimeline();
 
     ReadIsolation readIsolation = new ReadIsolation(ISOLATED_READ_TIMEOUT);
-    jobs = new JobHost(context, machines, executor, readIsolation, settings.maxRunningJobCount());
+    jobs =
+        new JobManager(context, machines, executor, readIsolation, settings.maxRunningJobCount());
     garbageCollector =
         new GarbageCollector(context, settings.maxHistoryJobCount(), loop.getNowMillis());
     workers =
-        new WorkerHost(
+        new WorkerManager(
             machines,
             context.state(),
             timeline,

@@ -27,15 +27,15 @@ public final class OperatorCommands {
 
   private final LeaderContext context;
   private final EventLoop loop;
-  private final WorkerHost workers;
-  private final JobHost jobs;
+  private final WorkerManager workers;
+  private final JobManager jobs;
   private final StatusReporter statusReporter;
 
   OperatorCommands(
       LeaderContext context,
       EventLoop loop,
-      WorkerHost workers,
-      JobHost jobs,
+      WorkerManager workers,
+      JobManager jobs,
       StatusReporter statusReporter) {
     this.context = context;
     this.loop = loop;

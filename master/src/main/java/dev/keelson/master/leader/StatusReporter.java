@@ -23,8 +23,8 @@ import java.util.stream.Stream;
 public final class StatusReporter {
   private final LeaderContext context;
   private final EventLoop loop;
-  private final WorkerHost workers;
-  private final JobHost jobs;
+  private final WorkerManager workers;
+  private final JobManager jobs;
   private final ClusterTimeline timeline;
   private final JobSampler sampler = new JobSampler();
   private long nextSampleMillis; // Only the event loop accesses it.
@@ -32,8 +32,8 @@ public final class StatusReporter {
   StatusReporter(
       LeaderContext context,
       EventLoop loop,
-      WorkerHost workers,
-      JobHost jobs,
+      WorkerManager workers,
+      JobManager jobs,
       ClusterTimeline timeline) {
     this.context = context;
     this.loop = loop;

@@ -27,7 +27,7 @@ public final class WorkerGateway {
   private static final int MAX_UNREGISTERED_HEARTBEAT_COUNT = 20;
 
   /** Where the frames of one epoch go. */
-  record Receiver(long epoch, EventLoop loop, EventLoop streamLoop, WorkerHost workers) {}
+  record Receiver(long epoch, EventLoop loop, EventLoop streamLoop, WorkerManager workers) {}
 
   private final ReplicatedState state;
   private final Set<Connection> heartbeatConnections = ConcurrentHashMap.newKeySet();
@@ -117,7 +117,7 @@ public final class WorkerGateway {
       postEvent(workers -> workers.handleDisconnection(connection));
     }
 
-    private void postEvent(Consumer<WorkerHost> event) {
+    private void postEvent(Consumer<WorkerManager> event) {
       Receiver target = owner;
       if (target != null) {
         target.loop().execute(() -> event.accept(target.workers()));
@@ -154,7 +154,8 @@ public final class WorkerGateway {
       }
     }
 
-    private void recordHeartbeat(Connection connection, WorkerHost workers, Heartbeat heartbeat) {
+    private void recordHeartbeat(
+        Connection connection, WorkerManager workers, Heartbeat heartbeat) {
       unregisteredHeartbeatCount =
           workers.handleHeartbeat(heartbeat) ? 0 : unregisteredHeartbeatCount + 1;
       if (unregisteredHeartbeatCount > MAX_UNREGISTERED_HEARTBEAT_COUNT) {

@@ -4,7 +4,7 @@ import dev.keelson.api.client.ClusterStatus;
 import dev.keelson.api.client.NodeStatus;
 import dev.keelson.api.client.ReplaceMasterRequest;
 import dev.keelson.master.leader.Leader;
-import dev.keelson.master.leader.LeaderHost;
+import dev.keelson.master.leader.LeadershipManager;
 import dev.keelson.master.leader.RequestRefusedException;
 import dev.keelson.master.leader.RequestRefusedException.Reason;
 import dev.keelson.master.raft.RaftMember;
@@ -26,12 +26,12 @@ record MasterGroup(
     String nodeId,
     ReplicatedLog log,
     ReplicatedState state,
-    LeaderHost leaderHost) {
+    LeadershipManager leadership) {
   private static final long MAX_FOLLOWER_SILENCE_MILLIS = 2000;
 
   /** Returns this master's leader, or refuses the request. */
   Leader getLeader() {
-    return leaderHost
+    return leadership
         .findLeader()
         .orElseThrow(
             () ->

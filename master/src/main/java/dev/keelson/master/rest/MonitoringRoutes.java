@@ -46,7 +46,7 @@ final class MonitoringRoutes {
   }
 
   private String formatMetrics() {
-    Optional<Leader> leader = masters.leaderHost().findLeader();
+    Optional<Leader> leader = masters.leadership().findLeader();
     MetricsPage page = new MetricsPage().addProcessMetrics();
     page.addGauge("keelson_master_leader", "1 if this master leads", leader.isPresent() ? 1 : 0);
     page.addGauge(

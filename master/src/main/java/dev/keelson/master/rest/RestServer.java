@@ -6,7 +6,7 @@ import dev.keelson.api.client.ApiError;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.master.MasterConfiguration;
-import dev.keelson.master.leader.LeaderHost;
+import dev.keelson.master.leader.LeadershipManager;
 import dev.keelson.master.leader.RequestRefusedException;
 import dev.keelson.master.leader.RequestRefusedException.Reason;
 import dev.keelson.master.raft.LeadershipLostException;
@@ -46,7 +46,7 @@ public final class RestServer implements AutoCloseable {
       MasterConfiguration configuration,
       ReplicatedLog log,
       ReplicatedState state,
-      LeaderHost leaderHost)
+      LeadershipManager leadership)
       throws IOException {
     masters =
         new MasterGroup(
@@ -54,7 +54,7 @@ public final class RestServer implements AutoCloseable {
             configuration.nodeId(),
             log,
             state,
-            leaderHost);
+            leadership);
     tokens = new BearerTokens(configuration.credentials());
     routes = listRoutes(masters);
     server =

@@ -263,7 +263,7 @@ final class CommitFixture {
         }
 
         @Override
-        public void deleteStagedData(String jobId, List<ByteString> decidedWrites) {
+        public void deleteStagedData(String jobId, Iterable<ByteString> decidedWrites) {
           runStep("delete " + name, () -> getTable(name).sweptJobIds.add(jobId));
         }
 

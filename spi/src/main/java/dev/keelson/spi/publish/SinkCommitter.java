@@ -1,40 +1,54 @@
 package dev.keelson.spi.publish;
 
 import com.google.protobuf.ByteString;
-import java.util.List;
 
 /**
- * Changes one table on behalf of one leader. One thread at a time calls it. Each write checks the
- * leader's epoch atomically, and throws {@code STALE_EPOCH} if the table has seen a later one.
+ * Changes one table on behalf of one publisher, which runs on a worker. One thread at a time calls
+ * it. Each write checks the publisher's {@link FencingToken} atomically, and throws {@code
+ * STALE_EPOCH} if the table has seen a higher one. A committer reserves its memory through {@code
+ * ConnectorContext.createMemoryReservation}, and releases it at the latest in {@link #close}.
  */
 public interface SinkCommitter extends AutoCloseable {
-  /** Makes the table reject earlier epochs. Never creates the table. */
+  /** Makes the table reject lower tokens. Never creates the table. */
   void fenceTable();
 
   /**
    * Throws if {@code commit} could not be published: unreachable server, missing file, other
-   * schema, no write access, or another stream owner. Changes nothing that a reader sees. The
-   * leader calls it at submission, without pending writes, and before it decides a batch commit.
+   * schema, no write access, or another stream owner. Changes nothing that a reader sees. It is
+   * called at submission, without pending writes, and before the leader decides a batch commit.
    */
   void verifyCommit(SinkCommit commit);
 
   /**
    * Applies {@code commit} exactly once; repeating the call is harmless. Returning means applied.
-   * {@code SERVICE_UNAVAILABLE} means that the outcome is unknown. Any other error means rejected,
-   * such as {@code SINK_CONFLICT} when the table does not hold the commit's predecessor.
+   * An error of the category {@code REQUEST} or {@code DATA} means rejected, and ends the job:
+   * {@code ROW_REJECTED} if the table does not accept one of the rows, or {@code SINK_CONFLICT} if
+   * it does not hold the commit's predecessor. After any other error, such as {@code
+   * SERVICE_UNAVAILABLE}, the outcome is unknown and the call is repeated.
    */
   void publishCommit(SinkCommit commit);
 
   /**
-   * Keeps the table's record of {@code lastCommit} from expiring. The leader calls it for each
-   * checkpoint that has nothing for this table; {@code lastCommit} has no pending writes.
+   * Applies a stream's {@code commit} as {@link #publishCommit} does, but gives the rows that would
+   * cause {@code ROW_REJECTED} to {@code handler} and applies the others. The table's marker is
+   * that of the whole commit. The default suits a table that accepts every row.
+   */
+  default void publishAcceptedRows(SinkCommit commit, RejectedRowHandler handler) {
+    publishCommit(commit);
+  }
+
+  /**
+   * Keeps the table's record of {@code lastCommit} from expiring. It is called for each checkpoint
+   * that has nothing for this table; {@code lastCommit} has no pending writes.
    */
   default void renewMarker(SinkCommit lastCommit) {}
 
   /**
    * Deletes what the writers of an ended job staged, except what has been or is to be published.
+   *
+   * @param decidedWrites read from storage like {@link SinkCommit#pendingWrites}
    */
-  void deleteStagedData(String jobId, List<ByteString> decidedWrites);
+  void deleteStagedData(String jobId, Iterable<ByteString> decidedWrites);
 
   @Override
   void close();

@@ -15,7 +15,7 @@ public interface SinkWriter extends BatchConsumer, AutoCloseable {
    * stream task.
    *
    * @return pending writes, opaque outside the connector: references to durable files, or up to
-   *     about 1 MiB of rows, which the leader makes durable
+   *     about 1 MiB of rows, which the engine makes durable
    */
   List<ByteString> prepareCommit();
 

@@ -34,7 +34,7 @@ import java.util.Optional;
  * decisions pass through {@code streamLoop}, so a leader loop that is busy with batch jobs does not
  * delay them. The blocking part of an action runs in the {@link JobExecutor}. Thread-safe.
  */
-final class StreamJobHost {
+final class StreamJobManager {
   /** Keeps storage, which a batch job may saturate, off the path from a barrier to the sinks. */
   private static final int MAX_INLINE_CHECKPOINT_BYTES = LeaderLog.MAX_RECORD_BYTES / 4 * 3;
 
@@ -56,7 +56,7 @@ final class StreamJobHost {
   private final CommitPublisher publisher;
   private final Map<String, HostedJob> jobs = new HashMap<>();
 
-  StreamJobHost(
+  StreamJobManager(
       LeaderContext context,
       StateMachines machines,
       JobExecutor executor,

@@ -35,8 +35,8 @@ import org.slf4j.LoggerFactory;
  * Admits batch jobs to the scheduler and performs its commands. Only the event loop calls it; the
  * blocking part of a command runs in the {@link JobExecutor}.
  */
-final class BatchJobHost {
-  private static final Logger logger = LoggerFactory.getLogger(BatchJobHost.class);
+final class BatchJobManager {
+  private static final Logger logger = LoggerFactory.getLogger(BatchJobManager.class);
   private static final int MAX_LOGGED_FAILURE_COUNT = 10;
 
   /** The logged state of a live batch job, with its blobs read. */
@@ -64,7 +64,7 @@ final class BatchJobHost {
   private final Map<String, AdmittedJob> admittedJobs = new HashMap<>();
   private final LinkedHashMap<String, BatchJob> queuedJobs = new LinkedHashMap<>();
 
-  BatchJobHost(
+  BatchJobManager(
       LeaderContext context,
       StateMachines machines,
       JobExecutor executor,

@@ -1,7 +1,4 @@
-package dev.keelson.formats.io;
-
-import dev.keelson.columnar.MemoryBudget;
-import dev.keelson.columnar.MemoryReservation;
+package dev.keelson.columnar;
 
 /** A constant budget, for reads and writes outside a task, which have no memory manager. */
 public final class FixedReservation implements MemoryReservation {

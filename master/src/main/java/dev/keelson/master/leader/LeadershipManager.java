@@ -24,8 +24,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs a {@link Leader} for each epoch that this master leads. Thread-safe. */
-public final class LeaderHost implements LeadershipListener, AutoCloseable {
-  private static final Logger logger = LoggerFactory.getLogger(LeaderHost.class);
+public final class LeadershipManager implements LeadershipListener, AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(LeadershipManager.class);
 
   private final String clusterId;
   private final LeaderSettings settings;
@@ -40,7 +40,7 @@ public final class LeaderHost implements LeadershipListener, AutoCloseable {
   private volatile @Nullable Leader leader;
 
   /** {@code termination} fails when the log does. */
-  public LeaderHost(
+  public LeadershipManager(
       String clusterId,
       LeaderSettings settings,
       ReplicatedState state,

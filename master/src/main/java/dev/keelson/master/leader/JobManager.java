@@ -22,7 +22,7 @@ import java.util.stream.Gatherers;
 /**
  * Starts logged jobs, new or inherited, in the batch or stream host. Only the event loop calls it.
  */
-final class JobHost {
+final class JobManager {
   private static final int MAX_CONCURRENT_READ_COUNT = 16;
 
   private final LeaderContext context;
@@ -30,10 +30,10 @@ final class JobHost {
   private final WorkerSessions sessions;
   private final ReadIsolation readIsolation;
   private final CommitPublisher publisher;
-  private final BatchJobHost batchJobs;
-  private final StreamJobHost streamJobs;
+  private final BatchJobManager batchJobs;
+  private final StreamJobManager streamJobs;
 
-  JobHost(
+  JobManager(
       LeaderContext context,
       StateMachines machines,
       JobExecutor executor,
@@ -45,13 +45,13 @@ final class JobHost {
     this.readIsolation = readIsolation;
     publisher = new CommitPublisher(context, readIsolation);
     batchJobs =
-        new BatchJobHost(
+        new BatchJobManager(
             context,
             machines,
             executor,
             new BatchCommitter(context, publisher),
             maxRunningJobCount);
-    streamJobs = new StreamJobHost(context, machines, executor, publisher);
+    streamJobs = new StreamJobManager(context, machines, executor, publisher);
   }
 
   /** Continues the jobs of earlier epochs. Blocks on storage, and precedes all events. */
@@ -91,7 +91,7 @@ final class JobHost {
     } else {
       batchJobs.addJob(
           job.getJobId(),
-          new BatchJobHost.BatchJob(
+          new BatchJobManager.BatchJob(
               plan,
               job.getPlanStepsList().stream()
                   .gather(
@@ -129,7 +129,7 @@ final class JobHost {
                 streamJobs.addJob(job, plan, resumedCheckpoint, false);
               } else {
                 sessions.trackBatchJob(jobId);
-                batchJobs.addJob(jobId, new BatchJobHost.BatchJob(plan, steps, List.of()));
+                batchJobs.addJob(jobId, new BatchJobManager.BatchJob(plan, steps, List.of()));
               }
             });
   }

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  * Turns the workers' messages into events of the failure detector, the batch scheduler and the
  * stream coordinator. Only the event loop calls it.
  */
-final class WorkerHost {
+final class WorkerManager {
   private final EventLoop loop;
   private final ReplicatedState state;
   private final Membership membership;
@@ -39,7 +39,7 @@ final class WorkerHost {
   private final ExitProbe exitProbe;
   private long nextTickMillis;
 
-  WorkerHost(
+  WorkerManager(
       StateMachines machines,
       ReplicatedState state,
       ClusterTimeline timeline,
