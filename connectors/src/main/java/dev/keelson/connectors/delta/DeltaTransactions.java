@@ -2,7 +2,7 @@ package dev.keelson.connectors.delta;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.keelson.connectors.commit.CommitMarker;
+import dev.keelson.connectors.publish.CommitMarker;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommit;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package dev.keelson.connectors.file;
 
 import com.google.common.primitives.Longs;
-import dev.keelson.connectors.commit.FencingChecks;
+import dev.keelson.connectors.publish.FencingChecks;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.storage.LocalFiles;
 import dev.keelson.storage.ObjectUris;

@@ -5,6 +5,10 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.file.FileTableSource;
+import dev.keelson.connectors.jdbc.metadata.PostgresDatabase;
+import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
+import dev.keelson.connectors.jdbc.metadata.PostgresTypes;
+import dev.keelson.connectors.jdbc.read.PostgresSnapshot;
 import dev.keelson.formats.csv.CsvFormat;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.SinkDefinition;
@@ -55,7 +59,8 @@ public final class JdbcConnector implements Connector {
     List<Integer> keyIndexes =
         Ints.asList(TableColumns.findIndexes(table, table.getPrimaryKeyList()));
     return new PostgresSink(
-        context, options.database, options.tableName, columns, keyIndexes, sink.getMode());
+        new PostgresSinkDefinition(
+            context, options.database, options.tableName, columns, keyIndexes, sink.getMode()));
   }
 
   private static Options parseOptions(TableDefinition table, ConnectorContext context) {

@@ -3,6 +3,8 @@ package dev.keelson.connectors.kafka;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.kafka.metadata.KafkaTable;
+import dev.keelson.connectors.kafka.metadata.OffsetSelector;
 import dev.keelson.formats.json.JsonLinesFormat;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;

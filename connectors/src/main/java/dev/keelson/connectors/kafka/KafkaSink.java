@@ -1,36 +1,23 @@
 package dev.keelson.connectors.kafka;
 
-import dev.keelson.columnar.ByteWriter;
-import dev.keelson.columnar.BytesColumnBuilder;
-import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
-import dev.keelson.columnar.KeelsonException;
-import dev.keelson.columnar.RowBatch;
-import dev.keelson.connectors.commit.RowStagingWriter;
-import dev.keelson.formats.json.JsonEncoder;
+import dev.keelson.connectors.kafka.metadata.KafkaTable;
+import dev.keelson.connectors.kafka.publish.KafkaCommitter;
+import dev.keelson.connectors.kafka.write.RecordEncoder;
+import dev.keelson.connectors.write.RowStagingWriter;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommitter;
 import dev.keelson.spi.write.SinkWriter;
-import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Writes rows as JSON records. With a primary key, a record's key is a JSON object of the key
- * columns, and a deleted key has no value. Tasks stage encoded records, which the leader sends.
- */
+/** Writes a topic. Tasks stage encoded records, and one transaction sends each commit. */
 final class KafkaSink implements TableSink {
-  /** Covers the headers of a batch and of a record. */
-  private static final int RECORD_OVERHEAD_BYTES = 128;
-
   private final ConnectorContext context;
   private final KafkaTable table;
-  private final int[] keyIndexes;
-  private final boolean isUpsert;
-  private final JsonEncoder keyEncoder;
-  private final JsonEncoder valueEncoder;
+  private final boolean hasKeys;
+  private final RecordEncoder encoder;
 
   KafkaSink(
       ConnectorContext context,
@@ -40,10 +27,8 @@ final class KafkaSink implements TableSink {
       boolean isUpsert) {
     this.context = context;
     this.table = table;
-    this.keyIndexes = keyIndexes;
-    this.isUpsert = isUpsert;
-    keyEncoder = new JsonEncoder(Arrays.stream(keyIndexes).mapToObj(columns::get).toList());
-    valueEncoder = new JsonEncoder(columns);
+    hasKeys = keyIndexes.length > 0;
+    encoder = new RecordEncoder(table, columns, keyIndexes, isUpsert);
   }
 
   @Override
@@ -53,49 +38,11 @@ final class KafkaSink implements TableSink {
 
   @Override
   public SinkWriter createWriter(String jobId, String writerName) {
-    return new RowStagingWriter(context, jobId, writerName, this::encodeRecords);
+    return new RowStagingWriter(context, jobId, writerName, encoder::encodeRecords);
   }
 
   @Override
   public SinkCommitter createCommitter(FencingToken token) {
-    return new KafkaCommitter(context, table, keyIndexes.length > 0, token);
-  }
-
-  /** Returns a key column and a value column. */
-  private RowBatch encodeRecords(RowBatch rows) {
-    int maxRecordBytes = table.getMaxRequestBytes() - RECORD_OVERHEAD_BYTES;
-    RowBatch keyRows = rows.selectColumns(keyIndexes);
-    BytesColumnBuilder keys = new BytesColumnBuilder(rows.getRowCount());
-    BytesColumnBuilder values = new BytesColumnBuilder(rows.getRowCount());
-    ByteWriter text = new ByteWriter(0);
-    for (int row = 0; row < rows.getRowCount(); row++) {
-      boolean isDeleted =
-          isUpsert && rows.getLongColumn(rows.getColumnCount() - 1).getLong(row) != 0;
-      text.setSize(0);
-      appendText(keyIndexes.length == 0 ? null : keyEncoder, keyRows, row, text, keys);
-      appendText(isDeleted ? null : valueEncoder, rows, row, text, values);
-      if (text.getSize() > maxRecordBytes) {
-        throw new KeelsonException(
-            ErrorCode.LIMIT_EXCEEDED,
-            "A record for %s has %d bytes; expected at most %d, as 'properties.max.request.size' allows"
-                .formatted(table, text.getSize(), maxRecordBytes));
-      }
-    }
-    return new RowBatch(rows.getRowCount(), keys.build(), values.build());
-  }
-
-  private static void appendText(
-      @Nullable JsonEncoder encoder,
-      RowBatch rows,
-      int row,
-      ByteWriter text,
-      BytesColumnBuilder output) {
-    if (encoder == null) {
-      output.appendNull();
-    } else {
-      int start = text.getSize();
-      encoder.encodeRow(rows, row, text);
-      output.appendBytes(text.getArray(), start, text.getSize());
-    }
+    return new KafkaCommitter(context, table, hasKeys, token);
   }
 }

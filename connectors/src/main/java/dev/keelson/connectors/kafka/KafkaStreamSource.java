@@ -2,6 +2,10 @@ package dev.keelson.connectors.kafka;
 
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.Field;
+import dev.keelson.connectors.kafka.metadata.KafkaTable;
+import dev.keelson.connectors.kafka.metadata.OffsetSelector;
+import dev.keelson.connectors.kafka.read.KafkaStreamReader;
+import dev.keelson.connectors.kafka.read.TopicReader;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.read.MalformedRecordHandler;
 import dev.keelson.spi.read.StreamReader;

@@ -14,6 +14,7 @@ import dev.keelson.columnar.Field;
 import dev.keelson.connectors.RandomRows;
 import dev.keelson.connectors.SinkContract;
 import dev.keelson.connectors.TestTables;
+import dev.keelson.connectors.jdbc.metadata.SqlSession;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.Split;

@@ -11,6 +11,7 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.connectors.TestTables;
+import dev.keelson.connectors.kafka.read.KafkaStreamReader;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.read.StreamReader;

@@ -1,4 +1,4 @@
-package dev.keelson.connectors.kafka;
+package dev.keelson.connectors.kafka.publish;
 
 import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
@@ -6,9 +6,10 @@ import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
-import dev.keelson.connectors.commit.CommitMarker;
-import dev.keelson.connectors.commit.FencingChecks;
-import dev.keelson.connectors.commit.RowStagingWriter;
+import dev.keelson.connectors.kafka.metadata.KafkaTable;
+import dev.keelson.connectors.publish.CommitMarker;
+import dev.keelson.connectors.publish.FencingChecks;
+import dev.keelson.connectors.write.RowStagingWriter;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommit;
@@ -42,7 +43,7 @@ import org.slf4j.LoggerFactory;
  * that state after they have initialized their producer. Whoever changes the state later has
  * initialized its own producer first, which makes the broker reject this one.
  */
-final class KafkaCommitter implements SinkCommitter {
+public final class KafkaCommitter implements SinkCommitter {
   /**
    * Keeps the jobs of one leader that write the same topic from aborting each other's transactions.
    */
@@ -68,7 +69,8 @@ final class KafkaCommitter implements SinkCommitter {
   private long nextRenewalNanos = System.nanoTime();
   private boolean hasDeletedMarkerCopy;
 
-  KafkaCommitter(ConnectorContext context, KafkaTable table, boolean hasKeys, FencingToken token) {
+  public KafkaCommitter(
+      ConnectorContext context, KafkaTable table, boolean hasKeys, FencingToken token) {
     this.context = context;
     this.store = context.objectStore();
     this.hasKeys = hasKeys;

@@ -1,4 +1,4 @@
-package dev.keelson.connectors.commit;
+package dev.keelson.connectors.publish;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;

@@ -1,4 +1,4 @@
-package dev.keelson.connectors.kafka;
+package dev.keelson.connectors.kafka.metadata;
 
 import static java.util.Objects.requireNonNull;
 
@@ -26,7 +26,7 @@ import org.apache.kafka.common.TopicPartition;
  * options say.
  */
 @FunctionalInterface
-interface OffsetSelector {
+public interface OffsetSelector {
   Map<TopicPartition, Long> selectOffsets(Admin admin, List<TopicPartition> partitions)
       throws ExecutionException, InterruptedException;
 

@@ -1,4 +1,4 @@
-package dev.keelson.connectors.jdbc;
+package dev.keelson.connectors.jdbc.metadata;
 
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -9,15 +9,15 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Runs parameterized statements on one connection. */
-record SqlSession(Connection connection) {
+public record SqlSession(Connection connection) {
   private static final Duration UNBOUNDED_STATEMENT_TIMEOUT = Duration.ofHours(1);
 
-  static String quoteIdentifier(String name) {
+  public static String quoteIdentifier(String name) {
     return '"' + name.replace("\"", "\"\"") + '"';
   }
 
   /** Returns the text of the result's rows, which have no NULL; nothing if there is no result. */
-  List<List<String>> execute(String sql, Object... parameters) throws SQLException {
+  public List<List<String>> execute(String sql, Object... parameters) throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       for (int index = 0; index < parameters.length; index++) {
         statement.setObject(index + 1, parameters[index]);
@@ -41,7 +41,7 @@ record SqlSession(Connection connection) {
   /**
    * Runs a statement whose time grows with the table, so that the socket timeout cannot bound it.
    */
-  void executeUnbounded(String sql) throws SQLException {
+  public void executeUnbounded(String sql) throws SQLException {
     int timeoutMillis = connection.getNetworkTimeout();
     connection.setNetworkTimeout(Runnable::run, (int) UNBOUNDED_STATEMENT_TIMEOUT.toMillis());
     execute(sql);
@@ -49,12 +49,12 @@ record SqlSession(Connection connection) {
     connection.setNetworkTimeout(Runnable::run, timeoutMillis);
   }
 
-  boolean queryBoolean(String sql, Object... parameters) throws SQLException {
+  public boolean queryBoolean(String sql, Object... parameters) throws SQLException {
     return execute(sql, parameters).getFirst().getFirst().startsWith("t");
   }
 
   /** Reads the catalog table, because name lookups are cached until the next table lock. */
-  boolean tableExists(String qualifiedName) throws SQLException {
+  public boolean tableExists(String qualifiedName) throws SQLException {
     return queryBoolean(
         """
       SELECT EXISTS (SELECT FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace, parse_ident(?) parts

@@ -1,4 +1,4 @@
-package dev.keelson.connectors.kafka;
+package dev.keelson.connectors.kafka.read;
 
 import static java.util.Objects.requireNonNull;
 

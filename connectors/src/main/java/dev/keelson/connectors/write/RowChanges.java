@@ -1,4 +1,4 @@
-package dev.keelson.connectors.commit;
+package dev.keelson.connectors.write;
 
 import dev.keelson.columnar.RowBatch;
 import java.util.stream.IntStream;

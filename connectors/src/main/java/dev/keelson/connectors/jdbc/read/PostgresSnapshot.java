@@ -1,4 +1,4 @@
-package dev.keelson.connectors.jdbc;
+package dev.keelson.connectors.jdbc.read;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
@@ -7,6 +7,9 @@ import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.file.DataFile;
 import dev.keelson.connectors.file.FileListing;
+import dev.keelson.connectors.jdbc.metadata.PostgresDatabase;
+import dev.keelson.connectors.jdbc.metadata.PostgresTypes;
+import dev.keelson.connectors.jdbc.metadata.SqlSession;
 import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.TableColumns;
@@ -30,7 +33,7 @@ import org.postgresql.copy.CopyOut;
  * A copy of a PostgreSQL table, as a CSV file in the directory of the job that reads it. The table
  * may change at any time, but a task that runs again must read the same rows.
  */
-final class PostgresSnapshot implements FileListing {
+public final class PostgresSnapshot implements FileListing {
   /** The leader makes the copy while the client waits for its submission. */
   private static final long MAX_BYTES = 1L << 30;
 
@@ -49,7 +52,7 @@ final class PostgresSnapshot implements FileListing {
     T execute(SqlSession session) throws SQLException, IOException;
   }
 
-  PostgresSnapshot(
+  public PostgresSnapshot(
       ConnectorContext context,
       PostgresDatabase database,
       String tableName,

@@ -1,6 +1,7 @@
-package dev.keelson.connectors.jdbc;
+package dev.keelson.connectors.jdbc.publish;
 
-import dev.keelson.connectors.commit.CommitMarker;
+import dev.keelson.connectors.jdbc.metadata.SqlSession;
+import dev.keelson.connectors.publish.CommitMarker;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommit;
 import java.sql.SQLException;

@@ -1,4 +1,4 @@
-package dev.keelson.connectors.jdbc;
+package dev.keelson.connectors.jdbc.metadata;
 
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnValues;
@@ -12,13 +12,13 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The PostgreSQL names and input text of SQL types. */
-final class PostgresTypes {
+public final class PostgresTypes {
   private static final Pattern NUMERIC = Pattern.compile("numeric\\((\\d+),(\\d+)\\)");
 
   private PostgresTypes() {}
 
   /** Returns the type for a result of {@code format_type}; VARCHAR if no other holds its values. */
-  static DataType inferType(String typeName) {
+  public static DataType inferType(String typeName) {
     Matcher numeric = NUMERIC.matcher(typeName);
     if (numeric.matches()) {
       int precision = Integer.parseInt(numeric.group(1));
@@ -43,7 +43,7 @@ final class PostgresTypes {
     };
   }
 
-  static String getTypeName(Field column) {
+  public static String getTypeName(Field column) {
     DataType type = column.type();
     return switch (type.kind()) {
       case BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, DATE, TIME, TIMESTAMP -> type.kind().name();
@@ -62,7 +62,7 @@ final class PostgresTypes {
     };
   }
 
-  static @Nullable String[] formatValues(DataType type, Column column) {
+  public static @Nullable String[] formatValues(DataType type, Column column) {
     @Nullable String[] texts = new String[column.getRowCount()];
     for (int row = 0; row < texts.length; row++) {
       String text = ColumnValues.getText(type, column, row);

@@ -1,4 +1,4 @@
-package dev.keelson.connectors.commit;
+package dev.keelson.connectors.write;
 
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;

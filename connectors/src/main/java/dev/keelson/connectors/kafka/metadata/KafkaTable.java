@@ -1,4 +1,4 @@
-package dev.keelson.connectors.kafka;
+package dev.keelson.connectors.kafka.metadata;
 
 import static java.util.Objects.requireNonNull;
 
@@ -44,8 +44,8 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 
 /** A topic and the client properties to reach it, which may hold secrets. */
-final class KafkaTable {
-  static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+public final class KafkaTable {
+  public static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
   private static final int DEFAULT_MAX_REQUEST_BYTES = 1 << 20;
   private static final String PROPERTY_PREFIX = "properties.";
@@ -58,7 +58,7 @@ final class KafkaTable {
   private final String topic;
   private final Map<String, String> properties;
 
-  KafkaTable(TableOptions options) {
+  public KafkaTable(TableOptions options) {
     topic = options.getString("topic");
     if (!topic.matches("[a-zA-Z0-9._-]{1,249}")) {
       throw options.createValueError("topic", "the name of one topic");
@@ -80,7 +80,7 @@ final class KafkaTable {
     }
   }
 
-  String getTopic() {
+  public String getTopic() {
     return topic;
   }
 
@@ -88,7 +88,7 @@ final class KafkaTable {
     return Optional.ofNullable(properties.get(key));
   }
 
-  Admin createAdmin() {
+  public Admin createAdmin() {
     Map<String, Object> configuration = new HashMap<>();
     configuration.put(
         AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, (int) REQUEST_TIMEOUT.toMillis());
@@ -98,7 +98,7 @@ final class KafkaTable {
         () -> Admin.create(addProperties(configuration, AdminClientConfig.configNames())));
   }
 
-  ConsumerConfig createFetchConfiguration(Duration metadataMaxAge) {
+  public ConsumerConfig createFetchConfiguration(Duration metadataMaxAge) {
     Map<String, Object> configuration = new HashMap<>();
     configuration.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, 2 << 20);
     configuration.put(ConsumerConfig.FETCH_MIN_BYTES_CONFIG, 256 * 1024);
@@ -112,7 +112,7 @@ final class KafkaTable {
         () -> new ConsumerConfig(addProperties(configuration, ConsumerConfig.configNames())));
   }
 
-  KafkaProducer<byte[], byte[]> createProducer(String transactionalId) {
+  public KafkaProducer<byte[], byte[]> createProducer(String transactionalId) {
     Map<String, Object> configuration = new HashMap<>();
     configuration.put(ProducerConfig.BATCH_SIZE_CONFIG, Math.min(256 * 1024, getMaxRequestBytes()));
     configuration.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, 3 * REQUEST_TIMEOUT.toMillis());
@@ -127,7 +127,7 @@ final class KafkaTable {
   }
 
   /** Starts a request for the topic's partitions. */
-  Future<List<TopicPartition>> requestPartitions(Admin admin) {
+  public Future<List<TopicPartition>> requestPartitions(Admin admin) {
     return admin
         .describeTopics(List.of(topic))
         .allTopicNames()
@@ -139,14 +139,14 @@ final class KafkaTable {
   }
 
   /** Returns {@link Uuid#ZERO_UUID} if the brokers are too old to have topic ids. */
-  Uuid readTopicId(Admin admin) {
+  public Uuid readTopicId(Admin admin) {
     return runRequest(
         () ->
             requireNonNull(admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic))
                 .topicId());
   }
 
-  Uuid readTopicId() {
+  public Uuid readTopicId() {
     Admin admin = createAdmin();
     try {
       return readTopicId(admin);
@@ -156,14 +156,14 @@ final class KafkaTable {
   }
 
   /** Returns the limit that tasks apply to a record, with its headers. */
-  int getMaxRequestBytes() {
+  public int getMaxRequestBytes() {
     return findProperty(ProducerConfig.MAX_REQUEST_SIZE_CONFIG)
         .map(Ints::tryParse)
         .orElse(DEFAULT_MAX_REQUEST_BYTES);
   }
 
   /** Throws if the topic's configuration could refuse a record after its commit is decided. */
-  void verifyTopicConfiguration(Admin admin, boolean hasKeys) {
+  public void verifyTopicConfiguration(Admin admin, boolean hasKeys) {
     ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
     Config configuration;
     try {
@@ -196,7 +196,7 @@ final class KafkaTable {
   /**
    * Runs calls of a Kafka client and translates their failure into an error that names the topic.
    */
-  <T> T runRequest(Callable<T> request) {
+  public <T> T runRequest(Callable<T> request) {
     try {
       return request.call();
     } catch (KeelsonException e) {
@@ -209,7 +209,7 @@ final class KafkaTable {
     }
   }
 
-  KeelsonException translateFailure(Exception failure) {
+  public KeelsonException translateFailure(Exception failure) {
     Throwable cause = Throwables.getRootCause(failure);
     ErrorCode code =
         Throwables.getCausalChain(failure).stream()

@@ -1,4 +1,4 @@
-package dev.keelson.connectors.kafka;
+package dev.keelson.connectors.kafka.read;
 
 import dev.keelson.columnar.ByteReader;
 import dev.keelson.formats.io.BufferPool;

@@ -1,12 +1,15 @@
-package dev.keelson.connectors.jdbc;
+package dev.keelson.connectors.jdbc.publish;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.connectors.commit.CommitMarker;
-import dev.keelson.connectors.commit.FencingChecks;
+import dev.keelson.connectors.jdbc.metadata.PostgresDatabase;
+import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
+import dev.keelson.connectors.jdbc.metadata.SqlSession;
+import dev.keelson.connectors.publish.CommitMarker;
+import dev.keelson.connectors.publish.FencingChecks;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommit;
@@ -23,13 +26,13 @@ import org.slf4j.LoggerFactory;
  * Applies each commit in one transaction that holds an advisory lock on the table's name while it
  * checks the epoch and the commit marker and writes the rows.
  */
-final class PostgresCommitter implements SinkCommitter {
+public final class PostgresCommitter implements SinkCommitter {
   private static final Logger LOGGER = LoggerFactory.getLogger(PostgresCommitter.class);
 
   /** The first half of the advisory lock keys: "keel" in ASCII. */
   private static final int LOCK_CLASS = 0x6B65656C;
 
-  private final PostgresSink sink;
+  private final PostgresSinkDefinition sink;
   private final FencingToken token;
   private final String sessionNamePrefix;
   private @Nullable Connection connection;
@@ -40,7 +43,7 @@ final class PostgresCommitter implements SinkCommitter {
     boolean execute(SqlSession session, TargetTable target) throws SQLException;
   }
 
-  PostgresCommitter(PostgresSink sink, FencingToken token) {
+  public PostgresCommitter(PostgresSinkDefinition sink, FencingToken token) {
     this.sink = sink;
     this.token = token;
     // PostgreSQL truncates an application name to 63 bytes.

@@ -1,9 +1,11 @@
-package dev.keelson.connectors.kafka;
+package dev.keelson.connectors.kafka.read;
 
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.kafka.metadata.KafkaTable;
+import dev.keelson.connectors.kafka.metadata.OffsetSelector;
 import dev.keelson.protocol.connector.KafkaRange;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -1,10 +1,11 @@
-package dev.keelson.connectors.kafka;
+package dev.keelson.connectors.kafka.read;
 
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.Messages;
+import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.protocol.connector.KafkaRange;
 import dev.keelson.spi.read.RecordLocation;
 import dev.keelson.spi.read.StreamReader;
@@ -18,13 +19,13 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 
 /** Reads its share of a topic's partitions, including those that are added later. */
-final class KafkaStreamReader implements StreamReader {
+public final class KafkaStreamReader implements StreamReader {
   private final KafkaTable table;
   private final TopicReader reader;
   private final IntPredicate isAssigned;
   private int knownPartitionCount;
 
-  KafkaStreamReader(
+  public KafkaStreamReader(
       KafkaTable table,
       TopicReader reader,
       IntPredicate isAssigned,
@@ -35,7 +36,8 @@ final class KafkaStreamReader implements StreamReader {
     positions.forEach(this::restorePosition);
   }
 
-  static Map<String, ByteString> encodePositions(Uuid topicId, Map<TopicPartition, Long> offsets) {
+  public static Map<String, ByteString> encodePositions(
+      Uuid topicId, Map<TopicPartition, Long> offsets) {
     Map<String, ByteString> positions = new HashMap<>();
     offsets.forEach(
         (partition, offset) ->

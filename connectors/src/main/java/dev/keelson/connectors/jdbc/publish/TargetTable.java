@@ -1,4 +1,4 @@
-package dev.keelson.connectors.jdbc;
+package dev.keelson.connectors.jdbc.publish;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -9,8 +9,11 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.columnar.TypeKind;
-import dev.keelson.connectors.commit.RowChanges;
-import dev.keelson.connectors.commit.RowStagingWriter;
+import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
+import dev.keelson.connectors.jdbc.metadata.PostgresTypes;
+import dev.keelson.connectors.jdbc.metadata.SqlSession;
+import dev.keelson.connectors.write.RowChanges;
+import dev.keelson.connectors.write.RowStagingWriter;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.spi.TableColumns;
 import java.sql.SQLException;
@@ -23,7 +26,7 @@ import java.util.stream.Collectors;
 /** The rows of the sink's table, within one transaction. Rows travel as one array per column. */
 final class TargetTable {
   private final SqlSession session;
-  private final PostgresSink sink;
+  private final PostgresSinkDefinition sink;
   private final String schemaName;
   private final String qualifiedName;
 
@@ -31,7 +34,7 @@ final class TargetTable {
   private record TargetColumn(int index, String name, String typeName) {}
 
   /** Resolves {@code table-name} as PostgreSQL resolves a name in SQL. */
-  TargetTable(SqlSession session, PostgresSink sink) throws SQLException {
+  TargetTable(SqlSession session, PostgresSinkDefinition sink) throws SQLException {
     this.session = session;
     this.sink = sink;
     List<String> names =

@@ -1,8 +1,9 @@
-package dev.keelson.connectors.kafka;
+package dev.keelson.connectors.kafka.read;
 
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.formats.json.JsonDecoder;
 import dev.keelson.protocol.connector.KafkaRange;
 import dev.keelson.spi.read.MalformedRecordHandler;
@@ -19,7 +20,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 
 /** Decodes the committed records of some partitions, and tracks their next offsets. */
-final class TopicReader implements AutoCloseable {
+public final class TopicReader implements AutoCloseable {
   /** Bounds the time of one poll to a few milliseconds. */
   private static final int MAX_POLL_RECORD_COUNT = 4 * RowBatch.TARGET_ROW_COUNT;
 
@@ -31,7 +32,7 @@ final class TopicReader implements AutoCloseable {
   private final Map<TopicPartition, Long> nextOffsets = new HashMap<>();
   private int polledRecordCount;
 
-  TopicReader(
+  public TopicReader(
       KafkaTable table,
       List<Field> columns,
       MalformedRecordHandler handler,
@@ -42,33 +43,33 @@ final class TopicReader implements AutoCloseable {
     this.fetcher = new PartitionFetcher(table, discoveryInterval);
   }
 
-  Map<TopicPartition, Long> getNextOffsets() {
+  public Map<TopicPartition, Long> getNextOffsets() {
     return Collections.unmodifiableMap(nextOffsets);
   }
 
-  int getTopicPartitionCount() {
+  public int getTopicPartitionCount() {
     return fetcher.getTopicPartitionCount();
   }
 
   /** Makes this reader fail on another topic than that of {@code range}, if that names one. */
-  void requireTopic(KafkaRange range) {
+  public void requireTopic(KafkaRange range) {
     fetcher.requireTopic(range);
   }
 
-  Uuid getTopicId() {
+  public Uuid getTopicId() {
     return fetcher.getTopicId();
   }
 
-  void addPartition(TopicPartition partition, long offset) {
+  public void addPartition(TopicPartition partition, long offset) {
     nextOffsets.put(partition, offset);
     fetcher.addPartition(partition, offset);
   }
 
-  RecordLocation locateRow(int rowIndex) {
+  public RecordLocation locateRow(int rowIndex) {
     return decoder.locateEvent(rowIndex);
   }
 
-  OptionalLong getBacklog() {
+  public OptionalLong getBacklog() {
     long backlog = 0;
     for (Map.Entry<TopicPartition, Long> entry : nextOffsets.entrySet()) {
       long stableOffset = fetcher.getStableOffset(entry.getKey());
@@ -83,7 +84,7 @@ final class TopicReader implements AutoCloseable {
   }
 
   /** Emits fetched records whose offsets are below {@code endOffset}, and returns their count. */
-  int pollRecords(Duration timeout, long endOffset, BatchConsumer output) {
+  public int pollRecords(Duration timeout, long endOffset, BatchConsumer output) {
     Deque<FetchedBatches> fetched = fetcher.pollBatches(timeout);
     polledRecordCount = 0;
     while (!fetched.isEmpty() && polledRecordCount < MAX_POLL_RECORD_COUNT) {

@@ -1,4 +1,4 @@
-package dev.keelson.connectors.jdbc;
+package dev.keelson.connectors.jdbc.metadata;
 
 import static java.util.Objects.requireNonNull;
 
@@ -13,12 +13,12 @@ import org.postgresql.Driver;
 import org.postgresql.PGProperty;
 
 /** A database's address and credentials. Its text has no secret, although the URL may. */
-final class PostgresDatabase {
+public final class PostgresDatabase {
   private final String url;
   private final Properties properties = new Properties();
   private final String address;
 
-  PostgresDatabase(TableOptions options) {
+  public PostgresDatabase(TableOptions options) {
     url = options.getString("url");
     // The driver logs a URL that it cannot parse, so the form is checked first.
     Properties parsed =
@@ -43,18 +43,18 @@ final class PostgresDatabase {
     PGProperty.TCP_KEEP_ALIVE.set(properties, true);
   }
 
-  Connection openConnection() throws SQLException {
+  public Connection openConnection() throws SQLException {
     Connection connection = requireNonNull(new Driver().connect(url, properties));
     connection.setAutoCommit(false);
     return connection;
   }
 
-  String describeTable(String tableName) {
+  public String describeTable(String tableName) {
     return "PostgreSQL table %s at %s".formatted(tableName, address);
   }
 
   /** Classifies the {@code failure} of an {@code operation}, such as "read T", by its SQLSTATE. */
-  static KeelsonException translateFailure(String operation, SQLException failure) {
+  public static KeelsonException translateFailure(String operation, SQLException failure) {
     String state = Objects.requireNonNullElse(failure.getSQLState(), "08000");
     ErrorCode code =
         switch (state.substring(0, 2)) {

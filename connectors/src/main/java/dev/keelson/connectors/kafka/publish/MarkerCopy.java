@@ -1,4 +1,4 @@
-package dev.keelson.connectors.kafka;
+package dev.keelson.connectors.kafka.publish;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

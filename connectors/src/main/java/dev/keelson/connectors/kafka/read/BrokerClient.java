@@ -1,4 +1,4 @@
-package dev.keelson.connectors.kafka;
+package dev.keelson.connectors.kafka.read;
 
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,0 +1,19 @@
+package dev.keelson.connectors.jdbc.metadata;
+
+import dev.keelson.columnar.Field;
+import dev.keelson.protocol.plan.SinkDefinition;
+import dev.keelson.spi.ConnectorContext;
+import java.util.List;
+
+/** What a script declares about a PostgreSQL table that it writes. */
+public record PostgresSinkDefinition(
+    ConnectorContext context,
+    PostgresDatabase database,
+    String tableName,
+    List<Field> columns,
+    List<Integer> keyIndexes,
+    SinkDefinition.Mode mode) {
+  public String getTableIdentity() {
+    return database.describeTable(tableName);
+  }
+}
