@@ -2,8 +2,13 @@ package dev.keelson.connectors.delta;
 
 import com.google.common.primitives.Ints;
 import dev.keelson.columnar.Field;
+import dev.keelson.connectors.delta.metadata.DeltaListing;
+import dev.keelson.connectors.delta.metadata.DeltaLog;
+import dev.keelson.connectors.delta.metadata.DeltaRetention;
+import dev.keelson.connectors.delta.metadata.DeltaSchema;
+import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.file.FileTableSource;
-import dev.keelson.connectors.file.TableLayout;
+import dev.keelson.connectors.file.metadata.TableLayout;
 import dev.keelson.formats.parquet.ParquetFormat;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.SinkDefinition;
@@ -49,13 +54,14 @@ public final class DeltaConnector implements Connector {
     List<Integer> keyIndexes =
         Ints.asList(TableColumns.findIndexes(table, table.getPrimaryKeyList()));
     return new DeltaSink(
-        context,
-        options.tableUri,
-        options.format,
-        layout,
-        sink.getMode(),
-        keyIndexes,
-        options.retention);
+        new DeltaTarget(
+            context,
+            options.tableUri,
+            options.format,
+            layout,
+            sink.getMode(),
+            keyIndexes,
+            options.retention));
   }
 
   private static Options parseOptions(TableDefinition table, ConnectorContext context) {

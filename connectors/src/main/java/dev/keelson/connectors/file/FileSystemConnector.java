@@ -2,6 +2,9 @@ package dev.keelson.connectors.file;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.file.metadata.DirectoryListing;
+import dev.keelson.connectors.file.metadata.OutputDirectory;
+import dev.keelson.connectors.file.metadata.TableLayout;
 import dev.keelson.formats.FileFormat;
 import dev.keelson.formats.csv.CsvFormat;
 import dev.keelson.formats.json.JsonLinesFormat;
@@ -68,7 +71,7 @@ public final class FileSystemConnector implements Connector {
     }
     TableLayout layout = TableLayout.createLayout(table);
     format.validateWritableColumns(layout.getStoredColumns());
-    return new DirectorySink(context.objectStore(), uri, format, layout);
+    return new DirectorySink(new OutputDirectory(context.objectStore(), uri, format, layout));
   }
 
   private static FileFormat createFormat(

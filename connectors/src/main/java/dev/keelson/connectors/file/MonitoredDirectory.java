@@ -3,6 +3,10 @@ package dev.keelson.connectors.file;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.Field;
+import dev.keelson.connectors.file.metadata.DirectoryListing;
+import dev.keelson.connectors.file.metadata.MonitoredPath;
+import dev.keelson.connectors.file.read.DirectoryReader;
+import dev.keelson.connectors.file.read.DirectoryScanner;
 import dev.keelson.formats.text.TextFiles;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.read.MalformedRecordHandler;
@@ -64,7 +68,8 @@ record MonitoredDirectory(
         uri,
         Arrays.stream(columnIndexes).mapToObj(columns::get).toList(),
         assignedPositions,
-        new DirectoryScanner(this, isAssigned, assignedPositions),
+        new DirectoryScanner(
+            new MonitoredPath(store, uri, files, interval), isAssigned, assignedPositions),
         handler);
   }
 }

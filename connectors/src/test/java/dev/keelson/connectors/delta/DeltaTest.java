@@ -14,6 +14,7 @@ import dev.keelson.columnar.Field;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.connectors.RandomRows;
 import dev.keelson.connectors.TestTables;
+import dev.keelson.connectors.delta.metadata.DeltaJson;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableDefinition;

@@ -12,6 +12,7 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.connectors.TestTables;
+import dev.keelson.connectors.file.publish.DirectoryFence;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.TableSource;
@@ -98,14 +99,14 @@ class DirectoryTest {
   void successorRemovesTheSourceOfAPendingRename() throws IOException {
     DirectorySink sink =
         (DirectorySink) tables.createSink(defineFiles(COLUMNS, path, "csv"), Mode.APPEND);
-    DirectoryFence staleFence = new DirectoryFence(sink, TestTables.TOKEN);
+    DirectoryFence staleFence = new DirectoryFence(sink.target(), TestTables.TOKEN);
     staleFence.fenceEarlierEpochs();
     Path assembled = Files.createDirectory(staleFence.getEpochDirectory().resolve("output"));
     staleFence.checkEpoch();
 
-    new DirectoryFence(sink, new FencingToken("other", 9)).fenceEarlierEpochs();
+    new DirectoryFence(sink.target(), new FencingToken("other", 9)).fenceEarlierEpochs();
     assertThat(assembled).exists();
-    new DirectoryFence(sink, new FencingToken("cluster", 2)).fenceEarlierEpochs();
+    new DirectoryFence(sink.target(), new FencingToken("cluster", 2)).fenceEarlierEpochs();
     assertThat(assembled).doesNotExist();
   }
 

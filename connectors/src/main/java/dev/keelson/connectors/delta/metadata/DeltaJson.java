@@ -1,0 +1,82 @@
+package dev.keelson.connectors.delta.metadata;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.TypeKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Parses and creates the JSON of a Delta log. */
+public final class DeltaJson {
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  private DeltaJson() {}
+
+  public static ObjectNode createObject() {
+    return MAPPER.createObjectNode();
+  }
+
+  /** Returns a log entry, which is an object whose only member is the action. */
+  public static ObjectNode createEntry(String actionName, JsonNode action) {
+    return createObject().set(actionName, action);
+  }
+
+  public static JsonNode parseJson(String text, String sourceUri) {
+    try {
+      return MAPPER.readTree(text);
+    } catch (JacksonException e) {
+      throw new KeelsonException(
+          ErrorCode.MALFORMED_INPUT,
+          "%s has invalid JSON: %s".formatted(sourceUri, e.getOriginalMessage()),
+          e);
+    }
+  }
+
+  /** Returns the entries of a commit file. */
+  public static Stream<JsonNode> parseLines(byte[] content, String sourceUri) {
+    return new String(content, UTF_8).lines().map(line -> parseJson(line, sourceUri));
+  }
+
+  public static List<String> getStrings(JsonNode array) {
+    return array.valueStream().map(JsonNode::asText).toList();
+  }
+
+  /** Converts an object of {@link ColumnValues}, leaving out the NULL fields of a ROW. */
+  public static JsonNode toJson(DataType type, @Nullable Object value) {
+    if (type.kind() != TypeKind.ROW || !(value instanceof List<?> values)) {
+      return value == null ? MAPPER.nullNode() : MAPPER.valueToTree(value);
+    }
+    ObjectNode object = createObject();
+    for (int index = 0; index < values.size(); index++) {
+      Field field = type.fields().get(index);
+      if (values.get(index) != null) {
+        object.set(field.name(), toJson(field.type(), values.get(index)));
+      }
+    }
+    return object;
+  }
+
+  /** The inverse of {@link #toJson}. */
+  public static @Nullable Object toValue(DataType type, JsonNode node) {
+    if (node.isMissingNode() || node.isNull()) {
+      return null;
+    }
+    if (type.kind() != TypeKind.ROW) {
+      return MAPPER.convertValue(node, Object.class);
+    }
+    List<@Nullable Object> values = new ArrayList<>();
+    type.fields().forEach(field -> values.add(toValue(field.type(), node.path(field.name()))));
+    return values;
+  }
+}

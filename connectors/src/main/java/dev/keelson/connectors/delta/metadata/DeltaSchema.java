@@ -1,0 +1,139 @@
+package dev.keelson.connectors.delta.metadata;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.BiMap;
+import com.google.common.collect.ImmutableBiMap;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.TypeKind;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Converts between columns and the {@code schemaString} of a Delta table. */
+public final class DeltaSchema {
+  private static final Pattern DECIMAL = Pattern.compile("decimal\\((\\d{1,2}), ?(\\d{1,2})\\)");
+  private static final BiMap<String, DataType> PRIMITIVE_TYPES =
+      ImmutableBiMap.<String, DataType>builder()
+          .put("boolean", DataType.BOOLEAN)
+          .put("byte", DataType.TINYINT)
+          .put("short", DataType.SMALLINT)
+          .put("integer", DataType.INTEGER)
+          .put("long", DataType.BIGINT)
+          .put("float", DataType.REAL)
+          .put("double", DataType.DOUBLE)
+          .put("string", DataType.VARCHAR)
+          .put("binary", DataType.VARBINARY)
+          .put("date", DataType.DATE)
+          .put("timestamp_ntz", DataType.TIMESTAMP)
+          .put("timestamp", DataType.TIMESTAMP_TZ)
+          .buildOrThrow();
+
+  private DeltaSchema() {}
+
+  public static ObjectNode encodeColumns(List<Field> columns) {
+    ObjectNode struct = DeltaJson.createObject().put("type", "struct");
+    ArrayNode fields = struct.putArray("fields");
+    for (Field column : columns) {
+      ObjectNode field = fields.addObject().put("name", column.name());
+      field.set("type", encodeType(column));
+      field.put("nullable", true).putObject("metadata");
+    }
+    return struct;
+  }
+
+  public static List<Field> decodeColumns(JsonNode struct) {
+    return decodeFields(struct, field -> field.path("name").asText());
+  }
+
+  /** Returns the columns with the names that files have under column mapping. */
+  public static List<Field> decodeStoredColumns(JsonNode struct) {
+    return decodeFields(
+        struct,
+        field ->
+            field
+                .path("metadata")
+                .path("delta.columnMapping.physicalName")
+                .asText(field.path("name").asText()));
+  }
+
+  private static List<Field> decodeFields(JsonNode struct, Function<JsonNode, String> getName) {
+    return struct
+        .path("fields")
+        .valueStream()
+        .map(field -> new Field(getName.apply(field), decodeType(field.path("type"), getName)))
+        .toList();
+  }
+
+  public static boolean containsKind(List<Field> columns, TypeKind kind) {
+    return columns.stream()
+        .anyMatch(
+            column -> column.type().kind() == kind || containsKind(column.type().fields(), kind));
+  }
+
+  public static DataType createArrayType(DataType element) {
+    return new DataType(TypeKind.ARRAY, 0, 0, List.of(new Field("element", element)));
+  }
+
+  public static DataType createMapType(DataType key, DataType value) {
+    return new DataType(
+        TypeKind.MAP, 0, 0, List.of(new Field("key", key), new Field("value", value)));
+  }
+
+  private static JsonNode encodeType(Field column) {
+    DataType type = column.type();
+    ObjectNode node = DeltaJson.createObject();
+    return switch (type.kind()) {
+      case ROW -> encodeColumns(type.fields());
+      case ARRAY ->
+          node.put("type", "array")
+              .put("containsNull", true)
+              .set("elementType", encodeType(type.fields().getFirst()));
+      case MAP -> {
+        node.put("type", "map")
+            .put("valueContainsNull", true)
+            .set("keyType", encodeType(type.fields().getFirst()));
+        yield node.set("valueType", encodeType(type.fields().getLast()));
+      }
+      case DECIMAL -> node.textNode("decimal(%d,%d)".formatted(type.precision(), type.scale()));
+      default -> {
+        if (!PRIMITIVE_TYPES.containsValue(type)) {
+          throw new KeelsonException(
+              ErrorCode.UNSUPPORTED,
+              "Column %s has type %s, which Delta cannot store".formatted(column.name(), type));
+        }
+        yield node.textNode(PRIMITIVE_TYPES.inverse().get(type));
+      }
+    };
+  }
+
+  private static DataType decodeType(JsonNode type, Function<JsonNode, String> getName) {
+    String name = type.isObject() ? type.path("type").asText() : type.asText();
+    Matcher decimal = DECIMAL.matcher(name);
+    if (decimal.matches()) {
+      return DataType.ofDecimal(
+          Integer.parseInt(decimal.group(1)), Integer.parseInt(decimal.group(2)));
+    }
+    return switch (name) {
+      case "struct" -> new DataType(TypeKind.ROW, 0, 0, decodeFields(type, getName));
+      case "array" -> createArrayType(decodeType(type.path("elementType"), getName));
+      case "map" ->
+          createMapType(
+              decodeType(type.path("keyType"), getName),
+              decodeType(type.path("valueType"), getName));
+      default ->
+          Optional.ofNullable(PRIMITIVE_TYPES.get(name))
+              .orElseThrow(
+                  () ->
+                      new KeelsonException(
+                          ErrorCode.UNSUPPORTED,
+                          "Delta type '%s' is not supported".formatted(name)));
+    };
+  }
+}

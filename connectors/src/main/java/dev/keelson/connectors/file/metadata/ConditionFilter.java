@@ -1,0 +1,114 @@
+package dev.keelson.connectors.file.metadata;
+
+import dev.keelson.columnar.BytesColumn;
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.Int128Column;
+import dev.keelson.columnar.LongColumn;
+import dev.keelson.formats.IntegerTypes;
+import dev.keelson.formats.RangeFilter;
+import dev.keelson.formats.ValueRange;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.Literal;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** A {@link RangeFilter} for SQL conjuncts. An expression that it cannot analyze may match. */
+public record ConditionFilter(List<Field> columns, List<Expression> conditions)
+    implements RangeFilter {
+  private static final Map<String, String> MIRRORED_COMPARISONS =
+      Map.of(
+          "equal", "equal",
+          "not_equal", "not_equal",
+          "less", "greater",
+          "less_or_equal", "greater_or_equal",
+          "greater", "less",
+          "greater_or_equal", "less_or_equal");
+
+  @Override
+  public boolean canMatch(Function<Field, ValueRange> ranges) {
+    return conditions.stream().allMatch(condition -> canBeTrue(condition, ranges));
+  }
+
+  private boolean canBeTrue(Expression condition, Function<Field, ValueRange> ranges) {
+    if (!condition.hasCall() || !condition.getCall().getClassName().isEmpty()) {
+      return true;
+    }
+    String function = condition.getCall().getFunctionName();
+    List<Expression> arguments = condition.getCall().getArgumentsList();
+    return switch (function) {
+      case "and" -> arguments.stream().allMatch(argument -> canBeTrue(argument, ranges));
+      case "or" -> arguments.stream().anyMatch(argument -> canBeTrue(argument, ranges));
+      case "is_null" -> getRange(arguments.getFirst(), ranges).mayHaveNulls();
+      case "is_not_null" -> getRange(arguments.getFirst(), ranges).mayHaveValues();
+      case "in" -> {
+        ValueRange range = getRange(arguments.getFirst(), ranges);
+        yield arguments.stream()
+            .skip(1)
+            .anyMatch(candidate -> canCompareTrue(range, "equal", candidate));
+      }
+      default -> {
+        String mirrored = MIRRORED_COMPARISONS.get(function);
+        yield mirrored == null
+            || (canCompareTrue(
+                    getRange(arguments.getFirst(), ranges), function, arguments.getLast())
+                && canCompareTrue(
+                    getRange(arguments.getLast(), ranges), mirrored, arguments.getFirst()));
+      }
+    };
+  }
+
+  private ValueRange getRange(Expression value, Function<Field, ValueRange> ranges) {
+    if (value.hasColumnIndex()) {
+      return ranges.apply(columns.get(value.getColumnIndex()));
+    }
+    boolean isWideningCast =
+        value.getCall().getFunctionName().equals("cast")
+            && value.getCall().getClassName().isEmpty()
+            && isIntegerWidening(value.getCall().getArguments(0), value);
+    return isWideningCast ? getRange(value.getCall().getArguments(0), ranges) : ValueRange.UNKNOWN;
+  }
+
+  private static boolean isIntegerWidening(Expression source, Expression target) {
+    int sourceBitWidth = IntegerTypes.getBitWidth(TypeCodec.decodeType(source.getType()));
+    return sourceBitWidth > 0
+        && IntegerTypes.getBitWidth(TypeCodec.decodeType(target.getType())) >= sourceBitWidth;
+  }
+
+  private static boolean canCompareTrue(ValueRange range, String comparison, Expression operand) {
+    if (!range.mayHaveValues()) {
+      return false;
+    }
+    Column bounds = range.bounds();
+    Literal literal = operand.getLiteral();
+    // Statistics of floating-point columns omit NaN, which SQL orders above every number.
+    if (bounds == null
+        || literal.getValueCase() == Literal.ValueCase.VALUE_NOT_SET
+        || TypeCodec.decodeType(operand.getType()).isFloatingPoint()) {
+      return true;
+    }
+    int minOrder = compareBound(bounds, 0, literal);
+    int maxOrder = compareBound(bounds, 1, literal);
+    return switch (comparison) {
+      case "equal" -> minOrder <= 0 && maxOrder >= 0;
+      case "not_equal" -> minOrder != 0 || maxOrder != 0;
+      case "less" -> minOrder < 0;
+      case "less_or_equal" -> minOrder <= 0;
+      case "greater" -> maxOrder > 0;
+      default -> maxOrder >= 0;
+    };
+  }
+
+  private static int compareBound(Column bounds, int index, Literal literal) {
+    byte[] bytes = literal.getBytesValue().toByteArray();
+    return switch (bounds) {
+      case LongColumn longs -> Long.compare(longs.getLong(index), literal.getLongValue());
+      case Int128Column decimals -> decimals.getBigInteger(index).compareTo(new BigInteger(bytes));
+      case BytesColumn strings -> Arrays.compareUnsigned(strings.getBytes(index), bytes);
+    };
+  }
+}

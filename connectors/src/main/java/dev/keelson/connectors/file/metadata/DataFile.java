@@ -1,0 +1,44 @@
+package dev.keelson.connectors.file.metadata;
+
+import dev.keelson.formats.FileRange;
+import dev.keelson.protocol.connector.DeletionVector;
+import dev.keelson.protocol.connector.FileSplit;
+import dev.keelson.protocol.connector.PartitionValue;
+import dev.keelson.spi.Split;
+import dev.keelson.storage.ObjectMetadata;
+import java.util.List;
+import java.util.Optional;
+
+/** A file of a table, with the values of the columns that it does not store. */
+public record DataFile(
+    ObjectMetadata object,
+    List<PartitionValue> partitionValues,
+    Optional<DeletionVector> deletionVector,
+    ColumnMapping columnMapping) {
+  public DataFile(ObjectMetadata object, List<PartitionValue> partitionValues) {
+    this(object, partitionValues, Optional.empty(), ColumnMapping.NONE);
+  }
+
+  public static DataFile ofSplit(FileSplit split) {
+    return new DataFile(
+        new ObjectMetadata(split.getUri(), split.getLength(), split.getVersion()),
+        split.getPartitionValuesList(),
+        split.hasDeletionVector() ? Optional.of(split.getDeletionVector()) : Optional.empty(),
+        new ColumnMapping(split.getStoredNamesMap()));
+  }
+
+  public Split createSplit(FileRange range) {
+    FileSplit.Builder split =
+        FileSplit.newBuilder()
+            .setUri(object.uri())
+            .setLength(object.length())
+            .setVersion(object.version())
+            .addAllPartitionValues(partitionValues)
+            .setStart(range.start())
+            .setEnd(range.end())
+            .putAllStoredNames(columnMapping.storedNamesByPath());
+    deletionVector.ifPresent(split::setDeletionVector);
+    return new Split(
+        split.build().toByteString(), range.rowCount(), range.byteCount(), object.uri());
+  }
+}

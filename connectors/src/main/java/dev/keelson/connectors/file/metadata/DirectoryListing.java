@@ -1,0 +1,115 @@
+package dev.keelson.connectors.file.metadata;
+
+import com.google.common.base.Splitter;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.formats.FileFormat;
+import dev.keelson.protocol.connector.PartitionValue;
+import dev.keelson.storage.ObjectMetadata;
+import dev.keelson.storage.ObjectStore;
+import dev.keelson.storage.ObjectUris;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+
+/** The data files at a path, which is one file or a directory tree with Hive-style partitions. */
+public final class DirectoryListing implements FileListing {
+  private static final Pattern CANONICAL_INTEGER = Pattern.compile("0|-?[1-9]\\d{0,17}");
+  private static final Pattern DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
+
+  private final String uri;
+  private final FileFormat format;
+  private final List<DataFile> files;
+
+  public DirectoryListing(ObjectStore store, String uri, FileFormat format) {
+    this.uri = uri;
+    this.format = format;
+    List<ObjectMetadata> objects = store.listObjects(uri);
+    if (objects.stream().anyMatch(object -> object.uri().startsWith(uri + "/_delta_log/"))) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_OPTION,
+          "%s is a Delta table; read it with 'connector' = 'delta'".formatted(uri));
+    }
+    files =
+        objects.isEmpty()
+            ? listSingleFile(store, uri)
+            : objects.stream()
+                .filter(object -> isDataFile(uri, object))
+                .map(
+                    object ->
+                        new DataFile(
+                            object, PartitionPaths.parseDirectories(getRelativePath(uri, object))))
+                .toList();
+  }
+
+  /** Returns false for names that start with a dot or an underscore, such as {@code _SUCCESS}. */
+  public static boolean isDataFile(String directoryUri, ObjectMetadata object) {
+    return Splitter.on('/')
+        .splitToStream(getRelativePath(directoryUri, object))
+        .noneMatch(name -> name.startsWith(".") || (name.startsWith("_") && !name.contains("=")));
+  }
+
+  public static String getRelativePath(String directoryUri, ObjectMetadata object) {
+    return object.uri().substring(directoryUri.length() + 1);
+  }
+
+  /** Throws unless {@code uri}, below which there is no object, is an empty directory. */
+  public static void checkEmptyDirectory(String uri) {
+    if (!ObjectUris.isFileUri(uri) || !Files.isDirectory(ObjectUris.toPath(uri))) {
+      throw new KeelsonException(ErrorCode.PATH_NOT_FOUND, "Path %s does not exist".formatted(uri));
+    }
+  }
+
+  @Override
+  public List<Field> inferColumns() {
+    if (files.isEmpty()) {
+      throw new KeelsonException(
+          ErrorCode.PATH_NOT_FOUND,
+          "Directory %s has no data file to infer the columns from".formatted(uri));
+    }
+    DataFile first = files.getFirst();
+    List<Field> columns = new ArrayList<>(format.inferColumns(first.object()));
+    for (PartitionValue value : first.partitionValues()) {
+      if (columns.stream().noneMatch(column -> column.name().equalsIgnoreCase(value.getColumn()))) {
+        columns.add(new Field(value.getColumn(), inferPartitionType(value.getColumn())));
+      }
+    }
+    return columns;
+  }
+
+  @Override
+  public List<DataFile> listFiles(Predicate<List<PartitionValue>> partitionFilter) {
+    return files.stream().filter(file -> partitionFilter.test(file.partitionValues())).toList();
+  }
+
+  @Override
+  public List<DataFile> sampleFiles(int count) {
+    return FileListing.selectSample(files, count);
+  }
+
+  private static List<DataFile> listSingleFile(ObjectStore store, String uri) {
+    Optional<ObjectMetadata> file = store.getMetadata(uri);
+    if (file.isEmpty()) {
+      checkEmptyDirectory(uri);
+    }
+    return file.stream().map(object -> new DataFile(object, List.of())).toList();
+  }
+
+  private DataType inferPartitionType(String column) {
+    List<String> texts =
+        files.stream()
+            .flatMap(file -> file.partitionValues().stream())
+            .filter(value -> value.getColumn().equals(column) && value.hasText())
+            .map(PartitionValue::getText)
+            .toList();
+    if (texts.stream().allMatch(CANONICAL_INTEGER.asMatchPredicate())) {
+      return DataType.BIGINT;
+    }
+    return texts.stream().allMatch(DATE.asMatchPredicate()) ? DataType.DATE : DataType.VARCHAR;
+  }
+}

@@ -1,0 +1,27 @@
+package dev.keelson.connectors.file.metadata;
+
+import dev.keelson.columnar.Field;
+import dev.keelson.protocol.connector.PartitionValue;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+
+/** One version of a table that consists of files. */
+public interface FileListing {
+  List<Field> inferColumns();
+
+  /** Returns {@link #selectSample} of the table's files. */
+  List<DataFile> sampleFiles(int count);
+
+  /** Returns {@code count} evenly spaced files, including the first and the last. */
+  static <T> List<T> selectSample(List<T> files, int count) {
+    return files.size() <= count
+        ? files
+        : LongStream.range(0, count)
+            .mapToObj(index -> files.get((int) (index * (files.size() - 1) / (count - 1))))
+            .toList();
+  }
+
+  /** Returns the files whose partition values satisfy {@code partitionFilter}. */
+  List<DataFile> listFiles(Predicate<List<PartitionValue>> partitionFilter);
+}

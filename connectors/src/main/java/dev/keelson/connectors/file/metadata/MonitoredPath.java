@@ -1,0 +1,8 @@
+package dev.keelson.connectors.file.metadata;
+
+import dev.keelson.formats.text.TextFiles;
+import dev.keelson.storage.ObjectStore;
+import java.time.Duration;
+
+/** The location of a monitored directory, and the interval between its listings. */
+public record MonitoredPath(ObjectStore store, String uri, TextFiles files, Duration interval) {}

@@ -1,0 +1,90 @@
+package dev.keelson.connectors.file.metadata;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.protocol.connector.PartitionValue;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Hive-style partition directories, such as {@code day=2027-01-04/region=EU}. */
+public final class PartitionPaths {
+  private static final String NULL_VALUE = "__HIVE_DEFAULT_PARTITION__";
+
+  private PartitionPaths() {}
+
+  public static PartitionValue createValue(String column, @Nullable String text) {
+    PartitionValue.Builder value = PartitionValue.newBuilder().setColumn(column);
+    return (text == null ? value : value.setText(text)).build();
+  }
+
+  /** Returns the directories for {@code values}, each followed by a slash. */
+  public static String formatDirectories(List<PartitionValue> values) {
+    StringBuilder path = new StringBuilder();
+    for (PartitionValue value : values) {
+      String text = value.hasText() ? encodeSegment(value.getText()) : NULL_VALUE;
+      if (value.hasText() && text.equals(NULL_VALUE)) {
+        text = "%5F" + NULL_VALUE.substring(1);
+      }
+      path.append(encodeSegment(value.getColumn())).append('=').append(text).append('/');
+    }
+    return path.toString();
+  }
+
+  /** Returns the values in the directories of {@code relativePath}, which ends with a file name. */
+  public static List<PartitionValue> parseDirectories(String relativePath) {
+    List<String> segments = Splitter.on('/').splitToList(relativePath);
+    List<PartitionValue> values = new ArrayList<>();
+    for (String segment : segments.subList(0, segments.size() - 1)) {
+      String[] parts = segment.split("=", 2);
+      if (parts.length == 2) {
+        values.add(
+            createValue(
+                decodePath(parts[0]), parts[1].equals(NULL_VALUE) ? null : decodePath(parts[1])));
+      }
+    }
+    return values;
+  }
+
+  public static String encodeSegment(String text) {
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20").replace("*", "%2A");
+  }
+
+  /** Decodes percent escapes, and keeps a percent sign that does not start one. */
+  public static String decodePath(String path) {
+    if (path.indexOf('%') < 0) {
+      return path;
+    }
+    return URLDecoder.decode(
+        path.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), UTF_8);
+  }
+
+  /** Returns the value of a partition column, as one row. */
+  public static Optional<Column> findConstant(List<PartitionValue> partitionValues, Field column) {
+    for (PartitionValue value : partitionValues) {
+      if (value.getColumn().equalsIgnoreCase(column.name())) {
+        try {
+          return Optional.of(
+              ColumnValues.createConstant(
+                  column.type(), value.hasText() ? value.getText() : null, 1));
+        } catch (KeelsonException e) {
+          throw new KeelsonException(
+              ErrorCode.MALFORMED_INPUT,
+              "Partition %s=%s is invalid: %s"
+                  .formatted(value.getColumn(), value.getText(), e.getMessage()),
+              e);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+}

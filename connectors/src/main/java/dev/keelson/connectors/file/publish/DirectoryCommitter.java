@@ -1,0 +1,143 @@
+package dev.keelson.connectors.file.publish;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.file.metadata.OutputDirectory;
+import dev.keelson.connectors.file.write.DataFileWriter;
+import dev.keelson.protocol.connector.StagedFile;
+import dev.keelson.spi.publish.SinkCommit;
+import dev.keelson.spi.publish.SinkCommitter;
+import dev.keelson.storage.LocalFiles;
+import dev.keelson.storage.ObjectStore;
+import dev.keelson.storage.ObjectUris;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+
+/** Links the decided files into a new directory and renames it to the output path. */
+public final class DirectoryCommitter implements SinkCommitter {
+  /** Holds the id of the job that wrote the directory. */
+  private static final String MARKER_NAME = "_SUCCESS";
+
+  private final OutputDirectory target;
+  private final ObjectStore store;
+  private final DirectoryFence fence;
+
+  public DirectoryCommitter(OutputDirectory target, DirectoryFence fence) {
+    this.fence = fence;
+    this.target = target;
+    this.store = target.store();
+  }
+
+  @Override
+  public void fenceTable() {
+    try {
+      fence.fenceEarlierEpochs();
+    } catch (IOException e) {
+      throw new KeelsonException(
+          ErrorCode.SERVICE_UNAVAILABLE, "Cannot fence %s: %s".formatted(target.uri(), e), e);
+    }
+  }
+
+  @Override
+  public void verifyCommit(SinkCommit commit) {
+    if (commit.isStream()) {
+      throw new KeelsonException(
+          ErrorCode.UNSUPPORTED,
+          "A stream job cannot add files to %s atomically; use 'connector' = 'delta'"
+              .formatted(target.uri()));
+    }
+    if (!isPublished(commit.ownerId())) {
+      checkOutputIsAbsent();
+      StagedFiles.verifyWriteAccess(store, ObjectUris.getParentUri(target.uri()));
+      StagedFiles.verifyFiles(store, StagedFiles.parseFiles(commit.pendingWrites()));
+    }
+  }
+
+  @Override
+  public void publishCommit(SinkCommit commit) {
+    if (isPublished(commit.ownerId())) {
+      return;
+    }
+    checkOutputIsAbsent();
+    Path output = ObjectUris.toPath(target.uri());
+    try {
+      fence.fenceEarlierEpochs();
+      Path assembled = assembleDirectory(commit);
+      fence.checkEpoch();
+      Files.move(assembled, output, StandardCopyOption.ATOMIC_MOVE);
+      LocalFiles.syncDirectory(requireNonNull(output.getParent()));
+    } catch (IOException e) {
+      // The next call finds out whether this commit, or another one, is in place.
+      throw new KeelsonException(
+          ErrorCode.SERVICE_UNAVAILABLE, "Cannot publish %s: %s".formatted(target.uri(), e), e);
+    }
+  }
+
+  @Override
+  public void deleteStagedData(String jobId, Iterable<ByteString> decidedWrites) {
+    boolean isPublished = isPublished(jobId);
+    if (isPublished) {
+      // The output directory itself now makes every rename fail.
+      store.deleteDirectory(target.getEpochsUri(), Set.of());
+    }
+    if (!decidedWrites.iterator().hasNext() || isPublished) {
+      store.deleteDirectory(target.getStagingUri(jobId), Set.of());
+    }
+  }
+
+  @Override
+  public void close() {}
+
+  private boolean isPublished(String jobId) {
+    return Arrays.equals(
+        store.readObject(target.uri() + "/" + MARKER_NAME).orElse(null), jobId.getBytes(UTF_8));
+  }
+
+  private void checkOutputIsAbsent() {
+    File output = ObjectUris.toPath(target.uri()).toFile();
+    String[] entries = output.list();
+    if (entries == null ? output.exists() : entries.length > 0) {
+      throw new KeelsonException(
+          ErrorCode.SINK_CONFLICT,
+          "%s already exists, and a plain directory cannot be changed atomically; delete it, or use 'connector' = 'delta'"
+              .formatted(target.uri()));
+    }
+  }
+
+  private Path assembleDirectory(SinkCommit commit) throws IOException {
+    String directoryUri =
+        ObjectUris.toUri(fence.getEpochDirectory().resolve("output-" + UUID.randomUUID()));
+    int prefixLength = target.getAttemptsUri(commit.ownerId()).length();
+    store.writeObject(directoryUri + "/" + MARKER_NAME, commit.ownerId().getBytes(UTF_8));
+    Set<Path> directories = new HashSet<>();
+    for (StagedFile file : StagedFiles.parseFiles(commit.pendingWrites())) {
+      Path link = ObjectUris.toPath(directoryUri + file.getUri().substring(prefixLength));
+      Path directory = requireNonNull(link.getParent());
+      LocalFiles.createDirectories(directory);
+      Files.createLink(link, ObjectUris.toPath(file.getUri()));
+      directories.add(directory);
+    }
+    for (Path directory : directories) {
+      LocalFiles.syncDirectory(directory);
+    }
+    if (directories.isEmpty()) {
+      // A file without rows tells readers the columns.
+      String emptyFileUri = directoryUri + "/part-empty" + target.format().getFileSuffix();
+      new DataFileWriter(store, target.format(), target.layout().columns(), emptyFileUri, List.of())
+          .completeFile();
+    }
+    return ObjectUris.toPath(directoryUri);
+  }
+}

@@ -1,0 +1,75 @@
+package dev.keelson.connectors.file.write;
+
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.formats.FileFormat;
+import dev.keelson.formats.FormatWriter;
+import dev.keelson.protocol.connector.PartitionValue;
+import dev.keelson.protocol.connector.StagedFile;
+import dev.keelson.storage.ObjectStore;
+import dev.keelson.storage.ObjectUpload;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Writes the rows of one partition to one file. */
+public final class DataFileWriter implements BatchConsumer, AutoCloseable {
+  private final List<Field> columns;
+  private final StagedFile.Builder file;
+  private final ObjectUpload upload;
+  private final FormatWriter writer;
+  private final BitSet columnsWithNulls = new BitSet();
+
+  /** Starts the file at {@code uri}, which stores {@code columns}. */
+  public DataFileWriter(
+      ObjectStore store,
+      FileFormat format,
+      List<Field> columns,
+      String uri,
+      List<PartitionValue> partitionValues) {
+    this.columns = columns;
+    file = StagedFile.newBuilder().setUri(uri).addAllPartitionValues(partitionValues);
+    upload = store.createUpload(uri);
+    try {
+      writer = format.createWriter(columns, upload);
+    } catch (RuntimeException e) {
+      upload.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public void addBatch(RowBatch batch) {
+    writer.addBatch(batch);
+    file.setRowCount(file.getRowCount() + batch.getRowCount());
+    for (int index = columnsWithNulls.nextClearBit(0);
+        index < columns.size();
+        index = columnsWithNulls.nextClearBit(index + 1)) {
+      Column column = batch.getColumn(index);
+      if (column.getNulls() != null
+          && IntStream.range(0, batch.getRowCount()).anyMatch(column::isNull)) {
+        columnsWithNulls.set(index);
+        file.addColumnsWithNulls(columns.get(index).name());
+      }
+    }
+  }
+
+  public long getWrittenBytes() {
+    return writer.getWrittenBytes();
+  }
+
+  /** Makes the file durable and closes this writer. */
+  public StagedFile completeFile() {
+    try (upload) {
+      writer.finishFile();
+      return file.setLength(upload.complete().length()).build();
+    }
+  }
+
+  @Override
+  public void close() {
+    upload.close();
+  }
+}

@@ -1,0 +1,180 @@
+package dev.keelson.connectors.file.write;
+
+import com.google.protobuf.ByteString;
+import dev.keelson.columnar.BatchCodec;
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.BatchDecoder;
+import dev.keelson.columnar.ByteReader;
+import dev.keelson.columnar.FixedReservation;
+import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.connectors.RowKeys;
+import dev.keelson.connectors.file.metadata.PartitionPaths;
+import dev.keelson.connectors.file.metadata.TableLayout;
+import dev.keelson.formats.FileFormat;
+import dev.keelson.protocol.connector.PartitionValue;
+import dev.keelson.protocol.connector.StagedFile;
+import dev.keelson.spi.write.SinkWriter;
+import dev.keelson.storage.ObjectStore;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stages rows as files in partition directories. Rows of a partitioned table are collected per
+ * partition and written one partition at a time, so memory does not grow with the partition count.
+ */
+public final class PartitionedWriter implements SinkWriter {
+  private static final long TARGET_FILE_BYTES = 256 << 20;
+  private static final int BLOCK_OVERHEAD_BYTES = 32;
+  private static final long MAX_BUFFERED_BYTES = 128 << 20;
+
+  /**
+   * Buffered even if the reservation refuses it, because each flush writes a file per partition.
+   */
+  private static final long MIN_BUFFERED_BYTES = 4 << 20;
+
+  private final ObjectStore store;
+  private final FileFormat format;
+  private final TableLayout layout;
+  private final String directoryUri;
+  private final String writerName;
+  private final BatchConsumer validator;
+  private final int[] storedIndexes;
+  private final RowKeys partitionKeys;
+  private final Map<ByteString, Partition> partitions = new LinkedHashMap<>();
+  private final List<StagedFile> completedFiles = new ArrayList<>();
+  private @Nullable DataFileWriter openFile;
+  private MemoryReservation memory = new FixedReservation();
+  private long bufferedBytes;
+  private long fileCount;
+
+  /** The buffered rows of one partition, as {@link BatchCodec} blocks. */
+  private record Partition(List<PartitionValue> values, List<byte[]> blocks) {}
+
+  /** Creates a writer whose {@code validator} throws for rows that the table cannot hold. */
+  public PartitionedWriter(
+      ObjectStore store,
+      FileFormat format,
+      TableLayout layout,
+      String directoryUri,
+      String writerName,
+      BatchConsumer validator) {
+    this.validator = validator;
+    this.store = store;
+    this.format = format;
+    this.layout = layout;
+    this.directoryUri = directoryUri;
+    this.writerName = writerName;
+    storedIndexes = layout.getStoredIndexes();
+    partitionKeys =
+        new RowKeys(layout.partitionIndexes().stream().mapToInt(Integer::intValue).toArray());
+  }
+
+  @Override
+  public void setMemoryReservation(MemoryReservation reservation) {
+    memory = reservation;
+  }
+
+  @Override
+  public void addBatch(RowBatch batch) {
+    if (batch.getRowCount() == 0) {
+      return;
+    }
+    validator.addBatch(batch);
+    if (layout.partitionIndexes().isEmpty()) {
+      writeRows(List.of(), batch.selectColumns(storedIndexes));
+      return;
+    }
+    bufferRows(batch);
+    if (bufferedBytes >= MAX_BUFFERED_BYTES
+        || (!memory.tryResize(bufferedBytes) && bufferedBytes >= MIN_BUFFERED_BYTES)) {
+      flushPartitions();
+    }
+  }
+
+  @Override
+  public List<ByteString> prepareCommit() {
+    return completeFiles().stream().map(StagedFile::toByteString).toList();
+  }
+
+  /** Returns the files of the rows added since the previous call. */
+  public List<StagedFile> completeFiles() {
+    flushPartitions();
+    completeOpenFile();
+    List<StagedFile> files = List.copyOf(completedFiles);
+    completedFiles.clear();
+    return files;
+  }
+
+  @Override
+  public void close() {
+    if (openFile != null) {
+      openFile.close();
+    }
+    memory.close();
+  }
+
+  private void bufferRows(RowBatch batch) {
+    Map<ByteString, IntStream.Builder> rowsByKey = new LinkedHashMap<>();
+    for (int row = 0; row < batch.getRowCount(); row++) {
+      rowsByKey
+          .computeIfAbsent(partitionKeys.encodeKey(batch, row), _ -> IntStream.builder())
+          .add(row);
+    }
+    RowBatch storedRows = batch.selectColumns(storedIndexes);
+    rowsByKey.forEach(
+        (key, builder) -> {
+          int[] rows = builder.build().toArray();
+          byte[] block = BatchCodec.encode(storedRows.gather(rows, 0, rows.length));
+          partitions
+              .computeIfAbsent(
+                  key,
+                  _ -> new Partition(layout.getPartitionValues(batch, rows[0]), new ArrayList<>()))
+              .blocks
+              .add(block);
+          bufferedBytes += block.length + BLOCK_OVERHEAD_BYTES;
+        });
+  }
+
+  private void flushPartitions() {
+    for (Partition partition : partitions.values()) {
+      BatchDecoder decoder = new BatchDecoder(0);
+      BatchConsumer output = batch -> writeRows(partition.values, batch);
+      partition.blocks.forEach(block -> decoder.readBlocks(new ByteReader(block), output));
+      decoder.flush(output);
+      completeOpenFile();
+    }
+    partitions.clear();
+    bufferedBytes = 0;
+    memory.resize(0);
+  }
+
+  private void writeRows(List<PartitionValue> partitionValues, RowBatch rows) {
+    if (openFile == null) {
+      String uri =
+          "%s/%spart-%s-%d%s"
+              .formatted(
+                  directoryUri,
+                  PartitionPaths.formatDirectories(partitionValues),
+                  writerName,
+                  fileCount++,
+                  format.getFileSuffix());
+      openFile = new DataFileWriter(store, format, layout.getStoredColumns(), uri, partitionValues);
+    }
+    openFile.addBatch(rows);
+    if (openFile.getWrittenBytes() >= TARGET_FILE_BYTES) {
+      completeOpenFile();
+    }
+  }
+
+  private void completeOpenFile() {
+    if (openFile != null) {
+      completedFiles.add(openFile.completeFile());
+      openFile = null;
+    }
+  }
+}
