@@ -9,13 +9,16 @@ import java.util.List;
 
 /** Functions that stop or break the task that calls them. FaultFunctions compiles them. */
 public final class Faults {
-  /** Creates the file "blocked-PID" in a directory, and waits until the file "open" is there. */
+  /** Creates the file "blocked-PID" in a directory, and waits until "open" or "open-PID" is there. */
   public static final class Barrier implements ScalarFunction {
     private boolean isOpen;
 
     public long evaluate(long value, String directory) throws IOException, InterruptedException {
-      while (!isOpen && !Files.exists(Path.of(directory, "open"))) {
-        Files.writeString(Path.of(directory, "blocked-" + ProcessHandle.current().pid()), "");
+      long pid = ProcessHandle.current().pid();
+      while (!isOpen
+          && !Files.exists(Path.of(directory, "open"))
+          && !Files.exists(Path.of(directory, "open-" + pid))) {
+        Files.writeString(Path.of(directory, "blocked-" + pid), "");
         Thread.sleep(20);
       }
       isOpen = true;

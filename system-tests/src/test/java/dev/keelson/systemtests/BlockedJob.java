@@ -98,6 +98,12 @@ final class BlockedJob {
     openBarrier(lateBarrier);
   }
 
+  /** Unblocks the last stage on one worker, while the other workers cannot take over its tasks. */
+  void unblockLastStageOn(String workerId) throws IOException {
+    long pid = cluster.getLocalCluster().getProcess(workerId).findProcess().orElseThrow().pid();
+    Files.writeString(lateBarrier.resolve("open-" + pid), "");
+  }
+
   /** Unblocks the last stage, and returns once a rerun of a task of the second stage is blocked. */
   void blockRecomputation() throws IOException, InterruptedException {
     Files.delete(earlyBarrier.resolve("open"));

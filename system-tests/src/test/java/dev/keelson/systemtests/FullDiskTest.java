@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.NodeStatus;
+import dev.keelson.api.client.StageStatus;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.cluster.ClusterSettings;
 import dev.keelson.cli.node.MemorySize;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -62,7 +64,13 @@ class FullDiskTest extends ServiceClusterFixture {
   void batchJobAvoidsAFullWorker() throws Exception {
     BlockedJob job = new BlockedJob(cluster, declarations, directory, "storage");
 
+    // A checkpoint deletes the first stage's outputs, which would free space on the filled disk.
+    waitUntil(
+        "worker-1 has deleted the outputs of stage 0",
+        () -> listShuffleFiles("worker-1").noneMatch(name -> name.startsWith("stage0-")));
     fillDisk("worker-1");
+    job.unblockLastStageOn("worker-1");
+    waitUntil("a task has failed", () -> job.getStatus().tasks().failedAttemptCount() > 0);
 
     assertThat(job.finishJob().failedAttemptCount()).isPositive();
     assertThat(client.getJobLog(job.getStatus().id()).toString())
@@ -100,7 +108,45 @@ class FullDiskTest extends ServiceClusterFixture {
 
     JobStatus status = client.waitForJob(job.getStatus().id(), _ -> {});
     assertThat(status.error().code()).isEqualTo("LOCAL_DISK_FAILURE");
-    assertThat(status.error().message()).contains(disks.get("worker-1").getErrorMessage());
+    assertThat(status.error().message())
+        .contains(disks.get("worker-1").getErrorMessage(), "The job needs about");
+  }
+
+  @Test
+  void batchJobWritesMoreThanTheDisksHold() throws Exception {
+    try (IsolationMonitor _ = startIsolationMonitor()) {
+      JobStatus job = cluster.getRunner().runJob(createShuffleChain(1_200_000, 10));
+      assertThat(job.stages().stream().mapToLong(StageStatus::outputBytes).sum())
+          .isGreaterThan(3L * SmallDisk.SIZE_MEBIBYTES << 20);
+      assertThat(job.tasks().failedAttemptCount()).isZero();
+      assertThat(job.tasks().recomputedTaskCount()).isZero();
+      List<List<String>> rows = new ArrayList<>();
+      client.readResult(job.id(), page -> rows.addAll(page.rows()));
+      assertThat(rows)
+          .containsExactly(List.of("1200000", "1200009", String.valueOf(96 * 1_200_000)));
+    }
+  }
+
+  /**
+   * Returns a job whose shuffles each write about 100 bytes per row, and that has no checkpoints.
+   */
+  private static SubmitJobRequest createShuffleChain(int rowCount, int shuffleCount) {
+    StringBuilder script =
+        new StringBuilder(
+            """
+        SET 'batch.lineage-checkpoint.mode' = 'off';
+        SET 'batch.shuffle.partitions' = '24';
+        CREATE TABLE numbers WITH ('connector' = 'range', 'end' = '%d');
+        CREATE VIEW v0 AS SELECT id AS k, REPEAT(MD5(CAST(id AS VARCHAR)), 3) AS text FROM numbers;
+        """
+                .formatted(rowCount));
+    for (int index = 0; index < shuffleCount; index++) {
+      script.append(
+          "CREATE VIEW v%d AS SELECT k + COUNT(*) AS k, MAX(text) AS text FROM v%d GROUP BY v%<d.k;"
+              .formatted(index + 1, index));
+    }
+    return SubmitJobRequest.forScript(
+        script + "SELECT COUNT(*), MAX(k), SUM(LENGTH(text)) FROM v" + shuffleCount);
   }
 
   @Test
@@ -146,6 +192,17 @@ class FullDiskTest extends ServiceClusterFixture {
           NODE_IDS.subList(0, 3).stream().filter(id -> !id.equals(leaderId)).limit(1).toList());
       stream.waitUntilCaughtUp();
     }
+  }
+
+  private Stream<String> listShuffleFiles(String workerId) {
+    return Stream.of(
+        cluster
+            .getLocalCluster()
+            .getProcess(workerId)
+            .getDataDirectory()
+            .resolve("shuffle")
+            .toFile()
+            .list());
   }
 
   private void fillDisk(String nodeId) throws IOException {

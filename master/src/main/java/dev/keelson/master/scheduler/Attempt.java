@@ -13,7 +13,7 @@ final class Attempt {
   final Assignment.Kind kind;
   final ScheduledTask task;
   final ScheduledWorker worker;
-  final Urgency urgency;
+  final AttemptReason reason;
   final int priority;
   // When the attempt was assigned, or reported to a new leader.
   long assignmentMillis;
@@ -36,13 +36,13 @@ final class Attempt {
       Assignment.Kind kind,
       ScheduledTask task,
       ScheduledWorker worker,
-      Urgency urgency,
+      AttemptReason reason,
       int priority) {
     this.id = id;
     this.kind = kind;
     this.task = task;
     this.worker = worker;
-    this.urgency = urgency;
+    this.reason = reason;
     this.priority = priority;
   }
 

@@ -43,7 +43,7 @@ final class AttemptTracker {
   void startAttempt(
       ScheduledTask task,
       ScheduledWorker worker,
-      Urgency urgency,
+      AttemptReason reason,
       Assignment.Builder assignment,
       long nowMillis) {
     ScheduledStage stage = task.stage;
@@ -65,7 +65,7 @@ final class AttemptTracker {
     }
     outbox.getWorkerCommand(worker).addAssignments(assignment.setAttempt(id));
     trackAttempt(
-        new Attempt(id, assignment.getKind(), task, worker, urgency, assignment.getPriority()),
+        new Attempt(id, assignment.getKind(), task, worker, reason, assignment.getPriority()),
         nowMillis);
   }
 
@@ -147,7 +147,7 @@ final class AttemptTracker {
     if (needsSlot ? slotAttempts.add(attempt) : slotAttempts.remove(attempt)) {
       int change = needsSlot ? 1 : -1;
       attempt.task.stage.job.slotAttemptCount += change;
-      recoveryAttemptCount += attempt.urgency == Urgency.REGULAR ? 0 : change;
+      recoveryAttemptCount += attempt.reason == AttemptReason.FIRST_RUN ? 0 : change;
       workers.recordLoadChange(attempt.worker);
     }
   }

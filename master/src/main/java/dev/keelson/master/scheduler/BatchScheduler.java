@@ -48,6 +48,7 @@ public final class BatchScheduler {
   private final AttemptMonitor monitor;
   private final StuckReaderResolver stuckReaders;
   private final OutputCopier copier;
+  private final OutputEvictor evictor;
   private final LineageCheckpointer checkpointer;
   private final ProgressReporter progressReporter;
 
@@ -66,7 +67,8 @@ public final class BatchScheduler {
     registrationDeadlineMillis = nowMillis + REGISTRATION_TIMEOUT_MILLIS;
     attempts = new AttemptTracker(epoch, workers, outbox);
     lineage = new Lineage(attempts, outbox);
-    FailurePolicy failurePolicy = new FailurePolicy(workers, epoch);
+    evictor = new OutputEvictor(workers, outbox);
+    FailurePolicy failurePolicy = new FailurePolicy(jobs.values(), workers, evictor, epoch);
     results = new ResultRecorder(attempts, failurePolicy, lineage, outbox);
     reports = new ReportHandler(jobs, workers, attempts, results, failurePolicy, outbox);
     dispatcher = new Dispatcher(workers, attempts);
@@ -208,6 +210,7 @@ public final class BatchScheduler {
       nextMaintenanceMillis = nowMillis + MAINTENANCE_INTERVAL_MILLIS;
       workers.reserveWorkers();
       workers.expireExclusions(nowMillis);
+      workers.avoidFullWorkers();
       stuckReaders.resolveStuckAttempts(nowMillis);
       monitor.markStragglers(nowMillis);
     }
@@ -227,6 +230,9 @@ public final class BatchScheduler {
     }
     if (isAwaitingRegistrations) {
       return outbox.drainCommands();
+    }
+    if (isMaintenanceDue) {
+      evictor.evictOutputs(jobs.values(), nowMillis);
     }
     if (hasAnalyzed || isMaintenanceDue) {
       monitor.announceOutputs();

@@ -86,7 +86,7 @@ final class Dispatcher {
       return false;
     }
     for (ScheduledJob other : readyJobs) {
-      if (!other.equals(job) && other.readyTasks.hasRegularTasks()) {
+      if (!other.equals(job) && other.readyTasks.hasFirstRuns()) {
         return true;
       }
     }
@@ -119,7 +119,7 @@ final class Dispatcher {
       attempts.cancelAttempt(attempt);
       attempt.task.formerWorker = source;
       attempt.task.formerRegistrationNumber = source.registrationNumber;
-      startTask(attempt.task, target, attempt.urgency, NORMAL_PRIORITY);
+      startTask(attempt.task, target, attempt.reason, NORMAL_PRIORITY);
       if (target.hasIdleSlot()) {
         idleWorkers.addLast(target);
       }
@@ -195,7 +195,7 @@ final class Dispatcher {
     readyJobs.sort(USAGE_ORDER);
     for (ScheduledJob job : readyJobs) {
       for (TaskQueue queue : job.readyTasks.listQueues()) {
-        boolean isBackup = queue.urgency == Urgency.BACKUP;
+        boolean isBackup = queue.reason == AttemptReason.BACKUP;
         if ((worker.hasIdleSlot() || !isBackup)
             && worker.acceptsTasksOf(queue.stage)
             && tryAssignTask(
@@ -213,7 +213,7 @@ final class Dispatcher {
     double fairShare = (double) workers.getSlotCount() * job.options.weight() / totalWeight;
     for (TaskQueue queue : job.readyTasks.listQueues()) {
       boolean isTiny = isTiny(queue.stage);
-      while (queue.urgency != Urgency.BACKUP
+      while (queue.reason != AttemptReason.BACKUP
           && queue.getSize() > 0
           && (isTiny || (hasCompetition && job.slotAttemptCount < fairShare))) {
         ScheduledWorker worker = queue.findInputHolder();
@@ -235,7 +235,7 @@ final class Dispatcher {
   private boolean tryAssignTask(
       TaskQueue queue, ScheduledWorker worker, boolean allowsRemoteInput, int priority) {
     ScheduledJob job = queue.stage.job;
-    if (queue.urgency != Urgency.REGULAR && isRecoveryThrottled(job)) {
+    if (queue.reason != AttemptReason.FIRST_RUN && isRecoveryThrottled(job)) {
       return false;
     }
     ScheduledTask task = job.readyTasks.pollTask(queue, worker, allowsRemoteInput);
@@ -247,7 +247,7 @@ final class Dispatcher {
       reserveWorker(task, target);
     } else if (task.attempts.stream()
         .noneMatch(other -> other.isProducer() && other.worker.equals(target))) {
-      startTask(task, target, queue.urgency, isTiny(queue.stage) ? TINY_PRIORITY : priority);
+      startTask(task, target, queue.reason, isTiny(queue.stage) ? TINY_PRIORITY : priority);
     }
     return true;
   }
@@ -263,21 +263,23 @@ final class Dispatcher {
         return false;
       }
     }
-    return worker.acceptsTasksOf(task.stage) && !task.hasFailedOn(worker);
+    return worker.acceptsTasksOf(task.stage)
+        && !task.hasFailedOn(worker)
+        && !(worker.isAvoidedForDiskSpace && task.failures != null);
   }
 
   private void startTask(
-      ScheduledTask task, ScheduledWorker worker, Urgency urgency, int priority) {
+      ScheduledTask task, ScheduledWorker worker, AttemptReason reason, int priority) {
     Assignment.Builder assignment =
         Assignment.newBuilder()
             .setKind(task.canDownload() ? Assignment.Kind.DOWNLOAD : Assignment.Kind.COMPUTE)
             .setPriority(priority)
             .setIsIsolated(task.equals(worker.isolatedTask));
-    if (urgency == Urgency.BACKUP) {
+    if (reason == AttemptReason.BACKUP) {
       task.stage.job.backupAttemptCount++;
     }
     task.stage.workerLimit.addWorker(worker.index);
-    attempts.startAttempt(task, worker, urgency, assignment, nowMillis);
+    attempts.startAttempt(task, worker, reason, assignment, nowMillis);
   }
 
   private void reserveWorker(ScheduledTask task, ScheduledWorker worker) {
@@ -306,7 +308,7 @@ final class Dispatcher {
     if (!worker.slotAttempts.isEmpty() || task.awaitsExitProbe(nowMillis)) {
       return false;
     }
-    startTask(task, worker, task.getUrgency(), FAIR_SHARE_PRIORITY);
+    startTask(task, worker, task.getAttemptReason(), FAIR_SHARE_PRIORITY);
     return true;
   }
 }

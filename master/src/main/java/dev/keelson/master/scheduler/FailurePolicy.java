@@ -7,12 +7,13 @@ import dev.keelson.protocol.plan.ExchangeSlice;
 import dev.keelson.protocol.plan.Failure;
 import dev.keelson.protocol.plan.ScanSplit;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * Decides whether a failed task runs again. Task errors, worker crashes that follow a task, outages
- * of external services and infrastructure losses each have their own limit.
+ * Decides whether a failed task runs again. Task errors, disk failures, worker crashes that follow
+ * a task, outages of external services and infrastructure losses each have their own limit.
  */
 final class FailurePolicy {
   private static final int MAX_ERROR_COUNT = 4;
@@ -22,17 +23,26 @@ final class FailurePolicy {
   private static final long MIN_RETRY_DELAY_MILLIS = 250;
   private static final long MAX_RETRY_DELAY_MILLIS = 5_000;
   private static final long COPY_RETRY_DELAY_MILLIS = 1_000;
+
+  // Long enough for an eviction to reach the workers, and for their next disk usage reports.
+  private static final long DISK_RETRY_DELAY_MILLIS = 500;
   // A job may lose this many attempts, plus LOSSES_PER_TASK for each task that it has.
   private static final int BASE_LOSS_COUNT = 1_000;
   private static final int LOSSES_PER_TASK = 20;
   // A worker is excluded once this many tasks have failed on it and succeeded elsewhere.
   private static final int EXCLUSION_FAILURE_COUNT = 3;
 
+  private final Collection<ScheduledJob> jobs;
   private final WorkerPool workers;
+  private final OutputEvictor evictor;
   private final SplittableRandom random;
 
-  FailurePolicy(WorkerPool workers, long seed) {
+  /** Creates a policy for the live view {@code jobs}. */
+  FailurePolicy(
+      Collection<ScheduledJob> jobs, WorkerPool workers, OutputEvictor evictor, long seed) {
+    this.jobs = jobs;
     this.workers = workers;
+    this.evictor = evictor;
     this.random = new SplittableRandom(seed);
   }
 
@@ -41,6 +51,9 @@ final class FailurePolicy {
     ScheduledTask task = attempt.task;
     ScheduledJob job = task.stage.job;
     ErrorCode code = FailureCodec.getErrorCode(failure);
+    if (code == ErrorCode.LOCAL_DISK_FAILURE) {
+      attempt.worker.disk.recordFailure();
+    }
     boolean isWorkerExcluded =
         code == ErrorCode.LOCAL_DISK_FAILURE
             && workers.tryExcludeWorker(attempt.worker, failure.getMessage(), nowMillis);
@@ -53,6 +66,8 @@ final class FailurePolicy {
     job.isLineageStale = true;
     if (isWorkerExcluded || code == ErrorCode.CANCELLED) {
       recordLoss(attempt);
+    } else if (code == ErrorCode.LOCAL_DISK_FAILURE) {
+      recordDiskFailure(attempt, failure, nowMillis);
     } else if (code.getCategory() == ErrorCode.Category.EXTERNAL) {
       delayRetry(task, failure, nowMillis);
     } else if (attempt.kind == Assignment.Kind.DOWNLOAD) {
@@ -68,6 +83,70 @@ final class FailurePolicy {
         failJob(task, failure, "failed %d times".formatted(attemptCount));
       }
     }
+  }
+
+  /** Fails the job only if no output is left to evict and nothing else is about to free space. */
+  private void recordDiskFailure(Attempt attempt, Failure failure, long nowMillis) {
+    ScheduledTask task = attempt.task;
+    FailureHistory history = task.getOrCreateFailures();
+    evictor.requestFullEviction();
+    if (history.diskFailureCount == 0 || evictor.hasEvictedSince(history.firstDiskFailureMillis)) {
+      history.diskFailureCount = 0;
+      history.firstDiskFailureMillis = nowMillis;
+      history.outageStartMillis = Attempt.NEVER;
+      recordLoss(attempt);
+    }
+    if (!task.hasFailedOn(attempt.worker)) {
+      history.failedWorkers.add(attempt.worker);
+    }
+    if (++history.diskFailureCount < MAX_ERROR_COUNT
+        || evictor.tryEvictDescendants(task.stage, nowMillis)) {
+      scheduleRetry(task, failure, nowMillis + DISK_RETRY_DELAY_MILLIS);
+    } else if (expectsFreeSpace(task.stage.job, history.firstDiskFailureMillis)) {
+      delayRetry(task, addDiskRequirement(task.stage.job, failure), nowMillis);
+    } else {
+      failJob(
+          task,
+          addDiskRequirement(task.stage.job, failure),
+          "failed %d times".formatted(history.diskFailureCount));
+    }
+  }
+
+  /**
+   * Returns whether another job stores more than {@code job}, so that it fails or finishes first,
+   * or whether a task of {@code job} that started before {@code failureMillis} still holds its
+   * inputs and spill files.
+   */
+  private boolean expectsFreeSpace(ScheduledJob job, long failureMillis) {
+    long storedBytes = job.estimateStoredBytes();
+    return jobs.stream().anyMatch(other -> other.estimateStoredBytes() > storedBytes)
+        || workers.getWorkers().stream()
+            .flatMap(worker -> worker.slotAttempts.stream())
+            .anyMatch(
+                other ->
+                    other.task.stage.job.equals(job) && other.assignmentMillis < failureMillis);
+  }
+
+  private Failure addDiskRequirement(ScheduledJob job, Failure failure) {
+    long storedBytes = job.estimateStoredBytes();
+    long unwrittenBytes = job.estimateUnwrittenBytes();
+    long freeBytes =
+        workers.getWorkers().stream()
+            .filter(ScheduledWorker::isAlive)
+            .mapToLong(worker -> worker.disk.getFreeBytes())
+            .sum();
+    String message =
+        """
+        %s. The job needs about %d MiB on the workers' disks, plus space for spills: %d MiB of \
+        outputs that it still has to read, and an estimated %d MiB that its unfinished tasks write. \
+        The workers have %d MiB free. Add workers or disk space"""
+            .formatted(
+                failure.getMessage(),
+                (storedBytes + unwrittenBytes) >> 20,
+                storedBytes >> 20,
+                unwrittenBytes >> 20,
+                freeBytes >> 20);
+    return failure.toBuilder().setMessage(message).build();
   }
 
   /** Handles an attempt whose worker process ended. */
@@ -141,7 +220,12 @@ final class FailurePolicy {
       failJob(task, failure, "kept failing for %d s".formatted(outageMillis / 1000));
     }
     long delayMillis = Math.clamp(outageMillis, MIN_RETRY_DELAY_MILLIS, MAX_RETRY_DELAY_MILLIS);
-    history.retryMillis = nowMillis + random.nextLong(delayMillis / 2, delayMillis);
+    scheduleRetry(task, failure, nowMillis + random.nextLong(delayMillis / 2, delayMillis));
+  }
+
+  private static void scheduleRetry(ScheduledTask task, Failure failure, long retryMillis) {
+    FailureHistory history = task.getOrCreateFailures();
+    history.retryMillis = retryMillis;
     history.lastMessage = failure.getMessage();
     task.stage.job.delayedTasks.add(task);
   }

@@ -4,6 +4,7 @@ import dev.keelson.protocol.plan.ExchangeSlice;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Derives, from the outputs that exist, which tasks of a job must run and which outputs nobody can
@@ -40,12 +41,35 @@ final class Lineage {
     job.isLineageStale = false;
   }
 
+  /**
+   * Returns a test for the outputs that a later plan step or an unfinished task reads. Unlike
+   * {@link ScheduledTask#isOutputNeeded}, it includes the inputs of assigned tasks, which may not
+   * have fetched them yet.
+   */
+  static Predicate<ScheduledTask> findLiveOutputs(ScheduledJob job) {
+    Demand[] demands = new Demand[job.stages.size()];
+    Arrays.setAll(demands, _ -> new Demand());
+    for (ScheduledStage stage : job.stages) {
+      demands[stage.id].coversAllOutputs = job.isRetained(stage);
+      if (stage.outstandingTaskCount > 0) {
+        Arrays.stream(stage.tasks)
+            .filter(ScheduledTask::isOutstanding)
+            .forEach(task -> demandInputs(task, demands));
+      }
+    }
+    return task -> demands[task.stage.id].includesOutput(task);
+  }
+
   /** What a stage's consumers need from it. */
   private static final class Demand {
     final BitSet outputs = new BitSet();
     boolean coversAllOutputs;
     // Whether some consumer may have to run, now or after a further loss.
     boolean isPossible;
+
+    boolean includesOutput(ScheduledTask task) {
+      return coversAllOutputs || outputs.get(task.index);
+    }
   }
 
   private void analyzeStage(ScheduledStage stage, Demand[] demands) {
@@ -63,7 +87,7 @@ final class Lineage {
         isReplicated || stage.checkpointState == ScheduledStage.CheckpointState.LOGGED;
     for (ScheduledTask task : stage.tasks) {
       task.isQueued = false;
-      task.isOutputNeeded = isRetained || demand.coversAllOutputs || demand.outputs.get(task.index);
+      task.isOutputNeeded = isRetained || demand.includesOutput(task);
       coversAncestors &=
           isReplicated ? task.isOutputAvailable() && !task.needsSinks() : task.canDownload();
       if (task.isOutstanding()) {

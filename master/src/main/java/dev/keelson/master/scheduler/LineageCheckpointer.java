@@ -23,6 +23,9 @@ import java.util.Objects;
 final class LineageCheckpointer {
   // A checkpoint must cost at most this share of the recomputation that it can save.
   private static final double MAX_COST_SHARE = 0.1;
+
+  // Without the evicted ancestors, the loss of one worker recomputes whole stages.
+  private static final double MAX_COST_SHARE_AFTER_EVICTION = 0.5;
   // The assumed cost of a copy, in task time. See journal/lineage-checkpoints.md.
   private static final double COPY_BYTES_PER_SECOND = 30e6;
   private static final double COPY_SECONDS_PER_TASK = 0.001;
@@ -216,11 +219,16 @@ final class LineageCheckpointer {
     }
     double lineageSeconds = 0;
     int maxDepth = 0;
+    double maxCostShare = MAX_COST_SHARE;
     for (ScheduledStage stage : job.stages.reversed()) {
       int depth = depths[stage.id];
       if (depth > 0
           && (stage.checkpointState == CheckpointState.NONE
-              || stage.checkpointState == CheckpointState.OBSOLETE)) {
+              || stage.checkpointState == CheckpointState.OBSOLETE
+              || (stage.checkpointState == CheckpointState.COPYING && stage.hasEvictedOutputs))) {
+        if (stage.hasEvictedOutputs && job.options.checkpointMode() == CheckpointMode.STORAGE) {
+          maxCostShare = MAX_COST_SHARE_AFTER_EVICTION;
+        }
         lineageSeconds += stage.statistics.getFirstRunSeconds();
         maxDepth = Math.max(maxDepth, depth);
         stage.producerIds.forEach(id -> depths[id] = Math.max(depths[id], depth + 1));
@@ -229,6 +237,6 @@ final class LineageCheckpointer {
     double wallSeconds = lineageSeconds / workers.getSlotCount() + maxDepth * STAGE_LATENCY_SECONDS;
     double minSeconds = job.options.minRecomputationSeconds();
     return minSeconds == 0
-        || (wallSeconds >= minSeconds && copySeconds <= MAX_COST_SHARE * lineageSeconds);
+        || (wallSeconds >= minSeconds && copySeconds <= maxCostShare * lineageSeconds);
   }
 }

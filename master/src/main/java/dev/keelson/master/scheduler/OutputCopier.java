@@ -108,7 +108,8 @@ final class OutputCopier {
       if (task.copies.stream()
           .noneMatch(other -> other.isRegistered() && isIndependent.test(other.worker()))) {
         isComplete = false;
-        startReplication(task, copy, isIndependent, nowMillis);
+        startReplication(
+            task, copy, isIndependent.and(worker -> !worker.disk.isUnderPressure()), nowMillis);
       }
     }
     return isComplete;
@@ -122,8 +123,7 @@ final class OutputCopier {
 
   private void startUploads(
       ScheduledStage stage, ScheduledWorker worker, List<Integer> taskIndexes, long nowMillis) {
-    long meanBytes =
-        stage.statistics.getByteCount() / Math.max(1, stage.statistics.getFinishedTaskCount());
+    long meanBytes = stage.estimateOutputBytes(1);
     int outputCount =
         Math.clamp(MAX_OBJECT_BYTES / Math.max(1, meanBytes), 1, MAX_OBJECT_OUTPUT_COUNT);
     for (int start = 0; start < taskIndexes.size(); start += outputCount) {
@@ -156,7 +156,7 @@ final class OutputCopier {
       ScheduledTask task, ScheduledWorker worker, Assignment.Builder assignment, long nowMillis) {
     if (nowMillis >= task.stage.copyRetryMillis) {
       attempts.startAttempt(
-          task, worker, Urgency.REGULAR, assignment.setPriority(COPY_PRIORITY), nowMillis);
+          task, worker, AttemptReason.FIRST_RUN, assignment.setPriority(COPY_PRIORITY), nowMillis);
     }
   }
 

@@ -93,7 +93,7 @@ final class ProgressReporter {
     int otherAttemptCount =
         workers.getWorkers().stream().mapToInt(worker -> worker.slotAttempts.size()).sum()
             - job.slotAttemptCount;
-    if (job.readyTasks.hasRegularTasks() && otherAttemptCount > 0) {
+    if (job.readyTasks.hasFirstRuns() && otherAttemptCount > 0) {
       causes.add(
           "Other jobs have %d tasks on the cluster's %d slots; this job's share follows job.weight, which is %d"
               .formatted(otherAttemptCount, workers.getSlotCount(), job.options.weight()));

@@ -30,8 +30,8 @@ final class ReadyTasks {
     return queues.isEmpty();
   }
 
-  boolean hasRegularTasks() {
-    return queues.keySet().stream().anyMatch(queue -> queue.urgency == Urgency.REGULAR);
+  boolean hasFirstRuns() {
+    return queues.keySet().stream().anyMatch(queue -> queue.reason == AttemptReason.FIRST_RUN);
   }
 
   /** Returns a copy of the queues that have tasks, in dispatch order. */
@@ -51,7 +51,7 @@ final class ReadyTasks {
       return;
     }
     queues
-        .computeIfAbsent(new TaskQueue(task.stage, task.getUrgency()), queue -> queue)
+        .computeIfAbsent(new TaskQueue(task.stage, task.getAttemptReason()), queue -> queue)
         .addTask(
             task,
             isDownload || task.stage.workerLimit.isLimited() ? null : findInputHolder(task),

@@ -70,7 +70,7 @@ final class ReportHandler {
       if (attempt != null) {
         unreportedAttempts.remove(attempt);
       } else if (task != null) {
-        attempt = new Attempt(id, status.getKind(), task, worker, task.getUrgency(), 0);
+        attempt = new Attempt(id, status.getKind(), task, worker, task.getAttemptReason(), 0);
         attempts.trackAttempt(attempt, nowMillis);
       }
     }
@@ -96,6 +96,9 @@ final class ReportHandler {
 
   void applyReport(
       ScheduledWorker worker, BatchReport report, boolean isRegistration, long nowMillis) {
+    if (report.hasDiskUsage() && worker.disk.updateUsage(report.getDiskUsage())) {
+      workers.readmitWorker(worker);
+    }
     for (AttemptStatus status : report.getStatusesList()) {
       Attempt attempt = worker.attempts.get(status.getAttempt());
       if (attempt != null) {

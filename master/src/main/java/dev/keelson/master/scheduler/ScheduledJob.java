@@ -90,6 +90,23 @@ final class ScheduledJob {
         + stages.stream().mapToDouble(stage -> stage.definition.getEstimatedCost()).sum();
   }
 
+  /** Estimates the size of the job's outputs on the workers' disks. */
+  long estimateStoredBytes() {
+    return stages.stream()
+        .mapToLong(
+            stage ->
+                stage.estimateOutputBytes(
+                    stage.tasks.length - stage.unavailableOutputs.cardinality()))
+        .sum();
+  }
+
+  /** Estimates the size of the outputs that the planned stages have yet to write. */
+  long estimateUnwrittenBytes() {
+    return stages.stream()
+        .mapToLong(stage -> stage.estimateOutputBytes(stage.outstandingTaskCount))
+        .sum();
+  }
+
   boolean canPlan() {
     return !isPlanning && !isFullyPlanned;
   }

@@ -49,6 +49,10 @@ final class ScheduledStage {
   int attemptCount;
   CheckpointState checkpointState = CheckpointState.NONE;
   boolean hasHadCheckpoint;
+
+  // Whether an output was deleted for lack of disk space although a recovery could read it.
+  boolean hasEvictedOutputs;
+  boolean hasEvictedDescendants;
   // Whether the log has, or is about to have, the sink results of all tasks.
   boolean hasSinkCheckpoint;
   // No copy of an output starts before this time, after one has failed.
@@ -118,6 +122,11 @@ final class ScheduledStage {
 
   boolean isFinished() {
     return statistics.getFinishedTaskCount() == tasks.length;
+  }
+
+  /** Estimates the size of {@code taskCount} outputs from those of the finished tasks. */
+  long estimateOutputBytes(long taskCount) {
+    return statistics.getByteCount() / Math.max(1, statistics.getFinishedTaskCount()) * taskCount;
   }
 
   List<ScheduledStage> getProducers() {

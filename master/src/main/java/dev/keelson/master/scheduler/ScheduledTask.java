@@ -137,14 +137,16 @@ final class ScheduledTask {
     return storedOutput != null && !isUploadCorrupt && !needsSinks();
   }
 
-  Urgency getUrgency() {
+  AttemptReason getAttemptReason() {
     if (isBackupUrgent && exchangeRowCounts == null) {
-      return Urgency.REGULAR;
+      return AttemptReason.FIRST_RUN;
     }
     if (hasCopyOnSuspectWorker() || attempts.stream().anyMatch(Attempt::isProducer)) {
-      return Urgency.BACKUP;
+      return AttemptReason.BACKUP;
     }
-    return exchangeRowCounts == null && storedOutput == null ? Urgency.REGULAR : Urgency.RECOVERY;
+    return exchangeRowCounts == null && storedOutput == null
+        ? AttemptReason.FIRST_RUN
+        : AttemptReason.RECOVERY;
   }
 
   @Nullable OutputCopy findReachableCopy() {

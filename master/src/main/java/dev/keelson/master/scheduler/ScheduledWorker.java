@@ -24,6 +24,11 @@ final class ScheduledWorker {
   final Map<ScheduledStage, Integer> blockedCounts = new HashMap<>();
   // A task that must run alone. The worker gets no other task until that attempt has ended.
   @Nullable ScheduledTask isolatedTask;
+  final WorkerDisk disk = new WorkerDisk();
+
+  // Whether the tasks that write exchanges go to other workers, which have disk space left.
+  boolean isAvoidedForDiskSpace;
+
   boolean isDraining;
 
   // Whether the worker is left to the stream tasks that it hosts.
@@ -77,6 +82,7 @@ final class ScheduledWorker {
    */
   boolean acceptsTasksOf(ScheduledStage stage) {
     return acceptsTasks()
+        && !(isAvoidedForDiskSpace && stage.hasExchanges())
         && stage.workerLimit.admitsWorker(index)
         && blockedCounts.getOrDefault(stage, 0) < getSlotCount();
   }

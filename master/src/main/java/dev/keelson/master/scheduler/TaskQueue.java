@@ -7,25 +7,25 @@ import java.util.LinkedHashMap;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The runnable tasks of one stage that have one urgency. */
+/** The runnable tasks of one stage that run for the same reason. */
 final class TaskQueue {
   // Cheap stages go first: they finish quickly, and their descendants can then run beside the rest.
   static final Comparator<TaskQueue> DISPATCH_ORDER =
-      Comparator.<TaskQueue, Urgency>comparing(queue -> queue.urgency)
+      Comparator.<TaskQueue, AttemptReason>comparing(queue -> queue.reason)
           .thenComparingDouble(queue -> queue.stage.definition.getEstimatedCost())
           .thenComparingInt(queue -> queue.stage.id);
 
   final ScheduledStage stage;
-  final Urgency urgency;
+  final AttemptReason reason;
   private final Deque<ScheduledTask> unplacedTasks = new ArrayDeque<>();
   // Tasks by the worker that holds their input. No deque in it is empty.
   private final LinkedHashMap<ScheduledWorker, Deque<ScheduledTask>> localTasks =
       new LinkedHashMap<>();
   private int size;
 
-  TaskQueue(ScheduledStage stage, Urgency urgency) {
+  TaskQueue(ScheduledStage stage, AttemptReason reason) {
     this.stage = stage;
-    this.urgency = urgency;
+    this.reason = reason;
   }
 
   int getSize() {

@@ -110,6 +110,18 @@ final class WorkerPool {
     }
   }
 
+  /** Keeps new outputs off the workers with a full disk, unless no usable worker has space. */
+  void avoidFullWorkers() {
+    boolean hasSpace = getUsableWorkers().stream().anyMatch(worker -> !worker.disk.isFull());
+    for (ScheduledWorker worker : workers.values()) {
+      boolean isAvoided = hasSpace && worker.disk.isFull();
+      if (worker.isAvoidedForDiskSpace != isAvoided) {
+        worker.isAvoidedForDiskSpace = isAvoided;
+        recordChange();
+      }
+    }
+  }
+
   /** Stops giving tasks to {@code worker} for a while, unless too many get none already. */
   boolean tryExcludeWorker(ScheduledWorker worker, String reason, long nowMillis) {
     long aliveCount =

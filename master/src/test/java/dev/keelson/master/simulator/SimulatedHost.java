@@ -2,6 +2,7 @@ package dev.keelson.master.simulator;
 
 import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.AttemptResult;
+import dev.keelson.protocol.control.DiskUsage;
 import dev.keelson.protocol.control.StageKey;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -38,6 +39,10 @@ final class SimulatedHost {
   long disconnectedUntilMillis;
   double slowdownFactor = 1;
   boolean failsEveryTask;
+
+  // The size of the disk, or 0 for a disk that never fills and is not reported.
+  long diskBytes;
+
   SimulatedWorker worker;
   // While set, the only master that this host reaches.
   SimulatedLeader deposedLeader;
@@ -45,6 +50,18 @@ final class SimulatedHost {
   SimulatedHost(String workerId, String rack) {
     this.workerId = workerId;
     this.rack = rack;
+  }
+
+  DiskUsage measureDiskUsage() {
+    long outputBytes =
+        outputs.values().stream()
+            .flatMap(List::stream)
+            .mapToLong(output -> output.result.getExchanges(0).getByteCount())
+            .sum();
+    return DiskUsage.newBuilder()
+        .setFreeBytes(Math.max(0, diskBytes - outputBytes))
+        .setOutputBytes(outputBytes)
+        .build();
   }
 
   List<Output> getOutputs(StageKey stage) {

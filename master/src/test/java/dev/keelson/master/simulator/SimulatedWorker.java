@@ -180,6 +180,9 @@ final class SimulatedWorker extends SimulatedProcess {
       current.resetConnection();
       return;
     }
+    if (host.diskBytes > 0) {
+      sendReport(BatchReport.newBuilder().setDiskUsage(host.measureDiskUsage()));
+    }
     long incarnation = host.incarnation;
     current.sendMessage(current.leader, () -> current.leader.recordHeartbeat(current, incarnation));
     for (Run run : List.copyOf(runs.values())) {
@@ -295,6 +298,10 @@ final class SimulatedWorker extends SimulatedProcess {
           }
           if (poison.isPresent() || host.failsEveryTask) {
             reportFailure(id, poison.orElse(ErrorCode.INTERNAL_ERROR));
+          } else if (host.diskBytes > 0
+              && host.measureDiskUsage().getFreeBytes()
+                  < job.getOutputBytes(id.getStage().getStageId())) {
+            reportFailure(id, ErrorCode.LOCAL_DISK_FAILURE);
           } else {
             finishComputation(run, durationMillis);
           }

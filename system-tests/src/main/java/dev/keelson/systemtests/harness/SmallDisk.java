@@ -13,7 +13,7 @@ import java.util.Optional;
  * sets the process's file size limit to 0 instead, so that its writes fail with EFBIG.
  */
 public final class SmallDisk implements AutoCloseable {
-  private static final int SIZE_MEBIBYTES = 256;
+  public static final int SIZE_MEBIBYTES = 256;
 
   private final Path directory;
   private final Path fillerFile;

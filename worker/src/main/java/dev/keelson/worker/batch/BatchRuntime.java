@@ -16,6 +16,7 @@ import dev.keelson.protocol.http.MetricsPage;
 import dev.keelson.protocol.plan.Failure;
 import dev.keelson.protocol.shuffle.SliceRead;
 import dev.keelson.protocol.transport.ConnectionAcceptor;
+import dev.keelson.worker.runtime.DiskMonitor;
 import dev.keelson.worker.runtime.EventLoop;
 import dev.keelson.worker.runtime.WorkerServices;
 import dev.keelson.worker.shuffle.BroadcastCache;
@@ -63,6 +64,7 @@ public final class BatchRuntime implements AutoCloseable {
   private final TaskThreads threads;
   private final SlotPool slots;
   private final BatchReporter reporter;
+  private final DiskMonitor diskMonitor;
   private final Map<StageKey, StageRuntime> stages = new HashMap<>();
   private final Map<AttemptId, Attempt> attempts = new LinkedHashMap<>();
   private boolean isDispatchScheduled;
@@ -99,6 +101,18 @@ public final class BatchRuntime implements AutoCloseable {
             services.eventLoop(),
             () -> slotCount == 1 && services.memoryManager().hasStreamTasks());
     slots = new SlotPool(slotCount);
+    diskMonitor =
+        new DiskMonitor(
+            services.directory(),
+            outputs::getStoredBytes,
+            deletionLoop,
+            usage ->
+                services
+                    .eventLoop()
+                    .execute(
+                        () ->
+                            reportSender.accept(
+                                BatchReport.newBuilder().setDiskUsage(usage).build())));
   }
 
   public ConnectionAcceptor getShuffleAcceptor() {
@@ -107,6 +121,7 @@ public final class BatchRuntime implements AutoCloseable {
 
   /** Returns the complete state, for a registration. */
   public BatchReport createState() {
+    diskMonitor.requestReport();
     return reporter.createState(attempts.values(), outputs.listResults());
   }
 

@@ -38,6 +38,7 @@ public final class OutputStore implements AutoCloseable {
 
   // Guarded by this store's monitor.
   private final Map<StageKey, StageOutputs> stages = new HashMap<>();
+  private long storedBytes;
 
   /**
    * Opens {@code directory}, and keeps the intact outputs that earlier incarnations left there.
@@ -107,6 +108,7 @@ public final class OutputStore implements AutoCloseable {
   }
 
   public synchronized void addOutput(MapOutput output) {
+    storedBytes += output.getFileBytes();
     stages
         .computeIfAbsent(output.getResult().getAttempt().getStage(), _ -> new StageOutputs())
         .addOutput(output);
@@ -125,26 +127,31 @@ public final class OutputStore implements AutoCloseable {
   public synchronized boolean deleteOutput(AttemptId attempt) {
     MapOutput output = getStage(attempt.getStage()).removeOutput(attempt);
     if (output != null) {
-      discardOutput(output);
+      deleteStoredOutput(output);
     }
     return output != null;
   }
 
   public synchronized void deleteStages(Predicate<StageKey> condition) {
     for (StageKey stage : stages.keySet().stream().filter(condition).toList()) {
-      getStage(stage).streamOutputs().forEach(this::discardOutput);
+      getStage(stage).streamOutputs().forEach(this::deleteStoredOutput);
       stages.remove(stage);
     }
     packs.keySet().removeIf(condition);
     deletionExecutor.execute(merger::removeDeletedWindows);
   }
 
+  private void deleteStoredOutput(MapOutput output) {
+    storedBytes -= output.getFileBytes();
+    discardOutput(output);
+  }
+
   public List<AttemptResult> listResults() {
     return listOutputs().stream().map(MapOutput::getResult).toList();
   }
 
-  public long getStoredBytes() {
-    return listOutputs().stream().mapToLong(MapOutput::getFileBytes).sum();
+  public synchronized long getStoredBytes() {
+    return storedBytes;
   }
 
   private synchronized List<MapOutput> listOutputs() {

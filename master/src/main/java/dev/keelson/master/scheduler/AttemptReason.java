@@ -1,11 +1,11 @@
 package dev.keelson.master.scheduler;
 
 /** Why a task must run. A job's tasks are dispatched in this order. */
-enum Urgency {
+enum AttemptReason {
   /** Its output was lost, and descendants wait for it. */
   RECOVERY,
   /** It has never finished. */
-  REGULAR,
+  FIRST_RUN,
   /** Its output or attempt is on a suspect or slow worker, which may still deliver. */
   BACKUP
 }

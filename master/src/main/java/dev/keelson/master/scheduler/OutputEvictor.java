@@ -1,0 +1,99 @@
+package dev.keelson.master.scheduler;
+
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.function.Predicate;
+
+/**
+ * Frees disk space by deleting the outputs that only a recovery could read again. It evicts on the
+ * workers that are short of space, and on all workers once a task has failed for lack of space.
+ * {@link Lineage} treats an evicted output as a lost one. See journal/disk-pressure.md.
+ */
+final class OutputEvictor {
+  private final WorkerPool workers;
+  private final Outbox outbox;
+  private boolean isFullEvictionRequested;
+  private long lastEvictionMillis = Long.MIN_VALUE;
+
+  OutputEvictor(WorkerPool workers, Outbox outbox) {
+    this.workers = workers;
+    this.outbox = outbox;
+  }
+
+  /** Makes the next pass delete every output that no job has to read, on every worker. */
+  void requestFullEviction() {
+    isFullEvictionRequested = true;
+  }
+
+  boolean hasEvictedSince(long timeMillis) {
+    return lastEvictionMillis >= timeMillis;
+  }
+
+  /** Runs one pass. The lineage of all {@code jobs} must be up to date. */
+  void evictOutputs(Collection<ScheduledJob> jobs, long nowMillis) {
+    BitSet workerIndexes = new BitSet();
+    for (ScheduledWorker worker : workers.getWorkers()) {
+      workerIndexes.set(
+          worker.index,
+          worker.isAlive() && (isFullEvictionRequested || worker.disk.isUnderPressure()));
+    }
+    if (!workerIndexes.isEmpty()) {
+      jobs.forEach(job -> evictJobOutputs(job, workerIndexes, nowMillis));
+    }
+    isFullEvictionRequested = false;
+  }
+
+  /**
+   * The last resort of a recovery that has no space to recompute {@code root}: deletes the outputs
+   * of all its descendants, so that the job continues from {@code root} as in its first run. It
+   * acts once per stage, so a job that cannot fit does not recompute for ever.
+   *
+   * @return whether it has evicted an output
+   */
+  boolean tryEvictDescendants(ScheduledStage root, long nowMillis) {
+    if (root.hasEvictedDescendants) {
+      return false;
+    }
+    BitSet stageIds = new BitSet();
+    stageIds.set(root.id);
+    for (ScheduledStage stage : root.job.stages) {
+      if (stage.producerIds.stream().anyMatch(stageIds::get)) {
+        stageIds.set(stage.id);
+        for (ScheduledTask task : stage.tasks) {
+          root.hasEvictedDescendants |= !task.copies.isEmpty();
+          evictCopies(task, stage.sourceWorkers, nowMillis);
+        }
+      }
+    }
+    return root.hasEvictedDescendants;
+  }
+
+  private void evictJobOutputs(ScheduledJob job, BitSet workerIndexes, long nowMillis) {
+    Predicate<ScheduledTask> isLive = Lineage.findLiveOutputs(job);
+
+    for (ScheduledStage stage : job.stages) {
+      if (!stage.sourceWorkers.intersects(workerIndexes)) {
+        continue;
+      }
+      for (ScheduledTask task : stage.tasks) {
+        // Recomputing a nondeterministic output may restart its descendants, so it is evicted last.
+        boolean isRepeatable = !stage.needsChosenOutputs() || task.canDownload();
+        if (!isLive.test(task) && (isRepeatable || isFullEvictionRequested)) {
+          evictCopies(task, workerIndexes, nowMillis);
+        }
+      }
+    }
+  }
+
+  private void evictCopies(ScheduledTask task, BitSet workerIndexes, long nowMillis) {
+    for (OutputCopy copy : task.copies) {
+      if (workerIndexes.get(copy.worker().index)) {
+        outbox.getWorkerCommand(copy.worker()).addRejections(copy.attemptId());
+        task.copies = ScheduledTask.removeElements(task.copies, copy::equals);
+        task.stage.hasEvictedOutputs = true;
+        task.stage.job.isLineageStale = true;
+        lastEvictionMillis = nowMillis;
+      }
+    }
+  }
+}
