@@ -37,8 +37,7 @@ final class FileObjectStore implements ObjectStore {
   @Override
   public Optional<ObjectMetadata> getMetadata(String uri) {
     try {
-      BasicFileAttributes attributes =
-          Files.readAttributes(ObjectUris.toPath(uri), BasicFileAttributes.class);
+      BasicFileAttributes attributes = LocalFiles.readAttributes(ObjectUris.toPath(uri));
       return attributes.isRegularFile()
           ? Optional.of(toMetadata(uri, attributes))
           : Optional.empty();
@@ -74,7 +73,7 @@ final class FileObjectStore implements ObjectStore {
   public List<ObjectMetadata> listObjectsAfter(String directoryUri, String startUri) {
     List<ObjectMetadata> objects = new ArrayList<>();
     try (DirectoryStream<Path> entries =
-        Files.newDirectoryStream(ObjectUris.toPath(directoryUri))) {
+        LocalFiles.lookUpUncached(ObjectUris.toPath(directoryUri), Files::newDirectoryStream)) {
       for (Path entry : entries) {
         String uri = ObjectUris.FILE_PREFIX + entry;
         if ((uri.compareTo(startUri) > 0 || startUri.startsWith(uri)) && !isTemporary(entry)) {
@@ -95,7 +94,7 @@ final class FileObjectStore implements ObjectStore {
 
   @Override
   public Optional<byte[]> readObject(String uri) {
-    try (FileChannel channel = FileChannel.open(ObjectUris.toPath(uri))) {
+    try (FileChannel channel = openFile(uri)) {
       ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(channel.size()));
       if (!readFully(channel, 0, content)) {
         throw new KeelsonException(
@@ -110,7 +109,7 @@ final class FileObjectStore implements ObjectStore {
   @Override
   public void readRange(ObjectMetadata object, long position, ByteBuffer destination) {
     ObjectRanges.checkRange(object, position, destination.remaining());
-    try (FileChannel channel = FileChannel.open(ObjectUris.toPath(object.uri()))) {
+    try (FileChannel channel = openFile(object.uri())) {
       // The version is read last, so that it also covers a change during the read.
       if (!readFully(channel, position, destination)
           || !getMetadata(object.uri()).equals(Optional.of(object))) {
@@ -188,6 +187,10 @@ final class FileObjectStore implements ObjectStore {
         Long.toString(attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS)));
   }
 
+  private static FileChannel openFile(String uri) throws IOException {
+    return LocalFiles.lookUpUncached(ObjectUris.toPath(uri), FileChannel::open);
+  }
+
   private static boolean isTemporary(Path file) {
     return String.valueOf(file.getFileName()).startsWith(FileUpload.TEMPORARY_PREFIX);
   }
@@ -229,8 +232,16 @@ final class FileObjectStore implements ObjectStore {
 
   private static void walkDirectory(
       String directoryUri, Set<FileVisitOption> options, ConcurrentVisitor visitor) {
+    Path root = ObjectUris.toPath(directoryUri);
     try {
-      Files.walkFileTree(ObjectUris.toPath(directoryUri), options, Integer.MAX_VALUE, visitor);
+      LocalFiles.readAttributes(root);
+    } catch (IOException e) {
+      if (isAbsent(root, e)) {
+        return;
+      }
+    }
+    try {
+      Files.walkFileTree(root, options, Integer.MAX_VALUE, visitor);
     } catch (IOException e) {
       throw LocalFiles.translateFailure("traverse", directoryUri, e);
     }

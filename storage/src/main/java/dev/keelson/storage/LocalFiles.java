@@ -1,5 +1,6 @@
 package dev.keelson.storage;
 
+import java.nio.file.attribute.BasicFileAttributes;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import java.io.IOException;
@@ -18,6 +19,39 @@ import java.nio.file.StandardOpenOption;
 public final class LocalFiles {
   private LocalFiles() {}
 
+  /** An access to a path that throws {@link NoSuchFileException} if the path does not exist. */
+  @FunctionalInterface
+  interface PathLookup<T> {
+    T lookUp(Path path) throws IOException;
+  }
+
+  /**
+   * Applies {@code lookup} so that it finds a {@code path} that another machine has just created.
+   * An NFS client remembers a missing name for up to a minute, but forgets it when the directory is
+   * opened and has changed.
+   */
+  static <T> T lookUpUncached(Path path, PathLookup<T> lookup) throws IOException {
+    try {
+      return lookup.lookUp(path);
+    } catch (NoSuchFileException e) {
+      Path parent = path.getParent();
+      if (parent == null) {
+        throw e;
+      }
+      try {
+        lookUpUncached(parent, Files::newDirectoryStream).close();
+      } catch (IOException _) {
+        // The parent is missing or unreadable, so the first answer stands.
+        throw e;
+      }
+      return lookup.lookUp(path);
+    }
+  }
+
+  static BasicFileAttributes readAttributes(Path path) throws IOException {
+    return lookUpUncached(path, _ -> Files.readAttributes(path, BasicFileAttributes.class));
+  }
+
   /** Makes the entries of {@code directory} durable. */
   public static void syncDirectory(Path directory) throws IOException {
     try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
@@ -35,7 +69,7 @@ public final class LocalFiles {
     try {
       Files.createDirectory(directory);
     } catch (FileAlreadyExistsException e) {
-      if (!Files.isDirectory(directory)) {
+      if (!readAttributes(directory).isDirectory()) {
         throw new NotDirectoryException(directory.toString());
       }
     }

@@ -4,6 +4,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
@@ -16,6 +17,7 @@ import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.WebIdentityTokenFileCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -34,6 +36,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 final class S3Clients {
   private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(30);
+  private static final long MIN_WRITE_BYTES_PER_SECOND = 200_000;
   private static final int MAX_ATTEMPT_COUNT = 6;
 
   private S3Clients() {}
@@ -74,6 +77,10 @@ final class S3Clients {
     return builder.build();
   }
 
+  static Duration getWriteTimeout(long bodyLength) {
+    return SOCKET_TIMEOUT.plusSeconds(bodyLength / MIN_WRITE_BYTES_PER_SECOND);
+  }
+
   /** S3 answers 409 to a conditional write that overlaps another write, and expects a retry. */
   private static boolean isConditionalWriteConflict(Throwable failure) {
     return failure instanceof S3Exception response
@@ -93,6 +100,15 @@ final class S3Clients {
     if ("false".equalsIgnoreCase(environment.get("AWS_EC2_METADATA_DISABLED"))) {
       return DefaultCredentialsProvider.builder().build();
     }
+    Optional<String> tokenFile = findVariable(environment, "AWS_WEB_IDENTITY_TOKEN_FILE");
+    Optional<String> roleArn = findVariable(environment, "AWS_ROLE_ARN");
+    if (tokenFile.isPresent() && roleArn.isPresent()) {
+      return WebIdentityTokenFileCredentialsProvider.builder()
+          .webIdentityTokenFile(Path.of(tokenFile.get()))
+          .roleArn(roleArn.get())
+          .roleSessionName(findVariable(environment, "AWS_ROLE_SESSION_NAME").orElse("keelson"))
+          .build();
+    }
     return findVariable(environment, "AWS_PROFILE")
         .map(ProfileCredentialsProvider::create)
         .orElseThrow(
@@ -101,6 +117,7 @@ final class S3Clients {
                     ErrorCode.ACCESS_DENIED,
                     "No S3 credentials on this node; set AWS_ACCESS_KEY_ID and"
                         + " AWS_SECRET_ACCESS_KEY, or AWS_PROFILE, or"
+                        + " AWS_WEB_IDENTITY_TOKEN_FILE and AWS_ROLE_ARN, or"
                         + " AWS_EC2_METADATA_DISABLED=false to use the instance role"));
   }
 

@@ -22,6 +22,7 @@ import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Objects in S3 or a compatible server. The version is the entity tag. */
@@ -30,6 +31,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private static final int PRECONDITION_FAILED = 412;
 
   private final S3Client client;
+  private final S3Writes writes = new S3Writes(S3Clients::getWriteTimeout);
   private final Set<String> probedBuckets = ConcurrentHashMap.newKeySet();
 
   S3ObjectStore(S3Client client) {
@@ -142,7 +144,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   @Override
   public ObjectUpload createUpload(String uri) {
-    return new S3Upload(client, S3Location.parseUri(uri));
+    return new S3Upload(client, writes, S3Location.parseUri(uri));
   }
 
   @Override
@@ -203,9 +205,17 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
         "create",
         () -> {
           try {
-            client.putObject(
-                request -> request.bucket(location.bucket()).key(location.key()).ifNoneMatch("*"),
-                RequestBody.fromBytes(content));
+            RequestBody body = RequestBody.fromBytes(content);
+            PutObjectRequest.Builder request =
+                PutObjectRequest.builder()
+                    .bucket(location.bucket())
+                    .key(location.key())
+                    .ifNoneMatch("*");
+            writes.sendBody(
+                location,
+                body,
+                configuration ->
+                    client.putObject(request.overrideConfiguration(configuration).build(), body));
             return true;
           } catch (S3Exception e) {
             if (e.statusCode() == PRECONDITION_FAILED) {

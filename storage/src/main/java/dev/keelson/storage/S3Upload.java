@@ -14,6 +14,7 @@ import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 
 /** Sends a small object with one request and a large one in parts, buffering one part. */
 final class S3Upload extends ObjectUpload {
@@ -28,6 +29,7 @@ final class S3Upload extends ObjectUpload {
   private static final int MAX_PART_COUNT = 10_000;
 
   private final S3Client client;
+  private final S3Writes writes;
   private final S3Location location;
   private final List<byte[]> blocks = new ArrayList<>();
   private final List<CompletedPart> parts = new ArrayList<>();
@@ -35,7 +37,8 @@ final class S3Upload extends ObjectUpload {
   private long objectLength;
   private @Nullable String uploadId;
 
-  S3Upload(S3Client client, S3Location location) {
+  S3Upload(S3Client client, S3Writes writes, S3Location location) {
+    this.writes = writes;
     this.client = client;
     this.location = location;
   }
@@ -89,8 +92,19 @@ final class S3Upload extends ObjectUpload {
   }
 
   private String putObject() {
-    return client
-        .putObject(request -> request.bucket(location.bucket()).key(location.key()), createBody())
+    RequestBody body = createBody();
+    return writes
+        .sendBody(
+            location,
+            body,
+            configuration ->
+                client.putObject(
+                    request ->
+                        request
+                            .bucket(location.bucket())
+                            .key(location.key())
+                            .overrideConfiguration(configuration),
+                    body))
         .eTag();
   }
 
@@ -130,16 +144,20 @@ final class S3Upload extends ObjectUpload {
               .uploadId();
     }
     int partNumber = parts.size() + 1;
+    RequestBody body = createBody();
+    UploadPartRequest.Builder request =
+        UploadPartRequest.builder()
+            .bucket(location.bucket())
+            .key(location.key())
+            .uploadId(uploadId)
+            .partNumber(partNumber);
     String entityTag =
-        client
-            .uploadPart(
-                request ->
-                    request
-                        .bucket(location.bucket())
-                        .key(location.key())
-                        .uploadId(uploadId)
-                        .partNumber(partNumber),
-                createBody())
+        writes
+            .sendBody(
+                location,
+                body,
+                configuration ->
+                    client.uploadPart(request.overrideConfiguration(configuration).build(), body))
             .eTag();
     return CompletedPart.builder().partNumber(partNumber).eTag(entityTag).build();
   }

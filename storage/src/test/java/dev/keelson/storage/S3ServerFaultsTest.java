@@ -12,6 +12,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,12 +22,16 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
 
 /** Uses a fake server on the loopback interface for faults that MinIO does not have. */
 class S3ServerFaultsTest {
   private HttpServer server;
+  private Map<String, String> environment;
   private ObjectStores store;
 
   @AfterEach
@@ -153,6 +160,97 @@ class S3ServerFaultsTest {
     assertThat(deletions).containsExactly("/bucket/job/a?uploadId=7");
   }
 
+  @Test
+  void sendsDigestToBucketWithObjectLock() throws IOException {
+    List<String> digests = new CopyOnWriteArrayList<>();
+    startServer(
+        exchange -> {
+          String digest = exchange.getRequestHeaders().getFirst("Content-MD5");
+          digests.add(digest);
+          if (digest == null) {
+            sendResponse(
+                exchange,
+                400,
+                "<Error><Code>InvalidRequest</Code><Message>Content-MD5 is required</Message></Error>");
+          } else {
+            sendResponse(exchange, 200, "");
+          }
+        });
+
+    store.writeObject("s3://bucket/a", "abc".getBytes(UTF_8));
+    store.writeObject("s3://bucket/b", "abc".getBytes(UTF_8));
+
+    assertThat(digests)
+        .containsExactly(null, "kAFQmDzST7DWlj99KOF/cg==", "kAFQmDzST7DWlj99KOF/cg==");
+  }
+
+  @Test
+  void signsRequestsWithWebIdentity(@TempDir Path directory) throws IOException {
+    List<String> sessionTokens = new CopyOnWriteArrayList<>();
+    startServer(
+        exchange -> {
+          sessionTokens.add(exchange.getRequestHeaders().getFirst("X-Amz-Security-Token"));
+          sendResponse(
+              exchange,
+              200,
+"""
+<AssumeRoleWithWebIdentityResponse><AssumeRoleWithWebIdentityResult><Credentials>
+<AccessKeyId>id</AccessKeyId><SecretAccessKey>secret</SecretAccessKey>
+<SessionToken>session</SessionToken><Expiration>2999-01-01T00:00:00Z</Expiration>
+</Credentials></AssumeRoleWithWebIdentityResult></AssumeRoleWithWebIdentityResponse>
+""");
+        });
+    String endpoint = "http://127.0.0.1:" + server.getAddress().getPort();
+    Path tokenFile = Files.writeString(directory.resolve("token"), "identity");
+    // The SDK configures its own STS client, from system properties before the environment.
+    Map<String, String> properties =
+        Map.of(
+            "aws.endpointUrlSts", endpoint, "aws.endpointUrl", endpoint, "aws.region", "us-east-1");
+    System.getProperties().putAll(properties);
+    try (ObjectStores roleStore =
+        new ObjectStores(
+            Map.of(
+                "AWS_ENDPOINT_URL",
+                endpoint,
+                "AWS_WEB_IDENTITY_TOKEN_FILE",
+                tokenFile.toString(),
+                "AWS_ROLE_ARN",
+                "arn:aws:iam::123456789012:role/test"))) {
+      assertThat(roleStore.readObject("s3://bucket/key")).isPresent();
+    } finally {
+      properties.keySet().forEach(System::clearProperty);
+    }
+
+    assertThat(sessionTokens).containsExactly(null, "session");
+  }
+
+  @Test
+  void retriesWriteThatServerStopsReading() throws IOException {
+    AtomicInteger requestCount = new AtomicInteger();
+    startServer(
+        exchange -> {
+          if (requestCount.incrementAndGet() > 1) {
+            sendResponse(exchange, 200, "");
+          }
+        });
+    // Larger than the socket buffers, so that the first attempt blocks in a write.
+    RequestBody body = RequestBody.fromBytes(new byte[32 << 20]);
+
+    try (S3Client client = S3Clients.createClient(environment)) {
+      new S3Writes(_ -> Duration.ofSeconds(5))
+          .sendBody(
+              new S3Location("bucket", "key"),
+              body,
+              configuration ->
+                  client.putObject(
+                      request ->
+                          request.bucket("bucket").key("key").overrideConfiguration(configuration),
+                      body));
+    }
+
+    assertThat(requestCount).hasValueGreaterThan(1);
+  }
+
   private static void sendError(HttpExchange exchange, int status, String errorName)
       throws IOException {
     sendResponse(exchange, status, "<Error><Code>%s</Code></Error>".formatted(errorName));
@@ -173,14 +271,14 @@ class S3ServerFaultsTest {
         HttpServer.create(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", handler);
     server.start();
-    store =
-        new ObjectStores(
-            Map.of(
-                "AWS_ENDPOINT_URL",
-                "http://127.0.0.1:" + server.getAddress().getPort(),
-                "AWS_ACCESS_KEY_ID",
-                "key",
-                "AWS_SECRET_ACCESS_KEY",
-                "secret"));
+    environment =
+        Map.of(
+            "AWS_ENDPOINT_URL",
+            "http://127.0.0.1:" + server.getAddress().getPort(),
+            "AWS_ACCESS_KEY_ID",
+            "key",
+            "AWS_SECRET_ACCESS_KEY",
+            "secret");
+    store = new ObjectStores(environment);
   }
 }
