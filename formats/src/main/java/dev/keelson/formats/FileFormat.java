@@ -12,7 +12,13 @@ public interface FileFormat {
   /** Returns the end of the names of written files, such as {@code .parquet}. */
   String getFileSuffix();
 
-  List<Field> inferColumns(ObjectMetadata file);
+  /** Returns the union of the columns of {@code sampledFiles}, which is not empty. */
+  List<Field> inferColumns(List<ObjectMetadata> sampledFiles);
+
+  /** Returns whether the metadata of {@code file} shows that it has no column {@code name}. */
+  default boolean lacksColumn(ObjectMetadata file, String name) {
+    return false;
+  }
 
   /** Returns the independently readable parts of {@code file} that may match {@code filter}. */
   List<FileRange> listRanges(ObjectMetadata file, List<Field> columns, RangeFilter filter);

@@ -9,7 +9,6 @@ import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.TableDefinition;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.stream.IntStream;
 
 /** Looks up the columns of a table definition. */
 public final class TableColumns {
@@ -33,14 +32,27 @@ public final class TableColumns {
     return TypeCodec.decodeFields(table.getColumnsList());
   }
 
-  /** Returns the index of {@code name}, preferring an exact match to one that ignores case. */
+  /**
+   * Returns the index of {@code name}, preferring an exact match to one that ignores case.
+   *
+   * @throws KeelsonException if no name is exact and several spellings match
+   */
   public static OptionalInt findName(List<String> names, String name) {
-    int index = names.indexOf(name);
-    return index >= 0
-        ? OptionalInt.of(index)
-        : IntStream.range(0, names.size())
-            .filter(other -> names.get(other).equalsIgnoreCase(name))
-            .findFirst();
+    if (names.contains(name)) {
+      return OptionalInt.of(names.indexOf(name));
+    }
+    List<String> spellings = names.stream().filter(name::equalsIgnoreCase).distinct().toList();
+    if (spellings.size() > 1) {
+      throw createAmbiguityError(name, spellings);
+    }
+    return spellings.stream().mapToInt(names::indexOf).findFirst();
+  }
+
+  public static KeelsonException createAmbiguityError(String name, List<String> spellings) {
+    return new KeelsonException(
+        ErrorCode.MALFORMED_INPUT,
+        "the names %s all match %s; declare it in the letter case of one of them"
+            .formatted(spellings, name));
   }
 
   private static int findIndex(TableDefinition table, String name) {

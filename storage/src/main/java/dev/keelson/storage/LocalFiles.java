@@ -1,6 +1,5 @@
 package dev.keelson.storage;
 
-import java.nio.file.attribute.BasicFileAttributes;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 
 /** Durable directory operations on a POSIX file system, and the error codes of their failures. */
 public final class LocalFiles {

@@ -69,7 +69,7 @@ public final class DeltaConnector implements Connector {
     Options parsed =
         new Options(
             options.getPathUri(),
-            ParquetFormat.createFormat(context.objectStore(), options, true),
+            ParquetFormat.createFormat(context.objectStore(), options),
             DeltaRetention.parseOptions(options));
     options.rejectUnknownOptions();
     return parsed;

@@ -86,7 +86,7 @@ public final class FileSystemConnector implements Connector {
                   ? List.of()
                   : TableLayout.createLayout(table).getStoredColumns());
       case "json" -> new JsonLinesFormat(store, options);
-      default -> ParquetFormat.createFormat(store, options, false);
+      default -> ParquetFormat.createFormat(store, options);
     };
   }
 }

@@ -1,11 +1,14 @@
 package dev.keelson.connectors.file;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.FixedReservation;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
@@ -27,8 +30,10 @@ import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.spi.Split;
+import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.read.SplitReader;
+import dev.keelson.storage.ObjectMetadata;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -68,6 +73,13 @@ public final class FileTableSource implements TableSource.Bounded {
 
   @Override
   public List<Split> listSplits(int[] columns, List<Expression> conditions) {
+    if (!declaredColumns.isEmpty()) {
+      listing.get().validateColumns(Arrays.stream(columns).mapToObj(declaredColumns::get).toList());
+    }
+    boolean isSchemaUnverified =
+        declaredColumns.isEmpty()
+            && columns.length == getColumns().size()
+            && listing.get().isSchemaSampled();
     RangeFilter filter = new ConditionFilter(getColumns(), conditions);
     List<DataFile> files = listing.get().listFiles(values -> canPartitionMatch(values, filter));
     List<List<FileRange>> ranges =
@@ -76,7 +88,7 @@ public final class FileTableSource implements TableSource.Bounded {
     List<Split> splits = new ArrayList<>();
     for (int index = 0; index < files.size(); index++) {
       DataFile file = files.get(index);
-      ranges.get(index).forEach(range -> splits.add(file.createSplit(range)));
+      ranges.get(index).forEach(range -> splits.add(file.createSplit(range, isSchemaUnverified)));
     }
     return splits;
   }
@@ -99,7 +111,11 @@ public final class FileTableSource implements TableSource.Bounded {
     return new SplitReader() {
       @Override
       public void readNextSplit(BatchConsumer output) {
-        List<PartitionValue> partitionValues = remainingSplits.next().getPartitionValuesList();
+        FileSplit split = remainingSplits.next();
+        if (split.getIsSchemaUnverified()) {
+          verifySchema(DataFile.ofSplit(split).object());
+        }
+        List<PartitionValue> partitionValues = split.getPartitionValuesList();
         List<Optional<Column>> constants =
             Arrays.stream(columns)
                 .mapToObj(
@@ -116,6 +132,19 @@ public final class FileTableSource implements TableSource.Bounded {
         storedRows.close();
       }
     };
+  }
+
+  /** Keeps {@code SELECT *} from omitting a column that none of the sampled files has. */
+  private void verifySchema(ObjectMetadata file) {
+    List<String> names = Lists.transform(getColumns(), Field::name);
+    for (Field column : format.inferColumns(List.of(file))) {
+      if (TableColumns.findName(names, column.name()).isEmpty()) {
+        throw new KeelsonException(
+            ErrorCode.SCHEMA_MISMATCH,
+            "File %s has the column %s, which the files sampled for the table's columns lack; declare the columns"
+                .formatted(file.uri(), column.name()));
+      }
+    }
   }
 
   private FileRead createRead(FileSplit split, int[] columns) {

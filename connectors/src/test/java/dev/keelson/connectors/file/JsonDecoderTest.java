@@ -51,6 +51,24 @@ class JsonDecoderTest {
             createRow(null, null));
   }
 
+  @Test
+  void prefersExactFieldName() {
+    JsonDecoder decoder = new JsonDecoder(COLUMNS);
+
+"""
+{"id":1,"ID":1700000000000}
+{"ID":"text","Id":5,"id":2}
+{"id":null,"ID":3}
+{"ID":9,"other":-Infinity,"ID":4}
+"""
+        .lines()
+        .forEach(record -> decode(decoder, record));
+
+    assertThat(flushRows(decoder, COLUMNS))
+        .extracting(List::getFirst)
+        .containsExactly(1, 2, null, 4);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -62,7 +80,9 @@ class JsonDecoderTest {
           {"name":"x","id":01}          | leading zeros
           {"name":"x","id":1,}          | a name in double quotes
           {"name":"x","id":1}{}         | nothing after the object
-          {"name":"x","other":NaN}      | invalid JSON at 'NaN}'
+          {"name":"x","other":None}     | invalid JSON at 'None}'
+          {"name":NaN}                  | column name: unquoted NaN
+          {"ID":1,"Id":2}               | the names [ID, Id] all match id
           {"name":"\\ud834"}            | surrogate
           {"name":"x                    | the end of the record
           [{"id":1}]                    | one object per record

@@ -15,6 +15,8 @@ import dev.keelson.formats.FileRange;
 import dev.keelson.formats.FileRead;
 import dev.keelson.formats.FormatWriter;
 import dev.keelson.formats.RangeFilter;
+import dev.keelson.formats.SchemaUnion;
+import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.formats.text.BatchParser;
 import dev.keelson.formats.text.TextFiles;
 import dev.keelson.formats.text.TextInput;
@@ -55,7 +57,13 @@ public final class CsvFormat implements FileFormat {
   }
 
   @Override
-  public List<Field> inferColumns(ObjectMetadata file) {
+  public List<Field> inferColumns(List<ObjectMetadata> sampledFiles) {
+    return ParallelRequests.mapInParallel(sampledFiles, this::readHeader).stream()
+        .reduce(SchemaUnion::mergeColumns)
+        .orElseThrow();
+  }
+
+  private List<Field> readHeader(ObjectMetadata file) {
     List<String> names =
         dialect.hasHeader() ? preambles.readPreamble(file, List.of()).fieldNames() : List.of();
     if (names.isEmpty()) {
@@ -106,7 +114,7 @@ public final class CsvFormat implements FileFormat {
 
       files.readRecords(
           file,
-          input,
+          input::getPosition,
           batch,
           output,
           () ->

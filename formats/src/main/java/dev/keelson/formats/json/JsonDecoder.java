@@ -1,8 +1,10 @@
 package dev.keelson.formats.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.BytesDictionary;
@@ -14,6 +16,7 @@ import dev.keelson.columnar.text.JsonScanner;
 import dev.keelson.formats.io.BufferPool;
 import dev.keelson.formats.text.BatchParser;
 import dev.keelson.formats.text.ColumnParser;
+import dev.keelson.formats.text.TextValues;
 import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.read.MalformedRecordHandler;
 import dev.keelson.spi.read.RecordLocation;
@@ -25,10 +28,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decodes JSON objects into columns. It checks the syntax of the whole record but converts only the
  * requested fields, and allocates nothing for a record of scalars in their usual spellings. A
- * missing field is NULL, and the last of repeated fields counts. Not thread-safe.
+ * missing field is NULL, and the last of repeated fields counts. A field in another letter case
+ * counts only in a record without the exact name. Not thread-safe.
  */
 public final class JsonDecoder {
   private static final int MAX_PREFIX_COUNT = 1024;
+
+  /** These are not JSON, but Python's json module writes them by default. */
+  private static final byte[][] NON_FINITE_NUMBERS = {
+    "NaN".getBytes(UTF_8), "Infinity".getBytes(UTF_8), "-Infinity".getBytes(UTF_8)
+  };
 
   private final List<Field> columns;
   private final BatchParser batch;
@@ -36,11 +45,19 @@ public final class JsonDecoder {
       new BytesDictionary(MAX_PREFIX_COUNT, MAX_PREFIX_COUNT * MemberPrefix.MAX_LENGTH);
   private final List<MemberPrefix> prefixes = new ArrayList<>();
   private final MemberPrefix recordStart =
-      new MemberPrefix(BufferPool.EMPTY_BUFFER, 0, 0, MemberPrefix.UNUSED);
+      new MemberPrefix(BufferPool.EMPTY_BUFFER, 0, 0, MemberPrefix.UNUSED, null);
   private final ByteWriter unescaped = new ByteWriter(0);
 
   /** Per column, the number of the last record that had it. */
   private final long[] lastRecordNumbers;
+
+  /** The fields of the current record that match a column only in another letter case. */
+  private final List<MemberPrefix> inexactPrefixes = new ArrayList<>();
+
+  private int[] inexactValueOffsets = new int[0];
+
+  /** Per column, the last of {@link #inexactPrefixes} that matches it. */
+  private final @Nullable MemberPrefix[] lastInexactPrefixes;
 
   // By row of the current batch. Only a stream allocates them.
   private String[] eventPartitions = new String[0];
@@ -53,6 +70,7 @@ public final class JsonDecoder {
     this.columns = columns;
     batch = new BatchParser(columns);
     lastRecordNumbers = new long[columns.size()];
+    lastInexactPrefixes = new MemberPrefix[columns.size()];
   }
 
   /** Returns the batch that holds the decoded rows, which the caller flushes. */
@@ -77,6 +95,9 @@ public final class JsonDecoder {
     bytes[end] = 0;
     try {
       decodeObject(bytes, start, end);
+      if (!inexactPrefixes.isEmpty()) {
+        decodeInexactFields(bytes);
+      }
     } finally {
       bytes[end] = following;
     }
@@ -122,6 +143,7 @@ public final class JsonDecoder {
 
   private void decodeObject(byte[] bytes, int start, int end) {
     recordNumber++;
+    inexactPrefixes.clear();
     int offset = start;
     MemberPrefix previous = recordStart;
     while (offset != end - 1 || bytes[offset] != '}' || previous == recordStart) {
@@ -133,11 +155,38 @@ public final class JsonDecoder {
         }
       }
       offset += prefix.length;
+      if (prefix.inexactName != null) {
+        inexactValueOffsets =
+            Ints.ensureCapacity(
+                inexactValueOffsets, inexactPrefixes.size() + 1, inexactPrefixes.size());
+        inexactValueOffsets[inexactPrefixes.size()] = offset;
+        inexactPrefixes.add(prefix);
+        lastInexactPrefixes[prefix.columnIndex] = prefix;
+      }
       offset =
-          prefix.columnIndex == MemberPrefix.UNUSED
+          prefix.columnIndex == MemberPrefix.UNUSED || prefix.inexactName != null
               ? skipValue(bytes, offset)
               : decodeValue(bytes, offset, prefix.columnIndex);
       previous = prefix;
+    }
+  }
+
+  private void decodeInexactFields(byte[] bytes) {
+    for (int index = 0; index < inexactPrefixes.size(); index++) {
+      MemberPrefix prefix = inexactPrefixes.get(index);
+      String name = requireNonNull(prefix.inexactName);
+      String lastName =
+          requireNonNull(requireNonNull(lastInexactPrefixes[prefix.columnIndex]).inexactName);
+      if (lastRecordNumbers[prefix.columnIndex] != recordNumber && !name.equals(lastName)) {
+        throw TableColumns.createAmbiguityError(
+            columns.get(prefix.columnIndex).name(), List.of(name, lastName));
+      }
+    }
+    for (int index = inexactPrefixes.size() - 1; index >= 0; index--) {
+      int columnIndex = inexactPrefixes.get(index).columnIndex;
+      if (lastRecordNumbers[columnIndex] != recordNumber) {
+        decodeValue(bytes, inexactValueOffsets[index], columnIndex);
+      }
     }
   }
 
@@ -165,21 +214,24 @@ public final class JsonDecoder {
             ? BytesDictionary.FULL
             : prefixIndexes.intern(bytes, start, valueStart);
     if (index == BytesDictionary.FULL) {
-      return new MemberPrefix(bytes, start, valueStart, findColumn(bytes, nameStart, nameEnd));
+      return createPrefix(bytes, start, valueStart, nameStart, nameEnd);
     }
     if (index == prefixes.size()) {
-      prefixes.add(
-          new MemberPrefix(bytes, start, valueStart, findColumn(bytes, nameStart, nameEnd)));
+      prefixes.add(createPrefix(bytes, start, valueStart, nameStart, nameEnd));
     }
     previous.successor = prefixes.get(index);
     return previous.successor;
   }
 
-  private int findColumn(byte[] bytes, int nameStart, int nameEnd) {
+  private MemberPrefix createPrefix(byte[] bytes, int start, int end, int nameStart, int nameEnd) {
     JsonScanner.unescapeString(bytes, nameStart, nameEnd, unescaped);
     String name = new String(unescaped.getArray(), 0, unescaped.getSize(), UTF_8);
-    return TableColumns.findName(Lists.transform(columns, Field::name), name)
-        .orElse(MemberPrefix.UNUSED);
+    int columnIndex =
+        TableColumns.findName(Lists.transform(columns, Field::name), name)
+            .orElse(MemberPrefix.UNUSED);
+    boolean isExact =
+        columnIndex == MemberPrefix.UNUSED || columns.get(columnIndex).name().equals(name);
+    return new MemberPrefix(bytes, start, end, columnIndex, isExact ? null : name);
   }
 
   private static int skipValue(byte[] bytes, int start) {
@@ -189,10 +241,30 @@ public final class JsonDecoder {
       if (bytes[plainEnd] == '"') {
         return plainEnd + 1;
       }
-    } else if (first >= '-' && first <= '9') {
+    } else if (isFiniteNumber(bytes, start)) {
       return JsonScanner.skipNumber(bytes, start);
     }
-    return JsonScanner.skipValue(bytes, JsonScanner.skipWhitespace(bytes, start), 0);
+    return skipOtherValue(bytes, JsonScanner.skipWhitespace(bytes, start));
+  }
+
+  private static boolean isFiniteNumber(byte[] bytes, int start) {
+    return bytes[start] >= '-' && bytes[start] <= '9' && bytes[start + 1] != 'I';
+  }
+
+  private static int skipOtherValue(byte[] bytes, int start) {
+    int end = skipNonFiniteNumber(bytes, start);
+    return end > start ? end : JsonScanner.skipValue(bytes, start, 0);
+  }
+
+  /** Returns {@code start} if no such number is there. */
+  private static int skipNonFiniteNumber(byte[] bytes, int start) {
+    for (byte[] number : NON_FINITE_NUMBERS) {
+      if (bytes[start] == number[0]
+          && Arrays.equals(bytes, start, start + number.length, number, 0, number.length)) {
+        return start + number.length;
+      }
+    }
+    return start;
   }
 
   private int decodeValue(byte[] bytes, int start, int columnIndex) {
@@ -206,7 +278,7 @@ public final class JsonDecoder {
       if (bytes[textEnd] != '"') {
         return decodeOtherValue(bytes, start, column);
       }
-    } else if (first >= '-' && first <= '9') {
+    } else if (isFiniteNumber(bytes, start)) {
       textEnd = JsonScanner.skipNumber(bytes, start);
     } else {
       return decodeOtherValue(bytes, JsonScanner.skipWhitespace(bytes, start), column);
@@ -216,7 +288,7 @@ public final class JsonDecoder {
   }
 
   private int decodeOtherValue(byte[] bytes, int start, ColumnParser column) {
-    int end = JsonScanner.skipValue(bytes, start, 0);
+    int end = skipOtherValue(bytes, start);
     int rowIndex = batch.getRowIndex();
     DataType type = column.getColumn().type();
     if (bytes[start] == 'n') {
@@ -226,6 +298,10 @@ public final class JsonDecoder {
     } else if (bytes[start] == '"') {
       JsonScanner.unescapeString(bytes, start, end, unescaped);
       column.setText(rowIndex, unescaped.getArray(), 0, unescaped.getSize());
+    } else if (!type.isFloatingPoint() && skipNonFiniteNumber(bytes, start) == end) {
+      throw TextValues.createRecordError(
+          "column %s: unquoted %s is valid only for REAL and DOUBLE; write null for a missing value"
+              .formatted(column.getColumn().name(), new String(bytes, start, end - start, UTF_8)));
     } else {
       column.setText(rowIndex, bytes, start, end);
     }

@@ -1,5 +1,7 @@
 package dev.keelson.formats.json;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
@@ -20,10 +22,17 @@ import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUpload;
 import java.util.Iterator;
 import java.util.List;
+import java.util.regex.Pattern;
 
-/** Files with one JSON object per line. Blank lines are skipped. */
+/**
+ * Files with one JSON object per line. Blank lines are skipped. A file that is an array of objects,
+ * or has indented objects, is read whole by its first range.
+ */
 public final class JsonLinesFormat implements FileFormat {
   private static final int MAX_RECORD_BYTES = 16 << 20;
+
+  private static final int HEAD_BYTES = 256;
+  private static final Pattern DOCUMENT_START = Pattern.compile("\\s*(\\[|\\{[ \\t\\r]*\\n)");
 
   private final TextFiles files;
 
@@ -47,10 +56,10 @@ public final class JsonLinesFormat implements FileFormat {
   }
 
   @Override
-  public List<Field> inferColumns(ObjectMetadata file) {
+  public List<Field> inferColumns(List<ObjectMetadata> sampledFiles) {
     throw new KeelsonException(
         ErrorCode.INVALID_SQL,
-        "The table of JSON file %s needs a column list".formatted(file.uri()));
+        "The table of JSON file %s needs a column list".formatted(sampledFiles.getFirst().uri()));
   }
 
   @Override
@@ -67,26 +76,59 @@ public final class JsonLinesFormat implements FileFormat {
   private void readRange(FileRead read, BatchConsumer output) {
     ObjectMetadata file = read.file();
     long start = read.start();
+    if (start > 0) {
+      try (TextInput head = files.openFile(file, 0, 1)) {
+        if (startsDocument(file, head)) {
+          return;
+        }
+      }
+    }
     JsonDecoder decoder = new JsonDecoder(read.columns());
     try (TextInput input = files.openFile(file, Math.max(0, start - 1), read.end())) {
+      if (start == 0 && startsDocument(file, input)) {
+        readDocument(file, input, decoder, output);
+        return;
+      }
       try {
-        // A byte order mark belongs to the first line, and so to the first range.
         if (start > 0) {
           input.skipLine();
-        } else {
-          input.skipByteOrderMark();
         }
       } catch (KeelsonException e) {
         throw files.addLocation(file, input.getPosition(), e);
       }
+      // A byte order mark belongs to the first line, and so to the first range.
       long limit = start == 0 ? Math.max(read.end(), input.getPosition() + 1) : read.end();
       files.readRecords(
           file,
-          input,
+          input::getPosition,
           decoder.getBatch(),
           output,
           () -> input.getPosition() < limit && decodeLine(input, decoder));
     }
+  }
+
+  /** Skips the byte order mark, and returns whether the text cannot have one record per line. */
+  private boolean startsDocument(ObjectMetadata file, TextInput input) {
+    try {
+      input.skipByteOrderMark();
+    } catch (KeelsonException e) {
+      throw files.addLocation(file, 0, e);
+    }
+    int length = Math.min(HEAD_BYTES, input.getLimit() - input.getOffset());
+    return DOCUMENT_START
+        .matcher(new String(input.getBuffer(), input.getOffset(), length, UTF_8))
+        .lookingAt();
+  }
+
+  private void readDocument(
+      ObjectMetadata file, TextInput input, JsonDecoder decoder, BatchConsumer output) {
+    JsonDocumentReader reader = new JsonDocumentReader(input.openRemainingText(), MAX_RECORD_BYTES);
+    files.readRecords(
+        file,
+        () -> input.getPosition() + reader.getRecordPosition(),
+        decoder.getBatch(),
+        output,
+        () -> reader.decodeRecord(decoder));
   }
 
   @Override

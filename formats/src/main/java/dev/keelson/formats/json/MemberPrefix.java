@@ -18,6 +18,10 @@ final class MemberPrefix {
 
   final int length;
   final int columnIndex;
+
+  /** The member's name, if it differs from its column's in letter case. */
+  final @Nullable String inexactName;
+
   @Nullable MemberPrefix successor;
   private final byte[] text;
   private final long firstWord;
@@ -28,7 +32,8 @@ final class MemberPrefix {
   /**
    * Copies {@code bytes[start..end)}; {@code columnIndex} is {@link #UNUSED} for a skipped field.
    */
-  MemberPrefix(byte[] bytes, int start, int end, int columnIndex) {
+  MemberPrefix(byte[] bytes, int start, int end, int columnIndex, @Nullable String inexactName) {
+    this.inexactName = inexactName;
     this.length = end - start;
     this.columnIndex = columnIndex;
     text = Arrays.copyOfRange(bytes, start, end);

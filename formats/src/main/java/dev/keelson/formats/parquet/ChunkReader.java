@@ -3,7 +3,6 @@ package dev.keelson.formats.parquet;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.columnar.Column;
-import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.MemoryBudget;
@@ -51,10 +50,10 @@ final class ChunkReader implements AutoCloseable {
       PageInput values) {}
 
   /** Takes ownership of {@code input}, which has the bytes of {@code chunk}. */
-  ChunkReader(RangeInput input, ColumnMetaData chunk, SchemaNode leaf, DataType type) {
+  ChunkReader(RangeInput input, ColumnMetaData chunk, SchemaNode leaf, LeafType type) {
     this.leaf = leaf;
     this.codec = requireNonNull(chunk.getCodec());
-    this.converter = LeafType.resolveType(leaf.element(), type).converter();
+    this.converter = type.converter();
     this.unopenedEntryCount = chunk.getNum_values();
     this.input = input;
   }

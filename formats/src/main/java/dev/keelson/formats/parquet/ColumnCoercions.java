@@ -14,12 +14,19 @@ import dev.keelson.formats.IntegerTypes;
 import dev.keelson.formats.parquet.encoding.PageInput;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 
 /** Converts a file's values to a declared type. No conversion changes a value. */
 final class ColumnCoercions {
+  private static final long MICROS_PER_DAY = TimeUnit.DAYS.toMicros(1);
+
   private ColumnCoercions() {}
 
   /** Returns a function that may modify its argument, a column without NULLs. */
@@ -38,13 +45,24 @@ final class ColumnCoercions {
     if (sourceBitWidth > 0 && targetBitWidth > 0) {
       return values -> mapInPlace(values, value -> checkInteger(value, target, targetBitWidth));
     }
-    if (sourceBitWidth > 0 && sourceBitWidth < Long.SIZE && target.kind() == TypeKind.DOUBLE) {
-      return values -> mapInPlace(values, value -> LongColumn.encodeDouble((double) value));
+    if (sourceBitWidth > 0 && target.kind() == TypeKind.DOUBLE) {
+      return values -> mapInPlace(values, ColumnCoercions::convertToDouble);
+    }
+    // pandas stores an integer column that has NULLs as DOUBLE, and dates as timestamps.
+    if (source.isFloatingPoint() && targetBitWidth > 0) {
+      return values ->
+          mapInPlace(
+              values, value -> checkInteger(convertToLong(value, target), target, targetBitWidth));
+    }
+    if (source.kind() == TypeKind.TIMESTAMP && target.kind() == TypeKind.DATE) {
+      return values -> mapInPlace(values, ColumnCoercions::convertToDate);
+    }
+    if (source.kind() == TypeKind.DATE && target.kind() == TypeKind.TIMESTAMP) {
+      return values -> mapInPlace(values, ColumnCoercions::convertToTimestamp);
     }
     if ((sourceBitWidth > 0 || source.kind() == TypeKind.DECIMAL)
-        && target.kind() == TypeKind.DECIMAL
-        && target.scale() >= source.scale()) {
-      return values -> rescaleDecimals(values, target.scale() - source.scale(), target);
+        && target.kind() == TypeKind.DECIMAL) {
+      return values -> rescaleDecimals(values, source.scale(), target);
     }
     throw new KeelsonException(
         ErrorCode.SCHEMA_MISMATCH, "its type is %s; expected %s".formatted(source, target));
@@ -86,12 +104,46 @@ final class ColumnCoercions {
     return value;
   }
 
-  private static Column rescaleDecimals(Column column, int digitCount, DataType type) {
+  private static long convertToDouble(long value) {
+    if ((long) (double) value != value || value == Long.MAX_VALUE) {
+      throw createInexactError(value, DataType.DOUBLE);
+    }
+    return LongColumn.encodeDouble((double) value);
+  }
+
+  private static long convertToLong(long encodedValue, DataType type) {
+    double value = Double.longBitsToDouble(encodedValue);
+    if ((double) (long) value != value || value >= 0x1p63) {
+      throw createInexactError(value, type);
+    }
+    return (long) value;
+  }
+
+  private static long convertToDate(long epochMicros) {
+    if (epochMicros % MICROS_PER_DAY != 0) {
+      throw createInexactError(Instant.EPOCH.plus(epochMicros, ChronoUnit.MICROS), DataType.DATE);
+    }
+    return epochMicros / MICROS_PER_DAY;
+  }
+
+  private static long convertToTimestamp(long epochDay) {
+    if (Math.abs(epochDay) > Long.MAX_VALUE / MICROS_PER_DAY) {
+      throw createInexactError(LocalDate.ofEpochDay(epochDay), DataType.TIMESTAMP);
+    }
+    return epochDay * MICROS_PER_DAY;
+  }
+
+  private static Column rescaleDecimals(Column column, int sourceScale, DataType type) {
     Int128Column values = widenToInt128(column);
-    BigInteger factor = BigInteger.TEN.pow(digitCount);
+
     BigInteger limit = BigInteger.TEN.pow(type.precision());
     for (int index = 0; index < values.getRowCount(); index++) {
-      BigInteger value = values.getBigInteger(index).multiply(factor);
+      BigDecimal stored = new BigDecimal(values.getBigInteger(index), sourceScale);
+      BigDecimal rescaled = stored.setScale(type.scale(), RoundingMode.DOWN);
+      if (rescaled.compareTo(stored) != 0) {
+        throw createInexactError(stored, type);
+      }
+      BigInteger value = rescaled.unscaledValue();
       if (value.abs().compareTo(limit) >= 0) {
         throw createOverflowError(new BigDecimal(value, type.scale()), type);
       }
@@ -114,5 +166,12 @@ final class ColumnCoercions {
   private static KeelsonException createOverflowError(Number value, DataType type) {
     return new KeelsonException(
         ErrorCode.NUMERIC_OVERFLOW, "value %s is out of range for %s".formatted(value, type));
+  }
+
+  private static KeelsonException createInexactError(Object value, DataType type) {
+    return new KeelsonException(
+        ErrorCode.SCHEMA_MISMATCH,
+        "%s cannot hold the value %s exactly; declare the stored type and use CAST"
+            .formatted(type, value));
   }
 }

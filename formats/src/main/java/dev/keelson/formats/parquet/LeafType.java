@@ -10,6 +10,8 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Int128Column;
 import dev.keelson.columnar.LittleEndian;
 import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.RowBatches;
+import dev.keelson.columnar.TypeKind;
 import dev.keelson.formats.parquet.encoding.PageInput;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -51,10 +53,42 @@ record LeafType(DataType type, UnaryOperator<Column> converter) {
   }
 
   /** Returns the mapping of {@code element} to the declared {@code type}, which may be wider. */
-  static LeafType resolveType(SchemaElement element, DataType type) {
-    LeafType stored = inferType(element);
-    UnaryOperator<Column> coercion = ColumnCoercions.createCoercion(stored.type, type);
-    return new LeafType(type, values -> coercion.apply(stored.converter.apply(values)));
+  static LeafType resolveType(SchemaElement element, DataType type, WriterTraits writer) {
+    if (LogicalTypes.resolveLogicalType(element).isSetUNKNOWN()) {
+      return new LeafType(
+          type, values -> RowBatches.createNullColumn(type.getLayout(), values.getRowCount()));
+    }
+    LeafType stored = inferType(element).rebaseCalendar(element, writer);
+    return stored.appendConverter(type, ColumnCoercions.createCoercion(stored.type, type));
+  }
+
+  private LeafType rebaseCalendar(SchemaElement element, WriterTraits writer) {
+    if (!(element.getType() == Type.INT96 ? writer.hasLegacyInt96() : writer.hasLegacyDates())) {
+      return this;
+    }
+    if (type.kind() == TypeKind.DATE) {
+      return appendMapping(LegacyCalendar::rebaseDate);
+    }
+    // Spark never writes a 64-bit timestamp without a time zone in the legacy calendar.
+    return type.kind() == TypeKind.TIMESTAMP_TZ || element.getType() == Type.INT96
+        ? appendMapping(micros -> LegacyCalendar.rebaseTimestamp(micros, writer.timeZone()))
+        : this;
+  }
+
+  private LeafType appendMapping(LongUnaryOperator function) {
+    return appendConverter(type, values -> ColumnCoercions.mapInPlace(values, function));
+  }
+
+  private LeafType appendConverter(DataType resultType, UnaryOperator<Column> next) {
+    return new LeafType(resultType, values -> next.apply(converter.apply(values)));
+  }
+
+  private static long checkTimeOfDay(long micros) {
+    if (micros < 0 || micros >= TimeUnit.DAYS.toMicros(1)) {
+      throw PageInput.createFormatError(
+          "a TIME is %d microseconds; expected 00:00:00 to 23:59:59.999999".formatted(micros));
+    }
+    return micros;
   }
 
   private static LeafType inferInteger(boolean isInt64, LogicalType logical) {
@@ -62,7 +96,8 @@ record LeafType(DataType type, UnaryOperator<Column> converter) {
       return createUnconverted(DataType.DATE);
     }
     if (logical.isSetTIME()) {
-      return createTemporal(DataType.TIME, requireNonNull(logical.getTIME().getUnit()));
+      return createTemporal(DataType.TIME, requireNonNull(logical.getTIME().getUnit()))
+          .appendMapping(LeafType::checkTimeOfDay);
     }
     if (logical.isSetTIMESTAMP()) {
       boolean isInstant = logical.getTIMESTAMP().isIsAdjustedToUTC();

@@ -30,6 +30,7 @@ record ParquetFooter(
     List<RowGroup> rowGroups,
     List<Long> midpoints,
     SchemaNode root,
+    WriterTraits writer,
     int byteCount) {
   static final int MAGIC = 0x31524150; // "PAR1"
   private static final int TRAILER_BYTES = 8;
@@ -159,7 +160,8 @@ record ParquetFooter(
       if (previousEnd > file.length()) {
         throw PageInput.createFormatError("the row groups are larger than the file");
       }
-      return new ParquetFooter(file, rowGroups, midpoints, root, bytes.length);
+      return new ParquetFooter(
+          file, rowGroups, midpoints, root, WriterTraits.parseTraits(metadata), bytes.length);
     } catch (IOException | RuntimeException e) {
       throw createFooterError(file, String.valueOf(e.getMessage()));
     }

@@ -1,7 +1,7 @@
 package dev.keelson.formats.parquet;
 
+import com.google.common.collect.Lists;
 import dev.keelson.columnar.BatchConsumer;
-import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.FixedReservation;
 import dev.keelson.columnar.KeelsonException;
@@ -11,7 +11,10 @@ import dev.keelson.formats.FileRange;
 import dev.keelson.formats.FileRead;
 import dev.keelson.formats.FormatWriter;
 import dev.keelson.formats.RangeFilter;
+import dev.keelson.formats.SchemaUnion;
 import dev.keelson.formats.ValueRange;
+import dev.keelson.formats.io.ParallelRequests;
+import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.read.SplitReader;
 import dev.keelson.storage.ObjectMetadata;
@@ -21,33 +24,30 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.CompressionCodec;
 
-/** Parquet files. A byte range has the row groups whose midpoints are in it. */
+/**
+ * Parquet files. A byte range has the row groups whose midpoints are in it. A column that a file
+ * lacks is NULL.
+ */
 public final class ParquetFormat implements FileFormat {
   private final ObjectStore store;
 
   private final CompressionCodec codec;
-  private final boolean allowsMissingColumns;
 
-  private ParquetFormat(ObjectStore store, CompressionCodec codec, boolean allowsMissingColumns) {
+  private ParquetFormat(ObjectStore store, CompressionCodec codec) {
     this.store = store;
 
     this.codec = codec;
-    this.allowsMissingColumns = allowsMissingColumns;
   }
 
-  /**
-   * Reads the {@code parquet.*} options.
-   *
-   * @param allowsMissingColumns whether a column that a file lacks is NULL, instead of an error
-   */
-  public static ParquetFormat createFormat(
-      ObjectStore store, TableOptions options, boolean allowsMissingColumns) {
+  /** Reads the {@code parquet.*} options. */
+  public static ParquetFormat createFormat(ObjectStore store, TableOptions options) {
     String codec = options.getChoice("parquet.compression", "zstd", "snappy", "uncompressed");
-    return new ParquetFormat(
-        store, CompressionCodec.valueOf(codec.toUpperCase(Locale.ROOT)), allowsMissingColumns);
+    return new ParquetFormat(store, CompressionCodec.valueOf(codec.toUpperCase(Locale.ROOT)));
   }
 
   @Override
@@ -56,16 +56,44 @@ public final class ParquetFormat implements FileFormat {
   }
 
   @Override
-  public List<Field> inferColumns(ObjectMetadata file) {
-    List<Field> columns = new ArrayList<>();
-    for (SchemaNode node : ParquetFooter.readFooter(store, file).root().children()) {
+  public List<Field> inferColumns(List<ObjectMetadata> sampledFiles) {
+    List<FileSchema> schemas =
+        ParallelRequests.mapInParallel(
+            sampledFiles,
+            file -> new FileSchema(file, ParquetFooter.readFooter(store, file).root()));
+    // The placeholder type of a column with only NULLs counts only if no file has another.
+    List<Field> typedColumns = mergeColumns(schemas, node -> !node.isUntyped());
+    List<String> typedNames = Lists.transform(typedColumns, Field::name);
+    return mergeColumns(schemas, _ -> true).stream()
+        .map(
+            column -> {
+              OptionalInt index = TableColumns.findName(typedNames, column.name());
+              return index.isPresent() ? typedColumns.get(index.getAsInt()) : column;
+            })
+        .toList();
+  }
+
+  @Override
+  public boolean lacksColumn(ObjectMetadata file, String name) {
+    return ParquetFooter.readFooter(store, file).root().findChild(name).isEmpty();
+  }
+
+  private static List<Field> mergeColumns(List<FileSchema> schemas, Predicate<SchemaNode> filter) {
+    return schemas.stream()
+        .map(
+            schema ->
+                schema.root().children().stream().filter(filter).map(schema::inferColumn).toList())
+        .reduce(List.of(), SchemaUnion::mergeColumns);
+  }
+
+  private record FileSchema(ObjectMetadata file, SchemaNode root) {
+    Field inferColumn(SchemaNode node) {
       try {
-        columns.add(new Field(node.getName(), ColumnShape.resolveShape(node, null).type()));
+        return new Field(node.getName(), ColumnShape.resolveShape(node, null).type());
       } catch (KeelsonException e) {
         throw ParquetFooter.addLocation(file, "column " + node.getName(), e);
       }
     }
-    return columns;
   }
 
   @Override
@@ -137,13 +165,8 @@ public final class ParquetFormat implements FileFormat {
     try {
       if (node.isPresent()) {
         for (ColumnShape leaf : ColumnShape.resolveShape(node.get(), column.type()).getLeaves()) {
-          LeafType.resolveType(leaf.node().element(), leaf.type());
+          LeafType.resolveType(leaf.node().element(), leaf.type(), footer.writer());
         }
-      } else if (!allowsMissingColumns) {
-        throw new KeelsonException(
-            ErrorCode.SCHEMA_MISMATCH,
-            "the file has only "
-                + footer.root().children().stream().map(SchemaNode::getName).toList());
       }
     } catch (KeelsonException e) {
       throw ParquetFooter.addLocation(footer.file(), "column " + column.name(), e);

@@ -105,7 +105,12 @@ final class RowGroupReader implements AutoCloseable {
         fetchedChunks != null
             ? fetchedChunks.openChunk(range)
             : new RangeInput(store, footer.file(), range.start(), range.end(), readAheadBytes);
-    ChunkReader chunk = new ChunkReader(input, metadata, leaf.node(), leaf.type());
+    ChunkReader chunk =
+        new ChunkReader(
+            input,
+            metadata,
+            leaf.node(),
+            LeafType.resolveType(leaf.node().element(), leaf.type(), footer.writer()));
     chunks.add(chunk);
     return chunk;
   }

@@ -3,17 +3,22 @@ package dev.keelson.formats.parquet;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
+import dev.keelson.columnar.Int128Column;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.LongColumn;
 import dev.keelson.formats.ValueRange;
 import dev.keelson.formats.io.BufferPool;
 import dev.keelson.formats.parquet.encoding.PageInput;
 import dev.keelson.formats.parquet.encoding.ValueDecoder;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Type;
@@ -28,18 +33,41 @@ final class RowGroupStatistics {
     if (leaf == null || !leaf.isFlat() || !footer.getChunk(rowGroupIndex, leaf).isSetStatistics()) {
       return ValueRange.UNKNOWN;
     }
+    WriterTraits writer = footer.writer();
+    boolean isByteArray =
+        leaf.getPhysicalType() == Type.BYTE_ARRAY
+            || leaf.getPhysicalType() == Type.FIXED_LEN_BYTE_ARRAY;
+    if (leaf.isUntyped() || (isByteArray && !writer.hasValidByteStatistics())) {
+      return ValueRange.UNKNOWN;
+    }
+    // Signed integers have the same order for every writer.
+    boolean hasKnownOrder = writer.hasTypeOrder() || !(isByteArray || isUnsigned(leaf.element()));
     ColumnMetaData chunk = footer.getChunk(rowGroupIndex, leaf);
     Statistics statistics = requireNonNull(chunk.getStatistics());
     boolean hasNullCount = statistics.isSetNull_count();
     return new ValueRange(
         !hasNullCount || statistics.getNull_count() != 0,
         !hasNullCount || statistics.getNull_count() != chunk.getNum_values(),
-        decodeBounds(statistics, leaf.element(), column.type()));
+        hasKnownOrder ? decodeBounds(statistics, leaf.element(), column.type(), writer) : null);
+  }
+
+  private static boolean isUnsigned(SchemaElement element) {
+    LogicalType logical = LogicalTypes.resolveLogicalType(element);
+    return logical.isSetINTEGER() && !logical.getINTEGER().isIsSigned();
+  }
+
+  private static boolean isAscending(Column bounds) {
+    return switch (bounds) {
+      case LongColumn longs -> longs.getLong(0) <= longs.getLong(1);
+      case Int128Column decimals ->
+          decimals.getBigInteger(0).compareTo(decimals.getBigInteger(1)) <= 0;
+      case BytesColumn bytes -> Arrays.compareUnsigned(bytes.getBytes(0), bytes.getBytes(1)) <= 0;
+    };
   }
 
   /** Ignores the deprecated bounds, whose order is undefined for most types. */
   private static @Nullable Column decodeBounds(
-      Statistics statistics, SchemaElement element, DataType type) {
+      Statistics statistics, SchemaElement element, DataType type, WriterTraits writer) {
     if (!statistics.isSetMin_value()
         || !statistics.isSetMax_value()
         || element.getType() == Type.INT96
@@ -62,9 +90,16 @@ final class RowGroupStatistics {
                   element.getType_length(),
                   input)
               .decodeValues(2);
-      return input.getRemainingBytes() == 0
-          ? LeafType.resolveType(element, type).converter().apply(bounds)
-          : null;
+      if (input.getRemainingBytes() != 0) {
+        return null;
+      }
+      Column converted = LeafType.resolveType(element, type, writer).converter().apply(bounds);
+      // Rebasing does not keep the order of timestamps around a Julian leap day.
+      boolean isRebased =
+          writer.hasLegacyDates()
+              && LogicalTypes.resolveLogicalType(element).isSetTIMESTAMP()
+              && ((LongColumn) converted).getLong(0) < 0;
+      return isAscending(converted) && !isRebased ? converted : null;
     } catch (KeelsonException e) {
       // A bound need not be a valid value: writers truncate long ones.
       return null;

@@ -2,12 +2,14 @@ package dev.keelson.formats.parquet;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import dev.keelson.formats.parquet.encoding.PageInput;
+import dev.keelson.spi.TableColumns;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.Stream;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.SchemaElement;
@@ -56,6 +58,12 @@ record SchemaNode(
     return isLeaf() && path.size() == 1 && !isRepeated();
   }
 
+  /** Returns whether the writer saw only NULLs in this subtree, and so could not choose a type. */
+  boolean isUntyped() {
+    return getLeaves().stream()
+        .allMatch(leaf -> LogicalTypes.resolveLogicalType(leaf.element).isSetUNKNOWN());
+  }
+
   List<SchemaNode> getLeaves() {
     return isLeaf()
         ? List.of(this)
@@ -64,9 +72,8 @@ record SchemaNode(
 
   /** Returns the child with {@code name}, preferring an exact match to one that ignores case. */
   Optional<SchemaNode> findChild(String name) {
-    return children.stream()
-        .filter(child -> child.getName().equalsIgnoreCase(name))
-        .min(Comparator.comparing(child -> !child.getName().equals(name)));
+    OptionalInt index = TableColumns.findName(Lists.transform(children, SchemaNode::getName), name);
+    return index.isPresent() ? Optional.of(children.get(index.getAsInt())) : Optional.empty();
   }
 
   private static SchemaNode parseNode(

@@ -2,23 +2,39 @@ package dev.keelson.formats.text;
 
 import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
+import io.airlift.compress.v3.MalformedInputException;
+import io.airlift.compress.v3.bzip2.BZip2HadoopStreams;
+import io.airlift.compress.v3.lz4.Lz4HadoopStreams;
+import io.airlift.compress.v3.snappy.SnappyHadoopStreams;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.PushbackInputStream;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import java.util.zip.InflaterInputStream;
 
 /** The compression of a text file, which its name's suffix gives. */
 enum TextCompression {
   GZIP(".gz"),
   ZSTD(".zst"),
+  // The codecs of Hadoop, which are only read.
+  BZIP2(".bz2"),
+  DEFLATE(".deflate"),
+  LZ4(".lz4"),
+  SNAPPY(".snappy"),
+  // Refused by name, instead of being read as invalid text.
+  XZ(".xz"),
+  ZIP(".zip"),
   NONE("");
 
   private static final int GZIP_BUFFER_BYTES = 64 * 1024;
 
+  private static final int HADOOP_BUFFER_BYTES = 256 * 1024;
   private static final int ZSTD_LEVEL = 1;
 
   private final String suffix;
@@ -42,6 +58,19 @@ enum TextCompression {
     return switch (this) {
       case GZIP -> new GZIPInputStream(input, GZIP_BUFFER_BYTES);
       case ZSTD -> new ZstdInputStream(input);
+      case BZIP2 -> new CheckedInputStream(new BZip2HadoopStreams().createInputStream(input));
+      case DEFLATE -> new InflaterInputStream(input);
+      case LZ4 ->
+          new CheckedInputStream(
+              new Lz4HadoopStreams(false, HADOOP_BUFFER_BYTES)
+                  .createInputStream(checkHadoopFraming(input)));
+      case SNAPPY ->
+          new CheckedInputStream(
+              new SnappyHadoopStreams(false, HADOOP_BUFFER_BYTES)
+                  .createInputStream(checkHadoopFraming(input)));
+      case XZ, ZIP ->
+          throw new IOException(
+              suffix + " is not supported; expected .gz, .zst, .bz2, .deflate, .lz4 or .snappy");
       case NONE -> input;
     };
   }
@@ -51,7 +80,34 @@ enum TextCompression {
       case GZIP -> new FastGzipOutputStream(output);
       case ZSTD -> new ZstdOutputStream(output, ZSTD_LEVEL);
       case NONE -> output;
+      default -> throw new IllegalStateException(this + " is not an output compression");
     };
+  }
+
+  /** Other framings share the suffix. Their signature would be taken for a huge block length. */
+  private InputStream checkHadoopFraming(InputStream input) throws IOException {
+    PushbackInputStream framed = new PushbackInputStream(input);
+    if (framed.read() != 0) {
+      throw new IOException("expected Hadoop's block format in a %s file".formatted(suffix));
+    }
+    framed.unread(0);
+    return framed;
+  }
+
+  /** Reports corrupt data as the JDK's decompressors do, with an {@link IOException}. */
+  private static final class CheckedInputStream extends FilterInputStream {
+    CheckedInputStream(InputStream input) {
+      super(input);
+    }
+
+    @Override
+    public int read(byte[] bytes, int offset, int length) throws IOException {
+      try {
+        return super.read(bytes, offset, length);
+      } catch (MalformedInputException | IllegalArgumentException e) {
+        throw new IOException(e.getMessage(), e);
+      }
+    }
   }
 
   /** The default level takes several times as long as encoding the rows; see journal/formats.md. */

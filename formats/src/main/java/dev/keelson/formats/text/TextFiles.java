@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.apache.commons.io.input.ReaderInputStream;
 
 /** Opens, splits and creates the files of a text format. Positions count bytes of UTF-8 text. */
@@ -106,7 +107,7 @@ public final class TextFiles {
   /** Emits the rows that {@code recordParser} adds to {@code batch}, until it returns false. */
   public void readRecords(
       ObjectMetadata file,
-      TextInput input,
+      LongSupplier recordPosition,
       BatchParser batch,
       BatchConsumer output,
       BooleanSupplier recordParser) {
@@ -114,7 +115,7 @@ public final class TextFiles {
       try {
         hasRecord = recordParser.getAsBoolean();
       } catch (KeelsonException e) {
-        throw addLocation(file, input.getPosition(), e);
+        throw addLocation(file, recordPosition.getAsLong(), e);
       }
     }
     batch.flushRows(output);

@@ -4,11 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.columnar.text.ByteSearch;
 import dev.keelson.formats.io.BufferPool;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
+import org.apache.commons.io.input.CloseShieldInputStream;
 
 /**
  * A window over UTF-8 text that knows its position. The buffer has {@link BufferPool}'s padding.
@@ -126,6 +129,13 @@ public final class TextInput implements AutoCloseable {
         && (buffer[0] == 0 || buffer[1] == 0 || (buffer[0] & buffer[1] & 0xFE) == 0xFE)) {
       throw TextValues.createRecordError("the text is not UTF-8; set 'encoding', such as 'UTF-16'");
     }
+  }
+
+  /** Returns the text that has not been consumed. Only {@link #close} may be called afterwards. */
+  public InputStream openRemainingText() {
+    return new SequenceInputStream(
+        new ByteArrayInputStream(buffer, offset, limit - offset),
+        CloseShieldInputStream.wrap(source));
   }
 
   @Override

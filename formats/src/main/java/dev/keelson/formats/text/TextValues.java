@@ -12,6 +12,9 @@ import dev.keelson.columnar.ValueText;
 import dev.keelson.columnar.text.Excerpts;
 import dev.keelson.formats.IntegerTypes;
 import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.Base64;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -50,6 +53,10 @@ public final class TextValues {
       // could be a thousands separator.
       if (IntegerTypes.getBitWidth(type) > 0 && !stripped.matches(".*\\.\\d{3}")) {
         return new BigDecimal(stripped).longValueExact();
+      }
+      if (type.kind() == TypeKind.TIMESTAMP) {
+        return LocalDateTime.ofInstant(
+            (Instant) ValueText.parseValue(DataType.TIMESTAMP_TZ, stripped), ZoneOffset.UTC);
       }
       return ValueText.parseValue(type, stripped);
     } catch (IllegalArgumentException | ArithmeticException | KeelsonException e) {
@@ -100,9 +107,15 @@ public final class TextValues {
           case MAP, ROW -> "a JSON object";
           default -> "ISO 8601";
         };
+    String advice =
+        hasDate(type) && text.matches("-?\\d+")
+            ? "To convert a count since 1970, whose unit the file does not state, declare the column as BIGINT"
+            : text.matches("\\\\N|NULL|null|NA|N/A|NaT")
+                ? "If it means NULL in a CSV file, set 'csv.null-literal'"
+                : "To convert other forms in SQL, declare the column as VARCHAR";
     return createRecordError(
-        "'%s' is not a valid %s; expected %s. To convert other forms in SQL, declare the column as VARCHAR"
-            .formatted(Excerpts.getExcerpt(text), type, example));
+        "'%s' is not a valid %s; expected %s. %s"
+            .formatted(Excerpts.getExcerpt(text), type, example, advice));
   }
 
   private static double parseFloatingPoint(DataType type, String text) {

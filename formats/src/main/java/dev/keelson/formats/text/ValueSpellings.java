@@ -1,5 +1,7 @@
 package dev.keelson.formats.text;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.time.Month;
 import java.util.Arrays;
 import java.util.List;
@@ -9,8 +11,12 @@ import java.util.regex.Pattern;
 
 /** Rewrites the other unambiguous spellings of dates and numbers to those of SQL. */
 public final class ValueSpellings {
+  private static final String ZONE =
+      "(?: ?(?:z|utc|gmt)?(?:(?<zoneHour>[+-]\\d\\d):?(?<zoneMinute>\\d\\d)?)?)";
   private static final String TIME =
-      "(?:,? +(?<hour>\\d\\d?)(?<rest>:\\d\\d(?::\\d\\d(?:\\.\\d+)?)?)(?: ?(?<half>[ap])m)?)?";
+      "(?:(?:,? +|t)(?<hour>\\d\\d?)(?<rest>:\\d\\d(?::\\d\\d(?:[.,]\\d+)?)?)(?: ?(?<half>[ap])m)?"
+          + ZONE
+          + ")?";
   private static final Pattern SLASH_DATE =
       compileDate("(?<day>\\d\\d?)[/-](?<month>\\d\\d?)[/-](?<year>\\d{4})");
   private static final List<Pattern> DATES =
@@ -89,7 +95,12 @@ public final class ValueSpellings {
     if (date.group("half") != null && hour <= 12) {
       hour = hour % 12 + (date.group("half").equalsIgnoreCase("p") ? 12 : 0);
     }
-    return text + " " + padNumber(hour) + date.group("rest");
+    return text + " " + padNumber(hour) + date.group("rest").replace(',', '.') + formatOffset(date);
+  }
+
+  private static String formatOffset(Matcher date) {
+    String hours = date.group("zoneHour");
+    return hours == null ? "" : hours + ":" + requireNonNullElse(date.group("zoneMinute"), "00");
   }
 
   /** Returns 0, which no date has, for an unknown name. */

@@ -27,7 +27,7 @@ public record DataFile(
         new ColumnMapping(split.getStoredNamesMap()));
   }
 
-  public Split createSplit(FileRange range) {
+  public Split createSplit(FileRange range, boolean isSchemaUnverified) {
     FileSplit.Builder split =
         FileSplit.newBuilder()
             .setUri(object.uri())
@@ -37,6 +37,7 @@ public record DataFile(
             .setStart(range.start())
             .setEnd(range.end())
             .putAllStoredNames(columnMapping.storedNamesByPath());
+    split.setIsSchemaUnverified(isSchemaUnverified);
     deletionVector.ifPresent(split::setDeletionVector);
     return new Split(
         split.build().toByteString(), range.rowCount(), range.byteCount(), object.uri());

@@ -1,6 +1,7 @@
 package dev.keelson.connectors.file.metadata;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
@@ -19,6 +20,8 @@ import java.util.regex.Pattern;
 
 /** The data files at a path, which is one file or a directory tree with Hive-style partitions. */
 public final class DirectoryListing implements FileListing {
+  private static final int MAX_SCHEMA_FILE_COUNT = 32;
+  private static final int MAX_SEARCHED_FILE_COUNT = 1024;
   private static final Pattern CANONICAL_INTEGER = Pattern.compile("0|-?[1-9]\\d{0,17}");
   private static final Pattern DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
 
@@ -39,7 +42,8 @@ public final class DirectoryListing implements FileListing {
         objects.isEmpty()
             ? listSingleFile(store, uri)
             : objects.stream()
-                .filter(object -> isDataFile(uri, object))
+                // Hadoop tools leave empty objects for buckets without rows and for directories.
+                .filter(object -> object.length() > 0 && isDataFile(uri, object))
                 .map(
                     object ->
                         new DataFile(
@@ -72,14 +76,51 @@ public final class DirectoryListing implements FileListing {
           ErrorCode.PATH_NOT_FOUND,
           "Directory %s has no data file to infer the columns from".formatted(uri));
     }
-    DataFile first = files.getFirst();
-    List<Field> columns = new ArrayList<>(format.inferColumns(first.object()));
-    for (PartitionValue value : first.partitionValues()) {
-      if (columns.stream().noneMatch(column -> column.name().equalsIgnoreCase(value.getColumn()))) {
-        columns.add(new Field(value.getColumn(), inferPartitionType(value.getColumn())));
+    List<Field> columns =
+        new ArrayList<>(
+            format.inferColumns(
+                Lists.transform(sampleFiles(MAX_SCHEMA_FILE_COUNT), DataFile::object)));
+    for (String name : listPartitionColumns()) {
+      if (columns.stream().noneMatch(column -> column.name().equalsIgnoreCase(name))) {
+        columns.add(new Field(name, inferPartitionType(name)));
       }
     }
     return columns;
+  }
+
+  @Override
+  public boolean isSchemaSampled() {
+    return files.size() > MAX_SCHEMA_FILE_COUNT;
+  }
+
+  /** A column that only some files lack was added later. One that all lack is misspelled. */
+  @Override
+  public void validateColumns(List<Field> columns) {
+    List<DataFile> sample = sampleFiles(MAX_SEARCHED_FILE_COUNT).reversed();
+    List<String> partitionColumns = listPartitionColumns();
+    for (Field column : columns) {
+      if (!sample.isEmpty()
+          && partitionColumns.stream().noneMatch(column.name()::equalsIgnoreCase)
+          && sample.stream().allMatch(file -> format.lacksColumn(file.object(), column.name()))) {
+        ObjectMetadata file = sample.getFirst().object();
+        throw new KeelsonException(
+            ErrorCode.SCHEMA_MISMATCH,
+            "None of %d files has the declared column %s; %s has only %s"
+                .formatted(
+                    sample.size(),
+                    column.name(),
+                    file.uri(),
+                    Lists.transform(format.inferColumns(List.of(file)), Field::name)));
+      }
+    }
+  }
+
+  private List<String> listPartitionColumns() {
+    return files.stream()
+        .flatMap(file -> file.partitionValues().stream())
+        .map(PartitionValue::getColumn)
+        .distinct()
+        .toList();
   }
 
   @Override

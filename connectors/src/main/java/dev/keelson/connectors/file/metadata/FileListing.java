@@ -10,6 +10,14 @@ import java.util.stream.LongStream;
 public interface FileListing {
   List<Field> inferColumns();
 
+  /** Returns whether {@link #inferColumns} reads only some files, and so may miss a column. */
+  default boolean isSchemaSampled() {
+    return false;
+  }
+
+  /** Throws if the table has no values for one of the declared {@code columns}. */
+  default void validateColumns(List<Field> columns) {}
+
   /** Returns {@link #selectSample} of the table's files. */
   List<DataFile> sampleFiles(int count);
 
