@@ -85,7 +85,8 @@ public final class FileSystemConnector implements Connector {
               table.getColumnsCount() == 0
                   ? List.of()
                   : TableLayout.createLayout(table).getStoredColumns());
-      case "json" -> new JsonLinesFormat(store, options);
+      case "json" ->
+          new JsonLinesFormat(store, options, TypeCodec.decodeFields(table.getColumnsList()));
       default -> ParquetFormat.createFormat(store, options);
     };
   }

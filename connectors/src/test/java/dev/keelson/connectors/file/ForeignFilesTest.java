@@ -215,6 +215,34 @@ class ForeignFilesTest {
   }
 
   @Test
+  void refusesJsonEnvelope() throws IOException {
+    Files.writeString(directory.resolve("1"), "{\"items\":[{\"id\":1}],\"note\":null}");
+    assertThat(readText("json", ID, NOTE)).isEqualTo("[[NULL, NULL]]");
+    assertFailure(ErrorCode.MALFORMED_INPUT, () -> readText("json", ID), "'items'", "UNNEST");
+  }
+
+  @Test
+  void readsBackslashEscapesAcrossSplits() throws IOException {
+    String value = "a\"\n2\1\"b\\c\\".repeat(1000);
+    String field = value.replace("\\", "\\\\").replace("\"", "\\\"").replace("\\\\c", "\\c");
+    Files.writeString(directory.resolve("1"), ("1\1\"" + field + "\"\n").repeat(1500));
+
+    assertThat(
+            new TestTables(directory)
+                .readRows(
+                    defineFiles(
+                        List.of(ID, NOTE),
+                        directory,
+                        "csv",
+                        "csv.escape-character",
+                        "\\",
+                        "csv.field-delimiter",
+                        "\\u0001")))
+        .hasSize(1500)
+        .allMatch(createRow(1L, value)::equals);
+  }
+
+  @Test
   void readsHadoopCodecs() throws IOException {
     for (HadoopStreams codec :
         List.of(

@@ -30,6 +30,7 @@ final class CsvBoundaries {
     FIELD_START,
     UNQUOTED,
     QUOTED,
+    AFTER_ESCAPE,
     AFTER_QUOTE,
     INVALID
   }
@@ -43,7 +44,8 @@ final class CsvBoundaries {
     }
 
     void consumeBytes(byte[] bytes, int start, int end) {
-      if (state == State.QUOTED || state == State.INVALID) {
+      if ((state == State.QUOTED && dialect.escape() == CsvDialect.NO_QUOTE)
+          || state == State.INVALID) {
         int quote = ByteSearch.findByte(bytes, start, end, dialect.quote());
         recordLength += quote - start;
         start = quote;
@@ -130,11 +132,14 @@ final class CsvBoundaries {
     if (state == State.INVALID) {
       return state;
     }
+    if (state == State.AFTER_ESCAPE) {
+      return State.QUOTED;
+    }
     if (value == dialect.quote() && state != State.UNQUOTED) {
       return state == State.QUOTED ? State.AFTER_QUOTE : State.QUOTED;
     }
     if (state == State.QUOTED) {
-      return state;
+      return value == dialect.escape() && value != CsvDialect.NO_QUOTE ? State.AFTER_ESCAPE : state;
     }
     if (value == dialect.delimiter()
         || ((isBetweenRecords(state) || state == State.FIELD_START)

@@ -12,6 +12,8 @@ import java.util.Optional;
  * that the choice matters, and otherwise takes it as false.
  *
  * @param detectsDelimiter whether a file's header may show another delimiter
+ * @param escape precedes a quote or itself inside quotes; {@link #NO_QUOTE} if quotes are only
+ *     doubled
  * @param header whether the first record names the columns
  * @param skippedLineCount the lines before the header or the first record, such as a title
  * @param skipsInitialSpace whether spaces at the start of a field are not part of it
@@ -23,6 +25,7 @@ record CsvDialect(
     boolean detectsDelimiter,
     CsvValues values,
     byte quote,
+    byte escape,
     ByteString nullLiteral,
     Optional<Boolean> header,
     long skippedLineCount,
@@ -37,8 +40,10 @@ record CsvDialect(
   static CsvDialect parseOptions(TableOptions options) {
     byte delimiter = parseCharacter(options, "csv.field-delimiter", ",");
     byte quote = parseCharacter(options, "csv.quote-character", "\"");
-    if (delimiter == quote) {
-      throw options.createValueError("csv.field-delimiter", "a character other than the quote");
+    byte escape = parseCharacter(options, "csv.escape-character", Character.toString(quote));
+    if (delimiter == quote || delimiter == escape) {
+      throw options.createValueError(
+          "csv.field-delimiter", "a character other than the quote and the escape character");
     }
     String nullLiteral = options.findString("csv.null-literal").orElse("");
     if (nullLiteral
@@ -52,6 +57,7 @@ record CsvDialect(
         options.findString("csv.field-delimiter").isEmpty(),
         CsvValues.parseOptions(options),
         options.findBoolean("csv.disable-quote-character").orElse(false) ? NO_QUOTE : quote,
+        escape == quote ? NO_QUOTE : escape,
         ByteString.copyFromUtf8(nullLiteral),
         options.findBoolean("csv.header"),
         options.findLong("csv.skip-lines").orElse(0L),
@@ -80,6 +86,7 @@ record CsvDialect(
         detectsDelimiter,
         values,
         newQuote,
+        escape,
         nullLiteral,
         header,
         skippedLineCount,
@@ -110,8 +117,13 @@ record CsvDialect(
 
   private static byte parseCharacter(TableOptions options, String key, String defaultValue) {
     String value = options.findString(key).orElse(defaultValue).replace("\\t", "\t");
+    if (value.matches("\\\\u\\p{XDigit}{4}")) {
+      value = Character.toString(Integer.parseInt(value.substring(2), 16));
+    }
     if (value.length() != 1 || value.charAt(0) >= 0x80 || isLineBreak(value.charAt(0))) {
-      throw options.createValueError(key, "one ASCII character other than a line break, or '\\t'");
+      throw options.createValueError(
+          key,
+          "one ASCII character other than a line break, or an escape such as '\\t' or '\\u0001'");
     }
     return (byte) value.charAt(0);
   }

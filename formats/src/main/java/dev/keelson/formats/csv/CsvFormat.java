@@ -126,10 +126,12 @@ public final class CsvFormat implements FileFormat {
   @Override
   public void validateWritableColumns(List<Field> columns) {
     files.validateWritable();
-    if (dialect.skippedLineCount() != 0 || dialect.values().hasOptions()) {
+    if (dialect.skippedLineCount() != 0
+        || dialect.escape() != CsvDialect.NO_QUOTE
+        || dialect.values().hasOptions()) {
       throw new KeelsonException(
           ErrorCode.INVALID_OPTION,
-          "Options 'csv.skip-lines', '%s' and '%s' apply only to a table that is read"
+          "Options 'csv.skip-lines', 'csv.escape-character', '%s' and '%s' apply only to a table that is read"
               .formatted(CsvValues.DATE_ORDER, CsvValues.DECIMAL_SEPARATOR));
     }
   }

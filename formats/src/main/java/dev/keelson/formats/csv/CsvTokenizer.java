@@ -181,10 +181,13 @@ final class CsvTokenizer {
       return;
     }
     for (int offset = start + 1; offset < end - 1; ) {
-      // Copies through the first quote of a pair, and skips the second.
-      int runEnd = Math.min(end - 1, ByteSearch.findByte(bytes, offset, end, dialect.quote()) + 1);
+      int runEnd = findQuoteOrEscape(bytes, offset, end - 1);
       unescaped.writeBytes(bytes, offset, runEnd - offset);
-      offset = runEnd + 1;
+      boolean isPair = isEscapedPair(bytes, runEnd, end - 1);
+      if (runEnd < end - 1) {
+        unescaped.writeByte(bytes[isPair ? runEnd + 1 : runEnd]);
+      }
+      offset = runEnd + (isPair ? 2 : 1);
     }
     unescaped.reserve(BufferPool.PADDING_BYTES);
   }
@@ -243,11 +246,29 @@ final class CsvTokenizer {
     }
   }
 
+  private int findQuoteOrEscape(byte[] bytes, int start, int limit) {
+    int quoteOffset = ByteSearch.findByte(bytes, start, limit, dialect.quote());
+    return dialect.escape() == CsvDialect.NO_QUOTE
+        ? quoteOffset
+        : ByteSearch.findByte(bytes, start, quoteOffset, dialect.escape());
+  }
+
+  /** Returns whether the quote or escape character at {@code offset} escapes the next byte. */
+  private boolean isEscapedPair(byte[] bytes, int offset, int limit) {
+    return offset + 1 < limit
+        && (bytes[offset + 1] == dialect.quote() || bytes[offset + 1] == bytes[offset]);
+  }
+
   private int skipQuotedField(byte[] bytes, int start, int limit, boolean isAtEnd) {
-    int offset = start;
-    do {
-      offset = ByteSearch.findByte(bytes, offset + 1, limit, dialect.quote()) + 1;
-    } while (offset < limit && bytes[offset] == dialect.quote());
+    int offset = findQuoteOrEscape(bytes, start + 1, limit);
+    while (offset < limit) {
+      boolean isPair = isEscapedPair(bytes, offset, limit);
+      if (!isPair && bytes[offset] == dialect.quote()) {
+        break;
+      }
+      offset = findQuoteOrEscape(bytes, offset + (isPair ? 2 : 1), limit);
+    }
+    offset++;
     if (offset > limit && isAtEnd) {
       throw TextValues.createRecordError("field %d has no closing quote".formatted(fieldCount));
     }
@@ -255,7 +276,7 @@ final class CsvTokenizer {
         && bytes[offset] != dialect.delimiter()
         && !CsvDialect.isLineBreak(bytes[offset])) {
       throw TextValues.createRecordError(
-          "field %d has '%c' after its closing quote; expected the 'csv.field-delimiter' '%c', or a doubled quote"
+          "field %d has '%c' after its closing quote; expected the 'csv.field-delimiter' '%c', or a doubled quote. Spark's files need 'csv.escape-character' = '\\'"
               .formatted(fieldCount, (char) (bytes[offset] & 0xFF), (char) dialect.delimiter()));
     }
     return Math.min(offset, limit);

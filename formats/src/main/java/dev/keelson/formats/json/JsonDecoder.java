@@ -136,6 +136,11 @@ public final class JsonDecoder {
     batch.flushIfFull(output);
   }
 
+  /** Returns whether exactly one record was decoded, and it had none of the columns. */
+  boolean hasOnlyOneUnmatchedRecord() {
+    return recordNumber == 1 && Arrays.stream(lastRecordNumbers).allMatch(number -> number == 0);
+  }
+
   /** Locates a row that {@link #decodeEvent} has added to the batch that is being emitted. */
   public RecordLocation locateEvent(int rowIndex) {
     return new RecordLocation(eventPartitions[rowIndex], eventOffsets[rowIndex]);

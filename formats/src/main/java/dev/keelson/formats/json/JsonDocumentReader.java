@@ -10,6 +10,8 @@ import dev.keelson.formats.text.TextValues;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the records of a file that is one array of objects, or a sequence of indented objects. */
@@ -26,6 +28,31 @@ final class JsonDocumentReader {
   JsonDocumentReader(InputStream text, int maxRecordBytes) {
     this.text = text;
     this.maxRecordBytes = maxRecordBytes;
+  }
+
+  /**
+   * Returns a field of the first object that is an array of objects, unless a field is a column.
+   */
+  static Optional<String> findEnvelopeField(InputStream text, List<String> columnNames) {
+    Optional<String> envelopeField = Optional.empty();
+    try (JsonParser parser = FACTORY.createParser(text)) {
+      parser.nextToken();
+      for (String name; (name = parser.nextFieldName()) != null; ) {
+        if (columnNames.stream().anyMatch(name::equalsIgnoreCase)) {
+          return Optional.empty();
+        }
+        if (parser.nextToken() == JsonToken.START_ARRAY
+            && parser.nextToken() == JsonToken.START_OBJECT) {
+          envelopeField = Optional.of(name);
+        }
+        while (parser.getParsingContext().getNestingDepth() > 1) {
+          parser.nextToken();
+        }
+      }
+      return envelopeField;
+    } catch (IOException e) {
+      throw TextValues.createRecordError("invalid JSON: " + e.getMessage());
+    }
   }
 
   /** Returns the byte position of the record that was started last. */

@@ -15,6 +15,7 @@ import dev.keelson.formats.FormatWriter;
 import dev.keelson.formats.RangeFilter;
 import dev.keelson.formats.text.TextFiles;
 import dev.keelson.formats.text.TextInput;
+import dev.keelson.formats.text.TextValues;
 import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.read.SplitReader;
 import dev.keelson.storage.ObjectMetadata;
@@ -22,6 +23,7 @@ import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUpload;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
@@ -35,8 +37,10 @@ public final class JsonLinesFormat implements FileFormat {
   private static final Pattern DOCUMENT_START = Pattern.compile("\\s*(\\[|\\{[ \\t\\r]*\\n)");
 
   private final TextFiles files;
+  private final List<String> columnNames;
 
-  public JsonLinesFormat(ObjectStore store, TableOptions options) {
+  public JsonLinesFormat(ObjectStore store, TableOptions options, List<Field> tableColumns) {
+    columnNames = tableColumns.stream().map(Field::name).toList();
     files = new TextFiles(store, options, MAX_RECORD_BYTES);
     acceptOptions(options);
   }
@@ -70,10 +74,33 @@ public final class JsonLinesFormat implements FileFormat {
   @Override
   public SplitReader openReader(List<FileRead> reads, MemoryReservation memory) {
     Iterator<FileRead> remainingReads = reads.iterator();
-    return output -> readRange(remainingReads.next(), output);
+    return output -> {
+      FileRead read = remainingReads.next();
+      JsonDecoder decoder = new JsonDecoder(read.columns());
+      readRange(read, decoder, output);
+      if (read.start() == 0 && decoder.hasOnlyOneUnmatchedRecord()) {
+        refuseEnvelope(read.file());
+      }
+    };
   }
 
-  private void readRange(FileRead read, BatchConsumer output) {
+  /** A file such as {@code {"data": [...]}} would otherwise be read as one row of NULLs. */
+  private void refuseEnvelope(ObjectMetadata file) {
+    try (TextInput input = files.openFile(file, 0, file.length())) {
+      Optional<String> field =
+          JsonDocumentReader.findEnvelopeField(input.openRemainingText(), columnNames);
+      if (field.isPresent()) {
+        throw files.addLocation(
+            file,
+            0,
+            TextValues.createRecordError(
+                "the only record has none of the columns %s; if its field '%s' has the rows, declare it as an ARRAY of ROW and use UNNEST"
+                    .formatted(columnNames, field.get())));
+      }
+    }
+  }
+
+  private void readRange(FileRead read, JsonDecoder decoder, BatchConsumer output) {
     ObjectMetadata file = read.file();
     long start = read.start();
     if (start > 0) {
@@ -83,7 +110,6 @@ public final class JsonLinesFormat implements FileFormat {
         }
       }
     }
-    JsonDecoder decoder = new JsonDecoder(read.columns());
     try (TextInput input = files.openFile(file, Math.max(0, start - 1), read.end())) {
       if (start == 0 && startsDocument(file, input)) {
         readDocument(file, input, decoder, output);
