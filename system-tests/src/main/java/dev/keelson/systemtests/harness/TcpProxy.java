@@ -33,14 +33,23 @@ public final class TcpProxy implements AutoCloseable {
   private boolean isBlocked;
 
   public TcpProxy(int targetPort) {
-    this(targetPort, () -> (_, _, _) -> true);
+    this(0, targetPort);
+  }
+
+  /** Listens on {@code listenPort}, or on any free port if it is 0. */
+  public TcpProxy(int listenPort, int targetPort) {
+    this(listenPort, targetPort, () -> (_, _, _) -> true);
   }
 
   TcpProxy(int targetPort, Supplier<ChunkFilter> filterFactory) {
-    this.filterFactory = filterFactory;
+    this(0, targetPort, filterFactory);
+}
+
+private TcpProxy(int listenPort, int targetPort, Supplier<ChunkFilter> filterFactory) {
+this.filterFactory = filterFactory;
     this.targetPort = targetPort;
     try {
-      serverSocket = new ServerSocket(0, 1024, InetAddress.getLoopbackAddress());
+      serverSocket = new ServerSocket(listenPort, 1024, InetAddress.getLoopbackAddress());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

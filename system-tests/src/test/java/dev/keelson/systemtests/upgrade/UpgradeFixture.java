@@ -1,0 +1,82 @@
+package dev.keelson.systemtests.upgrade;
+
+import dev.keelson.testservices.LoopbackPorts;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import java.util.zip.ZipOutputStream;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+/** The files that a released build left in its cluster directory and in the external servers. */
+record UpgradeFixture(Map<String, byte[]> files) {
+  static final String CLUSTER_PREFIX = "cluster/";
+
+  /** A query that had succeeded, with a result too large for the master log. */
+  static final String FINISHED_QUERY = "finished_query";
+
+  /** A batch job that had been planned, and whose tasks had not run. */
+  static final String UNFINISHED_BATCH = "unfinished_batch";
+
+  static final String LARGE_QUERY =
+      "SELECT id, lane, fee, t, REPEAT(CAST(t AS VARCHAR), 200) FROM events WHERE t < TIMESTAMP '2020-01-01 00:03:00' ORDER BY t";
+  static final String BATCH_QUERY =
+      """
+      SELECT k, COUNT(DISTINCT id) AS id_count, SUM(NULLIF(weight, 3) * rate * fee) AS amount
+      FROM events JOIN surcharges USING (lane) WHERE t < TIMESTAMP '2020-01-01 00:03:00' GROUP BY k""";
+
+  private static final String JOB_ID_PREFIX = "job-ids/";
+
+  static UpgradeFixture readArchive(Path archive) throws IOException {
+    Map<String, byte[]> files = new TreeMap<>();
+    try (ZipInputStream input = new ZipInputStream(Files.newInputStream(archive))) {
+      for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
+        files.put(entry.getName(), input.readAllBytes());
+      }
+    }
+    return new UpgradeFixture(files);
+  }
+
+  static Path getArchivePath(String releaseName) {
+    return Path.of("src/test/resources/upgrade", releaseName + ".zip");
+  }
+
+  void writeArchive(Path archive) throws IOException {
+    try (ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(archive))) {
+      for (Map.Entry<String, byte[]> file : files.entrySet()) {
+        output.putNextEntry(new ZipEntry(file.getKey()));
+        output.write(file.getValue());
+      }
+    }
+  }
+
+  String getJobId(String requestId) {
+    return new String(requireNonNull(files.get(JOB_ID_PREFIX + requestId)), UTF_8);
+  }
+
+  void putJobId(String requestId, String jobId) {
+    files.put(JOB_ID_PREFIX + requestId, jobId.getBytes(UTF_8));
+  }
+
+  /** Writes the cluster directory, with free ports in place of those that the release used. */
+  void extractCluster(Path directory) throws IOException {
+    for (Map.Entry<String, byte[]> file : files.entrySet()) {
+      if (file.getKey().startsWith(CLUSTER_PREFIX)) {
+        Path path = directory.resolve(file.getKey().substring(CLUSTER_PREFIX.length()));
+        Files.createDirectories(requireNonNull(path.getParent()));
+        Files.write(path, file.getValue());
+      }
+    }
+    Path definition = directory.resolve("cluster.json");
+    Files.writeString(
+        definition,
+        Pattern.compile("([pP]ort\"\\s*:\\s*)[1-9]\\d*")
+            .matcher(Files.readString(definition))
+            .replaceAll(port -> port.group(1) + LoopbackPorts.findFreePort()));
+  }
+}

@@ -1,0 +1,139 @@
+package dev.keelson.systemtests.upgrade;
+
+import dev.keelson.api.client.JobState;
+import dev.keelson.api.client.JobStatus;
+import dev.keelson.api.client.KeelsonClient;
+import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.cli.cluster.LocalCluster;
+import dev.keelson.cli.cluster.NodeProcess;
+import dev.keelson.examples.JobRunner;
+import dev.keelson.systemtests.harness.Conditions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/**
+ * Runs a released build and stores what it wrote as the fixture of {@link UpgradeTest}. The suite
+ * does not include this class; docs/contributing.md has the command that runs it.
+ */
+final class UpgradeFixtureGenerator {
+  private final Map<String, String> jobIdsByRequestId = new TreeMap<>();
+
+  @Test
+  void generateFixture(@TempDir Path directory) throws Exception {
+    try (UpgradeServices services = new UpgradeServices()) {
+      services.writeEvents(0);
+      startRelease(directory, services);
+      LocalCluster cluster = LocalCluster.open(directory);
+      try (KeelsonClient client = cluster.createClient(Duration.ofMinutes(1))) {
+        runJobs(cluster, client, services);
+      } finally {
+        cluster.kill();
+      }
+      UpgradeFixture fixture = new UpgradeFixture(services.exportFiles());
+      jobIdsByRequestId.forEach(fixture::putJobId);
+      for (String name : List.of("cluster.json", "credentials", "nodes/master-1")) {
+        try (Stream<Path> paths = Files.walk(directory.resolve(name))) {
+          for (Path file : paths.filter(Files::isRegularFile).toList()) {
+            fixture.files().put(UpgradeFixture.CLUSTER_PREFIX + directory.relativize(file), Files.readAllBytes(file));
+          }
+        }
+      }
+      assertThat(fixture.files().keySet())
+          .anyMatch(name -> name.contains("/snapshot."))
+          .anyMatch(name -> name.contains("/log_inprogress"))
+          .anyMatch(name -> name.contains("/results/"))
+          .anyMatch(name -> name.endsWith(".state"));
+      fixture.writeArchive(UpgradeFixture.getArchivePath(System.getProperty("release.name")));
+    }
+  }
+
+  private static void startRelease(Path directory, UpgradeServices services)
+      throws IOException, InterruptedException {
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            System.getProperty("release.launcher"),
+            "cluster",
+            "start",
+            "--cluster=" + directory,
+            "--masters=1",
+            "--workers=2",
+            "--slots=16",
+            "--memory=1g",
+            "--storage=%s/cluster".formatted(UpgradeJob.ROOT_URI),
+            "-Dlog.snapshot-interval-entries=100");
+    builder.environment().putAll(services.getNodeEnvironment());
+    Process process = builder.redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+  }
+
+  private void runJobs(LocalCluster cluster, KeelsonClient client, UpgradeServices services)
+      throws InterruptedException {
+    String inputs = UpgradeJob.declareInputs("");
+    new JobRunner(client)
+        .runJob(
+            SubmitJobRequest.forScript(
+                inputs + "INSERT INTO surcharges VALUES ('L0', 5), ('L1', 7), ('L2', 11)"));
+    client.waitForJob(
+        submitJob(client, UpgradeFixture.FINISHED_QUERY, inputs + UpgradeFixture.LARGE_QUERY), _ -> {});
+    Map<String, JobState> statesByJobId = new LinkedHashMap<>();
+    for (JobState state : UpgradeServices.FIXTURE_STATES) {
+      for (UpgradeJob job : UpgradeJob.values()) {
+        statesByJobId.put(submitJob(client, job.getInstanceName(state), job.formatReleaseScript(state)), state);
+      }
+    }
+    waitForFiles(client, statesByJobId.keySet(), 1);
+    services.writeEvents(1);
+    waitForFiles(client, statesByJobId.keySet(), 2);
+    Conditions.waitUntil(
+        "the Kafka sink has all events",
+        () -> services.countSinkRecords(JobState.RUNNING) == 2 * UpgradeServices.EVENTS_PER_FILE);
+    statesByJobId.forEach(
+        (jobId, state) -> {
+          if (state == JobState.STOPPED) {
+            client.stopJob(jobId);
+            client.waitForJob(jobId, _ -> {});
+          }
+          assertThat(client.getJob(jobId).state()).isEqualTo(state);
+        });
+    NodeProcess.killAll(
+        cluster.getDefinition().listWorkers().stream().map(worker -> cluster.getProcess(worker.id())).toList());
+    submitJob(
+        client,
+        UpgradeFixture.UNFINISHED_BATCH,
+        "%sCREATE TABLE report %s AS %s"
+            .formatted(inputs, UpgradeJob.formatDeltaOptions("report"), UpgradeFixture.BATCH_QUERY));
+  }
+
+  private String submitJob(KeelsonClient client, String requestId, String script) {
+    String jobId = client.submitJob(SubmitJobRequest.forScript(script).withRequestId(requestId));
+    jobIdsByRequestId.put(requestId, jobId);
+    return jobId;
+  }
+
+  static void waitForFiles(KeelsonClient client, Set<String> jobIds, long fileCount)
+      throws InterruptedException {
+    for (String jobId : jobIds) {
+      Conditions.waitUntil(
+          "job %s has read %d files".formatted(jobId, fileCount),
+          () -> {
+            JobStatus job = client.getJob(jobId);
+            assertThat(job.error()).isNull();
+            return job.stream() != null
+                && job.stream().eventCount() == fileCount * UpgradeServices.EVENTS_PER_FILE;
+          });
+    }
+  }
+}

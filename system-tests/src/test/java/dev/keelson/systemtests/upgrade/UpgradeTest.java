@@ -1,0 +1,140 @@
+package dev.keelson.systemtests.upgrade;
+
+import dev.keelson.api.client.JobState;
+import dev.keelson.api.client.JobStatus;
+import dev.keelson.api.client.KeelsonClient;
+import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.cli.cluster.LocalCluster;
+import dev.keelson.systemtests.harness.Conditions;
+import dev.keelson.systemtests.harness.ProcessCluster;
+import dev.keelson.systemtests.harness.ProxyNetwork;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Starts this build on everything that the release f316c2a stored. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+final class UpgradeTest {
+  private static final String INPUTS = UpgradeJob.declareInputs("");
+
+  private UpgradeFixture fixture;
+  private UpgradeServices services;
+  private ProcessCluster cluster;
+  private KeelsonClient client;
+
+  @BeforeAll
+  void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+    fixture = UpgradeFixture.readArchive(UpgradeFixture.getArchivePath("f316c2a"));
+    services = new UpgradeServices();
+    services.importFiles(fixture.files());
+    fixture.extractCluster(directory);
+    cluster =
+        new ProcessCluster(
+            directory,
+            LocalCluster.open(directory).getDefinition().settings(),
+            ProxyNetwork.Scope.NO_LINKS,
+            services.getNodeEnvironment());
+    client = cluster.getClient();
+  }
+
+  @AfterAll
+  void stopCluster() throws IOException {
+    try (UpgradeServices _ = services) {
+      cluster.close();
+    }
+  }
+
+  @Test
+  void readsResultFileOfFinishedQuery() {
+    List<Object> rows = new ArrayList<>();
+
+    client.readResult(fixture.getJobId(UpgradeFixture.FINISHED_QUERY), page -> rows.addAll(page.rows()));
+
+    assertThat(rows).hasSize(180).isEqualTo(runQuery(INPUTS + UpgradeFixture.LARGE_QUERY));
+  }
+
+  @Test
+  void recognizesRetriedSubmission() {
+    SubmitJobRequest retry =
+        SubmitJobRequest.forScript(INPUTS + UpgradeFixture.LARGE_QUERY).withRequestId(UpgradeFixture.FINISHED_QUERY);
+
+    assertThat(client.submitJob(retry)).isEqualTo(fixture.getJobId(UpgradeFixture.FINISHED_QUERY));
+  }
+
+  @Test
+  void completesUnfinishedBatchJob() {
+    JobStatus job = client.waitForJob(fixture.getJobId(UpgradeFixture.UNFINISHED_BATCH), _ -> {});
+
+    assertThat(job.state()).as("%s", job).isEqualTo(JobState.SUCCEEDED);
+    assertThat(runQuery("CREATE TABLE report %s; SELECT * FROM report".formatted(UpgradeJob.formatDeltaOptions("report"))))
+        .isNotEmpty()
+        .containsExactlyInAnyOrderElementsOf(runQuery(INPUTS + UpgradeFixture.BATCH_QUERY));
+  }
+
+  @Test
+  void continuesRunningStreamJobsAndResumesStoppedOnes() throws Exception {
+    for (UpgradeJob job : UpgradeJob.values()) {
+      resumeJob(job, JobState.STOPPED);
+    }
+    services.writeEvents(2);
+    for (UpgradeJob job : UpgradeJob.values()) {
+      String jobId = fixture.getJobId(job.getInstanceName(JobState.RUNNING));
+      UpgradeFixtureGenerator.waitForFiles(client, Set.of(jobId), 3);
+      client.stopJob(jobId);
+      client.waitForJob(jobId, _ -> {});
+      resumeJob(job, JobState.RUNNING);
+    }
+    services.writeEvents(3);
+    services.writeClosingEvent(4);
+
+    for (UpgradeJob job : UpgradeJob.values()) {
+      for (UpgradeJob.Output output : job.getOutputs()) {
+        if (!output.name().equals(UpgradeJob.Output.KAFKA_NAME)) {
+          waitForBatchResult(job, output);
+        }
+      }
+    }
+    for (JobState state : UpgradeServices.FIXTURE_STATES) {
+      Conditions.waitUntil(
+          "the Kafka sink has each event since the upgrade once",
+          () -> services.countSinkRecords(state) == 2 * UpgradeServices.EVENTS_PER_FILE + 1);
+    }
+  }
+
+  private void resumeJob(UpgradeJob job, JobState state) {
+    client.submitJob(
+        SubmitJobRequest.forScript(job.formatScript(state)).withResumeJobId(fixture.getJobId(job.getInstanceName(state))));
+  }
+
+  /** Ignores the rows of the closing event, whose own window stays open. */
+  private void waitForBatchResult(UpgradeJob job, UpgradeJob.Output output) throws InterruptedException {
+    List<String> expectedRows = listSortedRows(INPUTS + output.query());
+    assertThat(expectedRows).isNotEmpty();
+    for (JobState state : UpgradeServices.FIXTURE_STATES) {
+      String script = job.declareOutput(state, output) + "SELECT * FROM " + output.name();
+      Conditions.waitUntil(
+          "table %s has the rows of the batch query".formatted(job.getTableName(state, output.name())),
+          () -> {
+            assertThat(client.listJobs()).extracting(JobStatus::error).containsOnlyNulls();
+            return listSortedRows(script).equals(expectedRows);
+          });
+    }
+  }
+
+  private List<String> listSortedRows(String script) {
+    return runQuery(script).stream().filter(row -> !row.getFirst().equals("-1")).map(List::toString).sorted().toList();
+  }
+
+  private List<List<String>> runQuery(String script) {
+    return cluster.getRunner().runQuery(script);
+  }
+}
