@@ -4,6 +4,8 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.master.leader.LeaderSettings;
 import dev.keelson.master.membership.MembershipSettings;
+import dev.keelson.master.planning.PlanningLimits;
+import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -29,7 +31,14 @@ final class MasterOptions {
                 parseInteger("membership.restart-grace-millis", defaults.restartGraceMillis())),
             parseInteger("jobs.max-running", 200),
             parseInteger("jobs.max-unfinished", 1000),
-            parseInteger("jobs.max-history", 1000));
+            parseInteger("jobs.max-history", 1000),
+            new PlanningLimits(
+                Duration.ofMillis(
+                    parseInteger(
+                        "planning.max-cpu-millis", PlanningLimits.DEFAULT.maxCpuTime().toMillis())),
+                Duration.ofMillis(
+                    parseInteger(
+                        "planning.timeout-millis", PlanningLimits.DEFAULT.timeout().toMillis()))));
     snapshotIntervalEntries = parseInteger("log.snapshot-interval-entries", 2048);
     skipsVoteGate = parseBoolean("log.skip-vote-gate");
     for (String key : values.keySet()) {

@@ -1,5 +1,6 @@
 package dev.keelson.planner;
 
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -8,13 +9,25 @@ import java.util.Map;
  * @param jobId names the directory in storage to which the script's JARs are copied
  * @param definitions the client's {@code -D} arguments: job options and values of {@code ${key}}
  * @param baseDirectory the absolute path against which relative paths are resolved
+ * @param resumedOperatorIds the operators in the checkpoint that the job resumes, if any
  */
 public record ScriptRequest(
     String jobId,
     String script,
     Map<String, String> definitions,
     String baseDirectory,
-    long submissionTimeMicros) {
+    long submissionTimeMicros,
+    List<String> resumedOperatorIds) {
+  /** Creates a request that resumes no job. */
+  public ScriptRequest(
+      String jobId,
+      String script,
+      Map<String, String> definitions,
+      String baseDirectory,
+      long submissionTimeMicros) {
+    this(jobId, script, definitions, baseDirectory, submissionTimeMicros, List.of());
+  }
+
   public ScriptRequest {
     definitions = Map.copyOf(definitions);
   }

@@ -167,16 +167,11 @@ final class StreamPlanTest {
   }
 
   @Test
-  void storesSessionAggregatesUnlessRowsAreRequested() {
+  void storesSessionAggregates() {
     String query =
         "SELECT 1, MAX(n) FROM (SELECT COUNT(*) AS n FROM TABLE(SESSION(TABLE a PARTITION BY k, DESCRIPTOR(t), INTERVAL '1' SECOND)) GROUP BY k, window_end)";
 
     assertThat(listOperatorIds(query)).hasSize(2).first().asString().startsWith("session-");
-    assertThat(listOperatorIds(query + "; SET 'stream.session.state' = 'rows'"))
-        .hasSize(3)
-        .first()
-        .asString()
-        .startsWith("window-");
   }
 
   @Test

@@ -183,7 +183,7 @@ final class StreamFaultTest extends ServiceClusterFixture {
         stream.createRequest(
             "INSERT INTO totals SELECT p, MOD(id, 7), COUNT(*), MAX(id), 0 FROM events GROUP BY p, MOD(id, 7)");
     assertThatThrownBy(() -> client.submitJob(incompatible.withResumeJobId(jobId)))
-        .hasMessageContaining("has no state for operator");
+        .hasMessageContaining("has no state for it");
 
     startJob(
         stream

@@ -33,11 +33,6 @@ public record CredentialsDirectory(Path path) {
     if (Files.notExists(path.resolve(CLUSTER_ID_FILE))) {
       writePrivateFile(path.resolve(CLUSTER_ID_FILE), UUID.randomUUID() + "\n");
     }
-    if (Files.notExists(path.resolve(ENCRYPTION_KEY_FILE))
-        && Files.exists(path.resolve(NODE_TOKEN_FILE))) {
-      // The masters may already have encrypted plans under the fallback key.
-      writePrivateFile(path.resolve(ENCRYPTION_KEY_FILE), readEncryptionKey() + "\n");
-    }
     for (String name :
         List.of(ENCRYPTION_KEY_FILE, NODE_TOKEN_FILE, SUBMITTER_TOKEN_FILE, VIEWER_TOKEN_FILE)) {
       if (Files.notExists(path.resolve(name))) {
@@ -56,9 +51,13 @@ public record CredentialsDirectory(Path path) {
     return readToken(path.resolve(NODE_TOKEN_FILE));
   }
 
-  /** Falls back to the node token, for a directory that predates the key file. */
   public String readEncryptionKey() throws IOException {
-    return findToken(ENCRYPTION_KEY_FILE).orElse(readNodeToken());
+    return findToken(ENCRYPTION_KEY_FILE)
+        .orElseThrow(
+            () ->
+                CommandException.createUsageError(
+                    "%s has no %s; copy it from another master. If the masters have so far run without that file, copy %s to it"
+                        .formatted(path, ENCRYPTION_KEY_FILE, NODE_TOKEN_FILE)));
   }
 
   public Optional<String> findSubmitterToken() throws IOException {

@@ -10,6 +10,7 @@ import dev.keelson.protocol.log.Sweep;
 import dev.keelson.storage.ObjectStore;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -206,11 +207,20 @@ public final class GarbageCollector {
 
   private void deleteJobData(JobRecord job) {
     CommitContent commit = CommitContent.readCommit(context.blobs(), job, job.getLastCommit());
-    objectStore.deleteDirectory(
-        context.connectorContext().getJobDirectory(job.getJobId()), commit.retainedUris());
+    String jobDirectory = context.connectorContext().getJobDirectory(job.getJobId());
+    Set<String> retainedUris = new HashSet<>(commit.retainedUris());
+    if (JobRecords.hasRetainedTables(job)) {
+      objectStore
+          .listObjects(jobDirectory + "/snapshots")
+          .forEach(copy -> retainedUris.add(copy.uri()));
+    }
+    objectStore.deleteDirectory(jobDirectory, retainedUris);
     objectStore.deleteDirectory(
         context.blobs().getDirectory(job.getJobId()),
-        Set.of(job.getLastCommit().getContent().getUri()));
+        Set.copyOf(
+            List.of(
+                job.getLastCommit().getContent().getUri(),
+                job.getSubmission().getPlan().getUri())));
     deleteStagedData(job);
   }
 

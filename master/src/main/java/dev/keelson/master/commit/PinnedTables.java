@@ -1,6 +1,8 @@
 package dev.keelson.master.commit;
 
+import dev.keelson.master.state.JobRecords;
 import dev.keelson.master.state.ReplicatedState;
+import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.spi.TablePins;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -11,7 +13,10 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** The tables that jobs have pinned, from their planning until they finish. Thread-safe. */
+/**
+ * The tables that jobs have pinned, from their planning until no job can read them any more.
+ * Thread-safe.
+ */
 public final class PinnedTables {
   private final ReplicatedState state;
   private final InstantSource clock;
@@ -38,7 +43,9 @@ public final class PinnedTables {
       // Pins move from a session to the log, so reading in this order misses none.
       List<Map<String, Long>> pins = new ArrayList<>();
       sessions.forEach(session -> pins.add(session.pinMillisByTable));
-      state.listUnfinishedJobs().forEach(job -> pins.add(job.getSubmission().getPinMillisMap()));
+      state.listJobs().stream()
+          .filter(PinnedTables::holdsPins)
+          .forEach(job -> pins.add(job.getSubmission().getPinMillisMap()));
       return pins.stream()
           .map(jobPins -> jobPins.get(tableIdentity))
           .filter(Objects::nonNull)
@@ -54,6 +61,11 @@ public final class PinnedTables {
     public void close() {
       sessions.remove(this);
     }
+  }
+
+  private static boolean holdsPins(JobRecord job) {
+    return !JobRecords.isFinished(job)
+        || (JobRecords.isResumable(job) && JobRecords.hasRetainedTables(job));
   }
 
   public Session openSession() {

@@ -4,13 +4,13 @@ import com.google.protobuf.ByteString;
 import dev.keelson.master.commit.BatchCommitter;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.Retrier;
+import dev.keelson.master.planning.PlanningSupervisor;
 import dev.keelson.master.scheduler.BatchScheduler;
 import dev.keelson.master.scheduler.SchedulerCommand;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.master.stream.StreamCoordinator;
 import dev.keelson.planner.ClusterShape;
-import dev.keelson.planner.StagePlanner;
 import dev.keelson.protocol.LineageCheckpointUris;
 import dev.keelson.protocol.control.AttemptFailure;
 import dev.keelson.protocol.control.AttemptId;
@@ -170,7 +170,11 @@ final class BatchJobManager {
         new ClusterShape(
             request.workerCount(), request.slotCount(), request.taskMemoryBytesPerSlot());
     long startMillis = loop.getNowMillis();
-    Optional<PlanStep> step = StagePlanner.planNextStep(plannerState, request.statistics(), shape);
+    Optional<PlanStep> step =
+        executor
+            .getPlanningSupervisor()
+            .planNextStep(
+                plannerState, request.statistics(), shape, PlanningSupervisor.Requester.LEADER);
     if (step.isEmpty()) {
       loop.execute(() -> scheduler.skipPlanStep(jobId));
       return;

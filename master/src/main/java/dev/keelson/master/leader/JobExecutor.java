@@ -1,6 +1,7 @@
 package dev.keelson.master.leader;
 
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.master.planning.PlanningSupervisor;
 import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.master.state.DecisionLog;
 import dev.keelson.protocol.FailureCodec;
@@ -41,7 +42,10 @@ final class JobExecutor {
           Thread.ofPlatform().name("leader-job-", 0).daemon().factory(),
           new ThreadPoolExecutor.DiscardPolicy());
 
-  JobExecutor(DecisionLog log) {
+  private final PlanningSupervisor planning;
+
+  JobExecutor(DecisionLog log, PlanningSupervisor planning) {
+    this.planning = planning;
     this.log = log;
   }
 
@@ -60,6 +64,10 @@ final class JobExecutor {
                   completion.complete(null);
                 },
                 threads);
+  }
+
+  PlanningSupervisor getPlanningSupervisor() {
+    return planning;
   }
 
   void executeConcurrently(String jobId, JobTask task) {

@@ -1,20 +1,20 @@
 package dev.keelson.master.leader;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.hash.Hashing;
-import dev.keelson.api.client.ApiJson;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.master.commit.JobSinks;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.PinnedTables;
 import dev.keelson.master.commit.ReadIsolation;
 import dev.keelson.master.leader.RequestRefusedException.Reason;
+import dev.keelson.master.planning.PlanSizes;
+import dev.keelson.master.planning.PlanningSupervisor;
 import dev.keelson.master.raft.LeadershipLostException;
+import dev.keelson.master.state.BlobStore;
+import dev.keelson.master.stream.ResumedStream;
+import dev.keelson.master.stream.StatefulOperator;
 import dev.keelson.planner.ClusterShape;
 import dev.keelson.planner.ScriptPlanner;
 import dev.keelson.planner.ScriptRequest;
-import dev.keelson.planner.StagePlanner;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LogRecord;
@@ -26,15 +26,13 @@ import dev.keelson.spi.TablePins;
 import dev.keelson.spi.publish.SinkCommit;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,17 +40,14 @@ import org.slf4j.LoggerFactory;
 public final class JobSubmitter {
   private static final Logger logger = LoggerFactory.getLogger(JobSubmitter.class);
 
-  // Bounds the memory and the CPU that planning takes from the rest of the leader.
-  private static final int MAX_CONCURRENT_PLAN_COUNT =
-      Math.clamp(Runtime.getRuntime().maxMemory() / (320 << 20), 2, 8);
-
   private final LeaderContext context;
   private final EventLoop loop;
   private final WorkerManager workers;
   private final JobManager jobs;
   private final ReadIsolation readIsolation;
   private final int maxUnfinishedJobCount;
-  private final Semaphore planPermits = new Semaphore(MAX_CONCURRENT_PLAN_COUNT, true);
+  private final PlanningSupervisor planning;
+  private final RequestDigests digests;
   private final Map<String, CompletableFuture<Void>> submissionsByRequestId =
       new ConcurrentHashMap<>();
   private final StreamAdmission streamAdmission;
@@ -64,7 +59,10 @@ public final class JobSubmitter {
       WorkerManager workers,
       JobManager jobs,
       ReadIsolation readIsolation,
+      PlanningSupervisor planning,
       int maxUnfinishedJobCount) {
+    this.planning = planning;
+    this.digests = new RequestDigests(context.blobs().getKey());
     this.context = context;
     this.loop = loop;
     this.workers = workers;
@@ -78,9 +76,11 @@ public final class JobSubmitter {
   /**
    * Returns the id of the request's job once its submission is durable.
    *
+   * @param isClientDisconnected cancels the planning when it returns true
    * @throws LeadershipLostException if it is unknown whether the job exists
    */
-  public String submitJob(SubmitJobRequest request) {
+  public String submitJob(SubmitJobRequest request, BooleanSupplier isClientDisconnected)
+      throws InterruptedException {
     CompletableFuture<Void> submission = new CompletableFuture<>();
     CompletableFuture<Void> concurrentSubmission;
     while ((concurrentSubmission =
@@ -91,10 +91,17 @@ public final class JobSubmitter {
     try {
       if (context.state().findJobByRequestId(request.requestId()).isEmpty()) {
         refuseExpiredRequest(request.requestId());
+        SubmissionRequester requester =
+            new SubmissionRequester(
+                context,
+                request.requestId(),
+                digests.computeRequestDigest(request),
+                isClientDisconnected);
+        requester.refuseRetryAfterLeaderFailure();
         Instant now = Instant.now();
         String jobId = context.jobIds().reserveId(now);
         try (PinnedTables.Session pins = context.pinnedTables().openSession()) {
-          createJob(jobId, now, request, pins);
+          createJob(jobId, now, request, requester, pins);
         } finally {
           context.jobIds().releaseId(jobId);
           planBudget.releaseJob(jobId);
@@ -130,10 +137,7 @@ public final class JobSubmitter {
                     new RequestRefusedException(
                         Reason.NOT_FOUND,
                         "Job %s has left the history".formatted(request.resumeJobId())));
-    long digest = job.getSubmission().getRequestDigest();
-    // Log format version 1 has digests without a key.
-    if (digest != computeDigest(request)
-        && digest != Hashing.sha256().hashString(formatRequest(request), UTF_8).asLong()) {
+    if (job.getSubmission().getRequestDigest() != digests.computeRequestDigest(request)) {
       throw new RequestRefusedException(
           Reason.INVALID_REQUEST,
           "Request id '%s' belongs to job %s, which has another script or other options"
@@ -142,17 +146,13 @@ public final class JobSubmitter {
     return job.getJobId();
   }
 
-  private long computeDigest(SubmitJobRequest request) {
-    return context.blobs().getKey().computeDigest("request", formatRequest(request)).asLong();
-  }
-
-  private static String formatRequest(SubmitJobRequest request) {
-    return ApiJson.format(
-        Arrays.asList(request.script(), new TreeMap<>(request.options()), request.resumeJobId()));
-  }
-
   private void createJob(
-      String jobId, Instant now, SubmitJobRequest request, PinnedTables.Session pins) {
+      String jobId,
+      Instant now,
+      SubmitJobRequest request,
+      PlanningSupervisor.Requester requester,
+      PinnedTables.Session pins)
+      throws InterruptedException {
     int unfinishedJobCount =
         context.state().listUnfinishedJobs().size() + submissionsByRequestId.size() - 1;
     if (unfinishedJobCount >= maxUnfinishedJobCount) {
@@ -165,44 +165,69 @@ public final class JobSubmitter {
     // The loop runs only after recovery, so this call also waits until `readIsolation` knows the
     // inherited publications.
     Optional<ClusterShape> shape = loop.call(workers::findClusterShape);
-    JobPlan plan;
-    List<PlanStep> steps;
-    planPermits.acquireUninterruptibly();
-    try {
-      plan = planJob(jobId, request, now, pins);
-      steps =
-          shape
-              .filter(_ -> !plan.hasStream())
-              .flatMap(
-                  known -> StagePlanner.planNextStep(plan.getBatchPlannerState(), List.of(), known))
-              .stream()
-              .toList();
-    } finally {
-      planPermits.release();
-    }
+    StreamCheckpoint checkpoint = streamAdmission.readResumedCheckpoint(request);
+    ScriptRequest script =
+        new ScriptRequest(
+            jobId,
+            request.script(),
+            request.options(),
+            Objects.requireNonNullElse(request.baseDirectory(), "/"),
+            ChronoUnit.MICROS.between(Instant.EPOCH, now),
+            StatefulOperator.listIds(checkpoint));
+    JobPlan plan = planning.runPlanner(() -> planJob(script, pins), requester);
+    PlanSizes.checkPlan(plan);
+    List<PlanStep> steps =
+        plan.hasStream() || shape.isEmpty()
+            ? List.of()
+            : planning
+                .planNextStep(plan.getBatchPlannerState(), List.of(), shape.get(), requester)
+                .stream()
+                .toList();
     long planBytes =
         plan.getSerializedSize() + steps.stream().mapToLong(PlanStep::getSerializedSize).sum();
     planBudget.reserveJob(jobId, planBytes);
     Submission.Builder submission =
         Submission.newBuilder()
             .setRequestId(request.requestId())
-            .setRequestDigest(computeDigest(request))
+            .setRequestDigest(digests.computeRequestDigest(request))
             .setIsStream(plan.hasStream())
             .setPlanBytes(planBytes)
             .putAllPinMillis(pins.getPinMillisByTable())
             .addAllResults(plan.getResultsList());
+    if (plan.hasStream()) {
+      submission
+          .setScriptDigest(digests.computeScriptDigest(request))
+          .setHasRetainedTables(plan.getStream().getSettings().getRetainedTableNamesCount() > 0);
+    }
     context.blobs().writeSinks(plan.getSinksList(), submission);
     plan.getSinksList()
         .forEach(
             sink ->
                 submission.addTableIdentities(
                     context.sinkFactory().apply(sink).getTableIdentity()));
-    StreamCheckpoint checkpoint =
-        request.resumeJobId() == null
-            ? StreamCheckpoint.getDefaultInstance()
-            : streamAdmission.addResumedCommit(jobId, request.resumeJobId(), plan, submission);
+    if (request.resumeJobId() != null) {
+      ResumedStream resumed =
+          streamAdmission.addResumedCommit(jobId, request, plan, checkpoint, submission);
+      plan = plan.toBuilder().setStream(resumed.plan()).build();
+      checkpoint = resumed.checkpoint();
+    }
     verifySinks(jobId, submission.build(), checkpoint);
-    submission.setPlan(context.blobs().writeEncryptedBlob(jobId, plan));
+    logAndStartJob(jobId, submission, plan, steps, checkpoint);
+    logger.info(
+        "Job {} is submitted after {} ms", jobId, ChronoUnit.MILLIS.between(now, Instant.now()));
+  }
+
+  private void logAndStartJob(
+      String jobId,
+      Submission.Builder submission,
+      JobPlan plan,
+      List<PlanStep> steps,
+      StreamCheckpoint checkpoint) {
+    int maxInlineBytes =
+        plan.hasStream()
+            ? BlobStore.MAX_RETAINED_INLINE_BYTES
+            : BlobStore.MAX_TRANSIENT_INLINE_BYTES;
+    submission.setPlan(context.blobs().writeEncryptedBlob(jobId, plan, maxInlineBytes));
     steps.forEach(step -> submission.addPlanSteps(context.blobs().writeEncryptedBlob(jobId, step)));
     LogRecord.Builder record = LogRecord.newBuilder().setJobId(jobId).setSubmission(submission);
     if (plan.hasStream()) {
@@ -210,21 +235,11 @@ public final class JobSubmitter {
     } else {
       context.log().appendRecord(record);
     }
-    logger.info(
-        "Job {} is submitted after {} ms", jobId, ChronoUnit.MILLIS.between(now, Instant.now()));
     loop.execute(() -> jobs.startJob(jobId, plan, steps, checkpoint));
   }
 
-  private JobPlan planJob(String jobId, SubmitJobRequest request, Instant now, TablePins pins) {
+  private JobPlan planJob(ScriptRequest script, TablePins pins) {
     ConnectorContext shared = context.connectorContext();
-    ScriptRequest script =
-        new ScriptRequest(
-            jobId,
-            request.script(),
-            request.options(),
-            Objects.requireNonNullElse(request.baseDirectory(), "/"),
-            ChronoUnit.MICROS.between(Instant.EPOCH, now));
-
     try (ReadIsolation.ReadSession session = readIsolation.openSession()) {
       ObservedObjectStore store = new ObservedObjectStore(shared.objectStore(), session::beginRead);
       return ScriptPlanner.planScript(

@@ -4,6 +4,7 @@ import dev.keelson.master.commit.GarbageCollector;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.ReadIsolation;
 import dev.keelson.master.membership.Membership;
+import dev.keelson.master.planning.PlanningSupervisor;
 import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.transport.Transport;
@@ -52,7 +53,7 @@ public final class Leader {
     long epoch = context.fencingToken().epoch();
     loop = new EventLoop(epoch, loopThread);
     streamLoop = new EventLoop(epoch, streamThread);
-    executor = new JobExecutor(context.log());
+    executor = new JobExecutor(context.log(), new PlanningSupervisor(settings.planningLimits()));
     StateMachines machines =
         StateMachines.createForEpoch(epoch, loop, streamLoop, settings.membership());
     ClusterTimeline timeline = new ClusterTimeline();
@@ -73,7 +74,13 @@ public final class Leader {
 
     submitter =
         new JobSubmitter(
-            context, loop, workers, jobs, readIsolation, settings.maxUnfinishedJobCount());
+            context,
+            loop,
+            workers,
+            jobs,
+            readIsolation,
+            executor.getPlanningSupervisor(),
+            settings.maxUnfinishedJobCount());
     statusReporter = new StatusReporter(context, loop, workers, jobs, timeline);
     commands = new OperatorCommands(context, loop, workers, jobs, statusReporter);
     resultReader = new ResultReader(context);

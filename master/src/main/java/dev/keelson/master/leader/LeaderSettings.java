@@ -1,6 +1,7 @@
 package dev.keelson.master.leader;
 
 import dev.keelson.master.membership.MembershipSettings;
+import dev.keelson.master.planning.PlanningLimits;
 
 /**
  * The operator's settings for the leader.
@@ -13,4 +14,5 @@ public record LeaderSettings(
     MembershipSettings membership,
     int maxRunningJobCount,
     int maxUnfinishedJobCount,
-    int maxHistoryJobCount) {}
+    int maxHistoryJobCount,
+    PlanningLimits planningLimits) {}

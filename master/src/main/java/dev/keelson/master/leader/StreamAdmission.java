@@ -1,5 +1,8 @@
 package dev.keelson.master.leader;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.master.commit.LeaderContext;
@@ -7,12 +10,15 @@ import dev.keelson.master.leader.RequestRefusedException.Reason;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.master.stream.ResumeCompatibility;
+import dev.keelson.master.stream.ResumedStream;
+import dev.keelson.planner.script.JobOptions;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Commit;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.JobPlan;
+import dev.keelson.protocol.plan.StreamPlan;
 import java.util.Collections;
 import java.util.Optional;
 
@@ -30,9 +36,26 @@ final class StreamAdmission {
     context.log().appendRecord(record);
   }
 
-  /** Adds the last checkpoint of {@code resumedJobId} to {@code submission}, and returns it. */
-  StreamCheckpoint addResumedCommit(
-      String jobId, String resumedJobId, JobPlan plan, Submission.Builder submission) {
+  /** Returns the checkpoint that {@code request} resumes, or an empty one if it resumes none. */
+  StreamCheckpoint readResumedCheckpoint(SubmitJobRequest request) {
+    String resumedJobId = request.resumeJobId();
+    return resumedJobId == null
+        ? StreamCheckpoint.getDefaultInstance()
+        : context
+            .blobs()
+            .readBlob(
+                getResumableJob(resumedJobId).getLastCommit().getContent(),
+                StreamCheckpoint.parser());
+  }
+
+  /** Adds {@code lastCheckpoint} to {@code submission}, and returns what the job is to run. */
+  ResumedStream addResumedCommit(
+      String jobId,
+      SubmitJobRequest request,
+      JobPlan plan,
+      StreamCheckpoint lastCheckpoint,
+      Submission.Builder submission) {
+    String resumedJobId = requireNonNull(request.resumeJobId());
     JobRecord resumed = getResumableJob(resumedJobId);
     if (!submission.getIsStream()) {
       throw new RequestRefusedException(
@@ -51,15 +74,11 @@ final class StreamAdmission {
                   resumedJobId,
                   resumed.getSubmission().getTableIdentitiesList()));
     }
-    StreamCheckpoint checkpoint =
-        context.blobs().readBlob(resumed.getLastCommit().getContent(), StreamCheckpoint.parser());
-    ResumeCompatibility.findObstacle(plan.getStream(), checkpoint)
-        .ifPresent(
-            obstacle -> {
-              throw new RequestRefusedException(
-                  Reason.INVALID_REQUEST,
-                  "The script cannot resume job %s: %s".formatted(resumedJobId, obstacle));
-            });
+    ResumedStream stream = adaptStream(request, plan, lastCheckpoint, resumed);
+    StreamCheckpoint checkpoint = stream.checkpoint();
+    if (keepsTableRows(plan)) {
+      resumed.getSubmission().getPinMillisMap().forEach(submission::putPinMillis);
+    }
     submission
         .setResumedJobId(resumedJobId)
         .setResumedCommit(
@@ -69,7 +88,46 @@ final class StreamAdmission {
                     context
                         .blobs()
                         .writeBlob(jobId, checkpoint, BlobStore.MAX_TRANSIENT_INLINE_BYTES)));
-    return checkpoint;
+    return stream;
+  }
+
+  private ResumedStream adaptStream(
+      SubmitJobRequest request, JobPlan plan, StreamCheckpoint checkpoint, JobRecord resumed) {
+    Optional<StreamPlan> previousPlan =
+        Optional.of(resumed.getSubmission())
+            .filter(Submission::hasPlan)
+            .map(
+                previous ->
+                    context.blobs().readBlob(previous.getPlan(), JobPlan.parser()).getStream());
+    ResumedStream stream = new ResumedStream(plan.getStream(), checkpoint);
+    if (new RequestDigests(context.blobs().getKey())
+        .hasSameScript(request, resumed.getSubmission())) {
+      stream = stream.adaptToUnchangedScript(previousPlan);
+    }
+    Optional<String> incompatibility =
+        ResumeCompatibility.findIncompatibility(stream.plan(), stream.checkpoint());
+    if (incompatibility.isEmpty() && previousPlan.isPresent() && keepsTableRows(plan)) {
+      incompatibility =
+          stream
+              .findChangedRetainedTable(previousPlan.get())
+              .map(
+                  table ->
+                      "it reads other columns of table %s, whose rows the job's state depends on. If those rows have not changed, set '%s' to 'true'"
+                          .formatted(table, JobOptions.RELOAD_TABLES));
+      stream = stream.retainTables(previousPlan.get());
+    }
+    if (incompatibility.isPresent()) {
+      throw new RequestRefusedException(
+          Reason.INVALID_REQUEST,
+          "The script cannot resume job %s: %s"
+              .formatted(resumed.getJobId(), incompatibility.get()));
+    }
+    return stream;
+  }
+
+  private static boolean keepsTableRows(JobPlan plan) {
+    return plan.getStream().getSettings().getRetainedTableNamesCount() > 0
+        && !Boolean.parseBoolean(plan.getSettings().getOptionsMap().get(JobOptions.RELOAD_TABLES));
   }
 
   private JobRecord getResumableJob(String jobId) {

@@ -57,7 +57,7 @@ final class RatisMember implements AutoCloseable {
       throws IOException {
     groupId =
         RaftGroupId.valueOf(UUID.nameUUIDFromBytes(configuration.clusterId().getBytes(UTF_8)));
-    // The log holds query results, and in format version 1 also passwords.
+    // The log holds query results.
     Files.setPosixFilePermissions(
         Files.createDirectories(configuration.directory()),
         PosixFilePermissions.fromString("rwx------"));

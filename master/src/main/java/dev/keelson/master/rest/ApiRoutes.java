@@ -73,7 +73,7 @@ final class ApiRoutes {
         new Route("POST", "/api/v1/nodes/{id}/replace", Role.OPERATOR, this::replaceMaster));
   }
 
-  private SubmitJobResponse submitJob(Request request) throws IOException {
+  private SubmitJobResponse submitJob(Request request) throws IOException, InterruptedException {
     SubmitJobRequest body = request.readBody(SubmitJobRequest.class);
     // JSON can omit any property, whatever the record's annotations say.
     String requestId = Objects.requireNonNullElse(body.requestId(), "");
@@ -86,8 +86,15 @@ final class ApiRoutes {
     checkRequest(
         options.values().stream().allMatch(Objects::nonNull),
         "options has a null value; expected strings");
+    DisconnectDetector detector =
+        new DisconnectDetector(
+            request.exchange().getLocalAddress().getPort(),
+            request.exchange().getRemoteAddress().getPort());
     return new SubmitJobResponse(
-        masters.getLeader().getSubmitter().submitJob(body.withOptions(options)));
+        masters
+            .getLeader()
+            .getSubmitter()
+            .submitJob(body.withOptions(options), detector::isDisconnected));
   }
 
   private JobStatus getJobStatus(Request request) throws InterruptedException {

@@ -30,15 +30,12 @@ public final class RestServer implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(RestServer.class);
   private static final int UNPROCESSABLE_STATUS = 422;
   private static final int INTERNAL_ERROR_STATUS = 500;
-  // The planner recurses over the nesting of a script.
-  private static final long THREAD_STACK_BYTES = 16 << 20;
 
   private final MasterGroup masters;
   private final BearerTokens tokens;
   private final List<Route> routes;
   private final ExecutorService threads =
-      Executors.newCachedThreadPool(
-          Thread.ofPlatform().name("rest-", 0).daemon().stackSize(THREAD_STACK_BYTES).factory());
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("rest-", 0).daemon().factory());
   private final HttpServer server;
   private final String advertisedUrl;
 

@@ -55,7 +55,11 @@ public final class BlobStore {
 
   /** Stores a plan or a part of one, whose table options can be passwords. */
   public Blob writeEncryptedBlob(String jobId, MessageLite message) {
-    return writeContent(jobId, key.encryptBytes(message.toByteArray()), MAX_TRANSIENT_INLINE_BYTES)
+    return writeEncryptedBlob(jobId, message, MAX_TRANSIENT_INLINE_BYTES);
+  }
+
+  public Blob writeEncryptedBlob(String jobId, MessageLite message, int maxInlineBytes) {
+    return writeContent(jobId, key.encryptBytes(message.toByteArray()), maxInlineBytes)
         .setIsEncrypted(true)
         .build();
   }
@@ -76,14 +80,12 @@ public final class BlobStore {
 
   /** Returns a sink with all its options. It does not call the storage. */
   public SinkDefinition readSink(Submission submission, int sinkIndex) {
-    return submission.getEncryptedSinksCount() == 0
-        ? submission.getSinks(sinkIndex)
-        : readBlob(
-            Blob.newBuilder()
-                .setContent(submission.getEncryptedSinks(sinkIndex))
-                .setIsEncrypted(true)
-                .build(),
-            SinkDefinition.parser());
+    return readBlob(
+        Blob.newBuilder()
+            .setContent(submission.getEncryptedSinks(sinkIndex))
+            .setIsEncrypted(true)
+            .build(),
+        SinkDefinition.parser());
   }
 
   private Blob.Builder writeContent(String jobId, byte[] content, int maxInlineBytes) {

@@ -3,6 +3,7 @@ package dev.keelson.master.state;
 import dev.keelson.api.client.JobState;
 import dev.keelson.protocol.log.JobOutcome;
 import dev.keelson.protocol.log.JobRecord;
+import dev.keelson.protocol.log.Submission;
 import java.util.stream.Collectors;
 
 /** Properties that derive from a {@link JobRecord}. */
@@ -39,6 +40,14 @@ public final class JobRecords {
         && job.hasLastCommit()
         && !job.getIsResolved()
         && job.getSuccessorJobId().isEmpty();
+  }
+
+  /** Returns whether a job that resumes {@code job} may read the bounded inputs that it pinned. */
+  public static boolean hasRetainedTables(JobRecord job) {
+    Submission submission = job.getSubmission();
+    return isStream(job)
+        && submission.hasPlan()
+        && (submission.getHasRetainedTables() || submission.getScriptDigest() == 0);
   }
 
   /**

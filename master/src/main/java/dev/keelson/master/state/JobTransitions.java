@@ -150,7 +150,10 @@ final class JobTransitions {
   private static void setOutcome(
       JobRecord.Builder job, JobOutcome outcome, ByteString summaryJson) {
     job.setOutcome(outcome).setSummaryJson(summaryJson).clearPlanSteps().clearSchedulerDecisions();
-    job.getSubmissionBuilder().clearPlan();
+    // A job that resumes a stream job compares its plan with this one.
+    if (!job.getSubmission().getIsStream()) {
+      job.getSubmissionBuilder().clearPlan();
+    }
   }
 
   private static void addEvent(

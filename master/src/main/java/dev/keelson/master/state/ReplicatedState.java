@@ -1,5 +1,6 @@
 package dev.keelson.master.state;
 
+import com.google.common.collect.EvictingQueue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.keelson.columnar.ErrorCode;
@@ -10,6 +11,7 @@ import dev.keelson.protocol.log.Commit;
 import dev.keelson.protocol.log.ExpiredRequest;
 import dev.keelson.protocol.log.Garbage;
 import dev.keelson.protocol.log.JobRecord;
+import dev.keelson.protocol.log.LargePlanning;
 import dev.keelson.protocol.log.LeaderDescriptor;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.MasterReplacement;
@@ -23,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -37,6 +40,11 @@ import java.util.stream.Stream;
 public final class ReplicatedState implements LogApplication {
   static final int FORMAT_VERSION = 2;
 
+  private static final int MIN_FORMAT_VERSION = 2;
+  private static final int MAX_LARGE_PLANNING_COUNT = 100;
+
+  private final Queue<LargePlanning> largePlannings =
+      EvictingQueue.create(MAX_LARGE_PLANNING_COUNT);
   private final Map<String, JobRecord> jobs = new LinkedHashMap<>();
   private final Map<String, JobRecord> unfinishedJobs = new LinkedHashMap<>();
   private final Map<String, String> jobIdsByRequestId = new HashMap<>();
@@ -66,6 +74,10 @@ public final class ReplicatedState implements LogApplication {
 
   public synchronized Optional<ExpiredRequest> findExpiredRequest(String requestId) {
     return expiredRequests.findRequest(requestId);
+  }
+
+  public synchronized List<LargePlanning> listLargePlannings() {
+    return List.copyOf(largePlannings);
   }
 
   public boolean isJobLive(String jobId) {
@@ -138,6 +150,7 @@ public final class ReplicatedState implements LogApplication {
       case SUBMISSION -> addJob(record);
       case SWEEP -> applySweep(record.getSweep(), record.getTimeMillis());
       case MASTER_REPLACEMENT -> replaceMaster(record.getMasterReplacement());
+      case LARGE_PLANNING -> largePlannings.add(record.getLargePlanning());
       case LEADER -> {
         leader = record.getLeader();
         listUnfinishedJobs().forEach(job -> updateJob(job, record));
@@ -252,6 +265,7 @@ public final class ReplicatedState implements LogApplication {
           .setLastSequenceNumber(lastSequenceNumber)
           .addAllExpiredRequests(expiredRequests.getRequests())
           .setLeader(leader)
+          .addAllLargePlannings(largePlannings)
           .putAllAddedMasterAddresses(addedMasterAddresses)
           .addAllWorkerDrains(workerDrains.values());
     }
@@ -276,15 +290,17 @@ public final class ReplicatedState implements LogApplication {
     snapshot.getWorkerDrainsList().forEach(drain -> workerDrains.put(drain.getWorkerId(), drain));
     lastSequenceNumber = snapshot.getLastSequenceNumber();
     leader = snapshot.getLeader();
+    largePlannings.clear();
+    largePlannings.addAll(snapshot.getLargePlanningsList());
     expiredRequests.restoreRequests(snapshot.getExpiredRequestsList());
   }
 
   private static void checkFormatVersion(int formatVersion) {
-    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
+    if (formatVersion < MIN_FORMAT_VERSION || formatVersion > FORMAT_VERSION) {
       throw new KeelsonException(
           ErrorCode.UNSUPPORTED,
-          "the log has format version %d; this build reads versions 1 to %d"
-              .formatted(formatVersion, FORMAT_VERSION));
+          "the log has format version %d; this build reads versions %d to %d"
+              .formatted(formatVersion, MIN_FORMAT_VERSION, FORMAT_VERSION));
     }
   }
 }

@@ -7,6 +7,7 @@ import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.protocol.plan.SourcePositions;
 import dev.keelson.protocol.plan.Stage;
 import dev.keelson.protocol.plan.StreamPlan;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -30,7 +31,7 @@ public final class ResumeCompatibility {
   }
 
   /** Returns why {@code plan} would give wrong results from {@code checkpoint}, if it would. */
-  public static Optional<String> findObstacle(StreamPlan plan, StreamCheckpoint checkpoint) {
+  public static Optional<String> findIncompatibility(StreamPlan plan, StreamCheckpoint checkpoint) {
     if (checkpoint.getCheckpointId() == 0) {
       return Optional.empty();
     }
@@ -50,17 +51,20 @@ public final class ResumeCompatibility {
               "the checkpoint's state has expired by the event time of table %s, so the script must keep its WATERMARK and retention"
                   .formatted(source.getSourceId()));
         }
-        String id = node.getStream().getOperatorId();
-        if (!id.isEmpty()
-            && checkpoint.getOperatorsList().stream()
-                .noneMatch(state -> state.getOperatorId().startsWith(id + "/"))) {
-          return Optional.of(
-              "the checkpoint has no state for operator %s of %s, which is new or has other keys, functions or inputs"
-                  .formatted(id, stage.getName()));
-        }
       }
     }
-    return Optional.empty();
+    List<String> storedIds = StatefulOperator.listIds(checkpoint);
+    // The first stage with a difference has the cause; later operators differ as a consequence.
+    return StatefulOperator.listOperators(plan).stream()
+        .filter(operator -> !storedIds.contains(operator.getId()))
+        .min(
+            Comparator.comparing((StatefulOperator operator) -> operator.stage().getStageId())
+                .thenComparing(StatefulOperator::nodeIndex))
+        .map(
+            operator ->
+                ("the %s is new, or its keys, functions or input expressions have changed, so the checkpoint has no state for it."
+                        + " Resume with the unchanged script; after an upgrade, do that once before you edit it")
+                    .formatted(operator.formatDescription()));
   }
 
   private static Set<String> listSourceIds(List<SourcePositions> sources) {

@@ -158,7 +158,10 @@ final class CommitFixture {
     for (String name : tableNames) {
       TableDefinition.Builder table =
           TableDefinition.newBuilder().setName(name).putOptions("path", "file:///" + name);
-      submission.addTableIdentities(name).addSinks(SinkDefinition.newBuilder().setTable(table));
+      new BlobStore(new ObjectStores(Map.of()), "", new EncryptionKey("key"))
+          .writeSinks(
+              List.of(SinkDefinition.newBuilder().setTable(table).build()),
+              submission.addTableIdentities(name));
     }
     return submission;
   }

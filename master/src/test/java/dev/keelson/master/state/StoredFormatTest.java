@@ -8,9 +8,6 @@ import com.google.protobuf.StringValue;
 import dev.keelson.protocol.log.Blob;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.StateSnapshot;
-import dev.keelson.protocol.log.Submission;
-import dev.keelson.protocol.plan.SinkDefinition;
-import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
 import java.nio.file.Files;
@@ -28,12 +25,12 @@ class StoredFormatTest {
             () ->
                 state.applyRecord(
                     LogRecord.newBuilder().setFormatVersion(3).build().toByteString()))
-        .hasMessage("the log has format version 3; this build reads versions 1 to 2");
+        .hasMessage("the log has format version 3; this build reads versions 2 to 2");
     assertThatThrownBy(
             () ->
                 state.restoreSnapshot(
                     StateSnapshot.newBuilder().setFormatVersion(3).build().toByteString()))
-        .hasMessage("the log has format version 3; this build reads versions 1 to 2");
+        .hasMessage("the log has format version 3; this build reads versions 2 to 2");
   }
 
   @Test
@@ -64,28 +61,6 @@ class StoredFormatTest {
     assertThatThrownBy(
             () -> createBlobStore(directory, "other key").readBlob(blob, StringValue.parser()))
         .hasMessageContaining("another encryption.key");
-  }
-
-  @Test
-  void readsTheUnencryptedSinksOfVersion1(@TempDir Path directory) {
-    SinkDefinition sink =
-        SinkDefinition.newBuilder()
-            .setTable(TableDefinition.newBuilder().putOptions("password", "secret"))
-            .build();
-    ReplicatedState state = new ReplicatedState();
-
-    state.applyRecord(
-        LogRecord.newBuilder()
-            .setFormatVersion(1)
-            .setJobId("job")
-            .setSubmission(Submission.newBuilder().addSinks(sink))
-            .build()
-            .toByteString());
-
-    assertThat(
-            createBlobStore(directory, "key")
-                .readSink(state.findJob("job").orElseThrow().getSubmission(), 0))
-        .isEqualTo(sink);
   }
 
   private static BlobStore createBlobStore(Path directory, String key) {

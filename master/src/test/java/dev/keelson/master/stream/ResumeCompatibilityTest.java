@@ -19,20 +19,22 @@ final class ResumeCompatibilityTest {
 
   @Test
   void acceptsPlanWhoseStateAndSourcesAreInCheckpoint() {
-    assertThat(ResumeCompatibility.findObstacle(createPlan("events", "aggregate-1"), CHECKPOINT))
+    assertThat(
+            ResumeCompatibility.findIncompatibility(
+                createPlan("events", "aggregate-1"), CHECKPOINT))
         .isEmpty();
   }
 
   @Test
   void refusesRenamedSourceAndNewOperator() {
     assertThat(
-            ResumeCompatibility.findObstacle(createPlan("clicks", "aggregate-1"), CHECKPOINT)
+            ResumeCompatibility.findIncompatibility(createPlan("clicks", "aggregate-1"), CHECKPOINT)
                 .orElseThrow())
         .contains("[clicks]", "[events]");
     assertThat(
-            ResumeCompatibility.findObstacle(createPlan("events", "aggregate"), CHECKPOINT)
+            ResumeCompatibility.findIncompatibility(createPlan("events", "aggregate"), CHECKPOINT)
                 .orElseThrow())
-        .contains("no state for operator aggregate ");
+        .contains("the aggregation is new");
   }
 
   @Test
@@ -40,7 +42,7 @@ final class ResumeCompatibilityTest {
     StreamCheckpoint expired = CHECKPOINT.toBuilder().putWatermarksBySource("events", 100).build();
 
     assertThat(
-            ResumeCompatibility.findObstacle(createPlan("events", "aggregate-1"), expired)
+            ResumeCompatibility.findIncompatibility(createPlan("events", "aggregate-1"), expired)
                 .orElseThrow())
         .contains("retention");
   }

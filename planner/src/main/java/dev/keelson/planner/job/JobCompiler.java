@@ -245,7 +245,9 @@ public final class JobCompiler {
       StreamPlanner planner =
           new StreamPlanner(
               plan, scanSources, splits, settings.getOptionsMap(), addDeadLetterSink());
-      return job.setStream(planner.planStream()).addAllSinks(outputs.getSinks()).build();
+      return job.setStream(planner.planStream(request.resumedOperatorIds()))
+          .addAllSinks(outputs.getSinks())
+          .build();
     }
     Optimizer.closeRecursions(plan);
     RemainingPlan state =

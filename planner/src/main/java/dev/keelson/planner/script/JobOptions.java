@@ -19,7 +19,7 @@ public final class JobOptions {
   public static final String PARALLELISM = "parallelism.default";
   public static final String STATE_RETENTION = "stream.state.retention";
   public static final String IDLE_TIMEOUT = "table.exec.source.idle-timeout";
-  public static final String SESSION_STATE = "stream.session.state";
+  public static final String RELOAD_TABLES = "stream.resume.reload-tables";
   public static final String DEAD_LETTER_TABLE = "stream.dead-letter-table";
   private static final String SCAN_MAX_TASK_ROWS = "batch.scan.max-task-rows";
   private static final String SKEW_MIN_ROWS = "batch.skew.min-rows";
@@ -47,7 +47,7 @@ public final class JobOptions {
           Map.entry(PARALLELISM, requireInteger(1, KeyGroupRange.KEY_GROUP_COUNT)),
           Map.entry(STATE_RETENTION, POSITIVE_DURATION),
           Map.entry(IDLE_TIMEOUT, POSITIVE_DURATION),
-          Map.entry(SESSION_STATE, requireChoice("aggregates", "rows")),
+          Map.entry(RELOAD_TABLES, requireChoice("true", "false")),
           Map.entry(DEAD_LETTER_TABLE, new Rule("the name of a table", value -> !value.isBlank())));
 
   private JobOptions() {}

@@ -16,11 +16,15 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Names stateful operators by what their state means, so that an edited script resumes with the
  * state that it can use. The name covers the operator and the derivation of its input columns. It
- * omits filters that only decide which events enter the state, and the options of tables.
+ * omits filters that only decide which events enter the state, and the options and contents of
+ * tables. An unchanged script does not depend on these names, which change when a later version
+ * plans an expression differently.
  */
 final class OperatorIds extends NodeAnalysis<OperatorIds.Signature> {
   private static final int DIGEST_LENGTH = 16;
@@ -29,11 +33,21 @@ final class OperatorIds extends NodeAnalysis<OperatorIds.Signature> {
    * Digests of a relation's rows and of each of its columns.
    *
    * @param isDerivedFromState whether the rows may be retracted by an upstream operator
+   * @param joinedTableNames the bounded tables that such rows were joined with
    */
-  record Signature(String rows, List<String> columns, boolean isDerivedFromState) {}
+  record Signature(
+      String rows, List<String> columns, boolean isDerivedFromState, Set<String> joinedTableNames) {
+    /** Returns the text that the digests of consumers cover. Stored operator ids depend on it. */
+    String formatForDigest() {
+      return "Signature[rows=%s, columns=%s, isDerivedFromState=%s]"
+          .formatted(rows, columns, isDerivedFromState);
+    }
+  }
 
   private final Sources sources;
   private final Map<String, Integer> useCounts = new HashMap<>();
+
+  private final Set<String> retainedTableNames = new TreeSet<>();
 
   OperatorIds(Sources sources) {
     this.sources = sources;
@@ -42,9 +56,15 @@ final class OperatorIds extends NodeAnalysis<OperatorIds.Signature> {
   /** Returns an id, unique in the plan, for an operator that maintains or holds {@code node}. */
   String createId(String kind, LogicalNode node) {
     Signature signature = getResult(node);
+    retainedTableNames.addAll(signature.joinedTableNames());
     String id = kind + "-" + computeDigest(signature.rows() + signature.columns());
     int useCount = useCounts.merge(id, 1, Integer::sum);
     return useCount == 1 ? id : id + "-" + useCount;
+  }
+
+  /** Returns the bounded tables whose rows the state of the operators depends on. */
+  Set<String> getRetainedTableNames() {
+    return retainedTableNames;
   }
 
   @Override
@@ -60,7 +80,8 @@ final class OperatorIds extends NodeAnalysis<OperatorIds.Signature> {
                   column ->
                       computeDigest(table + formatMessage(scan.getTable().getColumns(column))))
               .toList(),
-          false);
+          false,
+          Set.of());
     }
     if (node.getKind() == PlanNode.KindCase.PROJECT) {
       ProjectNode project = node.getOperator().getProject();
@@ -72,21 +93,32 @@ final class OperatorIds extends NodeAnalysis<OperatorIds.Signature> {
           project.getProjectionsList().stream()
               .map(output -> describeExpression(output, input))
               .toList(),
-          input.isDerivedFromState());
+          input.isDerivedFromState(),
+          input.joinedTableNames());
     }
     List<LogicalNode> boundedInputs =
         node.getInputs().stream().filter(input -> !sources.isUnbounded(input)).toList();
     boolean hasStatefulInput =
         node.getInputs().stream()
             .anyMatch(input -> sources.isUnbounded(input) && getResult(input).isDerivedFromState());
-    StringBuilder description = new StringBuilder(formatMessage(node.getOperator())).append(inputs);
+    StringBuilder description =
+        new StringBuilder(formatMessage(node.getOperator()))
+            .append(inputs.stream().map(Signature::formatForDigest).toList());
+    Set<String> joinedTableNames = new TreeSet<>();
+    inputs.forEach(input -> joinedTableNames.addAll(input.joinedTableNames()));
     if (hasStatefulInput) {
-      // A deletion must meet the same bounded rows as its insertion did.
-      new LogicalPlan(boundedInputs)
-          .listNodes().stream()
-              .filter(source -> source.getKind() == PlanNode.KindCase.SCAN)
-              .flatMap(scan -> sources.listSplits(scan).stream())
-              .forEach(split -> description.append(HexFormat.of().formatHex(split.toByteArray())));
+      // A deletion must meet the same bounded rows as its insertion did, so their filters must
+      // stay.
+      for (LogicalNode bounded : new LogicalPlan(boundedInputs).listNodes()) {
+        PlanNode operator = bounded.getOperator();
+        if (operator.hasScan()) {
+          joinedTableNames.add(operator.getScan().getTable().getName());
+        } else if (operator.getProject().hasCondition()) {
+          description.append(
+              describeExpression(
+                  operator.getProject().getCondition(), getResult(bounded.getInput(0))));
+        }
+      }
     }
     String rows = computeDigest(description.toString());
     boolean isStateless =
@@ -97,7 +129,8 @@ final class OperatorIds extends NodeAnalysis<OperatorIds.Signature> {
     return new Signature(
         rows,
         Nodes.listRange(0, node.getColumnCount()).stream().map(column -> rows + column).toList(),
-        hasStatefulInput || !isStateless);
+        hasStatefulInput || !isStateless,
+        joinedTableNames);
   }
 
   private static String describeExpression(Expression expression, Signature input) {

@@ -24,6 +24,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -107,6 +108,10 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
     ProjectNode project = node.getOperator().getProject();
     return finalizeRows(node.getInput(0))
         .map(input -> input.addProject(Nodes.listConjuncts(project), project.getProjectionsList()));
+  }
+
+  Set<String> getRetainedTableNames() {
+    return operatorIds.getRetainedTableNames();
   }
 
   private StreamRelation planScan(ScanNode scan) {

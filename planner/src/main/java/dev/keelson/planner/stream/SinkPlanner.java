@@ -17,6 +17,7 @@ import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.plan.TopRankNode;
 import dev.keelson.protocol.plan.TypeDescriptor;
 import java.util.List;
+import java.util.Set;
 
 /** Connects relations to sinks: upserts for a table with a primary key, otherwise appends. */
 final class SinkPlanner {
@@ -34,6 +35,10 @@ final class SinkPlanner {
   /** Returns whether a sink waits for the effective watermark before it gets a row. */
   boolean hasFinalizedRows() {
     return hasFinalizedRows;
+  }
+
+  Set<String> getRetainedTableNames() {
+    return relations.getRetainedTableNames();
   }
 
   /** Returns the sink node of the stream plan for a root of the logical plan. */

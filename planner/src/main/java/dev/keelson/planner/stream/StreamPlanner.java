@@ -60,15 +60,24 @@ public final class StreamPlanner {
         TypeCodec.encodeTypes(SourceFilter.DEAD_LETTER_COLUMNS.stream().map(Field::type).toList()));
   }
 
-  /** Plans the stages, and asks each source where it starts. */
-  public StreamPlan planStream() {
+  /**
+   * Plans the stages, and asks each source where it starts.
+   *
+   * @param resumedOperatorIds the operators in the checkpoint that the job resumes, if any
+   */
+  public StreamPlan planStream(List<String> resumedOperatorIds) {
+    // The release f316c2a could store the rows of sessions instead. Such a checkpoint keeps its
+    // form.
+    boolean aggregatesSessions =
+        resumedOperatorIds.isEmpty()
+            || resumedOperatorIds.stream().anyMatch(id -> id.startsWith("session-"));
     // Rows that become final need the effective watermark at the watermark. Otherwise a late event
     // corrects the
     // result, unless a retention has expired the state that it belongs to.
-    SinkPlanner sinks = createSinkPlanner(OptionalLong.of(0));
+    SinkPlanner sinks = createSinkPlanner(OptionalLong.of(0), aggregatesSessions);
     List<LogicalNode> roots = plan.roots().stream().map(sinks::planSink).toList();
     if (!sinks.hasFinalizedRows()) {
-      sinks = createSinkPlanner(findRetentionMicros());
+      sinks = createSinkPlanner(findRetentionMicros(), aggregatesSessions);
       roots = plan.roots().stream().map(sinks::planSink).toList();
     }
     StageBuilder stages = new StageBuilder(sources);
@@ -81,10 +90,11 @@ public final class StreamPlanner {
         StreamSettings.newBuilder()
             .setCheckpointIntervalMillis(Math.max(1, interval.toMillis()))
             .setParallelism(Integer.parseInt(options.getOrDefault(JobOptions.PARALLELISM, "0")))
+            .addAllRetainedTableNames(sinks.getRetainedTableNames())
             .addAllStartPositions(sources.resolveStartPositions()));
   }
 
-  private SinkPlanner createSinkPlanner(OptionalLong retentionMicros) {
+  private SinkPlanner createSinkPlanner(OptionalLong retentionMicros, boolean aggregatesSessions) {
     Map<String, LogicalNode> sourceNodes =
         sources.createSourceNodes(
             retentionMicros,
@@ -92,11 +102,7 @@ public final class StreamPlanner {
             parseDuration(options.getOrDefault(JobOptions.IDLE_TIMEOUT, "0 s")));
     return new SinkPlanner(
         sources,
-        new RelationPlanner(
-            sources,
-            sourceNodes,
-            retentionMicros.isPresent(),
-            !"rows".equals(options.get(JobOptions.SESSION_STATE))));
+        new RelationPlanner(sources, sourceNodes, retentionMicros.isPresent(), aggregatesSessions));
   }
 
   private OptionalLong findRetentionMicros() {

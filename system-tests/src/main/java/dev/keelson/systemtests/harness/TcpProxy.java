@@ -43,10 +43,10 @@ public final class TcpProxy implements AutoCloseable {
 
   TcpProxy(int targetPort, Supplier<ChunkFilter> filterFactory) {
     this(0, targetPort, filterFactory);
-}
+  }
 
-private TcpProxy(int listenPort, int targetPort, Supplier<ChunkFilter> filterFactory) {
-this.filterFactory = filterFactory;
+  private TcpProxy(int listenPort, int targetPort, Supplier<ChunkFilter> filterFactory) {
+    this.filterFactory = filterFactory;
     this.targetPort = targetPort;
     try {
       serverSocket = new ServerSocket(listenPort, 1024, InetAddress.getLoopbackAddress());

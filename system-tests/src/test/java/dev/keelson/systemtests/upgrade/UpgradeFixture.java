@@ -1,5 +1,8 @@
 package dev.keelson.systemtests.upgrade;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import dev.keelson.testservices.LoopbackPorts;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -7,11 +10,11 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 /** The files that a released build left in its cluster directory and in the external servers. */
 record UpgradeFixture(Map<String, byte[]> files) {
@@ -34,7 +37,8 @@ record UpgradeFixture(Map<String, byte[]> files) {
 
   static UpgradeFixture readArchive(Path archive) throws IOException {
     Map<String, byte[]> files = new TreeMap<>();
-    try (ZipInputStream input = new ZipInputStream(Files.newInputStream(archive))) {
+    try (ZipInputStream input =
+        new ZipInputStream(new GZIPInputStream(Files.newInputStream(archive)))) {
       for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
         files.put(entry.getName(), input.readAllBytes());
       }
@@ -43,11 +47,15 @@ record UpgradeFixture(Map<String, byte[]> files) {
   }
 
   static Path getArchivePath(String releaseName) {
-    return Path.of("src/test/resources/upgrade", releaseName + ".zip");
+    return Path.of("src/test/resources/upgrade", releaseName + ".zip.gz");
   }
 
   void writeArchive(Path archive) throws IOException {
-    try (ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(archive))) {
+    Files.createDirectories(requireNonNull(archive.getParent()));
+    try (ZipOutputStream output =
+        new ZipOutputStream(new GZIPOutputStream(Files.newOutputStream(archive)))) {
+      // The many small files compress much better together.
+      output.setLevel(0);
       for (Map.Entry<String, byte[]> file : files.entrySet()) {
         output.putNextEntry(new ZipEntry(file.getKey()));
         output.write(file.getValue());

@@ -1,5 +1,8 @@
 package dev.keelson.systemtests.upgrade;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.KeelsonClient;
@@ -20,8 +23,6 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /**
  * Runs a released build and stores what it wrote as the fixture of {@link UpgradeTest}. The suite
@@ -46,7 +47,11 @@ final class UpgradeFixtureGenerator {
       for (String name : List.of("cluster.json", "credentials", "nodes/master-1")) {
         try (Stream<Path> paths = Files.walk(directory.resolve(name))) {
           for (Path file : paths.filter(Files::isRegularFile).toList()) {
-            fixture.files().put(UpgradeFixture.CLUSTER_PREFIX + directory.relativize(file), Files.readAllBytes(file));
+            fixture
+                .files()
+                .put(
+                    UpgradeFixture.CLUSTER_PREFIX + directory.relativize(file),
+                    Files.readAllBytes(file));
           }
         }
       }
@@ -87,11 +92,13 @@ final class UpgradeFixtureGenerator {
             SubmitJobRequest.forScript(
                 inputs + "INSERT INTO surcharges VALUES ('L0', 5), ('L1', 7), ('L2', 11)"));
     client.waitForJob(
-        submitJob(client, UpgradeFixture.FINISHED_QUERY, inputs + UpgradeFixture.LARGE_QUERY), _ -> {});
+        submitJob(client, UpgradeFixture.FINISHED_QUERY, inputs + UpgradeFixture.LARGE_QUERY),
+        _ -> {});
     Map<String, JobState> statesByJobId = new LinkedHashMap<>();
     for (JobState state : UpgradeServices.FIXTURE_STATES) {
       for (UpgradeJob job : UpgradeJob.values()) {
-        statesByJobId.put(submitJob(client, job.getInstanceName(state), job.formatReleaseScript(state)), state);
+        statesByJobId.put(
+            submitJob(client, job.getInstanceName(state), job.formatReleaseScript(state)), state);
       }
     }
     waitForFiles(client, statesByJobId.keySet(), 1);
@@ -109,12 +116,15 @@ final class UpgradeFixtureGenerator {
           assertThat(client.getJob(jobId).state()).isEqualTo(state);
         });
     NodeProcess.killAll(
-        cluster.getDefinition().listWorkers().stream().map(worker -> cluster.getProcess(worker.id())).toList());
+        cluster.getDefinition().listWorkers().stream()
+            .map(worker -> cluster.getProcess(worker.id()))
+            .toList());
     submitJob(
         client,
         UpgradeFixture.UNFINISHED_BATCH,
         "%sCREATE TABLE report %s AS %s"
-            .formatted(inputs, UpgradeJob.formatDeltaOptions("report"), UpgradeFixture.BATCH_QUERY));
+            .formatted(
+                inputs, UpgradeJob.formatDeltaOptions("report"), UpgradeFixture.BATCH_QUERY));
   }
 
   private String submitJob(KeelsonClient client, String requestId, String script) {

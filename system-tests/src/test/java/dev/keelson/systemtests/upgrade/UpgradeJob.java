@@ -60,6 +60,12 @@ enum UpgradeJob {
               SELECT l.id, l.n, r.n FROM (SELECT id, COUNT(*) AS n FROM events GROUP BY id) l
               LEFT JOIN (SELECT weight, COUNT(*) AS n FROM events GROUP BY weight) r
               ON l.id = r.weight"""),
+          Output.createUpserts(
+              "mixed_key_types",
+              "n BIGINT",
+              """
+              SELECT CAST(l.n % 3 AS INT), COUNT(*) FROM (SELECT id, COUNT(*) AS n FROM events GROUP BY id) l
+              JOIN events r ON l.n = r.weight AND l.id > r.fee GROUP BY l.n % 3"""),
           new Output("distinct_rows", "k INT, id INT", "SELECT DISTINCT k, id FROM events"))),
   WINDOWS(
       "",

@@ -1,5 +1,8 @@
 package dev.keelson.systemtests.upgrade;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import dev.keelson.api.client.JobState;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStores;
@@ -12,8 +15,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.net.URI;
+import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
@@ -24,16 +29,11 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
-import java.sql.Connection;
-import java.sql.Statement;
-import org.apache.kafka.clients.admin.GroupListing;
 
 /** The servers around an upgraded cluster. Their content is exported to and imported from files. */
 final class UpgradeServices implements AutoCloseable {
@@ -58,9 +58,11 @@ final class UpgradeServices implements AutoCloseable {
   UpgradeServices() throws IOException, InterruptedException, SQLException {
     startProxy(POSTGRES_PORT, postgres.getJdbcUrl().substring("jdbc:".length()));
     startProxy(KAFKA_PORT, "kafka://" + kafka.getBootstrapServers());
-    executeSql("CREATE TABLE tariffs AS SELECT 'L' || i AS lane, i + 2 AS rate FROM generate_series(0, 2) i");
+    executeSql(
+        "CREATE TABLE tariffs AS SELECT 'L' || i AS lane, i + 2 AS rate FROM generate_series(0, 2) i");
     for (JobState state : FIXTURE_STATES) {
-      executeSql("CREATE TABLE %s (k int PRIMARY KEY, amount bigint)".formatted(getSinkTable(state)));
+      executeSql(
+          "CREATE TABLE %s (k int PRIMARY KEY, amount bigint)".formatted(getSinkTable(state)));
       kafka.createTopic(getSinkPartition(state).topic(), 1);
     }
   }
@@ -87,7 +89,8 @@ final class UpgradeServices implements AutoCloseable {
     Random random = new Random(fileIndex);
     StringBuilder lines = new StringBuilder();
     for (long index = 0; index < EVENTS_PER_FILE; index++) {
-      lines.append(formatEvent(random, random.nextInt(7), (long) fileIndex * EVENTS_PER_FILE + index));
+      lines.append(
+          formatEvent(random, random.nextInt(7), (long) fileIndex * EVENTS_PER_FILE + index));
     }
     writeEventFile(fileIndex, lines.toString());
   }
@@ -98,7 +101,8 @@ final class UpgradeServices implements AutoCloseable {
   }
 
   private void writeEventFile(int fileIndex, String lines) {
-    store.writeObject("%s/%d.json".formatted(UpgradeJob.EVENTS_URI, fileIndex), lines.getBytes(UTF_8));
+    store.writeObject(
+        "%s/%d.json".formatted(UpgradeJob.EVENTS_URI, fileIndex), lines.getBytes(UTF_8));
   }
 
   private static String formatEvent(Random random, int key, long timeSeconds) {
@@ -159,7 +163,11 @@ final class UpgradeServices implements AutoCloseable {
                 (partition, offset) ->
                     lines.append(
                         "%s\t%s\t%d\t%s\n"
-                            .formatted(group.groupId(), partition.topic(), offset.offset(), offset.metadata())));
+                            .formatted(
+                                group.groupId(),
+                                partition.topic(),
+                                offset.offset(),
+                                offset.metadata())));
       }
     }
     return lines.toString();
@@ -171,15 +179,20 @@ final class UpgradeServices implements AutoCloseable {
     files.forEach(
         (name, content) -> {
           if (name.startsWith(OBJECT_PREFIX)) {
-            store.writeObject(UpgradeJob.ROOT_URI + "/" + name.substring(OBJECT_PREFIX.length()), content);
+            store.writeObject(
+                UpgradeJob.ROOT_URI + "/" + name.substring(OBJECT_PREFIX.length()), content);
           }
         });
     executeSql(new String(requireNonNull(files.get(POSTGRES_FILE)), UTF_8));
     try (Admin admin = kafka.createAdmin()) {
-      for (String line : new String(requireNonNull(files.get(KAFKA_FILE)), UTF_8).lines().toList()) {
+      for (String line :
+          new String(requireNonNull(files.get(KAFKA_FILE)), UTF_8).lines().toList()) {
         String[] fields = line.split("\t", -1);
         OffsetAndMetadata offset = new OffsetAndMetadata(Long.parseLong(fields[2]), fields[3]);
-        admin.alterConsumerGroupOffsets(fields[0], Map.of(new TopicPartition(fields[1], 0), offset)).all().get();
+        admin
+            .alterConsumerGroupOffsets(fields[0], Map.of(new TopicPartition(fields[1], 0), offset))
+            .all()
+            .get();
       }
     }
   }
@@ -189,7 +202,11 @@ final class UpgradeServices implements AutoCloseable {
     TopicPartition partition = getSinkPartition(state);
     try (KafkaConsumer<byte[], byte[]> consumer =
         new KafkaConsumer<>(
-            Map.of("bootstrap.servers", kafka.getBootstrapServers(), "isolation.level", "read_committed"),
+            Map.of(
+                "bootstrap.servers",
+                kafka.getBootstrapServers(),
+                "isolation.level",
+                "read_committed"),
             new ByteArrayDeserializer(),
             new ByteArrayDeserializer())) {
       consumer.assign(List.of(partition));
@@ -225,12 +242,15 @@ final class UpgradeServices implements AutoCloseable {
   }
 
   private static TopicPartition getSinkPartition(JobState state) {
-    return new TopicPartition(UpgradeJob.BILLING.getTableName(state, UpgradeJob.Output.KAFKA_NAME), 0);
+    return new TopicPartition(
+        UpgradeJob.BILLING.getTableName(state, UpgradeJob.Output.KAFKA_NAME), 0);
   }
 
   @Override
   public void close() throws IOException {
-    try (minio; postgres; kafka) {
+    try (minio;
+        postgres;
+        kafka) {
       for (TcpProxy proxy : proxies) {
         proxy.close();
       }

@@ -1,5 +1,7 @@
 package dev.keelson.systemtests.upgrade;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.KeelsonClient;
@@ -19,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Starts this build on everything that the release f316c2a stored. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -57,7 +58,8 @@ final class UpgradeTest {
   void readsResultFileOfFinishedQuery() {
     List<Object> rows = new ArrayList<>();
 
-    client.readResult(fixture.getJobId(UpgradeFixture.FINISHED_QUERY), page -> rows.addAll(page.rows()));
+    client.readResult(
+        fixture.getJobId(UpgradeFixture.FINISHED_QUERY), page -> rows.addAll(page.rows()));
 
     assertThat(rows).hasSize(180).isEqualTo(runQuery(INPUTS + UpgradeFixture.LARGE_QUERY));
   }
@@ -65,7 +67,8 @@ final class UpgradeTest {
   @Test
   void recognizesRetriedSubmission() {
     SubmitJobRequest retry =
-        SubmitJobRequest.forScript(INPUTS + UpgradeFixture.LARGE_QUERY).withRequestId(UpgradeFixture.FINISHED_QUERY);
+        SubmitJobRequest.forScript(INPUTS + UpgradeFixture.LARGE_QUERY)
+            .withRequestId(UpgradeFixture.FINISHED_QUERY);
 
     assertThat(client.submitJob(retry)).isEqualTo(fixture.getJobId(UpgradeFixture.FINISHED_QUERY));
   }
@@ -75,7 +78,10 @@ final class UpgradeTest {
     JobStatus job = client.waitForJob(fixture.getJobId(UpgradeFixture.UNFINISHED_BATCH), _ -> {});
 
     assertThat(job.state()).as("%s", job).isEqualTo(JobState.SUCCEEDED);
-    assertThat(runQuery("CREATE TABLE report %s; SELECT * FROM report".formatted(UpgradeJob.formatDeltaOptions("report"))))
+    assertThat(
+            runQuery(
+                "CREATE TABLE report %s; SELECT * FROM report"
+                    .formatted(UpgradeJob.formatDeltaOptions("report"))))
         .isNotEmpty()
         .containsExactlyInAnyOrderElementsOf(runQuery(INPUTS + UpgradeFixture.BATCH_QUERY));
   }
@@ -112,17 +118,20 @@ final class UpgradeTest {
 
   private void resumeJob(UpgradeJob job, JobState state) {
     client.submitJob(
-        SubmitJobRequest.forScript(job.formatScript(state)).withResumeJobId(fixture.getJobId(job.getInstanceName(state))));
+        SubmitJobRequest.forScript(job.formatScript(state))
+            .withResumeJobId(fixture.getJobId(job.getInstanceName(state))));
   }
 
   /** Ignores the rows of the closing event, whose own window stays open. */
-  private void waitForBatchResult(UpgradeJob job, UpgradeJob.Output output) throws InterruptedException {
+  private void waitForBatchResult(UpgradeJob job, UpgradeJob.Output output)
+      throws InterruptedException {
     List<String> expectedRows = listSortedRows(INPUTS + output.query());
     assertThat(expectedRows).isNotEmpty();
     for (JobState state : UpgradeServices.FIXTURE_STATES) {
       String script = job.declareOutput(state, output) + "SELECT * FROM " + output.name();
       Conditions.waitUntil(
-          "table %s has the rows of the batch query".formatted(job.getTableName(state, output.name())),
+          "table %s has the rows of the batch query"
+              .formatted(job.getTableName(state, output.name())),
           () -> {
             assertThat(client.listJobs()).extracting(JobStatus::error).containsOnlyNulls();
             return listSortedRows(script).equals(expectedRows);
@@ -131,7 +140,11 @@ final class UpgradeTest {
   }
 
   private List<String> listSortedRows(String script) {
-    return runQuery(script).stream().filter(row -> !row.getFirst().equals("-1")).map(List::toString).sorted().toList();
+    return runQuery(script).stream()
+        .filter(row -> !row.getFirst().equals("-1"))
+        .map(List::toString)
+        .sorted()
+        .toList();
   }
 
   private List<List<String>> runQuery(String script) {

@@ -1,5 +1,7 @@
 package dev.keelson.execution.stream.state;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchCodec;
 import dev.keelson.columnar.ByteWriter;
@@ -62,9 +64,7 @@ final class SortedRun implements AutoCloseable {
     this.download = download;
     try {
       byteCount = download == null ? channel.size() : download.getByteCount();
-      byte[] header = new byte[RunLayout.HEADER_BYTES];
-      readFully(0, header, 0, header.length);
-      layout = RunLayout.decodeHeader(header, uri);
+      layout = readHeader();
     } catch (IOException | RuntimeException e) {
       channel.close();
       throw e;
@@ -93,7 +93,27 @@ final class SortedRun implements AutoCloseable {
   ByteString readContent() {
     byte[] content = new byte[Math.toIntExact(byteCount)];
     readFully(0, content, 0, content.length);
+    verifyChecksums();
     return ByteString.copyFrom(content);
+  }
+
+  /**
+   * Reads the whole file. A copy of it must not reach a checkpoint unless this passes afterwards.
+   */
+  void verifyChecksums() {
+    var _ = readHeader();
+    verifySection(RunLayout.HEADER_BYTES, layout.getDirectoryOffset(), layout.filterChecksum());
+    verifyDirectory();
+    Cursor cursor = new Cursor(layout.getBucketsOffset());
+    while (cursor.readBucket()) {
+      cursor.offset = cursor.bucketEnd;
+    }
+  }
+
+  private RunLayout readHeader() {
+    byte[] header = new byte[RunLayout.HEADER_BYTES];
+    readFully(0, header, 0, header.length);
+    return RunLayout.decodeHeader(header, uri);
   }
 
   StateFile describeFile() {
@@ -242,10 +262,9 @@ final class SortedRun implements AutoCloseable {
     }
   }
 
-  /** Deletes the local copy, so that the next execution downloads the file again. */
   private KeelsonException discardCorruptCopy(String part) {
     discardPartialCopy();
-    StateFiles.deleteLocalFile(path);
+    StateFiles.deleteLocalCopies(requireNonNull(path.getParent()));
     return RunLayout.createCorruptionError(uri, part);
   }
 

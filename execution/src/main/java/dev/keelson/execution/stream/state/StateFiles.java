@@ -14,9 +14,10 @@ import dev.keelson.storage.ObjectUpload;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 
@@ -81,6 +82,7 @@ public record StateFiles(
             cancellationCheck.run();
             upload.write(data, 0, length);
           });
+      run.verifyChecksums();
       upload.complete();
     }
   }
@@ -89,24 +91,26 @@ public record StateFiles(
   SortedRun restoreRun(StateFile file, KeyGroupRange keyGroups, Executor executor) {
     Path path = localDirectory.resolve(getFileName(file.getUri()));
     try {
-      try {
-        FileChannel channel = FileChannel.open(path, READ);
-        if (channel.size() == file.getByteCount()) {
-          return new SortedRun(file.getUri(), path, channel, keyGroups, null);
-        }
-        channel.close();
-      } catch (NoSuchFileException _) {
-        // There is no local copy.
-      }
-      return startDownload(file, path, keyGroups, executor);
+      Optional<SortedRun> copy = openLocalCopy(file, path, keyGroups);
+      return copy.isPresent() ? copy.get() : startDownload(file, path, keyGroups, executor);
     } catch (IOException e) {
       throw createDiskError(path, e);
-    } catch (KeelsonException e) {
-      if (e.getErrorCode() == ErrorCode.CORRUPT_DATA) {
-        deleteLocalFile(path);
-      }
-      throw e;
     }
+  }
+
+  /** Returns nothing if the copy is missing, unreadable or has a damaged header. */
+  private static Optional<SortedRun> openLocalCopy(
+      StateFile file, Path path, KeyGroupRange keyGroups) {
+    try {
+      FileChannel channel = FileChannel.open(path, READ);
+      if (channel.size() == file.getByteCount()) {
+        return Optional.of(new SortedRun(file.getUri(), path, channel, keyGroups, null));
+      }
+      channel.close();
+    } catch (IOException | KeelsonException _) {
+      // Storage has the file.
+    }
+    return Optional.empty();
   }
 
   private SortedRun startDownload(
@@ -140,6 +144,18 @@ public record StateFiles(
   private FileChannel createLocalFile(Path path) throws IOException {
     Files.createDirectories(localDirectory);
     return FileChannel.open(path, CREATE, TRUNCATE_EXISTING, READ, WRITE);
+  }
+
+  /**
+   * Makes the next execution download every file again. Where one copy is damaged, others may be,
+   * and finding them one restart at a time would exhaust the job's restarts.
+   */
+  static void deleteLocalCopies(Path directory) {
+    try (DirectoryStream<Path> copies = Files.newDirectoryStream(directory, "*.state")) {
+      copies.forEach(StateFiles::deleteLocalFile);
+    } catch (IOException e) {
+      throw createDiskError(directory, e);
+    }
   }
 
   static void deleteLocalFile(Path path) {

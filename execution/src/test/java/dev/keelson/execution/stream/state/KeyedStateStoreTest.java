@@ -210,18 +210,9 @@ final class KeyedStateStoreTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {9, 200, 1950, 5000})
+  @ValueSource(ints = {200, 1950, 5000})
   void detectsCorruptLocalCopyAndDownloadsItAgain(int offset) throws IOException {
-    List<StateFile> files;
-    try (KeyedStateStore store = openStore("local", ALL_KEY_GROUPS, List.of(), Runnable::run)) {
-      addKeys(store, 0, 500);
-      files = store.takeSnapshot(KeyExpiry.NEVER, ValueExpiry.NEVER).join();
-    }
-    Path copy =
-        directory.resolve("local").resolve(StateFiles.getFileName(files.getFirst().getUri()));
-    byte[] bytes = Files.readAllBytes(copy);
-    bytes[offset] ^= 1;
-    Files.write(copy, bytes);
+    List<StateFile> files = writeCorruptCopy(offset);
 
     assertThatThrownBy(() -> countMissingKeys(files, 500))
         .isInstanceOfSatisfying(
@@ -229,6 +220,57 @@ final class KeyedStateStoreTest {
             e -> assertThat(e.getErrorCode()).isEqualTo(ErrorCode.CORRUPT_DATA))
         .hasMessageContaining(files.getFirst().getUri());
     assertThat(countMissingKeys(files, 501)).isEqualTo(1);
+  }
+
+  @Test
+  void downloadsCopyWithCorruptHeaderWithoutFailing() throws IOException {
+    assertThat(countMissingKeys(writeCorruptCopy(9), 501)).isEqualTo(1);
+  }
+
+  @Test
+  void discardsAllLocalCopiesAtFirstCorruptOne() throws IOException {
+    List<StateFile> files = writeCorruptCopy(5000);
+    List<StateFile> otherOperatorFiles = writeCorruptCopy(5000);
+
+    assertThatThrownBy(() -> countMissingKeys(files, 500)).isInstanceOf(KeelsonException.class);
+
+    assertThat(countMissingKeys(otherOperatorFiles, 501)).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {9, 200, 1950, 5000})
+  void refusesToUploadCorruptCopy(int offset) throws IOException {
+    StateFile file = writeFiles().getFirst();
+    StateFiles stateFiles =
+        new StateFiles(directory.resolve("local"), objectStore, "", inlineLimits);
+    try (SortedRun run = stateFiles.restoreRun(file, ALL_KEY_GROUPS, Runnable::run)) {
+      objectStore.deleteObject(file.getUri());
+      flipLocalBit(file, offset);
+
+      assertThatThrownBy(() -> stateFiles.uploadRun(run, () -> {}))
+          .isInstanceOf(KeelsonException.class);
+    }
+    assertThat(objectStore.getMetadata(file.getUri())).isEmpty();
+  }
+
+  private List<StateFile> writeFiles() {
+    try (KeyedStateStore store = openStore("local", ALL_KEY_GROUPS, List.of(), Runnable::run)) {
+      addKeys(store, 0, 500);
+      return store.takeSnapshot(KeyExpiry.NEVER, ValueExpiry.NEVER).join();
+    }
+  }
+
+  private List<StateFile> writeCorruptCopy(int offset) throws IOException {
+    List<StateFile> files = writeFiles();
+    flipLocalBit(files.getFirst(), offset);
+    return files;
+  }
+
+  private void flipLocalBit(StateFile file, int offset) throws IOException {
+    Path copy = directory.resolve("local").resolve(StateFiles.getFileName(file.getUri()));
+    byte[] bytes = Files.readAllBytes(copy);
+    bytes[offset] ^= 1;
+    Files.write(copy, bytes);
   }
 
   @Test

@@ -1,0 +1,47 @@
+package dev.keelson.master.leader;
+
+import com.google.common.base.Strings;
+import com.google.common.collect.Maps;
+import dev.keelson.api.client.ApiJson;
+import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.master.state.EncryptionKey;
+import dev.keelson.planner.script.JobOptions;
+import dev.keelson.protocol.log.Submission;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Keyed digests of submissions, which compare scripts without storing their secrets. */
+record RequestDigests(EncryptionKey key) {
+  /** A stream plan takes these options without a change to its operators. */
+  private static final Set<String> TUNING_OPTIONS =
+      Set.of(JobOptions.PARALLELISM, JobOptions.CHECKPOINT_INTERVAL, JobOptions.RELOAD_TABLES);
+
+  long computeRequestDigest(SubmitJobRequest request) {
+    String text =
+        ApiJson.format(
+            Arrays.asList(
+                request.script(), new TreeMap<>(request.options()), request.resumeJobId()));
+    return key.computeDigest("request", text).asLong();
+  }
+
+  long computeScriptDigest(SubmitJobRequest request) {
+    return computeRequestDigest(removeTuningOptions(request).withResumeJobId(null));
+  }
+
+  /** Returns whether {@code request} has the script and the variables of {@code submission}. */
+  boolean hasSameScript(SubmitJobRequest request, Submission submission) {
+    if (submission.getScriptDigest() != 0) {
+      return submission.getScriptDigest() == computeScriptDigest(request);
+    }
+    SubmitJobRequest original =
+        request.withResumeJobId(Strings.emptyToNull(submission.getResumedJobId()));
+    return submission.getRequestDigest() == computeRequestDigest(original)
+        || submission.getRequestDigest() == computeRequestDigest(removeTuningOptions(original));
+  }
+
+  private static SubmitJobRequest removeTuningOptions(SubmitJobRequest request) {
+    return request.withOptions(
+        Maps.filterKeys(request.options(), name -> !TUNING_OPTIONS.contains(name)));
+  }
+}

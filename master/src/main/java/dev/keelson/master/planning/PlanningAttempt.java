@@ -1,0 +1,88 @@
+package dev.keelson.master.planning;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.sun.management.ThreadMXBean;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/** One call of a planner on a thread of its own, with the resources that it has used. */
+final class PlanningAttempt<T> {
+  // The planner recurses over the nesting of a script.
+  private static final long STACK_BYTES = 16 << 20;
+  private static final ThreadFactory THREADS =
+      Thread.ofPlatform().name("planner-", 0).daemon().stackSize(STACK_BYTES).factory();
+  private static final ThreadMXBean THREAD_COUNTERS =
+      (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+  private final CompletableFuture<T> result = new CompletableFuture<>();
+  private final Thread thread;
+  private final long startNanos = System.nanoTime();
+  private final AtomicLong minHeapBytes;
+
+  PlanningAttempt(Supplier<T> planner, long heapBytes) {
+    minHeapBytes = new AtomicLong(heapBytes);
+    thread =
+        THREADS.newThread(
+            () -> {
+              try {
+                result.complete(planner.get());
+              } catch (StackOverflowError e) {
+                result.completeExceptionally(
+                    new KeelsonException(
+                        ErrorCode.LIMIT_EXCEEDED, "The script is nested too deeply"));
+              } catch (RuntimeException | Error e) {
+                result.completeExceptionally(e);
+              }
+            });
+  }
+
+  void startThread() {
+    thread.start();
+  }
+
+  /** Returns whether the planner has ended within {@code timeout}. */
+  boolean waitForEnd(Duration timeout) throws InterruptedException {
+    return thread.join(timeout);
+  }
+
+  /** Returns the result of a planner that has ended, or throws what it threw. */
+  T getResult() {
+    if (result.isCompletedExceptionally()) {
+      Throwables.throwIfUnchecked(result.exceptionNow());
+    }
+    return result.resultNow();
+  }
+
+  /** Returns once the planner has ended. It repeats the interrupt, which a library may clear. */
+  void stopThread() {
+    while (thread.isAlive()) {
+      thread.interrupt();
+      Uninterruptibles.joinUninterruptibly(thread, Duration.ofMillis(10));
+    }
+  }
+
+  Duration getElapsedTime() {
+    return Duration.ofNanos(System.nanoTime() - startNanos);
+  }
+
+  Duration getCpuTime() {
+    return Duration.ofNanos(THREAD_COUNTERS.getThreadCpuTime(thread.threadId()));
+  }
+
+  long getAllocatedBytes() {
+    return THREAD_COUNTERS.getThreadAllocatedBytes(thread.threadId());
+  }
+
+  /** The planner holds no more than it has allocated, and no more than the heap has grown by. */
+  long estimateRetainedBytes(long heapBytes) {
+    return Math.min(
+        getAllocatedBytes(), heapBytes - minHeapBytes.accumulateAndGet(heapBytes, Math::min));
+  }
+}

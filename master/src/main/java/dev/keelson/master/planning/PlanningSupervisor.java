@@ -1,0 +1,201 @@
+package dev.keelson.master.planning;
+
+import com.google.protobuf.ByteString;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.planner.ClusterShape;
+import dev.keelson.planner.StagePlanner;
+import dev.keelson.protocol.plan.ExchangeStatistics;
+import dev.keelson.protocol.plan.PlanStep;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * Runs planners within a time and memory budget. The calling thread samples its planner's counters
+ * and interrupts it at a limit; planners poll the interrupt. See journal/planning-budget.md.
+ *
+ * <p>Every planner starts with a start permit, which it holds only briefly, so a small script never
+ * waits for a slow one to end. A planner that proves expensive needs one of a few further permits.
+ * If none is free, it is stopped, which frees its memory, and runs again when it has one.
+ * Thread-safe.
+ */
+public final class PlanningSupervisor {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
+  private static final Duration MAX_START_PERMIT_TIME = Duration.ofMillis(100);
+  private static final Duration MIN_EXPENSIVE_CPU_TIME = Duration.ofSeconds(2);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(1);
+  private static final int START_PERMIT_COUNT = 4;
+  private static final int EXPENSIVE_PERMIT_COUNT = 2;
+
+  /** The client on whose behalf a planner runs. Only the calling thread calls it. */
+  public interface Requester {
+    /** The leader itself. */
+    Requester LEADER = new Requester() {};
+
+    /** Returns whether nobody waits for the result any more. It is polled frequently. */
+    default boolean isDisconnected() {
+      return false;
+    }
+
+    /** Called when the planner first appears to hold a quarter of the heap. It must not block. */
+    default void handleLargeHeapUse() {}
+  }
+
+  private final PlanningLimits limits;
+  private final HeapGauge heap;
+  private final Semaphore startPermits = new Semaphore(START_PERMIT_COUNT, true);
+  private final Semaphore expensivePermits = new Semaphore(EXPENSIVE_PERMIT_COUNT, true);
+  private final Set<PlanningAttempt<?>> attempts = ConcurrentHashMap.newKeySet();
+
+  public PlanningSupervisor(PlanningLimits limits) {
+    this(limits, HeapGauge.createForProcess());
+  }
+
+  PlanningSupervisor(PlanningLimits limits, HeapGauge heap) {
+    this.limits = limits;
+    this.heap = heap;
+  }
+
+  /**
+   * Returns the result of {@code planner}, which may be called twice. Blocks.
+   *
+   * @throws KeelsonException if the planner exceeds a limit or the requester disconnects
+   */
+  public <T> T runPlanner(Supplier<T> planner, Requester requester) throws InterruptedException {
+    Optional<T> result = new Supervision<>(planner, requester, startPermits).runAttempt();
+    return result.isPresent()
+        ? result.get()
+        : new Supervision<>(planner, requester, expensivePermits).runAttempt().orElseThrow();
+  }
+
+  /** Runs {@link StagePlanner#planNextStep}, and refuses a step that is too large to send. */
+  public Optional<PlanStep> planNextStep(
+      ByteString plannerState,
+      Collection<ExchangeStatistics> statistics,
+      ClusterShape cluster,
+      Requester requester)
+      throws InterruptedException {
+    Optional<PlanStep> step =
+        runPlanner(() -> StagePlanner.planNextStep(plannerState, statistics, cluster), requester);
+    step.ifPresent(PlanSizes::checkStep);
+    return step;
+  }
+
+  /** Watches one attempt, and owns the permits that it holds. */
+  private final class Supervision<T> {
+    private final Requester requester;
+    private final PlanningAttempt<T> attempt;
+    private final Set<Semaphore> heldPermits = new HashSet<>();
+    private boolean hasReportedHeapUse;
+
+    /** Blocks until it has one of {@code permits}. */
+    Supervision(Supplier<T> planner, Requester requester, Semaphore permits)
+        throws InterruptedException {
+      this.requester = requester;
+      while (!permits.tryAcquire(1, TimeUnit.SECONDS)) {
+        checkConnection();
+      }
+      heldPermits.add(permits);
+      attempt = new PlanningAttempt<>(planner, heap.usedBytes().getAsLong());
+    }
+
+    /** Returns nothing if the planner is expensive and no permit for that is free. */
+    Optional<T> runAttempt() throws InterruptedException {
+      attempts.add(attempt);
+      boolean hasEnded = false;
+      try {
+        attempt.startThread();
+        while (!attempt.waitForEnd(POLL_INTERVAL)) {
+          checkConnection();
+          checkTime(
+              "CPU time", attempt.getCpuTime(), limits.maxCpuTime(), "planning.max-cpu-millis");
+          checkTime("time", attempt.getElapsedTime(), limits.timeout(), "planning.timeout-millis");
+          checkHeap();
+          if (!updatePermits()) {
+            return Optional.empty();
+          }
+        }
+        hasEnded = true;
+        return Optional.of(attempt.getResult());
+      } finally {
+        if (hasEnded) {
+          endAttempt();
+        } else {
+          // A planner in an uninterruptible call must not delay the response.
+          var _ = Thread.startVirtualThread(this::endAttempt).join(STOP_TIMEOUT);
+        }
+      }
+    }
+
+    private void endAttempt() {
+      releasePermit(startPermits);
+      attempt.stopThread();
+      attempts.remove(attempt);
+      releasePermit(expensivePermits);
+    }
+
+    private void releasePermit(Semaphore permits) {
+      if (heldPermits.remove(permits)) {
+        permits.release();
+      }
+    }
+
+    /** Returns whether the attempt may continue. */
+    private boolean updatePermits() throws InterruptedException {
+      if (attempt.getElapsedTime().compareTo(MAX_START_PERMIT_TIME) > 0) {
+        releasePermit(startPermits);
+      }
+      if (heldPermits.contains(expensivePermits)
+          || attempt.getCpuTime().compareTo(MIN_EXPENSIVE_CPU_TIME) < 0) {
+        return true;
+      }
+      // Unlike the method without a timeout, this one does not overtake waiting planners.
+      return expensivePermits.tryAcquire(0, TimeUnit.SECONDS) && heldPermits.add(expensivePermits);
+    }
+
+    private void checkConnection() {
+      if (requester.isDisconnected()) {
+        throw new KeelsonException(
+            ErrorCode.CANCELLED, "Planning was cancelled because the client disconnected");
+      }
+    }
+
+    /** When the heap is nearly full, the planners that have allocated most are refused. */
+    private void checkHeap() {
+      long usedBytes = heap.usedBytes().getAsLong();
+      long retainedBytes = attempt.estimateRetainedBytes(usedBytes);
+      if (!hasReportedHeapUse && retainedBytes > heap.maxBytes() / 4) {
+        hasReportedHeapUse = true;
+        requester.handleLargeHeapUse();
+      }
+      if (usedBytes > heap.maxBytes() / 4 * 3
+          && retainedBytes > heap.maxBytes() / 8
+          && attempts.stream()
+              .allMatch(
+                  other ->
+                      other.getAllocatedBytes() / 4 <= attempt.getAllocatedBytes()
+                          || usedBytes > heap.maxBytes() / 8 * 7)) {
+        throw new KeelsonException(
+            ErrorCode.LIMIT_EXCEEDED,
+            "Planning exceeded its memory limit: it holds about %d MiB of the leader's heap of %d MiB. Simplify the script, read fewer files, or give the masters more --memory"
+                .formatted(retainedBytes >> 20, heap.maxBytes() >> 20));
+      }
+    }
+  }
+
+  private static void checkTime(String resource, Duration used, Duration limit, String optionName) {
+    if (used.compareTo(limit) > 0) {
+      throw new KeelsonException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "Planning exceeded its %s limit of %d ms (master option %s)"
+              .formatted(resource, limit.toMillis(), optionName));
+    }
+  }
+}
