@@ -6,8 +6,16 @@ import dev.keelson.spi.write.SinkWriter;
 
 /** A table to write. Tasks stage rows with writers, and only a committer makes them visible. */
 public interface TableSink {
-  /** Returns a name, free of secrets, that is equal for all definitions of the same table. */
+  /** Returns a name, free of secrets, that is equal for definitions with the same address. */
   String getTableIdentity();
+
+  /**
+   * Returns a name that is equal for all addresses of the table, such as two host names of its
+   * server. Unlike {@link #getTableIdentity}, this may ask the server.
+   */
+  default String resolveCanonicalIdentity() {
+    return getTableIdentity();
+  }
 
   /**
    * Creates a writer on a worker.

@@ -24,14 +24,7 @@ public final class PostgresServer implements AutoCloseable {
     PostgresServer server = new PostgresServer();
     Path directory = server.process.getDirectory();
     Files.writeString(directory.resolve("password"), PASSWORD);
-    if (isRoot()) {
-      Files.setOwner(
-          directory,
-          directory
-              .getFileSystem()
-              .getUserPrincipalLookupService()
-              .lookupPrincipalByName("nobody"));
-    }
+    grantDirectory(directory);
     server.process.runCommand(
         buildCommand(
             "initdb",
@@ -44,6 +37,10 @@ public final class PostgresServer implements AutoCloseable {
             "--no-sync"));
     server.restart();
     return server;
+  }
+
+  int getPort() {
+    return port;
   }
 
   public String getJdbcUrl() {
@@ -71,7 +68,7 @@ public final class PostgresServer implements AutoCloseable {
   }
 
   /** PostgreSQL refuses to run as root, so root runs it as the user nobody. */
-  private static List<String> buildCommand(String program, String... arguments) throws IOException {
+  static List<String> buildCommand(String program, String... arguments) throws IOException {
     List<String> command = new ArrayList<>();
     if (isRoot()) {
       command.addAll(List.of("setpriv", "--reuid=nobody", "--regid=65534", "--clear-groups"));
@@ -79,6 +76,18 @@ public final class PostgresServer implements AutoCloseable {
     command.add(Programs.findProgram(program).toString());
     command.addAll(List.of(arguments));
     return command;
+  }
+
+  /** Gives {@code directory} to the user who runs the commands of {@link #buildCommand}. */
+  static void grantDirectory(Path directory) throws IOException {
+    if (isRoot()) {
+      Files.setOwner(
+          directory,
+          directory
+              .getFileSystem()
+              .getUserPrincipalLookupService()
+              .lookupPrincipalByName("nobody"));
+    }
   }
 
   private static boolean isRoot() {

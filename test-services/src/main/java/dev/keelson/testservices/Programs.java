@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 public final class Programs {
   private Programs() {}
 
-  /** Searches the install cache, {@code PATH}, and the directories of Debian's PostgreSQL. */
+  /** Searches the install cache, {@code PATH}, and the directories of Debian's servers. */
   public static Path findProgram(String name) throws IOException {
     List<Path> directories = new ArrayList<>();
     String cacheHome =
@@ -23,6 +23,7 @@ public final class Programs {
         .splitAsStream(System.getenv().getOrDefault("PATH", ""))
         .map(Path::of)
         .forEach(directories::add);
+    directories.add(Path.of("/usr/sbin"));
     Path debianRoot = Path.of("/usr/lib/postgresql");
     if (Files.isDirectory(debianRoot)) {
       try (Stream<Path> versions = Files.list(debianRoot)) {

@@ -58,9 +58,18 @@ public final class JdbcConnector implements Connector {
     columns.forEach(PostgresTypes::getTypeName);
     List<Integer> keyIndexes =
         Ints.asList(TableColumns.findIndexes(table, table.getPrimaryKeyList()));
+    boolean hasNullableKey =
+        !Ints.asList(TableColumns.findIndexes(table, table.getNotNullColumnsList()))
+            .containsAll(keyIndexes);
     return new PostgresSink(
         new PostgresSinkDefinition(
-            context, options.database, options.tableName, columns, keyIndexes, sink.getMode()));
+            context,
+            options.database,
+            options.tableName,
+            columns,
+            keyIndexes,
+            hasNullableKey,
+            sink.getMode()));
   }
 
   private static Options parseOptions(TableDefinition table, ConnectorContext context) {

@@ -1,13 +1,14 @@
 package dev.keelson.connectors.jdbc;
 
 import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
+import dev.keelson.connectors.jdbc.metadata.TableName;
 import dev.keelson.connectors.jdbc.publish.PostgresCommitter;
-import dev.keelson.connectors.jdbc.write.RowValidator;
 import dev.keelson.connectors.write.RowStagingWriter;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommitter;
 import dev.keelson.spi.write.SinkWriter;
+import java.util.function.UnaryOperator;
 
 /** Writes a PostgreSQL table. Tasks stage rows, and one transaction applies each commit. */
 record PostgresSink(PostgresSinkDefinition definition) implements TableSink {
@@ -17,9 +18,19 @@ record PostgresSink(PostgresSinkDefinition definition) implements TableSink {
   }
 
   @Override
+  public String resolveCanonicalIdentity() {
+    return definition
+        .database()
+        .runQuery(
+            "write " + getTableIdentity(),
+            session ->
+                TableName.resolveName(session, definition.tableName())
+                    .readCanonicalIdentity(session));
+  }
+
+  @Override
   public SinkWriter createWriter(String jobId, String writerName) {
-    return new RowStagingWriter(
-        definition.context(), jobId, writerName, new RowValidator(definition)::validateRows);
+    return new RowStagingWriter(definition.context(), jobId, writerName, UnaryOperator.identity());
   }
 
   @Override

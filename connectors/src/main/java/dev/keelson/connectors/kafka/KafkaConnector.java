@@ -16,9 +16,11 @@ import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** Kafka topics whose record values are JSON objects. */
 public final class KafkaConnector implements Connector {
+  private static final String LAST_APPLIED_COMMIT = "sink.last-applied-commit";
   private static final Duration DEFAULT_DISCOVERY_INTERVAL = Duration.ofSeconds(5);
 
   @Override
@@ -49,13 +51,19 @@ public final class KafkaConnector implements Connector {
     }
     int[] keyIndexes = TableColumns.findIndexes(table, table.getPrimaryKeyList());
     return new KafkaSink(
-        context, topic, columns, keyIndexes, sink.getMode() == SinkDefinition.Mode.UPSERT);
+        context,
+        topic,
+        columns,
+        keyIndexes,
+        sink.getMode() == SinkDefinition.Mode.UPSERT,
+        options.findLong(LAST_APPLIED_COMMIT).map(OptionalLong::of).orElse(OptionalLong.empty()));
   }
 
   private static TableSource parseSource(
       KafkaTable table, List<Field> columns, TableOptions options) {
     options.getChoice("format", "json");
     options.getChoice("value.format", "json");
+    var _ = options.findLong(LAST_APPLIED_COMMIT);
     options.getChoice("sink.delivery-guarantee", "exactly-once");
     JsonLinesFormat.acceptOptions(options);
     String startupMode =

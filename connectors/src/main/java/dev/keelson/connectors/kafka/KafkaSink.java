@@ -11,12 +11,14 @@ import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommitter;
 import dev.keelson.spi.write.SinkWriter;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** Writes a topic. Tasks stage encoded records, and one transaction sends each commit. */
 final class KafkaSink implements TableSink {
   private final ConnectorContext context;
   private final KafkaTable table;
   private final boolean hasKeys;
+  private final OptionalLong lastAppliedCommit;
   private final RecordEncoder encoder;
 
   KafkaSink(
@@ -24,16 +26,23 @@ final class KafkaSink implements TableSink {
       KafkaTable table,
       List<Field> columns,
       int[] keyIndexes,
-      boolean isUpsert) {
+      boolean isUpsert,
+      OptionalLong lastAppliedCommit) {
+    this.lastAppliedCommit = lastAppliedCommit;
     this.context = context;
     this.table = table;
     hasKeys = keyIndexes.length > 0;
-    encoder = new RecordEncoder(table, columns, keyIndexes, isUpsert);
+    encoder = new RecordEncoder(columns, keyIndexes, isUpsert);
   }
 
   @Override
   public String getTableIdentity() {
     return table.toString();
+  }
+
+  @Override
+  public String resolveCanonicalIdentity() {
+    return table.readCanonicalIdentity();
   }
 
   @Override
@@ -43,6 +52,6 @@ final class KafkaSink implements TableSink {
 
   @Override
   public SinkCommitter createCommitter(FencingToken token) {
-    return new KafkaCommitter(context, table, hasKeys, token);
+    return new KafkaCommitter(context, table, hasKeys, lastAppliedCommit, token);
   }
 }

@@ -1,9 +1,12 @@
 package dev.keelson.connectors.write;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.FixedReservation;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.ResultFile;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.Messages;
@@ -24,19 +27,20 @@ import org.jspecify.annotations.Nullable;
 public final class RowStagingWriter implements SinkWriter {
   private static final int MAX_INLINE_BYTES = 512 * 1024;
   private static final int MAX_FILE_BYTES = 4 << 20;
+  private static final int VERIFICATION_GROUP_SIZE = 32;
 
   private final ObjectStore store;
   private final String uriPrefix;
   private final UnaryOperator<RowBatch> preparer;
   private final List<ByteString> pendingWrites = new ArrayList<>();
-  private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+  private MemoryReservation memory = new FixedReservation();
+  private ByteArrayOutputStream buffer = new ByteArrayOutputStream();
   private ResultFile.@Nullable Writer encoder;
 
   /**
    * Creates a writer.
    *
-   * @param preparer returns the rows to stage, and throws for rows that the sink would refuse,
-   *     before a commit is decided
+   * @param preparer converts rows to the form in which they are staged
    */
   public RowStagingWriter(
       ConnectorContext context, String jobId, String writerName, UnaryOperator<RowBatch> preparer) {
@@ -48,24 +52,36 @@ public final class RowStagingWriter implements SinkWriter {
   /** Emits the rows of {@code pendingWrites}, in order. */
   public static void readRows(
       ObjectStore store, Iterable<ByteString> pendingWrites, BatchConsumer output) {
-    for (StagedRows rows : Messages.parseMessages(StagedRows.parser(), pendingWrites)) {
-      byte[] content =
-          rows.hasUri()
-              ? store.readObject(rows.getUri()).orElseThrow(() -> createMissingError(rows.getUri()))
-              : rows.getContent().toByteArray();
-      new ResultFile.Reader(new ByteArrayInputStream(content)).readBatches(output);
+    for (ByteString write : pendingWrites) {
+      new ResultFile.Reader(new ByteArrayInputStream(readContent(store, write)))
+          .readBatches(output);
     }
+  }
+
+  /** Returns the {@link ResultFile} that {@code pendingWrite} holds or refers to. */
+  public static byte[] readContent(ObjectStore store, ByteString pendingWrite) {
+    StagedRows rows = Messages.parseMessage(StagedRows.parser(), pendingWrite);
+    return rows.hasUri()
+        ? store.readObject(rows.getUri()).orElseThrow(() -> createMissingError(rows.getUri()))
+        : rows.getContent().toByteArray();
   }
 
   /** Throws if a file that {@code pendingWrites} refer to is missing. */
   public static void verifyRows(ObjectStore store, Iterable<ByteString> pendingWrites) {
-    ParallelRequests.runInParallel(
-        Messages.parseMessages(StagedRows.parser(), pendingWrites),
-        rows -> {
-          if (rows.hasUri() && store.getMetadata(rows.getUri()).isEmpty()) {
-            throw createMissingError(rows.getUri());
-          }
-        });
+    for (List<ByteString> writes : Iterables.partition(pendingWrites, VERIFICATION_GROUP_SIZE)) {
+      ParallelRequests.runInParallel(
+          Messages.parseMessages(StagedRows.parser(), writes),
+          rows -> {
+            if (rows.hasUri() && store.getMetadata(rows.getUri()).isEmpty()) {
+              throw createMissingError(rows.getUri());
+            }
+          });
+    }
+  }
+
+  @Override
+  public void setMemoryReservation(MemoryReservation memory) {
+    this.memory = memory;
   }
 
   @Override
@@ -78,7 +94,9 @@ public final class RowStagingWriter implements SinkWriter {
       encoder = new ResultFile.Writer(buffer);
     }
     encoder.addBatch(preparer.apply(batch));
-    if (buffer.size() >= MAX_FILE_BYTES) {
+    // The buffer doubles as it grows. Flushing an inline write would free nothing.
+    boolean isReserved = memory.tryResize(2L * buffer.size());
+    if (buffer.size() >= MAX_FILE_BYTES || (!isReserved && buffer.size() > MAX_INLINE_BYTES)) {
       flushRows();
     }
   }
@@ -117,7 +135,8 @@ public final class RowStagingWriter implements SinkWriter {
       rows.setUri(uriPrefix + UUID.randomUUID());
       store.writeObject(rows.getUri(), buffer.toByteArray());
     }
-    buffer.reset();
+    buffer = new ByteArrayOutputStream();
+    memory.resize(0);
     pendingWrites.add(rows.build().toByteString());
   }
 

@@ -11,6 +11,7 @@ import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.RandomRows;
 import dev.keelson.connectors.SinkContract;
 import dev.keelson.connectors.TestTables;
@@ -19,6 +20,7 @@ import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.Split;
 import dev.keelson.spi.TableSource;
+import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.SinkCommitter;
 import dev.keelson.testservices.LoopbackPorts;
@@ -39,6 +41,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class PostgresSinkTest extends SinkContract {
   private static PostgresServer server;
@@ -173,13 +176,14 @@ class PostgresSinkTest extends SinkContract {
     TableDefinition keyed = table.toBuilder().addPrimaryKey("id").build();
 
     assertFailure(
-        ErrorCode.SINK_CONFLICT,
+        ErrorCode.ROW_REJECTED,
         () -> createCommitter(Mode.APPEND, TOKEN).verifyCommit(stageAppend("job", 1, -1)),
         "check constraint");
     assertFailure(
         ErrorCode.SCHEMA_MISMATCH, () -> tables.writeRows(keyed, Mode.UPSERT, List.of()), "unique");
+    execute("ALTER TABLE %s ADD PRIMARY KEY (id)");
     assertFailure(
-        ErrorCode.INVALID_ARGUMENT,
+        ErrorCode.ROW_REJECTED,
         () -> tables.writeRows(keyed, Mode.UPSERT, List.of(createRow(null, "a", false))),
         "NULL");
     assertFailure(
@@ -200,7 +204,7 @@ class PostgresSinkTest extends SinkContract {
             .collect(Collectors.joining());
 
     assertFailure(
-        ErrorCode.LIMIT_EXCEEDED,
+        ErrorCode.ROW_REJECTED,
         () -> tables.writeRows(table, Mode.APPEND, List.of(createRow(1L, longName))),
         "index row");
     assertFailure(
@@ -315,6 +319,86 @@ class PostgresSinkTest extends SinkContract {
     committer.publishCommit(commit);
 
     assertThat(readCommittedRows()).hasSize(1);
+  }
+
+  @Test
+  void rejectsEarlierAttemptOfSameEpoch() throws Exception {
+    SinkCommitter staleCommitter = createCommitter(Mode.APPEND, TOKEN);
+    staleCommitter.publishCommit(stageAppend("job", 1, 1));
+
+    createCommitter(Mode.APPEND, new FencingToken(TOKEN.clusterId(), TOKEN.epoch(), 7))
+        .fenceTable();
+
+    assertFailure(
+        ErrorCode.STALE_EPOCH,
+        () -> staleCommitter.publishCommit(stageAppend("job", 2, 2)),
+        "attempt 7");
+    createCommitter(Mode.APPEND, NEXT_TOKEN).publishCommit(stageAppend("job", 2, 3));
+    assertThat(readCommittedRows()).extracting(List::getFirst).containsExactlyInAnyOrder(1L, 3L);
+  }
+
+  @Test
+  void continuesFromEpochAndMarkerWithoutAttempt() throws Exception {
+    execute(
+        """
+        CREATE SCHEMA %s; SET search_path = %s; CREATE TABLE %s (id bigint, name text);
+        CREATE TABLE keelson_commits_v1 (table_id regclass, kind text, owner_id text, counter bigint NOT NULL,
+          digest bigint NOT NULL, had_rows boolean NOT NULL, PRIMARY KEY (table_id, kind, owner_id));
+        INSERT INTO keelson_commits_v1 VALUES ('%s', 'epoch', 'cluster', 2, 0, false), ('%s', 'stream', 'job', 5, 0, false)
+        """);
+    table = defineEmptyTable(tableName + "." + tableName);
+
+    assertFailure(
+        ErrorCode.STALE_EPOCH,
+        createCommitter(Mode.APPEND, TOKEN)::fenceTable,
+        "epoch 2, attempt 0");
+    SinkCommitter committer = createCommitter(Mode.APPEND, NEXT_TOKEN);
+    committer.publishCommit(new SinkCommit("job", 5, true, List.of()));
+    committer.verifyCommit(new SinkCommit("job", 6, true, List.of()));
+    committer.publishCommit(stageAppend("job", 6, 1));
+
+    assertThat(readCommittedRows()).containsExactly(createRow(1L, "row"));
+  }
+
+  @Test
+  @Timeout(60)
+  void acknowledgesCommitOnlyAfterSynchronousStandby() throws Exception {
+    SinkCommitter committer = createCommitter(Mode.APPEND, TOKEN);
+    SinkCommit commit = stageAppend("job", 1, 1);
+    execute("ALTER SYSTEM SET synchronous_standby_names = 'absent'");
+    CompletableFuture<Void> lastAttempt;
+    try {
+      server.kill();
+      server.restart();
+      CompletableFuture<Void> firstAttempt = publishUntilStandbyWait(committer, commit);
+      server.kill();
+      assertThatThrownBy(firstAttempt::join).hasCauseInstanceOf(KeelsonException.class);
+      server.restart();
+      assertThat(readCommittedRows()).hasSize(1);
+
+      CompletableFuture<Void> cancelledAttempt = publishUntilStandbyWait(committer, commit);
+      execute("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'");
+      assertThatThrownBy(cancelledAttempt::join)
+          .cause()
+          .hasFieldOrPropertyWithValue("errorCode", ErrorCode.SERVICE_UNAVAILABLE);
+
+      lastAttempt = publishUntilStandbyWait(committer, commit);
+    } finally {
+      execute("ALTER SYSTEM RESET synchronous_standby_names");
+      execute("SELECT pg_reload_conf()");
+    }
+    lastAttempt.join();
+    assertThat(readCommittedRows()).hasSize(1);
+  }
+
+  private CompletableFuture<Void> publishUntilStandbyWait(
+      SinkCommitter committer, SinkCommit commit) throws SQLException {
+    CompletableFuture<Void> publication =
+        CompletableFuture.runAsync(() -> committer.publishCommit(commit));
+    while (execute("SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep'").isEmpty()) {
+      assertThat(publication).isNotDone();
+    }
+    return publication;
   }
 
   private TableDefinition defineTable(List<Field> columns) {

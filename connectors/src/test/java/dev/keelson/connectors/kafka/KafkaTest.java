@@ -1,5 +1,6 @@
 package dev.keelson.connectors.kafka;
 
+import static dev.keelson.connectors.TestTables.TOKEN;
 import static dev.keelson.connectors.TestTables.assertFailure;
 import static dev.keelson.connectors.TestTables.createRow;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -14,8 +15,11 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.connectors.SinkContract;
 import dev.keelson.connectors.TestTables;
 import dev.keelson.protocol.plan.SinkDefinition;
+import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.TableSource;
+import dev.keelson.spi.publish.FencingToken;
+import dev.keelson.spi.publish.RejectedRow;
 import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.SinkCommitter;
 import dev.keelson.spi.read.StreamReader;
@@ -98,12 +102,13 @@ class KafkaTest extends SinkContract {
     createCommitter(SinkDefinition.Mode.APPEND, TestTables.TOKEN)
         .publishCommit(stageAppend("job", 1, 1));
     SinkCommitter committer = createCommitter(SinkDefinition.Mode.APPEND, NEXT_TOKEN);
+    long commitCount = countOffsetCommits("keelson-v1-" + topic + "-stream");
     SinkCommit lastCommit = new SinkCommit("job", 1, true, List.of());
 
     committer.renewMarker(lastCommit);
     committer.renewMarker(lastCommit);
 
-    assertThat(countOffsetCommits("keelson-v1-" + topic + "-stream")).isEqualTo(2);
+    assertThat(countOffsetCommits("keelson-v1-" + topic + "-stream")).isEqualTo(commitCount + 1);
     committer.publishCommit(stageAppend("job", 2, 2));
     assertThat(readCommittedRows()).hasSize(2);
   }
@@ -174,6 +179,10 @@ class KafkaTest extends SinkContract {
 
   @Override
   protected void resetTable() throws Exception {
+    recreateTopic();
+  }
+
+  private void expireMarker() throws Exception {
     admin.deleteConsumerGroups(List.of("keelson-v1-" + topic + "-stream")).all().get();
   }
 
@@ -363,7 +372,7 @@ class KafkaTest extends SinkContract {
   @Test
   void resumesEndedJobWhoseMarkerHasExpired() throws Exception {
     endJobAfterTwoCommits();
-    resetTable();
+    expireMarker();
     SinkCommitter committer = createCommitter(SinkDefinition.Mode.APPEND, NEXT_TOKEN);
 
     assertFailure(
@@ -381,11 +390,110 @@ class KafkaTest extends SinkContract {
     assertThat(readCommittedRows())
         .extracting(List::getFirst)
         .containsExactlyInAnyOrder(1L, 2L, 3L);
-    resetTable();
+    expireMarker();
     assertFailure(
         ErrorCode.SINK_CONFLICT,
         () -> committer.verifyCommit(new SinkCommit("job", 3, true, List.of())),
-        "holds commit 0");
+        "unknown whether commit 3 was applied");
+  }
+
+  @Test
+  void continuesRunningJobWhoseMarkerHasExpired() throws Exception {
+    createCommitter(Mode.APPEND, TOKEN).publishCommit(stageAppend("job", 1, 1));
+    expireMarker();
+    SinkCommit commit = stageAppend("job", 2, 2);
+
+    createCommitter(Mode.APPEND, NEXT_TOKEN).publishCommit(commit);
+    createCommitter(Mode.APPEND, NEXT_TOKEN).publishCommit(commit);
+
+    assertThat(readCommittedRows()).extracting(List::getFirst).containsExactlyInAnyOrder(1L, 2L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 3", "1, 2"})
+  void asksUserAboutUnconfirmedCommitWhoseMarkerHasExpired(
+      String lastAppliedCommit, int expectedRowCount) throws Exception {
+    SinkCommit commit = stageAppend("job", 1, 1);
+    createCommitter(Mode.APPEND, TOKEN).publishCommit(commit);
+    expireMarker();
+    assertFailure(
+        ErrorCode.SINK_CONFLICT,
+        () -> createCommitter(Mode.APPEND, TOKEN).publishCommit(commit),
+        "sink.last-applied-commit");
+
+    table = table.toBuilder().putOptions("sink.last-applied-commit", lastAppliedCommit).build();
+    SinkCommitter committer = createCommitter(Mode.APPEND, TOKEN);
+    committer.publishCommit(commit);
+    committer.publishCommit(commit);
+    committer.publishCommit(stageAppend("job", 2, 2));
+
+    assertThat(readCommittedRows()).hasSize(expectedRowCount);
+  }
+
+  @Test
+  void identifiesOversizedRecord() throws Exception {
+    String longName = "x".repeat(1 << 20);
+    SinkCommit commit =
+        new SinkCommit(
+            "job",
+            1,
+            true,
+            tables.stageRows(
+                table, Mode.APPEND, "job", List.of(createRow(1L, "a"), createRow(2L, longName))));
+    SinkCommitter committer = createCommitter(Mode.APPEND, TOKEN);
+    assertFailure(ErrorCode.ROW_REJECTED, () -> committer.verifyCommit(commit), "max.request.size");
+    assertFailure(
+        ErrorCode.ROW_REJECTED, () -> committer.publishCommit(commit), "max.request.size");
+
+    List<RejectedRow> rejectedRows = new ArrayList<>();
+    committer.publishAcceptedRows(commit, rejectedRows::addAll);
+
+    assertThat(rejectedRows)
+        .extracting(RejectedRow::content)
+        .containsExactly("{\"id\":2,\"name\":\"" + longName + "\"}");
+    assertThat(readCommittedRows()).containsExactly(createRow(1L, "a"));
+  }
+
+  @Test
+  void rejectsEarlierAttemptOfSameEpoch() throws Exception {
+    SinkCommitter staleCommitter = createCommitter(Mode.APPEND, TOKEN);
+    staleCommitter.publishCommit(stageAppend("job", 1, 1));
+
+    createCommitter(Mode.APPEND, new FencingToken(TOKEN.clusterId(), TOKEN.epoch(), 7))
+        .fenceTable();
+
+    assertFailure(
+        ErrorCode.STALE_EPOCH,
+        () -> staleCommitter.publishCommit(stageAppend("job", 2, 2)),
+        "attempt 7");
+    createCommitter(Mode.APPEND, NEXT_TOKEN).publishCommit(stageAppend("job", 2, 3));
+    assertThat(readCommittedRows()).extracting(List::getFirst).containsExactlyInAnyOrder(1L, 3L);
+  }
+
+  @Test
+  void continuesFromEpochAndMarkerWithoutAttempt() throws Exception {
+    TopicPartition partition = new TopicPartition(topic, 0);
+    admin
+        .alterConsumerGroupOffsets(
+            "keelson-v1-" + topic + "-epoch-cluster", Map.of(partition, new OffsetAndMetadata(2)))
+        .all()
+        .get();
+    admin
+        .alterConsumerGroupOffsets(
+            "keelson-v1-" + topic + "-stream", Map.of(partition, new OffsetAndMetadata(5, "0 job")))
+        .all()
+        .get();
+
+    assertFailure(
+        ErrorCode.STALE_EPOCH,
+        createCommitter(Mode.APPEND, TOKEN)::fenceTable,
+        "epoch 2, attempt 0");
+    SinkCommitter committer = createCommitter(Mode.APPEND, NEXT_TOKEN);
+    committer.publishCommit(new SinkCommit("job", 5, true, List.of()));
+    committer.verifyCommit(new SinkCommit("job", 6, true, List.of()));
+    committer.publishCommit(stageAppend("job", 6, 1));
+
+    assertThat(readCommittedRows()).containsExactly(createRow(1L, "row"));
   }
 
   @Test
@@ -409,7 +517,7 @@ class KafkaTest extends SinkContract {
   @Test
   void refusesToResumeOntoRecreatedTopic() throws Exception {
     endJobAfterTwoCommits();
-    resetTable();
+    expireMarker();
     recreateTopic();
 
     assertFailure(
@@ -442,7 +550,7 @@ class KafkaTest extends SinkContract {
 
     assertFailure(
         ErrorCode.INVALID_OPTION,
-        createCommitter(SinkDefinition.Mode.APPEND, TestTables.TOKEN)::fenceTable,
+        () -> createCommitter(Mode.APPEND, TOKEN).verifyCommit(stageAppend("job", 1)),
         "transaction.max.timeout.ms");
   }
 

@@ -9,11 +9,18 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.Set;
 import org.postgresql.Driver;
 import org.postgresql.PGProperty;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
 
 /** A database's address and credentials. Its text has no secret, although the URL may. */
 public final class PostgresDatabase {
+  /** The SQLSTATE classes of types, constraints, check options, triggers and size limits. */
+  private static final Set<String> ROW_ERROR_CLASSES =
+      Set.of("21", "22", "23", "44", "09", "27", "2F", "38", "39", "P0", "54");
+
   private final String url;
   private final Properties properties = new Properties();
   private final String address;
@@ -41,12 +48,43 @@ public final class PostgresDatabase {
     PGProperty.LOGIN_TIMEOUT.set(properties, 10);
     PGProperty.SOCKET_TIMEOUT.set(properties, 60);
     PGProperty.TCP_KEEP_ALIVE.set(properties, true);
+    // Behind a pooler, each transaction may get another session, which lacks named statements.
+    PGProperty.PREPARE_THRESHOLD.set(properties, 0);
   }
 
   public Connection openConnection() throws SQLException {
     Connection connection = requireNonNull(new Driver().connect(url, properties));
     connection.setAutoCommit(false);
     return connection;
+  }
+
+  /** Reads metadata within one transaction. */
+  @FunctionalInterface
+  public interface Query<T> {
+    T execute(SqlSession session) throws SQLException;
+  }
+
+  /** Runs {@code query} on a new connection. Errors name {@code operation}, such as "read T". */
+  public <T> T runQuery(String operation, Query<T> query) {
+    try (Connection connection = openConnection()) {
+      SqlSession session = new SqlSession(connection);
+      session.beginTransaction("ISOLATION LEVEL READ COMMITTED, READ ONLY");
+      T result = query.execute(session);
+      connection.commit();
+      return result;
+    } catch (SQLException e) {
+      throw translateFailure(operation, e);
+    }
+  }
+
+  /** Returns whether a statement that writes rows failed because of the values of one of them. */
+  public static boolean isRowError(SQLException failure) {
+    String state = Objects.requireNonNullElse(failure.getSQLState(), "08000");
+    // A row security policy reports the same state as a missing privilege.
+    return ROW_ERROR_CLASSES.contains(state.substring(0, 2))
+        || (failure instanceof PSQLException error
+            && error.getServerErrorMessage() instanceof ServerErrorMessage message
+            && "ExecWithCheckOptions".equals(message.getRoutine()));
   }
 
   public String describeTable(String tableName) {
@@ -60,15 +98,14 @@ public final class PostgresDatabase {
         switch (state.substring(0, 2)) {
           case "28" -> ErrorCode.ACCESS_DENIED;
           case "3D", "3F" -> ErrorCode.PATH_NOT_FOUND;
-          // Refused by a type, a constraint, a view's check option, a trigger or its function.
-          case "21", "22", "23", "44", "09", "27", "2F", "38", "39", "P0" ->
-              ErrorCode.SINK_CONFLICT;
           case "54" -> ErrorCode.LIMIT_EXCEEDED;
           // The other states of this class are locks and objects in use.
           case "55" ->
               state.equals("55000") ? ErrorCode.SINK_CONFLICT : ErrorCode.SERVICE_UNAVAILABLE;
           case "42", "0A" ->
               state.equals("42501") ? ErrorCode.ACCESS_DENIED : ErrorCode.SCHEMA_MISMATCH;
+          case String stateClass when ROW_ERROR_CLASSES.contains(stateClass) ->
+              ErrorCode.SINK_CONFLICT;
           default ->
               state.equals("08004") ? ErrorCode.ACCESS_DENIED : ErrorCode.SERVICE_UNAVAILABLE;
         };

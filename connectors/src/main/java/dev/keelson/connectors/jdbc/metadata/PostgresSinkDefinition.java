@@ -12,6 +12,7 @@ public record PostgresSinkDefinition(
     String tableName,
     List<Field> columns,
     List<Integer> keyIndexes,
+    boolean hasNullableKey,
     SinkDefinition.Mode mode) {
   public String getTableIdentity() {
     return database.describeTable(tableName);

@@ -19,9 +19,7 @@ public record SqlSession(Connection connection) {
   /** Returns the text of the result's rows, which have no NULL; nothing if there is no result. */
   public List<List<String>> execute(String sql, Object... parameters) throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      for (int index = 0; index < parameters.length; index++) {
-        statement.setObject(index + 1, parameters[index]);
-      }
+      bindParameters(statement, parameters);
       List<List<String>> rows = new ArrayList<>();
       if (statement.execute()) {
         try (ResultSet result = statement.getResultSet()) {
@@ -38,19 +36,70 @@ public record SqlSession(Connection connection) {
     }
   }
 
+  /** Returns the number of rows that the statement changed. */
+  public long executeUpdate(String sql, Object... parameters) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      bindParameters(statement, parameters);
+      return statement.executeLargeUpdate();
+    }
+  }
+
+  private static void bindParameters(PreparedStatement statement, Object[] parameters)
+      throws SQLException {
+    for (int index = 0; index < parameters.length; index++) {
+      statement.setObject(index + 1, parameters[index]);
+    }
+  }
+
+  /**
+   * Starts a transaction with {@code characteristics}, without taking its snapshot. It overrides
+   * the settings of the server, the role and the driver that affect the text of values. The
+   * settings are local, because a connection pooler gives the session to other clients afterwards.
+   * JIT compilation is off because it takes far longer than the catalog queries that it would
+   * serve.
+   */
+  public void beginTransaction(String characteristics) throws SQLException {
+    execute(
+        """
+        SET TRANSACTION %s; SET LOCAL TimeZone = 'UTC'; SET LOCAL IntervalStyle = iso_8601;
+        SET LOCAL extra_float_digits = 3; SET LOCAL bytea_output = hex; SET LOCAL array_nulls = on;
+        SET LOCAL quote_all_identifiers = off; SET LOCAL client_min_messages = warning;
+        SET LOCAL lock_timeout = '10s'; SET LOCAL idle_in_transaction_session_timeout = '10s'; SET LOCAL jit = off
+        """
+            .formatted(characteristics));
+  }
+
   /**
    * Runs a statement whose time grows with the table, so that the socket timeout cannot bound it.
    */
-  public void executeUnbounded(String sql) throws SQLException {
+  public List<List<String>> executeUnbounded(String sql) throws SQLException {
     int timeoutMillis = connection.getNetworkTimeout();
-    connection.setNetworkTimeout(Runnable::run, (int) UNBOUNDED_STATEMENT_TIMEOUT.toMillis());
-    execute(sql);
+    extendSocketTimeout();
+    List<List<String>> rows = execute(sql);
     // After a failure, the caller closes the connection.
     connection.setNetworkTimeout(Runnable::run, timeoutMillis);
+    return rows;
+  }
+
+  public void extendSocketTimeout() throws SQLException {
+    connection.setNetworkTimeout(Runnable::run, (int) UNBOUNDED_STATEMENT_TIMEOUT.toMillis());
+  }
+
+  /** The scan may have to pass any number of deleted rows. */
+  public boolean hasRows(String qualifiedName) throws SQLException {
+    return !executeUnbounded("SELECT FROM %s LIMIT 1".formatted(qualifiedName)).isEmpty();
+  }
+
+  public String queryText(String sql, Object... parameters) throws SQLException {
+    return execute(sql, parameters).getFirst().getFirst();
   }
 
   public boolean queryBoolean(String sql, Object... parameters) throws SQLException {
-    return execute(sql, parameters).getFirst().getFirst().startsWith("t");
+    return queryText(sql, parameters).startsWith("t");
+  }
+
+  public boolean supportsNullsNotDistinct() throws SQLException {
+    return connection.getMetaData().getDatabaseMajorVersion() >= 15;
   }
 
   /** Reads the catalog table, because name lookups are cached until the next table lock. */

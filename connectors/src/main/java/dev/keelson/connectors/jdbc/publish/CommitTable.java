@@ -2,6 +2,7 @@ package dev.keelson.connectors.jdbc.publish;
 
 import dev.keelson.connectors.jdbc.metadata.SqlSession;
 import dev.keelson.connectors.publish.CommitMarker;
+import dev.keelson.connectors.publish.FencingChecks;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommit;
 import java.sql.SQLException;
@@ -48,15 +49,26 @@ final class CommitTable {
     return target.getSchemaName() + "." + NAME;
   }
 
-  long readEpoch(FencingToken token) throws SQLException {
-    return readEntries("epoch", token.clusterId()).stream()
-        .mapToLong(entry -> entry.marker.sequenceNumber())
-        .max()
-        .orElse(0);
+  /** Throws if the table has seen a higher token, and otherwise makes it reject lower ones. */
+  void advanceToken(FencingToken token, String tableIdentity) throws SQLException {
+    CommitMarker stored =
+        readEntries("epoch", token.clusterId()).stream()
+            .map(Entry::marker)
+            .findFirst()
+            .orElse(CommitMarker.NONE);
+    FencingChecks.checkToken(token, stored.sequenceNumber(), stored.digest(), tableIdentity);
+    if (token.isAfter(stored.sequenceNumber(), stored.digest())) {
+      writeToken(token);
+    }
   }
 
-  void writeEpoch(FencingToken token) throws SQLException {
-    writeEntry("epoch", new Entry(token.clusterId(), new CommitMarker(token.epoch(), 0), false));
+  /**
+   * A row of the kind "epoch" has the epoch in {@code counter} and the attempt in {@code digest}.
+   */
+  void writeToken(FencingToken token) throws SQLException {
+    writeEntry(
+        "epoch",
+        new Entry(token.clusterId(), new CommitMarker(token.epoch(), token.attempt()), false));
   }
 
   /** Returns the entry of a batch commit's job, or of whichever stream job owns the table. */

@@ -10,21 +10,25 @@ import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
 import dev.keelson.connectors.jdbc.metadata.SqlSession;
 import dev.keelson.connectors.publish.CommitMarker;
 import dev.keelson.connectors.publish.FencingChecks;
+import dev.keelson.connectors.publish.RejectedRows;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.spi.publish.FencingToken;
+import dev.keelson.spi.publish.RejectedRowHandler;
 import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.SinkCommitter;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.util.PSQLWarning;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Applies each commit in one transaction that holds an advisory lock on the table's name while it
- * checks the epoch and the commit marker and writes the rows.
+ * checks the fencing token and the commit marker and writes the rows.
  */
 public final class PostgresCommitter implements SinkCommitter {
   private static final Logger LOGGER = LoggerFactory.getLogger(PostgresCommitter.class);
@@ -43,6 +47,11 @@ public final class PostgresCommitter implements SinkCommitter {
     boolean execute(SqlSession session, TargetTable target) throws SQLException;
   }
 
+  @FunctionalInterface
+  private interface RowAction {
+    void applyRows(CommitRows rows) throws SQLException;
+  }
+
   public PostgresCommitter(PostgresSinkDefinition sink, FencingToken token) {
     this.sink = sink;
     this.token = token;
@@ -56,7 +65,7 @@ public final class PostgresCommitter implements SinkCommitter {
     runTransaction(
         (session, target) -> {
           if (target.exists()) {
-            advanceEpoch(new CommitTable(session, target));
+            new CommitTable(session, target).advanceToken(token, sink.getTableIdentity());
           }
           return true;
         });
@@ -67,17 +76,33 @@ public final class PostgresCommitter implements SinkCommitter {
   public void verifyCommit(SinkCommit commit) {
     runTransaction(
         (session, target) -> {
-          applyCommit(session, target, commit, true);
-
+          applyCommit(session, target, commit, true, CommitRows::applyAllRows);
           return false;
         });
   }
 
   @Override
   public void publishCommit(SinkCommit commit) {
+    publishRows(commit, CommitRows::applyAllRows);
+  }
+
+  @Override
+  public void publishAcceptedRows(SinkCommit commit, RejectedRowHandler handler) {
+    publishRows(
+        commit,
+        rows -> {
+          try (RejectedRows rejectedRows =
+              new RejectedRows(sink.context().createMemoryReservation())) {
+            rows.applyAcceptedRows(rejectedRows);
+            handler.recordRejectedRows(rejectedRows.getRows());
+          }
+        });
+  }
+
+  private void publishRows(SinkCommit commit, RowAction action) {
     runTransaction(
         (session, target) -> {
-          applyCommit(session, target, commit, false);
+          applyCommit(session, target, commit, false, action);
           return true;
         });
   }
@@ -93,7 +118,7 @@ public final class PostgresCommitter implements SinkCommitter {
           (session, target) -> {
             if (target.exists() && session.tableExists(CommitTable.getQualifiedName(target))) {
               CommitTable commits = new CommitTable(session, target);
-              advanceEpoch(commits);
+              commits.advanceToken(token, sink.getTableIdentity());
               commits.deleteBatchMarker(jobId);
             }
             return true;
@@ -118,18 +143,25 @@ public final class PostgresCommitter implements SinkCommitter {
   }
 
   private void applyCommit(
-      SqlSession session, TargetTable target, SinkCommit commit, boolean isVerification)
+      SqlSession session,
+      TargetTable target,
+      SinkCommit commit,
+      boolean isVerification,
+      RowAction action)
       throws SQLException {
     boolean existed = target.exists();
     if (!existed) {
       target.createTable();
     }
     CommitTable commits = new CommitTable(session, target);
-    advanceEpoch(commits);
+    commits.advanceToken(token, sink.getTableIdentity());
     CommitMarker marker = readMarker(commits, target, commit);
     if (isVerification
         ? !marker.checkPending(commit, sink.getTableIdentity())
         : marker.isApplied(commit, sink.getTableIdentity())) {
+      // The marker is visible on a restarted primary even if no synchronous standby has it. COMMIT
+      // waits for the standby, and so for all earlier commits, only if this transaction writes.
+      commits.writeToken(token);
       return;
     }
     // Only the first commit of a stream job creates or replaces the table.
@@ -139,15 +171,15 @@ public final class PostgresCommitter implements SinkCommitter {
           ErrorCode.SINK_CONFLICT,
           sink.getTableIdentity() + " already exists; use CREATE OR REPLACE TABLE or INSERT INTO");
     }
+    RowStatements statements = new RowStatements(session, sink, target.getQualifiedName());
+    statements.checkTable(commit.isStream());
+    // Only the state after the whole commit has to satisfy a deferrable constraint.
+    session.execute("SET CONSTRAINTS ALL DEFERRED");
     if (mode == Mode.REPLACE || mode == Mode.OVERWRITE) {
-      target.deleteAllRows();
+      new SideEffectChecks(session, sink, target.getQualifiedName()).deleteAllRows();
       commits.releaseStreamOwner();
     }
-    target.applyRows(commit.pendingWrites());
-    if (!commit.isStream()) {
-      // Otherwise COMMIT would check deferred constraints, which a verification never reaches.
-      session.executeUnbounded("SET CONSTRAINTS ALL IMMEDIATE");
-    }
+    action.applyRows(new CommitRows(session, sink, statements, commit.pendingWrites()));
     commits.writeMarker(commit);
   }
 
@@ -168,14 +200,6 @@ public final class PostgresCommitter implements SinkCommitter {
     return entry.marker();
   }
 
-  private void advanceEpoch(CommitTable commits) throws SQLException {
-    long tableEpoch = commits.readEpoch(token);
-    FencingChecks.checkEpoch(token, tableEpoch, sink.getTableIdentity());
-    if (tableEpoch < token.epoch()) {
-      commits.writeEpoch(token);
-    }
-  }
-
   private void runTransaction(TransactionBody body) {
     try {
       if (connection == null) {
@@ -186,7 +210,7 @@ public final class PostgresCommitter implements SinkCommitter {
       TargetTable target = new TargetTable(session, sink);
       lockTable(session, target.getQualifiedName().hashCode());
       if (body.execute(session, target)) {
-        session.connection().commit();
+        commitTransaction(session.connection());
       } else {
         session.connection().rollback();
       }
@@ -199,23 +223,39 @@ public final class PostgresCommitter implements SinkCommitter {
     }
   }
 
+  /**
+   * PostgreSQL reports a cancelled wait for the synchronous standby as a success with a warning.
+   */
+  private static void commitTransaction(Connection connection) throws SQLException {
+    connection.clearWarnings();
+    connection.commit();
+    for (SQLWarning warning = connection.getWarnings();
+        warning != null;
+        warning = warning.getNextWarning()) {
+      if (warning instanceof PSQLWarning serverWarning
+          && "SyncRepWaitForLSN".equals(serverWarning.getServerErrorMessage().getRoutine())) {
+        throw warning;
+      }
+    }
+  }
+
   private void configureTransaction(SqlSession session) throws SQLException {
     // Each statement must see what the previous holder of the lock has committed.
-    session.execute("SET TRANSACTION ISOLATION LEVEL READ COMMITTED");
-    // The driver sets the JVM's time zone, which would shift a TIMESTAMP in a timestamptz column.
+    session.beginTransaction("ISOLATION LEVEL READ COMMITTED");
+    // A decided commit that exceeds a time limit of the role would be retried forever.
     session.execute(
         """
-        SELECT set_config('idle_in_transaction_session_timeout', '10s', true), set_config('lock_timeout', '10s', true),
-               set_config('TimeZone', 'UTC', true),
-          set_config('application_name', ?, true),
-          set_config('synchronous_commit', replace(current_setting('synchronous_commit'), 'off', 'on'), true)
+        SELECT set_config('application_name', ?, true), set_config('statement_timeout', '0', true),
+          CASE WHEN current_setting('transaction_timeout', true) <> '0' THEN set_config('transaction_timeout', '0', true) END,
+          CASE WHEN current_setting('synchronous_commit') IN ('off', 'local') THEN set_config('synchronous_commit', 'on', true) END
         """,
-        sessionNamePrefix + token.epoch());
+        sessionNamePrefix + token.epoch() + "." + token.attempt());
   }
 
   /**
-   * Ends the sessions of earlier leaders before waiting for the lock. The idle timeout alone would
-   * delay a failover, and does not cover a leader that is paused in the middle of a statement.
+   * Ends the sessions with lower tokens that hold or await the lock, and then waits for it. The
+   * idle timeout alone would delay a failover, and does not cover a publisher that is paused in the
+   * middle of a statement.
    */
   private void lockTable(SqlSession session, int lockKey) throws SQLException {
     if (session.queryBoolean("SELECT pg_try_advisory_xact_lock(?, ?)", LOCK_CLASS, lockKey)) {
@@ -223,12 +263,16 @@ public final class PostgresCommitter implements SinkCommitter {
     }
     session.execute(
         """
-        SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity
+        SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity JOIN pg_locks USING (pid)
         WHERE usename = current_user AND datname = current_database()
-          AND CAST(substring(application_name FROM ?) AS bigint) < ?
+          AND locktype = 'advisory' AND classid = CAST(? AS oid) AND objid = CAST(? AS oid)
+          AND CAST(string_to_array(substring(application_name FROM ?), '.') AS bigint[]) < ARRAY[?, ?]
         """,
-        "^" + sessionNamePrefix + "([0-9]+)$",
-        token.epoch());
+        LOCK_CLASS,
+        lockKey,
+        "^" + sessionNamePrefix + "([0-9.]+)$",
+        token.epoch(),
+        token.attempt());
     session.execute("SELECT pg_advisory_xact_lock(?, ?)", LOCK_CLASS, lockKey);
   }
 }

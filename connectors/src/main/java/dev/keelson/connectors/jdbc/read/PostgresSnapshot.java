@@ -106,8 +106,7 @@ public final class PostgresSnapshot implements FileListing {
         "%s/snapshots/%s.csv"
             .formatted(
                 context.getJobDirectory(context.plannedJobId().orElseThrow()), UUID.randomUUID());
-    session.execute(
-        "SELECT set_config('TimeZone', 'UTC', true), set_config('IntervalStyle', 'iso_8601', true)");
+    session.beginTransaction("READ ONLY");
     CopyOut rows = session.connection().unwrap(PGConnection.class).getCopyAPI().copyOut(sql);
     try (ObjectUpload upload = context.objectStore().createUpload(uri)) {
       OutputStream output = new BufferedOutputStream(upload, 128 * 1024);

@@ -155,7 +155,18 @@ public final class KafkaTable {
     }
   }
 
-  /** Returns the limit that tasks apply to a record, with its headers. */
+  /** Returns a name of the topic that does not depend on the addresses of its brokers. */
+  public String readCanonicalIdentity() {
+    Admin admin = createAdmin();
+    try {
+      return "Kafka topic %s of cluster %s"
+          .formatted(topic, runRequest(() -> admin.describeCluster().clusterId().get()));
+    } finally {
+      admin.close(Duration.ZERO);
+    }
+  }
+
+  /** Returns the limit that the sink applies to a record, with its headers. */
   public int getMaxRequestBytes() {
     return findProperty(ProducerConfig.MAX_REQUEST_SIZE_CONFIG)
         .map(Ints::tryParse)
@@ -243,7 +254,10 @@ public final class KafkaTable {
               ErrorCode.LIMIT_EXCEEDED;
           case InvalidRecordException _ -> ErrorCode.SINK_CONFLICT;
           case UnsupportedVersionException _ -> ErrorCode.UNSUPPORTED;
-          // The producer reports INVALID_TRANSACTION_TIMEOUT only as text.
+          // The producer reports these two errors of a transaction only as text.
+          case KafkaException e
+              when String.valueOf(e.getMessage()).endsWith("authorization failed.") ->
+              ErrorCode.ACCESS_DENIED;
           case KafkaException e
               when String.valueOf(e.getMessage()).contains("transaction.max.timeout.ms") ->
               ErrorCode.INVALID_OPTION;

@@ -1,35 +1,39 @@
 package dev.keelson.connectors.kafka.publish;
 
+import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
-import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.publish.CommitMarker;
 import dev.keelson.connectors.publish.FencingChecks;
-import dev.keelson.connectors.write.RowStagingWriter;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.publish.FencingToken;
+import dev.keelson.spi.publish.RejectedRowHandler;
 import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.SinkCommitter;
-import dev.keelson.storage.ObjectStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
+import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AclOperation;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,14 +42,14 @@ import org.slf4j.LoggerFactory;
  * Sends each commit's records and its marker in one Kafka transaction. No transaction stays open
  * between commits, and an expired one is sent again from the staged records.
  *
- * <p>The epoch and the markers are committed offsets of consumer groups, which are transactional
- * and need no extra topic. All leaders of a cluster use one transactional id per topic, and read
- * that state after they have initialized their producer. Whoever changes the state later has
- * initialized its own producer first, which makes the broker reject this one.
+ * <p>The fencing token and the markers are committed offsets of consumer groups, which are
+ * transactional and need no extra topic. All publishers of a cluster use one transactional id per
+ * topic, and read that state after they have initialized their producer. Whoever changes the state
+ * later has initialized its own producer first, which makes the broker reject this one.
  */
 public final class KafkaCommitter implements SinkCommitter {
   /**
-   * Keeps the jobs of one leader that write the same topic from aborting each other's transactions.
+   * Keeps the jobs on one worker that write the same topic from aborting each other's transactions.
    */
   private static final Striped<Lock> TOPIC_LOCKS = Striped.lazyWeakLock(1024);
 
@@ -58,7 +62,8 @@ public final class KafkaCommitter implements SinkCommitter {
   private static final Duration RENEWAL_INTERVAL = Duration.ofMinutes(10);
 
   private final ConnectorContext context;
-  private final ObjectStore store;
+  private final StagedRecords records;
+  private final OptionalLong lastAppliedCommit;
   private final KafkaTable table;
   private final boolean hasKeys;
   private final FencingToken token;
@@ -70,9 +75,14 @@ public final class KafkaCommitter implements SinkCommitter {
   private boolean hasDeletedMarkerCopy;
 
   public KafkaCommitter(
-      ConnectorContext context, KafkaTable table, boolean hasKeys, FencingToken token) {
+      ConnectorContext context,
+      KafkaTable table,
+      boolean hasKeys,
+      OptionalLong lastAppliedCommit,
+      FencingToken token) {
+    this.lastAppliedCommit = lastAppliedCommit;
     this.context = context;
-    this.store = context.objectStore();
+    records = new StagedRecords(context, table);
     this.hasKeys = hasKeys;
     this.table = table;
     this.token = token;
@@ -87,20 +97,77 @@ public final class KafkaCommitter implements SinkCommitter {
 
   @Override
   public void verifyCommit(SinkCommit commit) {
-    table.runRequest(() -> table.requestPartitions(getAdmin()).get());
-    FencingChecks.checkEpoch(token, readState(epochGroup, false).offset(), table.toString());
+    verifyWritePermission();
+    checkToken(false);
     table.verifyTopicConfiguration(getAdmin(), hasKeys);
-    OffsetAndMetadata marker = readState(getMarkerGroup(commit), true);
-    if (commit.isStream() && marker.offset() == 0) {
-      marker = restoreExpiredMarker(commit);
+    if (commit.isStream() && readState(getMarkerGroup(commit), true).offset() == 0) {
+      restoreMarkerCopy(commit);
     }
-    if (checkOwner(commit, marker).checkPending(commit, table.toString())) {
-      RowStagingWriter.verifyRows(store, commit.pendingWrites());
+    if (!resolveMarker(commit, readState(getMarkerGroup(commit), true))
+        .checkPending(commit, table.toString())) {
+      return;
     }
+    records.readAllRecords(commit.pendingWrites(), _ -> {});
+    // A transaction that rewrites the marker tests the timeout and the remaining permissions. It
+    // would abort another job's transaction, so a batch job can leave it to its second
+    // verification.
+    if (commit.isStream() || !Iterables.isEmpty(commit.pendingWrites()) || !isTransactionOpen()) {
+      String group = getMarkerGroup(commit);
+      runTransaction(sender -> writeState(sender, group, readState(group, true)));
+    }
+  }
+
+  private void verifyWritePermission() {
+    DescribeTopicsOptions options = new DescribeTopicsOptions().includeAuthorizedOperations(true);
+    Set<AclOperation> operations =
+        table
+            .runRequest(
+                () ->
+                    Iterables.getOnlyElement(
+                        getAdmin()
+                            .describeTopics(List.of(table.getTopic()), options)
+                            .allTopicNames()
+                            .get()
+                            .values()))
+            .authorizedOperations();
+    if (operations != null && !operations.contains(AclOperation.WRITE)) {
+      throw new KeelsonException(
+          ErrorCode.ACCESS_DENIED, table + " does not grant the WRITE permission to this client");
+    }
+  }
+
+  private boolean isTransactionOpen() {
+    return table.runRequest(
+        () -> {
+          try {
+            return getAdmin()
+                    .describeTransactions(List.of(epochGroup))
+                    .description(epochGroup)
+                    .get()
+                    .state()
+                == TransactionState.ONGOING;
+          } catch (ExecutionException _) {
+            // The id is unused, or the caller's own transaction will report the cause.
+            return false;
+          }
+        });
   }
 
   @Override
   public void publishCommit(SinkCommit commit) {
+    publishRecords(commit, output -> records.readAllRecords(commit.pendingWrites(), output));
+  }
+
+  @Override
+  public void publishAcceptedRows(SinkCommit commit, RejectedRowHandler handler) {
+    publishRecords(
+        commit, output -> records.readAcceptedRecords(commit.pendingWrites(), output, handler));
+  }
+
+  /** A failed send makes the commit of the transaction fail, so the futures are not needed. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void publishRecords(
+      SinkCommit commit, Consumer<Consumer<ProducerRecord<byte[], byte[]>>> recordSource) {
     if (commit.isStream() && !hasDeletedMarkerCopy) {
       // An outdated copy would let an earlier checkpoint be resumed.
       locateMarkerCopy().deleteMarker();
@@ -108,16 +175,25 @@ public final class KafkaCommitter implements SinkCommitter {
     }
     runTransaction(
         sender -> {
-          if (!checkOwner(commit, readState(getMarkerGroup(commit), true))
-              .isApplied(commit, table.toString())) {
-            RowStagingWriter.readRows(
-                store, commit.pendingWrites(), records -> sendRecords(sender, records));
-            String metadata = CommitMarker.ofCommit(commit).digest() + " " + commit.ownerId();
-            writeState(
-                sender,
-                getMarkerGroup(commit),
-                new OffsetAndMetadata(commit.sequenceNumber(), metadata));
-            nextRenewalNanos = System.nanoTime() + RENEWAL_INTERVAL.toNanos();
+          OffsetAndMetadata state = readState(getMarkerGroup(commit), true);
+          CommitMarker marker = resolveMarker(commit, state);
+          boolean isApplied = marker.isApplied(commit, table.toString());
+          if (isStreamMarkerAbsent(commit, state)
+              && marker.sequenceNumber() <= commit.sequenceNumber()) {
+            // If the transaction of the records fails after its intent, this marker shows it.
+            writeMarker(sender, commit, marker);
+            commitTransaction(sender);
+            sender.beginTransaction();
+          }
+          if (isApplied) {
+            return;
+          }
+          recordSource.accept(record -> sender.send(record));
+          // A failure before the intent is written leaves no doubt about the outcome.
+          sender.flush();
+          writeMarker(sender, commit, CommitMarker.ofCommit(commit));
+          if (commit.isStream()) {
+            locateIntents(commit).writeIntent(commit.sequenceNumber());
           }
         });
     if (!commit.isStream()) {
@@ -167,12 +243,51 @@ public final class KafkaCommitter implements SinkCommitter {
     }
   }
 
-  /** Returns the copy of the marker that {@code firstCommit} resumes from, and commits it again. */
-  private OffsetAndMetadata restoreExpiredMarker(SinkCommit firstCommit) {
+  private void commitTransaction(KafkaProducer<byte[], byte[]> sender) {
+    writeState(
+        sender, epochGroup, new OffsetAndMetadata(token.epoch(), Long.toString(token.attempt())));
+    sender.commitTransaction();
+  }
+
+  private void writeMarker(
+      KafkaProducer<byte[], byte[]> sender, SinkCommit commit, CommitMarker marker) {
+    writeState(
+        sender,
+        getMarkerGroup(commit),
+        new OffsetAndMetadata(marker.sequenceNumber(), marker.digest() + " " + commit.ownerId()));
+    nextRenewalNanos = System.nanoTime() + RENEWAL_INTERVAL.toNanos();
+  }
+
+  private CommitMarker resolveMarker(SinkCommit commit, OffsetAndMetadata state) {
+    return isStreamMarkerAbsent(commit, state)
+        ? locateIntents(commit).inferMarker(commit, lastAppliedCommit, table.toString())
+        : checkOwner(commit, state);
+  }
+
+  private static boolean isStreamMarkerAbsent(SinkCommit commit, OffsetAndMetadata state) {
+    return commit.isStream() && state.metadata().isEmpty();
+  }
+
+  private CommitIntents locateIntents(SinkCommit commit) {
+    return CommitIntents.ofOwner(
+        context, table.getTopic(), table.readTopicId(getAdmin()), commit.ownerId());
+  }
+
+  /**
+   * The epoch is the offset of {@code epochGroup}, and the attempt is its metadata, if it has any.
+   */
+  private void checkToken(boolean awaitsTransactions) {
+    OffsetAndMetadata state = readState(epochGroup, awaitsTransactions);
+    long attempt = state.metadata().isEmpty() ? 0 : Long.parseLong(state.metadata());
+    FencingChecks.checkToken(token, state.offset(), attempt, table.toString());
+  }
+
+  /** Commits the copy of the marker that {@code firstCommit} resumes from, if there is one. */
+  private void restoreMarkerCopy(SinkCommit firstCommit) {
     MarkerCopy copy = locateMarkerCopy();
     OffsetAndMetadata marker = copy.readMarker().orElse(NO_OFFSET);
     if (marker.offset() == 0) {
-      return marker;
+      return;
     }
     if (firstCommit.sequenceNumber() == 1) {
       throw new KeelsonException(
@@ -188,7 +303,6 @@ public final class KafkaCommitter implements SinkCommitter {
             writeState(sender, group, marker);
           }
         });
-    return readState(group, true);
   }
 
   private MarkerCopy locateMarkerCopy() {
@@ -219,17 +333,30 @@ public final class KafkaCommitter implements SinkCommitter {
       table.runRequest(
           () -> {
             KafkaProducer<byte[], byte[]> sender = getInitializedProducer();
-            FencingChecks.checkEpoch(token, readState(epochGroup, true).offset(), table.toString());
+            checkToken(true);
             sender.beginTransaction();
             body.accept(sender);
-            writeState(sender, epochGroup, new OffsetAndMetadata(token.epoch()));
-            sender.commitTransaction();
+            commitTransaction(sender);
             return sender;
           });
     } catch (KeelsonException e) {
+      if (e.getErrorCode() != ErrorCode.SERVICE_UNAVAILABLE) {
+        abortTransaction(e);
+      }
       // Initializing the next producer completes or aborts what this one left open.
       closeProducer();
       throw e;
+    }
+  }
+
+  /** No retry follows a rejection, and an open transaction blocks consumers until its timeout. */
+  private void abortTransaction(KeelsonException cause) {
+    try {
+      if (producer != null) {
+        producer.abortTransaction();
+      }
+    } catch (KafkaException | IllegalStateException e) {
+      cause.addSuppressed(e);
     }
   }
 
@@ -238,7 +365,9 @@ public final class KafkaCommitter implements SinkCommitter {
     if (producer == null) {
       // A producer could create a missing topic, and a stale one would abort its successor's work.
       table.requestPartitions(getAdmin()).get();
-      FencingChecks.checkEpoch(token, readState(epochGroup, false).offset(), table.toString());
+      checkToken(false);
+      // Under a lowered size limit the producer only times out, which would look like an outage.
+      table.verifyTopicConfiguration(getAdmin(), hasKeys);
       producer = table.createProducer(epochGroup);
       producer.initTransactions();
     }
@@ -252,20 +381,6 @@ public final class KafkaCommitter implements SinkCommitter {
     String[] parts = state.metadata().split(" ", 2);
     FencingChecks.checkStreamOwner(commit, List.of(parts[1]), table.toString());
     return new CommitMarker(state.offset(), Long.parseLong(parts[0]));
-  }
-
-  /** A failed send makes the commit of the transaction fail, so the futures are not needed. */
-  @SuppressWarnings("FutureReturnValueIgnored")
-  private void sendRecords(KafkaProducer<byte[], byte[]> sender, RowBatch records) {
-    BytesColumn keys = records.getBytesColumn(0);
-    BytesColumn values = records.getBytesColumn(1);
-    for (int row = 0; row < records.getRowCount(); row++) {
-      sender.send(
-          new ProducerRecord<>(
-              table.getTopic(),
-              keys.isNull(row) ? null : keys.getBytes(row),
-              values.isNull(row) ? null : values.getBytes(row)));
-    }
   }
 
   /** With {@code awaitsTransactions}, waits until no transaction that changes the state is open. */

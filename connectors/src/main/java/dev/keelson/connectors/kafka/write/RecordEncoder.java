@@ -2,11 +2,8 @@ package dev.keelson.connectors.kafka.write;
 
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.BytesColumnBuilder;
-import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
-import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
-import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.formats.json.JsonEncoder;
 import java.util.Arrays;
 import java.util.List;
@@ -17,17 +14,12 @@ import org.jspecify.annotations.Nullable;
  * columns, and a deleted key has no value.
  */
 public final class RecordEncoder {
-  /** Covers the headers of a batch and of a record. */
-  private static final int RECORD_OVERHEAD_BYTES = 128;
-
-  private final KafkaTable table;
   private final int[] keyIndexes;
   private final boolean isUpsert;
   private final JsonEncoder keyEncoder;
   private final JsonEncoder valueEncoder;
 
-  public RecordEncoder(KafkaTable table, List<Field> columns, int[] keyIndexes, boolean isUpsert) {
-    this.table = table;
+  public RecordEncoder(List<Field> columns, int[] keyIndexes, boolean isUpsert) {
     this.keyIndexes = keyIndexes;
     this.isUpsert = isUpsert;
     keyEncoder = new JsonEncoder(Arrays.stream(keyIndexes).mapToObj(columns::get).toList());
@@ -36,7 +28,6 @@ public final class RecordEncoder {
 
   /** Returns a key column and a value column. */
   public RowBatch encodeRecords(RowBatch rows) {
-    int maxRecordBytes = table.getMaxRequestBytes() - RECORD_OVERHEAD_BYTES;
     RowBatch keyRows = rows.selectColumns(keyIndexes);
     BytesColumnBuilder keys = new BytesColumnBuilder(rows.getRowCount());
     BytesColumnBuilder values = new BytesColumnBuilder(rows.getRowCount());
@@ -47,12 +38,6 @@ public final class RecordEncoder {
       text.setSize(0);
       appendText(keyIndexes.length == 0 ? null : keyEncoder, keyRows, row, text, keys);
       appendText(isDeleted ? null : valueEncoder, rows, row, text, values);
-      if (text.getSize() > maxRecordBytes) {
-        throw new KeelsonException(
-            ErrorCode.LIMIT_EXCEEDED,
-            "A record for %s has %d bytes; expected at most %d, as 'properties.max.request.size' allows"
-                .formatted(table, text.getSize(), maxRecordBytes));
-      }
     }
     return new RowBatch(rows.getRowCount(), keys.build(), values.build());
   }

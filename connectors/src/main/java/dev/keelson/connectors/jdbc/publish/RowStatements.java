@@ -1,0 +1,261 @@
+package dev.keelson.connectors.jdbc.publish;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
+import dev.keelson.columnar.BytesColumn;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.RowBatches;
+import dev.keelson.columnar.TypeKind;
+import dev.keelson.connectors.jdbc.metadata.PostgresDatabase;
+import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
+import dev.keelson.connectors.jdbc.metadata.SqlSession;
+import dev.keelson.connectors.write.RowChanges;
+import dev.keelson.protocol.plan.SinkDefinition.Mode;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Inserts, upserts and deletes batches of rows. Rows travel as one text array per column. */
+final class RowStatements {
+  private final SqlSession session;
+  private final PostgresSinkDefinition sink;
+  private final String qualifiedName;
+  private final List<TargetColumn> columns;
+  private final List<TargetColumn> keys;
+  private final List<TargetColumn> updatedColumns;
+  private final boolean isUpsert;
+
+  RowStatements(SqlSession session, PostgresSinkDefinition sink, String qualifiedName)
+      throws SQLException {
+    this.session = session;
+    this.sink = sink;
+    this.qualifiedName = qualifiedName;
+    columns = TargetColumn.resolveColumns(session, sink, qualifiedName);
+    keys = sink.keyIndexes().stream().map(columns::get).toList();
+    updatedColumns = columns.stream().filter(column -> !keys.contains(column)).toList();
+    isUpsert = sink.mode() == Mode.UPSERT;
+  }
+
+  /** Checks the columns, the key, the privileges and the side effects, without writing a row. */
+  void checkTable(boolean isStream) throws SQLException {
+    // The statement also locks the table, so no constraint or rule is added after the checks.
+    RowBatch noRows = RowBatches.createEmpty(Lists.transform(sink.columns(), Field::type));
+    insertRows(noRows);
+    SideEffectChecks checks = new SideEffectChecks(session, sink, qualifiedName);
+    checks.checkInserts();
+    if (isUpsert) {
+      checks.checkUpserts(keys, updatedColumns);
+      // Only a stream job retracts keys.
+      if (isStream) {
+        checks.checkDeletes();
+      }
+    }
+  }
+
+  /** Applies staged rows. After {@code ROW_REJECTED}, the caller must roll the batch back. */
+  void applyBatch(RowBatch batch) throws SQLException {
+    try {
+      if (isUpsert) {
+        deleteRows(RowChanges.selectRows(batch, true));
+      }
+      insertRows(isUpsert ? RowChanges.selectRows(batch, false) : batch);
+    } catch (SQLException e) {
+      throwIfRowError(e);
+      throw e;
+    }
+  }
+
+  /** Checks deferred constraints now and after each later statement, instead of at COMMIT. */
+  void checkDeferredConstraints() throws SQLException {
+    try {
+      session.executeUnbounded("SET CONSTRAINTS ALL IMMEDIATE");
+    } catch (SQLException e) {
+      throwIfRowError(e);
+      throw e;
+    }
+  }
+
+  private void insertRows(RowBatch rows) throws SQLException {
+    checkValues(rows);
+    String sql =
+        "INSERT INTO %s (%s) %s%s"
+            .formatted(
+                qualifiedName,
+                joinNames(columns),
+                createSelect(columns),
+                isUpsert ? createConflictClause() : "");
+    long rowCount = session.executeUpdate(sql, formatValues(columns, rows));
+    // An upsert that changes nothing may be skipped, as long as the table has the key.
+    if (rowCount < rows.getRowCount()
+        && (!isUpsert || countStoredKeys(rows) < rows.getRowCount())) {
+      throw createRejection("a trigger or rule discarded it, or moved it to another table");
+    }
+  }
+
+  private void checkValues(RowBatch rows) throws SQLException {
+    for (TargetColumn column : columns) {
+      if (IntStream.range(0, rows.getRowCount())
+          .anyMatch(row -> containsZeroByte(column, rows, row))) {
+        throw createRejection(
+            "column %s has the character U+0000, which PostgreSQL cannot store"
+                .formatted(column.name()));
+      }
+      if (isUpsert
+          && keys.contains(column)
+          && IntStream.range(0, rows.getRowCount()).anyMatch(rows.getColumn(column.index())::isNull)
+          && !hasNullsNotDistinctKey()) {
+        throw createRejection(
+            "the key column %s is NULL; replace the table's key with UNIQUE NULLS NOT DISTINCT (%s) on nullable columns, or use COALESCE in the query"
+                .formatted(column.name(), joinNames(keys)));
+      }
+      Optional<String> changedValue = column.findChangedValue(session, rows);
+      if (changedValue.isPresent()) {
+        throw createRejection(
+            "column %s has type %s, which cannot store '%s' unchanged"
+                .formatted(column.name(), column.storedType(), changedValue.get()));
+      }
+    }
+  }
+
+  /** Without such an index, each upsert of a NULL key would add a row. It needs PostgreSQL 15. */
+  private boolean hasNullsNotDistinctKey() throws SQLException {
+    return session.supportsNullsNotDistinct()
+        && session.queryBoolean(
+            """
+        SELECT EXISTS (
+          SELECT FROM pg_index, LATERAL (
+            SELECT array_agg(attnum) FROM pg_attribute WHERE attrelid = indrelid
+              AND attname IN (SELECT (parse_ident(name))[1] FROM unnest(CAST(? AS text[])) name)) key (numbers)
+          WHERE indrelid = CAST(? AS regclass) AND indisunique AND indisvalid AND indnullsnotdistinct AND indpred IS NULL
+            AND indnkeyatts = cardinality(numbers) AND (CAST(indkey AS smallint[]))[0:indnkeyatts - 1] @> numbers)
+        """,
+            keys.stream().map(TargetColumn::name).toArray(String[]::new),
+            qualifiedName);
+  }
+
+  private void deleteRows(RowBatch rows) throws SQLException {
+    if (rows.getRowCount() == 0) {
+      return;
+    }
+    for (TargetColumn key : keys) {
+      // A key that was rejected must not delete the row of the key that it would be converted to.
+      if (key.findChangedValue(session, rows).isPresent()) {
+        throw createRejection("column %s cannot store the deleted key".formatted(key.name()));
+      }
+    }
+    long rowCount = 0;
+    for (KeyFilter filter : createKeyFilters(rows)) {
+      rowCount +=
+          session.executeUpdate(
+              "DELETE FROM %s WHERE %s".formatted(qualifiedName, filter.condition),
+              filter.parameters.toArray());
+    }
+    if (rowCount < rows.getRowCount() && countStoredKeys(rows) > 0) {
+      throw createRejection("a trigger, rule or row security policy prevents its deletion");
+    }
+  }
+
+  private long countStoredKeys(RowBatch rows) throws SQLException {
+    long rowCount = 0;
+    for (KeyFilter filter : createKeyFilters(rows)) {
+      rowCount +=
+          Long.parseLong(
+              session.queryText(
+                  "SELECT count(*) FROM %s WHERE %s".formatted(qualifiedName, filter.condition),
+                  filter.parameters.toArray()));
+    }
+    return rowCount;
+  }
+
+  private record KeyFilter(String condition, List<Object> parameters) {}
+
+  /**
+   * Returns one filter per set of NULL key columns, because no index serves IS NOT DISTINCT FROM.
+   */
+  private List<KeyFilter> createKeyFilters(RowBatch rows) {
+    Map<List<TargetColumn>, List<Integer>> rowIndexesByNullKeys =
+        IntStream.range(0, rows.getRowCount())
+            .boxed()
+            .collect(
+                Collectors.groupingBy(
+                    row ->
+                        keys.stream()
+                            .filter(key -> rows.getColumn(key.index()).isNull(row))
+                            .toList()));
+    List<KeyFilter> filters = new ArrayList<>();
+    rowIndexesByNullKeys.forEach(
+        (nullKeys, rowIndexes) -> {
+          StringJoiner condition = new StringJoiner(" AND ");
+          nullKeys.forEach(key -> condition.add(key.name() + " IS NULL"));
+          List<TargetColumn> otherKeys =
+              keys.stream().filter(key -> !nullKeys.contains(key)).toList();
+          if (!otherKeys.isEmpty()) {
+            condition.add("(%s) IN (%s)".formatted(joinNames(otherKeys), createSelect(otherKeys)));
+          }
+          RowBatch keyRows = rows.gather(Ints.toArray(rowIndexes), 0, rowIndexes.size());
+          filters.add(
+              new KeyFilter(condition.toString(), List.of(formatValues(otherKeys, keyRows))));
+        });
+    return filters;
+  }
+
+  private void throwIfRowError(SQLException failure) {
+    if (PostgresDatabase.isRowError(failure)) {
+      throw createRejection(String.valueOf(failure.getMessage()));
+    }
+  }
+
+  private KeelsonException createRejection(String reason) {
+    return new KeelsonException(
+        ErrorCode.ROW_REJECTED, "%s rejects a row: %s".formatted(sink.getTableIdentity(), reason));
+  }
+
+  private static boolean containsZeroByte(TargetColumn column, RowBatch rows, int row) {
+    if (column.field().type().kind() == TypeKind.VARCHAR) {
+      BytesColumn strings = rows.getBytesColumn(column.index());
+      for (int offset = strings.getStart(row); offset < strings.getEnd(row); offset++) {
+        if (strings.getData()[offset] == 0) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static Object[] formatValues(List<TargetColumn> columns, RowBatch rows) {
+    return columns.stream().map(column -> column.formatValues(rows)).toArray();
+  }
+
+  private static String createSelect(List<TargetColumn> columns) {
+    return "SELECT %s FROM unnest(%s) AS staged (%s)"
+        .formatted(
+            columns.stream()
+                .map(column -> "CAST(%s AS %s)".formatted(column.name(), column.valueType()))
+                .collect(Collectors.joining(", ")),
+            String.join(", ", Collections.nCopies(columns.size(), "CAST(? AS text[])")),
+            joinNames(columns));
+  }
+
+  private String createConflictClause() {
+    String assignments =
+        updatedColumns.stream()
+            .map(column -> column.name() + " = EXCLUDED." + column.name())
+            .collect(Collectors.joining(", "));
+    return " ON CONFLICT (%s) DO %s"
+        .formatted(
+            joinNames(keys), assignments.isEmpty() ? "NOTHING" : "UPDATE SET " + assignments);
+  }
+
+  private static String joinNames(List<TargetColumn> columns) {
+    return columns.stream().map(TargetColumn::name).collect(Collectors.joining(", "));
+  }
+}

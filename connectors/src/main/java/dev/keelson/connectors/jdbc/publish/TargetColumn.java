@@ -1,0 +1,162 @@
+package dev.keelson.connectors.jdbc.publish;
+
+import com.google.common.collect.Lists;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.TypeKind;
+import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
+import dev.keelson.connectors.jdbc.metadata.PostgresTypes;
+import dev.keelson.connectors.jdbc.metadata.SqlSession;
+import dev.keelson.formats.IntegerTypes;
+import dev.keelson.protocol.plan.SinkDefinition.Mode;
+import dev.keelson.spi.TableColumns;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How one column of the sink is stored in a column of the table. PostgreSQL's assignment casts
+ * round and truncate silently, so each conversion is exact, checked for every value, or refused.
+ *
+ * @param index the index of {@code field} among the sink's columns
+ * @param name the quoted name in the table
+ * @param valueType the type to which the text of a value is cast before it is assigned
+ * @param storedType the type of the table's column, or the base type of its domain
+ * @param needsValueCheck whether {@code storedType} changes some values of {@code valueType}
+ */
+record TargetColumn(
+    int index,
+    Field field,
+    String name,
+    String valueType,
+    String storedType,
+    boolean needsValueCheck) {
+  private static final Set<String> INTEGER_TYPES = Set.of("smallint", "integer", "bigint");
+
+  /** Enumerations (E), network addresses (I), and types such as UUID and JSONB (U). */
+  private static final Set<String> CATEGORIES_PARSED_FROM_TEXT = Set.of("E", "I", "U");
+
+  static List<TargetColumn> resolveColumns(
+      SqlSession session, PostgresSinkDefinition sink, String qualifiedName) throws SQLException {
+    List<List<String>> attributes =
+        session.execute(
+            """
+            WITH RECURSIVE attributes (name, type_id, modifier) AS (
+              SELECT attname, atttypid, atttypmod FROM pg_attribute
+              WHERE attrelid = CAST(? AS regclass) AND attnum > 0 AND NOT attisdropped
+              UNION ALL
+              SELECT name, typbasetype, typtypmod FROM attributes JOIN pg_type t ON t.oid = type_id WHERE typtype = 'd')
+            SELECT name, format_type(type_id, modifier), typcategory
+            FROM attributes JOIN pg_type t ON t.oid = type_id WHERE typtype <> 'd'
+            """,
+            qualifiedName);
+    List<String> names = Lists.transform(attributes, List::getFirst);
+    List<TargetColumn> columns = new ArrayList<>();
+    for (Field field : sink.columns()) {
+      List<String> attribute =
+          attributes.get(
+              TableColumns.findName(names, field.name())
+                  .orElseThrow(
+                      () ->
+                          new KeelsonException(
+                              ErrorCode.SCHEMA_MISMATCH,
+                              "%s has no column %s; it has %s"
+                                  .formatted(sink.getTableIdentity(), field.name(), names))));
+      columns.add(
+          createColumn(sink, columns.size(), attribute.get(0), attribute.get(1), attribute.get(2)));
+    }
+    return columns;
+  }
+
+  private static TargetColumn createColumn(
+      PostgresSinkDefinition sink, int index, String name, String storedType, String category) {
+    Field field = sink.columns().get(index);
+    DataType type = field.type();
+    if (isNarrowing(type, storedType)) {
+      throw new KeelsonException(
+          ErrorCode.SCHEMA_MISMATCH,
+          "Column %s of %s has type %s, which cannot hold the values of %s; cast the value in the query, or alter the column"
+              .formatted(name, sink.getTableIdentity(), storedType, type));
+    }
+    String quotedName = SqlSession.quoteIdentifier(name);
+    if (type.kind() == TypeKind.VARCHAR && CATEGORIES_PARSED_FROM_TEXT.contains(category)) {
+      // Two spellings of one UUID are two keys in the job, and would overwrite each other's row.
+      boolean isUpsertKey = sink.mode() == Mode.UPSERT && sink.keyIndexes().contains(index);
+      return new TargetColumn(index, field, quotedName, storedType, storedType, isUpsertKey);
+    }
+    // A cast from a floating-point type to NUMERIC would keep only 15 digits.
+    boolean isSentAsNumeric =
+        type.kind() == TypeKind.DECIMAL
+            || (type.isFloatingPoint() && storedType.startsWith("numeric"))
+            || (IntegerTypes.getBitWidth(type) > 0 && storedType.equals("money"));
+    return new TargetColumn(
+        index,
+        field,
+        quotedName,
+        isSentAsNumeric ? "NUMERIC" : PostgresTypes.getTypeName(field),
+        storedType,
+        !isExact(type, storedType));
+  }
+
+  /** Returns whether {@code storedType} lacks a part that ordinary values of {@code type} have. */
+  private static boolean isNarrowing(DataType type, String storedType) {
+    return switch (type.kind()) {
+      case DECIMAL -> type.scale() > 0 && INTEGER_TYPES.contains(storedType);
+      case REAL -> INTEGER_TYPES.contains(storedType);
+      case DOUBLE -> INTEGER_TYPES.contains(storedType) || storedType.equals("real");
+      case TIMESTAMP, TIMESTAMP_TZ -> storedType.matches("date|time\\b.*");
+      default -> false;
+    };
+  }
+
+  /** Returns whether PostgreSQL either stores a value unchanged or raises an error. */
+  private static boolean isExact(DataType type, String storedType) {
+    if (storedType.equals("text")
+        || storedType.equals("character varying")
+        || storedType.equals("numeric")) {
+      return true;
+    }
+    DataType stored = PostgresTypes.inferType(storedType);
+    return switch (type.kind()) {
+      case TINYINT, SMALLINT, INTEGER, BIGINT, DECIMAL ->
+          INTEGER_TYPES.contains(storedType)
+              || (stored.kind() == TypeKind.DECIMAL && stored.scale() >= type.scale());
+      case REAL, DOUBLE -> stored.isFloatingPoint();
+      case VARCHAR -> false;
+      case INTERVAL_DAY, INTERVAL_MONTH -> storedType.equals("interval");
+      default -> stored.equals(type) && !storedType.matches(".*\\([0-5]\\).*");
+    };
+  }
+
+  @Nullable String[] formatValues(RowBatch rows) {
+    return PostgresTypes.formatValues(field.type(), rows.getColumn(index));
+  }
+
+  /** Returns a value in {@code rows} that differs after a round trip through {@code storedType}. */
+  Optional<String> findChangedValue(SqlSession session, RowBatch rows) throws SQLException {
+    if (!needsValueCheck) {
+      return Optional.empty();
+    }
+    return session
+        .execute(
+            """
+            SELECT left(value, 100) FROM unnest(CAST(? AS text[])) value
+            WHERE CAST(CAST(CAST(value AS %1$s) AS %2$s) AS %1$s) <> CAST(value AS %1$s) %3$s LIMIT 1
+            """
+                .formatted(
+                    field.type().kind() == TypeKind.VARCHAR ? "text" : valueType,
+                    storedType,
+                    // The cast of a host address to text appends a netmask that its output lacks.
+                    storedType.equals("inet") ? "AND abbrev(CAST(value AS inet)) <> value" : ""),
+            (Object) formatValues(rows))
+        .stream()
+        .map(List::getFirst)
+        .findFirst();
+  }
+}

@@ -1,0 +1,87 @@
+package dev.keelson.connectors.kafka.publish;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import dev.keelson.columnar.BytesColumn;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.columnar.ResultFile;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.connectors.kafka.metadata.KafkaTable;
+import dev.keelson.connectors.publish.RejectedRows;
+import dev.keelson.connectors.write.RowStagingWriter;
+import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.publish.RejectedRowHandler;
+import java.io.ByteArrayInputStream;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+
+/** Reads the staged records of a commit, and finds those that exceed the size limit. */
+record StagedRecords(ConnectorContext context, KafkaTable table) {
+  /** Covers the headers of a batch and of a record. */
+  private static final int RECORD_OVERHEAD_BYTES = 128;
+
+  /** A staged file is in memory as its content, as decoded rows and in the producer's buffer. */
+  private static final int COPY_COUNT = 3;
+
+  /** Emits every record, or throws {@code ROW_REJECTED}. */
+  void readAllRecords(
+      Iterable<ByteString> pendingWrites, Consumer<ProducerRecord<byte[], byte[]>> output) {
+    readRecords(
+        pendingWrites,
+        output,
+        (_, reason) -> {
+          throw new KeelsonException(ErrorCode.ROW_REJECTED, reason);
+        });
+  }
+
+  /** Emits the records within the size limit, and then gives the others to {@code handler}. */
+  void readAcceptedRecords(
+      Iterable<ByteString> pendingWrites,
+      Consumer<ProducerRecord<byte[], byte[]>> output,
+      RejectedRowHandler handler) {
+    try (RejectedRows rejectedRows = new RejectedRows(context.createMemoryReservation())) {
+      readRecords(pendingWrites, output, rejectedRows::addRow);
+      handler.recordRejectedRows(rejectedRows.getRows());
+    }
+  }
+
+  private void readRecords(
+      Iterable<ByteString> pendingWrites,
+      Consumer<ProducerRecord<byte[], byte[]>> output,
+      BiConsumer<String, String> rejectionListener) {
+    try (MemoryReservation memory = context.createMemoryReservation()) {
+      for (ByteString write : pendingWrites) {
+        byte[] content = RowStagingWriter.readContent(context.objectStore(), write);
+        memory.resize((long) COPY_COUNT * content.length);
+        new ResultFile.Reader(new ByteArrayInputStream(content))
+            .readBatches(batch -> emitRecords(batch, output, rejectionListener));
+      }
+    }
+  }
+
+  private void emitRecords(
+      RowBatch batch,
+      Consumer<ProducerRecord<byte[], byte[]>> output,
+      BiConsumer<String, String> rejectionListener) {
+    int maxRecordBytes = table.getMaxRequestBytes() - RECORD_OVERHEAD_BYTES;
+    BytesColumn keys = batch.getBytesColumn(0);
+    BytesColumn values = batch.getBytesColumn(1);
+    for (int row = 0; row < batch.getRowCount(); row++) {
+      byte[] key = keys.isNull(row) ? null : keys.getBytes(row);
+      byte[] value = values.isNull(row) ? null : values.getBytes(row);
+      int recordBytes = (key == null ? 0 : key.length) + (value == null ? 0 : value.length);
+      if (recordBytes <= maxRecordBytes) {
+        output.accept(new ProducerRecord<>(table.getTopic(), key, value));
+      } else {
+        rejectionListener.accept(
+            new String(value == null ? keys.getBytes(row) : value, UTF_8),
+            "A record for %s has %d bytes; expected at most %d, as 'properties.max.request.size' allows"
+                .formatted(table, recordBytes, maxRecordBytes));
+      }
+    }
+  }
+}
