@@ -18,6 +18,26 @@ public final class Digits {
     }
   }
 
+  /** Keeps 1 KiB for each row, and returns the row count. */
+  public static final class CountPages implements AggregateFunction {
+    private final List<byte[]> pages = new ArrayList<>();
+
+    @Override
+    public void addRow(List<Object> arguments) {
+      pages.add(new byte[1024]);
+    }
+
+    @Override
+    public Integer getResult() {
+      return pages.size();
+    }
+
+    @Override
+    public long getRetainedBytes() {
+      return 1024L * pages.size();
+    }
+  }
+
   public static final class SumSquares implements AggregateFunction {
     private long sum;
 

@@ -51,6 +51,11 @@ public record MemoryBudget(long heapBytes) {
     return heapBytes / 512;
   }
 
+  /** Returns the direct memory for shuffle writers. The network buffers need the rest of it. */
+  public long getShuffleWriteBufferBytes() {
+    return Math.min(heapBytes / 64, 256L << 20);
+  }
+
   /** Returns the limit on one allocation whose size comes from an input file. */
   public long getMaxAllocationBytes() {
     return heapBytes / 4;

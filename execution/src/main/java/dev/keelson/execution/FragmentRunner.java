@@ -81,7 +81,12 @@ public final class FragmentRunner implements AutoCloseable {
     }
     OperatorSpecification specification =
         new OperatorSpecification(
-            node.index, node.plan, inputTypes, node.outputTypes, context, node);
+            node.index,
+            node.plan,
+            inputTypes,
+            node.outputTypes,
+            context.createOperatorContext(node::isIdle),
+            node);
     Operator operator =
         BuiltInOperators.isBuiltIn(node.plan)
             ? BuiltInOperators.createOperator(specification, taskIndex, sharedBuilds)
@@ -168,7 +173,9 @@ public final class FragmentRunner implements AutoCloseable {
   public void flushOutput() {
     for (RunningNode node : nodes) {
       if (node.operator != null) {
+        node.isExecuting = true;
         node.operator.flushOutput();
+        node.isExecuting = false;
       }
     }
   }
@@ -215,6 +222,9 @@ public final class FragmentRunner implements AutoCloseable {
     int openInputCount;
     long outputRowCount;
 
+    // Whether a call to the operator is on the stack.
+    boolean isExecuting;
+
     RunningNode(int index, PlanNode plan) {
       this.index = index;
       this.plan = plan;
@@ -240,9 +250,16 @@ public final class FragmentRunner implements AutoCloseable {
     private void passToConsumers(RowBatch batch) {
       for (Edge edge : consumers) {
         int caller = timer.switchTo(edge.consumer().index);
+        edge.consumer().isExecuting = true;
         edge.operator().addBatch(edge.inputIndex(), batch);
+        edge.consumer().isExecuting = false;
         timer.switchTo(caller);
       }
+    }
+
+    /** Returns whether the operator waits for more input, and can therefore spill safely. */
+    boolean isIdle() {
+      return !isExecuting && openInputCount > 0;
     }
 
     boolean isOutputNeeded() {
@@ -278,7 +295,9 @@ public final class FragmentRunner implements AutoCloseable {
       consumers.clear();
       for (Edge edge : edges) {
         timer.switchTo(edge.consumer().index);
+        edge.consumer().isExecuting = true;
         edge.operator().finishInput(edge.inputIndex());
+        edge.consumer().isExecuting = false;
         if (--edge.consumer().openInputCount == 0) {
           edge.consumer().finishOutput();
         }

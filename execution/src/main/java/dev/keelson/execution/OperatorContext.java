@@ -4,6 +4,7 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.protocol.plan.JobSettings;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** What a task provides to its operators. Whatever it creates is released when the task ends. */
 public interface OperatorContext {
@@ -21,6 +22,18 @@ public interface OperatorContext {
 
   SpillFile createSpillFile(List<DataType> types);
 
-  /** Throws {@code CANCELLED} if the task is cancelled. Long loops call it once per batch. */
+  /**
+   * Returns the context for one operator. Its reservations can be revoked while {@code isIdle},
+   * which must be false during every call to the operator.
+   */
+  default OperatorContext createOperatorContext(BooleanSupplier isIdle) {
+    return this;
+  }
+
+  /**
+   * Throws {@code CANCELLED} if the task is cancelled. Long loops call it once per batch, and hold
+   * no lock then: this is also where a task yields its slot, and where idle operators spill for
+   * others.
+   */
   void checkCancellation();
 }

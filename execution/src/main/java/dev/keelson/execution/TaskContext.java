@@ -7,19 +7,27 @@ import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.execution.memory.LocalSpillFile;
 import dev.keelson.execution.memory.MemoryManager;
 import dev.keelson.execution.memory.MemoryManager.TaskKind;
-import dev.keelson.execution.memory.MemoryManager.TaskMemory;
+import dev.keelson.execution.memory.TaskMemory;
 import dev.keelson.protocol.plan.JobSettings;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link OperatorContext} of one task attempt. Only the task's thread calls it, except for
- * {@link #cancel}. Closing it releases the task's memory and deletes its spill files.
+ * {@link #cancel} and {@link #setSuspended}. Closing it releases the task's memory and deletes its
+ * spill files.
  */
 public final class TaskContext implements OperatorContext, AutoCloseable {
+  /** How often a suspended task looks for a cancellation or a revocation. */
+  private static final long SUSPENSION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
   private final JobSettings jobSettings;
   private final ClassLoader userClassLoader;
   private final TaskMemory memory;
@@ -28,6 +36,9 @@ public final class TaskContext implements OperatorContext, AutoCloseable {
   private long deletedSpillBytes;
   private final AtomicLong progressCount = new AtomicLong();
   private volatile boolean isCancelled;
+  private volatile boolean isSuspended;
+  private volatile @Nullable Thread suspendedThread;
+  private long suspendedNanos;
 
   /**
    * Takes ownership of {@code memory}.
@@ -43,6 +54,7 @@ public final class TaskContext implements OperatorContext, AutoCloseable {
     this.userClassLoader = userClassLoader;
     this.memory = memory;
     this.spillDirectory = spillDirectory;
+    memory.setWaitAction(this::checkCancellation);
   }
 
   /**
@@ -73,6 +85,11 @@ public final class TaskContext implements OperatorContext, AutoCloseable {
   }
 
   @Override
+  public OperatorContext createOperatorContext(BooleanSupplier isIdle) {
+    return new NodeContext(isIdle);
+  }
+
+  @Override
   public SpillFile createSpillFile(List<DataType> types) {
     LocalSpillFile file = new LocalSpillFile(spillDirectory, this::recordDeletion);
     openSpillFiles.add(file);
@@ -87,10 +104,35 @@ public final class TaskContext implements OperatorContext, AutoCloseable {
 
   @Override
   public void checkCancellation() {
+    handleRequests();
+    while (isSuspended) {
+      long startNanos = System.nanoTime();
+      suspendedThread = Thread.currentThread();
+      LockSupport.parkNanos(SUSPENSION_POLL_NANOS);
+      suspendedNanos += System.nanoTime() - startNanos;
+      handleRequests();
+    }
+  }
+
+  private void handleRequests() {
     progressCount.setOpaque(progressCount.getPlain() + 1);
     if (isCancelled) {
       throw new KeelsonException(ErrorCode.CANCELLED, "The task was cancelled");
     }
+    memory.revokeRequestedMemory();
+  }
+
+  /**
+   * Makes the task wait in its next {@link #checkCancellation}, or continue. Any thread may call
+   * it.
+   */
+  public void setSuspended(boolean shouldSuspend) {
+    isSuspended = shouldSuspend;
+    LockSupport.unpark(suspendedThread);
+  }
+
+  public long getSuspendedNanos() {
+    return suspendedNanos;
   }
 
   /** Makes the task's next {@link #checkCancellation} throw. Any thread may call it. */
@@ -119,6 +161,40 @@ public final class TaskContext implements OperatorContext, AutoCloseable {
   public void close() {
     try (memory) {
       List.copyOf(openSpillFiles).forEach(LocalSpillFile::close);
+    }
+  }
+
+  /** The context of one operator, whose reservations are revocable. */
+  private final class NodeContext implements OperatorContext {
+    private final BooleanSupplier isIdle;
+
+    NodeContext(BooleanSupplier isIdle) {
+      this.isIdle = isIdle;
+    }
+
+    @Override
+    public MemoryReservation createReservation(String ownerName) {
+      return memory.createReservation(ownerName, isIdle);
+    }
+
+    @Override
+    public JobSettings getJobSettings() {
+      return jobSettings;
+    }
+
+    @Override
+    public ClassLoader getUserClassLoader() {
+      return userClassLoader;
+    }
+
+    @Override
+    public SpillFile createSpillFile(List<DataType> types) {
+      return TaskContext.this.createSpillFile(types);
+    }
+
+    @Override
+    public void checkCancellation() {
+      TaskContext.this.checkCancellation();
     }
   }
 }

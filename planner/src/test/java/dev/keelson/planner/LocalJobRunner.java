@@ -13,6 +13,7 @@ import dev.keelson.execution.OperatorFactory;
 import dev.keelson.execution.TaskContext;
 import dev.keelson.execution.join.SharedJoinBuilds;
 import dev.keelson.execution.memory.MemoryManager;
+import dev.keelson.execution.memory.TaskMemory;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.PlanPrinter;
@@ -22,6 +23,7 @@ import dev.keelson.protocol.plan.ExchangeSlice;
 import dev.keelson.protocol.plan.ExchangeStatistics;
 import dev.keelson.protocol.plan.ExchangeWriteNode;
 import dev.keelson.protocol.plan.JobPlan;
+import dev.keelson.protocol.plan.JobSettings;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.PlanStep;
 import dev.keelson.protocol.plan.ScanSplit;
@@ -50,6 +52,8 @@ import java.util.stream.IntStream;
  * seed chooses the order in which stages finish and in which a task receives its blocks.
  */
 final class LocalJobRunner {
+  private static final int BATCHES_PER_REVOCATION = 23;
+
   static final ClusterShape DEFAULT_CLUSTER = new ClusterShape(2, 4, 256 << 20);
 
   /** The rows of each result and sink by index, and the stages in the order of their ids. */
@@ -90,6 +94,7 @@ final class LocalJobRunner {
   private final Path directory;
   private final ClusterShape cluster;
   private final Random random;
+  private int batchCount;
   private final ConnectorContext context;
   private final Map<ExchangeId, List<Block>> exchanges = new HashMap<>();
   private final Map<Integer, List<List<Object>>> results = new HashMap<>();
@@ -266,9 +271,22 @@ final class LocalJobRunner {
         });
   }
 
-  /** Returns the batches of each output node. {@code onBatch} precedes each input and output. */
+  /**
+   * Returns the batches of each output node. {@code batchListener} precedes each input and output.
+   */
   private Map<Integer, List<RowBatch>> runAttempt(
-      Stage stage, int taskIndex, SharedJoinBuilds sharedBuilds, Runnable onBatch) {
+      Stage stage, int taskIndex, SharedJoinBuilds sharedBuilds, Runnable batchListener) {
+    TaskMemory memory =
+        new MemoryManager(Long.MAX_VALUE, cluster.taskMemoryBytesPerSlot(), 1)
+            .createTaskMemory(MemoryManager.TaskKind.BATCH);
+    Runnable onBatch =
+        () -> {
+          batchListener.run();
+          // Another task on the worker may revoke this task's memory at any batch.
+          if (++batchCount % BATCHES_PER_REVOCATION == 0) {
+            memory.requestRevocation(0);
+          }
+        };
     Map<Integer, List<RowBatch>> outputs = new HashMap<>();
     OperatorFactory outputFactory =
         specification -> {
@@ -280,7 +298,8 @@ final class LocalJobRunner {
           };
         };
     try (TaskContext taskContext =
-            TaskContext.createStandalone(cluster.taskMemoryBytesPerSlot(), directory);
+            new TaskContext(
+                JobSettings.getDefaultInstance(), getClass().getClassLoader(), memory, directory);
         FragmentRunner runner =
             new FragmentRunner(
                 stage.getFragment(), taskIndex, taskContext, outputFactory, sharedBuilds)) {

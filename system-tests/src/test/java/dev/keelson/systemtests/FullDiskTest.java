@@ -64,11 +64,7 @@ class FullDiskTest extends ServiceClusterFixture {
   void batchJobAvoidsAFullWorker() throws Exception {
     BlockedJob job = new BlockedJob(cluster, declarations, directory, "storage");
 
-    // A checkpoint deletes the first stage's outputs, which would free space on the filled disk.
-    waitUntil(
-        "worker-1 has deleted the outputs of stage 0",
-        () -> listShuffleFiles("worker-1").noneMatch(name -> name.startsWith("stage0-")));
-    fillDisk("worker-1");
+    fillDiskAfterCheckpoint("worker-1");
     job.unblockLastStageOn("worker-1");
     waitUntil("a task has failed", () -> job.getStatus().tasks().failedAttemptCount() > 0);
 
@@ -99,9 +95,9 @@ class FullDiskTest extends ServiceClusterFixture {
 
   @Test
   void batchJobNamesTheCauseWhenAllDisksAreFull() throws Exception {
-    BlockedJob job = new BlockedJob(cluster, declarations, directory, "off");
+    BlockedJob job = new BlockedJob(cluster, declarations, directory, "storage");
     for (String workerId : NODE_IDS.subList(3, 6)) {
-      fillDisk(workerId);
+      fillDiskAfterCheckpoint(workerId);
     }
 
     job.unblockLastStage();
@@ -194,15 +190,18 @@ class FullDiskTest extends ServiceClusterFixture {
     }
   }
 
-  private Stream<String> listShuffleFiles(String workerId) {
-    return Stream.of(
-        cluster
-            .getLocalCluster()
-            .getProcess(workerId)
-            .getDataDirectory()
-            .resolve("shuffle")
-            .toFile()
-            .list());
+  /**
+   * Waits until a checkpoint has deleted the first stage's outputs, so that the disk stays full.
+   */
+  private void fillDiskAfterCheckpoint(String workerId) throws IOException, InterruptedException {
+    Path shuffleDirectory =
+        cluster.getLocalCluster().getProcess(workerId).getDataDirectory().resolve("shuffle");
+    waitUntil(
+        workerId + " has deleted the outputs of stage 0",
+        () ->
+            Stream.of(shuffleDirectory.toFile().list())
+                .noneMatch(name -> name.startsWith("stage0-")));
+    fillDisk(workerId);
   }
 
   private void fillDisk(String nodeId) throws IOException {

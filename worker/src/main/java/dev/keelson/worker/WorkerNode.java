@@ -38,7 +38,8 @@ import org.slf4j.LoggerFactory;
 /** A running worker. It keeps its tasks and its data while there is no leader. */
 public final class WorkerNode implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(WorkerNode.class);
-  private static final int SLOTS_PER_IO_THREAD = 2;
+  private static final int CORES_PER_SHUFFLE_THREAD = 2;
+  private static final int CORES_PER_STREAM_THREAD = 4;
 
   private final Deque<AutoCloseable> resources;
   private final WorkerServices services;
@@ -161,7 +162,8 @@ public final class WorkerNode implements AutoCloseable {
     ObjectStores objectStores = addResource(new ObjectStores());
     ConnectorContext connectorContext =
         new ConnectorContext(objectStores, configuration.storageUri(), configuration.environment());
-    int ioThreadCount = Math.ceilDiv(configuration.slotCount(), SLOTS_PER_IO_THREAD);
+    // Each I/O thread keeps its own direct buffers.
+    int coreCount = Math.min(configuration.slotCount(), Runtime.getRuntime().availableProcessors());
     return new WorkerServices(
         configuration.nodeId(),
         incarnation,
@@ -171,7 +173,12 @@ public final class WorkerNode implements AutoCloseable {
         new WorkerDirectory(),
         addResource(
             new Transport(
-                configuration.credentials(), configuration.nodeId(), "worker-data", ioThreadCount)),
+                configuration.credentials(),
+                configuration.nodeId(),
+                "worker-data",
+                Math.ceilDiv(coreCount, CORES_PER_SHUFFLE_THREAD),
+                // The shuffle threads block on the disk, which must not delay barriers.
+                Map.of(ConnectionKind.STREAM, Math.ceilDiv(coreCount, CORES_PER_STREAM_THREAD)))),
         connectorContext,
         new ConnectorRegistry(connectorContext),
         new MemoryManager(

@@ -8,6 +8,9 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.NestedValues;
 import dev.keelson.columnar.RowBatch;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 /**
  * {@code array_agg}, which keeps NULL, and {@code string_agg}, which skips it. A row's separator, a
@@ -16,9 +19,19 @@ import dev.keelson.columnar.RowBatch;
 final class ConcatenatingAggregator implements RowAggregator {
   private static final int MAX_RESULT_BYTES = 256 << 20;
 
+  /**
+   * A large result is collected in chunks, because a doubling buffer needs up to three times its
+   * size.
+   */
+  private static final int CHUNK_BYTES = 256 << 10;
+
   private final String functionName;
   private final boolean isArray;
   private final ByteWriter result = new ByteWriter(64);
+
+  // The bytes of the current group that precede those in `result`.
+  private final Queue<byte[]> chunks = new ArrayDeque<>();
+  private int chunkedBytes;
   private boolean hasValue;
 
   ConcatenatingAggregator(String functionName) {
@@ -41,12 +54,36 @@ final class ConcatenatingAggregator implements RowAggregator {
       appendValue(arguments.getBytesColumn(0), rowIndex);
     }
     hasValue = true;
-    if (result.getSize() > MAX_RESULT_BYTES) {
+    if (getResultBytes() > MAX_RESULT_BYTES) {
       throw new KeelsonException(
           ErrorCode.LIMIT_EXCEEDED,
           "The result of %s exceeds the limit of %d bytes"
               .formatted(functionName, MAX_RESULT_BYTES));
     }
+    if (result.getSize() >= CHUNK_BYTES) {
+      finishChunk();
+    }
+  }
+
+  private long getResultBytes() {
+    return (long) chunkedBytes + result.getSize();
+  }
+
+  private void finishChunk() {
+    chunks.add(result.toByteArray());
+    chunkedBytes += result.getSize();
+    result.setSize(0);
+  }
+
+  private byte[] joinChunks() {
+    finishChunk();
+    byte[] bytes = new byte[chunkedBytes];
+    ByteBuffer target = ByteBuffer.wrap(bytes);
+    while (!chunks.isEmpty()) {
+      target.put(chunks.remove());
+    }
+    chunkedBytes = 0;
+    return bytes;
   }
 
   private void appendValue(BytesColumn column, int rowIndex) {
@@ -55,7 +92,9 @@ final class ConcatenatingAggregator implements RowAggregator {
 
   @Override
   public void finishGroup(ColumnBuilder results) {
-    if (hasValue) {
+    if (!chunks.isEmpty()) {
+      ((BytesColumnBuilder) results).appendBytes(joinChunks());
+    } else if (hasValue) {
       ((BytesColumnBuilder) results).appendBytes(result.getArray(), 0, result.getSize());
     } else {
       results.appendNull();
@@ -66,6 +105,7 @@ final class ConcatenatingAggregator implements RowAggregator {
 
   @Override
   public long getRetainedBytes() {
-    return result.getArray().length;
+    // The result exists twice while finishGroup copies it.
+    return result.getArray().length + 2L * chunkedBytes;
   }
 }

@@ -27,6 +27,9 @@ final class DistinctStage implements CallStage {
   /** Null once the rows have moved to {@link #spillableRows}. */
   private @Nullable DistinctValues valuesByGroup;
 
+  /** The table whose group indexes {@link #valuesByGroup} uses. */
+  private @Nullable AggregationTable groupTable;
+
   DistinctStage(
       int[] keyColumns, AggregateCall call, List<DataType> inputTypes, OperatorContext context) {
     this.keyColumns = keyColumns;
@@ -38,6 +41,12 @@ final class DistinctStage implements CallStage {
     this.reservation = context.createReservation("Distinct aggregation");
     this.spillableRows = new SpillingAggregation(types, List.of(), context, _ -> {});
     this.valuesByGroup = new DistinctValues(argumentTypes);
+    reservation.setRevocationHandler(
+        () -> {
+          if (groupTable != null) {
+            detachTable(groupTable);
+          }
+        });
   }
 
   @Override
@@ -46,6 +55,7 @@ final class DistinctStage implements CallStage {
       addSpillableRows(input.selectColumns(keyColumns), arguments.selectArguments(input));
       return;
     }
+    groupTable = table;
     valuesByGroup.addRows(table.getSelectedGroups(), arguments.selectArguments(input));
     long byteCount = valuesByGroup.getRetainedBytes();
     if (byteCount > GroupTable.MAX_RETAINED_BYTES || !reservation.tryResize(2 * byteCount)) {
@@ -85,6 +95,7 @@ final class DistinctStage implements CallStage {
 
   private void releaseValues() {
     valuesByGroup = null;
+    groupTable = null;
     reservation.resize(0);
   }
 

@@ -50,6 +50,16 @@ final class SpillingAggregation implements AutoCloseable {
     this.level = level;
     this.table = new AggregationTable(keyTypes, calls);
     this.reservation = context.createReservation("Aggregation");
+    reservation.setRevocationHandler(
+        () -> {
+          if (canSpill()) {
+            spillTable();
+          }
+        });
+  }
+
+  private boolean canSpill() {
+    return table.getGroupCount() > 1 && level < PartitionedSpill.LEVEL_COUNT;
   }
 
   /**
@@ -58,7 +68,7 @@ final class SpillingAggregation implements AutoCloseable {
    */
   AggregationTable prepareTable() {
     long byteCount = table.getRetainedBytes();
-    if (table.getGroupCount() <= 1 || level == PartitionedSpill.LEVEL_COUNT) {
+    if (!canSpill()) {
       reservation.resize(byteCount);
     } else if (byteCount > GroupTable.MAX_RETAINED_BYTES
         // The next batch may double the arrays.
@@ -93,7 +103,12 @@ final class SpillingAggregation implements AutoCloseable {
   void emitGroups(boolean emitsResults, BatchConsumer output) {
     PartitionedSpill partitions = spill;
     if (partitions == null) {
-      reservation.resize(Math.min(reservation.getReservedBytes(), table.getRetainedBytes()));
+      long byteCount = table.getRetainedBytes();
+      // The output batch of a single group is a copy of the whole table.
+      reservation.resize(
+          table.getGroupCount() == 1
+              ? 2 * byteCount
+              : Math.min(reservation.getReservedBytes(), byteCount));
       table.emitGroups(emitsResults, RowBatch.TARGET_ROW_COUNT, output);
       releaseTable();
       return;

@@ -77,6 +77,12 @@ public final class JoinOperator implements Operator {
       }
     }
     hasSharedTable = prober != null;
+    reservation.setRevocationHandler(
+        () -> {
+          if (!isBuildFinished && spilledJoin == null) {
+            spillBuild();
+          }
+        });
   }
 
   private JoinProber createProber(JoinTable table) {
@@ -107,9 +113,13 @@ public final class JoinOperator implements Operator {
     if (spilledJoin != null) {
       spilledJoin.addBuildBatch(batch);
     } else if (!buildBuffer.addBatch(batch) && !tryKeepUnshared()) {
-      spilledJoin = new SpilledJoin(schema, context, buildBuffer, this::createProber, 0);
-      drainEarlyProbeRows();
+      spillBuild();
     }
+  }
+
+  private void spillBuild() {
+    spilledJoin = new SpilledJoin(schema, context, buildBuffer, this::createProber, 0);
+    drainEarlyProbeRows();
   }
 
   /** Gives up sharing a table that is too large, and returns whether it fits the task's memory. */

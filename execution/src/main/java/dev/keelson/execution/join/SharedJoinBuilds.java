@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The join tables that the tasks of one stage share on one worker. Thread-safe. The worker creates
@@ -44,9 +45,16 @@ public final class SharedJoinBuilds implements AutoCloseable {
   }
 
   /** Waits until no other task is building the table of {@code nodeIndex}. */
-  synchronized Claim claimTable(int nodeIndex, OperatorContext context) {
-    while (states.get(nodeIndex) instanceof Claimed) {
+  Claim claimTable(int nodeIndex, OperatorContext context) {
+    Claim claim;
+    while ((claim = tryClaimTable(nodeIndex)) == null) {
       context.checkCancellation();
+    }
+    return claim;
+  }
+
+  private synchronized @Nullable Claim tryClaimTable(int nodeIndex) {
+    if (states.get(nodeIndex) instanceof Claimed) {
       try {
         wait(CANCELLATION_POLL_MILLIS);
       } catch (InterruptedException e) {
@@ -54,6 +62,7 @@ public final class SharedJoinBuilds implements AutoCloseable {
         throw new KeelsonException(
             ErrorCode.CANCELLED, "The task was interrupted while it waited for a join table", e);
       }
+      return null;
     }
     return states.computeIfAbsent(
         nodeIndex, _ -> new Claimed(memoryManager.createSharedReservation("A shared join table")));

@@ -1,26 +1,28 @@
 package dev.keelson.execution.memory;
 
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.MemoryReservation;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Divides one worker's operator memory among its tasks. Thread-safe. No call waits for memory: an
- * owner that is refused spills, so tasks cannot deadlock.
+ * Divides one worker's reservable memory among its tasks. Thread-safe.
  *
- * <p>Spillable memory is granted up to {@code spillLimitBytes}:
+ * <p>Spillable memory is granted up to {@code spillLimitBytes}, and a request for it never waits:
  *
  * <ul>
  *   <li>Stream tasks have equal shares of half of it, which batch tasks do not reduce. While any
  *       exists, batch tasks leave them at least a quarter of it.
  *   <li>Each batch slot has a guaranteed share, even while it is idle. A batch task may grow beyond
- *       that, up to an equal share of the memory that stream tasks and shared data leave.
+ *       that, up to an equal share of the memory that stream tasks and shared data leave. When a
+ *       task is refused, the tasks that hold more than an equal share are asked to spill.
  *   <li>Within a task, one reservation leaves a quarter of the task's free memory to the others.
  * </ul>
  *
- * <p>Memory that cannot be spilled is granted up to {@code capacityBytes}.
+ * <p>Memory that cannot be spilled is granted up to {@code capacityBytes}. A request that does not
+ * fit revokes the spillable memory of batch tasks, and waits for them to spill or finish. It never
+ * waits for the unspillable memory of a task that is waiting too, so tasks cannot deadlock.
  */
 public final class MemoryManager {
   /** The scheduling class of a task. */
@@ -32,12 +34,11 @@ public final class MemoryManager {
   private final long capacityBytes;
   private final long spillLimitBytes;
   private final int slotCount;
-  private final long guaranteedBatchBytes;
 
-  // All mutable state, including that of the inner classes, is guarded by this manager's monitor.
-  private final List<TaskMemory> tasks = new ArrayList<>();
+  // This manager's monitor guards these fields, and the sizes of all tasks and reservations.
+  private final List<TaskMemory> batchTasks = new ArrayList<>();
+  private final List<TaskMemory> streamTasks = new ArrayList<>();
   private long reservedBytes;
-  private long sharedBytes;
 
   /** Creates a manager that keeps a quarter of {@code capacityBytes} for unspillable memory. */
   public MemoryManager(long capacityBytes, int slotCount) {
@@ -48,7 +49,6 @@ public final class MemoryManager {
     this.capacityBytes = capacityBytes;
     this.spillLimitBytes = spillLimitBytes;
     this.slotCount = Math.max(1, slotCount);
-    this.guaranteedBatchBytes = spillLimitBytes / 2 / this.slotCount;
   }
 
   public long getCapacityBytes() {
@@ -60,12 +60,12 @@ public final class MemoryManager {
   }
 
   public synchronized boolean hasStreamTasks() {
-    return tasks.stream().anyMatch(task -> task.kind == TaskKind.STREAM);
+    return !streamTasks.isEmpty();
   }
 
   public synchronized TaskMemory createTaskMemory(TaskKind kind) {
-    TaskMemory task = new TaskMemory(kind);
-    tasks.add(task);
+    TaskMemory task = new TaskMemory(this, kind);
+    (kind == TaskKind.BATCH ? batchTasks : streamTasks).add(task);
     return task;
   }
 
@@ -75,176 +75,96 @@ public final class MemoryManager {
    * thread may call it.
    */
   public MemoryReservation createSharedReservation(String ownerName) {
-    return new SharedReservation(ownerName);
+    return new ManagedReservation(this, ownerName, null, () -> false);
   }
 
-  private long computeTaskLimit(TaskMemory task) {
-    int peerCount = 0;
-    long streamBytes = 0;
-    long streamReserveBytes = 0;
-    long otherBatchBytes = 0;
-    for (TaskMemory other : tasks) {
-      peerCount += other.kind == task.kind ? 1 : 0;
-      if (other.kind == TaskKind.STREAM) {
-        streamBytes += other.taskBytes;
-        streamReserveBytes = spillLimitBytes / 4;
-      } else if (other != task) {
-        otherBatchBytes += Math.max(other.taskBytes, guaranteedBatchBytes);
-      }
-    }
-    peerCount = Math.max(1, peerCount);
+  synchronized void removeTask(TaskMemory task) {
+    batchTasks.remove(task);
+    streamTasks.remove(task);
+  }
+
+  synchronized long getFreeBytes() {
+    return capacityBytes - reservedBytes;
+  }
+
+  synchronized void addReservedBytes(long growthBytes) {
+    reservedBytes += growthBytes;
+  }
+
+  /** Returns the spillable memory that the shared reservations may add to what they hold. */
+  synchronized long computeFreeSharedBytes() {
+    return (spillLimitBytes - sumBytes(streamTasks)) / 3 * 2 - getSharedBytes();
+  }
+
+  /** Returns the spillable memory that {@code task} may hold. */
+  synchronized long computeTaskLimit(TaskMemory task) {
     if (task.kind == TaskKind.STREAM) {
-      return spillLimitBytes / 2 / peerCount;
+      return spillLimitBytes / 2 / Math.max(1, streamTasks.size());
     }
-    long poolBytes = spillLimitBytes - Math.max(streamBytes, streamReserveBytes) - sharedBytes;
-    long idleSlotBytes = Math.max(0, slotCount - peerCount) * guaranteedBatchBytes;
-    long freeBytes = poolBytes - otherBatchBytes - idleSlotBytes;
-    return Math.max(guaranteedBatchBytes, Math.min(poolBytes / peerCount, freeBytes));
+    // Tiny and suspended tasks can make the tasks outnumber the slots.
+    long guaranteedBytes = spillLimitBytes / 2 / Math.max(slotCount, batchTasks.size());
+    long freeBytes =
+        computeBatchPoolBytes() - Math.max(0, slotCount - batchTasks.size()) * guaranteedBytes;
+    for (TaskMemory other : batchTasks) {
+      freeBytes -= other.equals(task) ? 0 : Math.max(other.reservedBytes, guaranteedBytes);
+    }
+    return Math.max(guaranteedBytes, Math.min(computeEqualShareBytes(), freeBytes));
   }
 
-  /** One task's memory. Closing it releases every reservation that it created. */
-  public final class TaskMemory implements AutoCloseable {
-    private final TaskKind kind;
-    private final List<TaskReservation> reservations = new ArrayList<>();
-    private long taskBytes;
-    private long peakBytes;
-
-    private TaskMemory(TaskKind kind) {
-      this.kind = kind;
-    }
-
-    public MemoryReservation createReservation(String ownerName) {
-      synchronized (MemoryManager.this) {
-        TaskReservation reservation = new TaskReservation(ownerName, this);
-        reservations.add(reservation);
-        return reservation;
-      }
-    }
-
-    public long getPeakBytes() {
-      synchronized (MemoryManager.this) {
-        return peakBytes;
-      }
-    }
-
-    @Override
-    public void close() {
-      synchronized (MemoryManager.this) {
-        List.copyOf(reservations).forEach(TaskReservation::close);
-        tasks.remove(this);
+  /** Asks the batch tasks other than {@code requester} to spill what exceeds an equal share. */
+  synchronized void requestEqualShares(TaskMemory requester) {
+    long shareBytes = computeEqualShareBytes();
+    for (TaskMemory task : batchTasks) {
+      if (!task.equals(requester) && task.reservedBytes > shareBytes) {
+        task.requestRevocation(shareBytes);
       }
     }
   }
 
-  private abstract class Reservation implements MemoryReservation {
-    private final String ownerName;
-    private long ownedBytes;
-
-    Reservation(String ownerName) {
-      this.ownerName = ownerName;
+  /**
+   * Asks batch tasks other than {@code requester} to spill until {@code byteCount} bytes are free.
+   *
+   * @return whether those bytes will be free once the running tasks have spilled or finished
+   */
+  synchronized boolean requestFreeBytes(@Nullable TaskMemory requester, long byteCount) {
+    long missingBytes = byteCount - getFreeBytes();
+    List<TaskMemory> holders =
+        batchTasks.stream()
+            .filter(task -> !task.equals(requester) && task.reservedBytes > 0)
+            .sorted(Comparator.comparingLong(TaskMemory::getRevocableBytes).reversed())
+            .toList();
+    if (holders.stream().mapToLong(TaskMemory::getRevocableBytes).sum() < missingBytes) {
+      return sumBytes(holders.stream().filter(task -> !task.isWaiting).toList()) >= missingBytes;
     }
-
-    /** Returns the size up to which this reservation may hold spillable memory. */
-    abstract long computeLimit();
-
-    abstract void recordGrowth(long growthBytes);
-
-    @Override
-    public final boolean tryResize(long byteCount) {
-      synchronized (MemoryManager.this) {
-        if (byteCount > ownedBytes && (byteCount > computeLimit() || exceedsCapacity(byteCount))) {
-          return false;
-        }
-        setSize(byteCount);
-        return true;
+    for (TaskMemory task : holders) {
+      long revokedBytes = Math.min(missingBytes, task.getRevocableBytes());
+      if (revokedBytes > 0) {
+        task.requestRevocation(task.reservedBytes - revokedBytes);
+        missingBytes -= revokedBytes;
       }
     }
-
-    @Override
-    public final void resize(long byteCount) {
-      synchronized (MemoryManager.this) {
-        if (byteCount > ownedBytes && exceedsCapacity(byteCount)) {
-          throw new KeelsonException(
-              ErrorCode.OUT_OF_MEMORY,
-              "%s needs %d bytes that cannot be spilled; other owners hold %d of the worker's %d bytes"
-                  .formatted(ownerName, byteCount, reservedBytes - ownedBytes, capacityBytes));
-        }
-        setSize(byteCount);
-      }
-    }
-
-    @Override
-    public final long getReservedBytes() {
-      synchronized (MemoryManager.this) {
-        return ownedBytes;
-      }
-    }
-
-    @Override
-    public void close() {
-      resize(0);
-    }
-
-    private boolean exceedsCapacity(long byteCount) {
-      return byteCount - ownedBytes > capacityBytes - reservedBytes;
-    }
-
-    private void setSize(long byteCount) {
-      recordGrowth(byteCount - ownedBytes);
-      reservedBytes += byteCount - ownedBytes;
-      ownedBytes = byteCount;
-    }
+    return true;
   }
 
-  private final class TaskReservation extends Reservation {
-    private final TaskMemory task;
-
-    TaskReservation(String ownerName, TaskMemory task) {
-      super(ownerName);
-      this.task = task;
-    }
-
-    @Override
-    long computeLimit() {
-      long taskLimit = computeTaskLimit(task);
-      long freeBytes = taskLimit - (task.taskBytes - getReservedBytes());
-      // The minimum overcommits a task by at most a quarter, which capacityBytes still bounds.
-      long minimumBytes = taskLimit / 4 / Math.max(1, task.reservations.size());
-      return Math.max(minimumBytes, freeBytes / 4 * 3);
-    }
-
-    @Override
-    void recordGrowth(long growthBytes) {
-      task.taskBytes += growthBytes;
-      task.peakBytes = Math.max(task.peakBytes, task.taskBytes);
-    }
-
-    @Override
-    public void close() {
-      synchronized (MemoryManager.this) {
-        super.close();
-        task.reservations.remove(this);
-      }
-    }
+  private long computeEqualShareBytes() {
+    return computeBatchPoolBytes() / Math.max(1, batchTasks.size());
   }
 
-  private final class SharedReservation extends Reservation {
-    SharedReservation(String ownerName) {
-      super(ownerName);
-    }
+  private long computeBatchPoolBytes() {
+    long streamBytes =
+        streamTasks.isEmpty() ? 0 : Math.max(sumBytes(streamTasks), spillLimitBytes / 4);
+    return spillLimitBytes - streamBytes - getSharedBytes();
+  }
 
-    @Override
-    long computeLimit() {
-      long poolBytes = spillLimitBytes;
-      for (TaskMemory task : tasks) {
-        poolBytes -= task.kind == TaskKind.STREAM ? task.taskBytes : 0;
-      }
-      return poolBytes / 3 * 2 - (sharedBytes - getReservedBytes());
-    }
+  private long getSharedBytes() {
+    return reservedBytes - sumBytes(batchTasks) - sumBytes(streamTasks);
+  }
 
-    @Override
-    void recordGrowth(long growthBytes) {
-      sharedBytes += growthBytes;
+  private static long sumBytes(List<TaskMemory> tasks) {
+    long byteCount = 0;
+    for (TaskMemory task : tasks) {
+      byteCount += task.reservedBytes;
     }
+    return byteCount;
   }
 }

@@ -31,6 +31,15 @@ public final class SpillableBuffer implements BatchConsumer, AutoCloseable {
     this.context = context;
     this.reservation = context.createReservation(ownerName);
     this.file = context.createSpillFile(types);
+    reservation.setRevocationHandler(this::spillBatches);
+  }
+
+  private void spillBatches() {
+    batches.forEach(file::addBatch);
+    batches.clear();
+    countedArrays.clear();
+    retainedBytes = 0;
+    reservation.resize(0);
   }
 
   @Override

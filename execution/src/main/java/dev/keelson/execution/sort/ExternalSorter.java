@@ -42,6 +42,7 @@ public final class ExternalSorter implements BatchConsumer, AutoCloseable {
     this.reservation = context.createReservation(ownerName);
     this.sorter = new RowSorter(order);
     this.buffer = RowBatchBuilder.forTypes(types, 0);
+    reservation.setRevocationHandler(this::spillBuffer);
   }
 
   /** Presizes the empty buffer, if memory allows, so that it does not grow by copying. */

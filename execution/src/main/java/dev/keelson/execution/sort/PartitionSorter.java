@@ -49,6 +49,7 @@ public final class PartitionSorter implements BatchConsumer, AutoCloseable {
     this.context = context;
     this.reservation = context.createReservation(ownerName);
     this.externalSorter = new ExternalSorter(ownerName, types, order, context);
+    reservation.setRevocationHandler(this::spillBuckets);
   }
 
   @Override

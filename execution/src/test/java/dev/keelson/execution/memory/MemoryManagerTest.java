@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.execution.memory.MemoryManager.TaskKind;
-import dev.keelson.execution.memory.MemoryManager.TaskMemory;
 import org.junit.jupiter.api.Test;
 
 class MemoryManagerTest {

@@ -58,6 +58,7 @@ final class AttemptTracker {
     if (assignment.getKind() == Assignment.Kind.COMPUTE) {
       outbox.sendInputSources(stage, worker);
       assignment.setTask(task.getDefinition()).setSkipsSinks(stage.hasSinks && !task.needsSinks());
+      assignment.setJobWeight(stage.job.options.weight());
       addSliceHints(task, assignment);
       stage.statistics.recordAssignment(nowMillis);
     } else if (assignment.getKind() == Assignment.Kind.DOWNLOAD) {

@@ -29,6 +29,8 @@ final class Dispatcher {
   private static final double TINY_STAGE_SECONDS = 0.1;
   // Moving a shorter queued task costs more than waiting for it.
   private static final double MIN_MOVED_QUEUE_SECONDS = 0.02;
+  // Moving a task that may have started discards at most this much work.
+  private static final long MAX_DISCARDED_MILLIS = 1_000;
   private static final int ISOLATION_CRASH_COUNT = 2;
 
   private static final int TINY_PRIORITY = 0;
@@ -142,11 +144,25 @@ final class Dispatcher {
     // An attempt that overtook the queue has probably started.
     return attempt.priority >= NORMAL_PRIORITY
         && waitSeconds >= MIN_MOVED_QUEUE_SECONDS
+        && !mayHaveRunLong(attempt)
         // Each move can add a worker on which the task starts and that it crashes.
         && task.formerWorker == null
         && task.countPossibleCrashes() == 0
         && task.isOutstanding()
         && (task.canDownload() || task.findUnavailableInput() == null);
+  }
+
+  /**
+   * A worker starts the first tasks of each job without a free slot, by suspending other jobs'
+   * tasks.
+   */
+  private boolean mayHaveRunLong(Attempt attempt) {
+    ScheduledWorker worker = attempt.worker;
+    return nowMillis - attempt.assignmentMillis > MAX_DISCARDED_MILLIS
+        && worker.slotAttempts.stream()
+                .filter(other -> other.task.stage.job.equals(attempt.task.stage.job))
+                .count()
+            <= worker.getSlotCount();
   }
 
   /** Gives each worker with an idle slot one task in turn, until no slot or no task is left. */

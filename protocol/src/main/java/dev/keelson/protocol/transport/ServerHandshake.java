@@ -1,7 +1,9 @@
 package dev.keelson.protocol.transport;
 
 import dev.keelson.protocol.transport.FrameDecoder.InboundFrame;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.SocketAddress;
 import java.time.Duration;
@@ -20,14 +22,17 @@ final class ServerHandshake extends Handshake {
   private static final AtomicLong nextWarningNanos = new AtomicLong(System.nanoTime());
 
   private final Map<ConnectionKind, ConnectionAcceptor> acceptors;
+  private final Map<ConnectionKind, EventLoopGroup> dedicatedThreads;
   private final HandshakeChallenge challenge;
 
   ServerHandshake(
       ClusterCredentials credentials,
       String nodeId,
-      Map<ConnectionKind, ConnectionAcceptor> acceptors) {
+      Map<ConnectionKind, ConnectionAcceptor> acceptors,
+      Map<ConnectionKind, EventLoopGroup> dedicatedThreads) {
     super(credentials, nodeId);
     this.acceptors = acceptors;
+    this.dedicatedThreads = dedicatedThreads;
     this.challenge =
         HandshakeChallenge.newBuilder().setNodeId(nodeId).setNonce(createNonce()).build();
   }
@@ -47,6 +52,29 @@ final class ServerHandshake extends Handshake {
       var _ = context.close();
       return;
     }
+    EventLoopGroup threads = dedicatedThreads.get(request.getKind());
+    if (threads == null) {
+      acceptRequest(context, request);
+      return;
+    }
+    // The client sends nothing before it has the response, so no frame is in flight during the
+    // move.
+    Channel channel = context.channel();
+    channel
+        .deregister()
+        .addListener(
+            _ ->
+                threads
+                    .register(channel)
+                    .addListener(
+                        registration -> {
+                          if (registration.isSuccess()) {
+                            acceptRequest(context, request);
+                          }
+                        }));
+  }
+
+  private void acceptRequest(ChannelHandlerContext context, HandshakeRequest request) {
     sendMessage(
         context,
         HandshakeResponse.newBuilder()

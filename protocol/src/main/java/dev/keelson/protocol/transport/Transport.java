@@ -27,6 +27,8 @@ import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.channels.ClosedChannelException;
+import java.util.EnumMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -61,19 +63,42 @@ public final class Transport implements AutoCloseable {
   private final ClusterCredentials credentials;
   private final String nodeId;
   private final EventLoopGroup ioThreads;
+  private final Map<ConnectionKind, EventLoopGroup> dedicatedThreads =
+      new EnumMap<>(ConnectionKind.class);
   private final FrameEncoder encoder;
   private final Optional<SslContext> clientTls;
 
   /** Creates a transport with {@code threadCount} daemon threads named after {@code threadName}. */
   public Transport(
       ClusterCredentials credentials, String nodeId, String threadName, int threadCount) {
+    this(credentials, nodeId, threadName, threadCount, Map.of());
+  }
+
+  /**
+   * Creates a transport on which each kind in {@code dedicatedThreadCounts} has its own threads, so
+   * that it shares a port with the other kinds but never waits for their handlers.
+   */
+  public Transport(
+      ClusterCredentials credentials,
+      String nodeId,
+      String threadName,
+      int threadCount,
+      Map<ConnectionKind, Integer> dedicatedThreadCounts) {
     this.credentials = credentials;
     this.nodeId = nodeId;
     this.clientTls = credentials.tlsFiles().map(TlsFiles::createClientContext);
     this.encoder = new FrameEncoder(clientTls.isEmpty());
-    this.ioThreads =
-        new MultiThreadIoEventLoopGroup(
-            threadCount, new DefaultThreadFactory(threadName, true), NioIoHandler.newFactory());
+    this.ioThreads = createThreads(threadName, threadCount);
+    dedicatedThreadCounts.forEach(
+        (kind, count) ->
+            dedicatedThreads.put(
+                kind,
+                createThreads(threadName + "-" + kind.name().toLowerCase(Locale.ROOT), count)));
+  }
+
+  private static EventLoopGroup createThreads(String threadName, int threadCount) {
+    return new MultiThreadIoEventLoopGroup(
+        threadCount, new DefaultThreadFactory(threadName, true), NioIoHandler.newFactory());
   }
 
   /**
@@ -96,7 +121,8 @@ public final class Transport implements AutoCloseable {
             .childOption(ChannelOption.MESSAGE_SIZE_ESTIMATOR, SIZE_ESTIMATOR)
             .childHandler(
                 createInitializer(
-                    serverTls, () -> new ServerHandshake(credentials, nodeId, acceptors)))
+                    serverTls,
+                    () -> new ServerHandshake(credentials, nodeId, acceptors, dedicatedThreads)))
             .bind(bindAddress.toSocketAddress())
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -141,7 +167,7 @@ public final class Transport implements AutoCloseable {
     }
     ChannelFuture attempt =
         new Bootstrap()
-            .group(ioThreads)
+            .group(dedicatedThreads.getOrDefault(kind, ioThreads))
             .channel(NioSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .option(ChannelOption.MESSAGE_SIZE_ESTIMATOR, SIZE_ESTIMATOR)
@@ -199,6 +225,11 @@ public final class Transport implements AutoCloseable {
   /** Closes all servers and connections and stops the threads. Must not run on an I/O thread. */
   @Override
   public void close() {
-    ioThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    stopThreads(ioThreads);
+    dedicatedThreads.values().forEach(Transport::stopThreads);
+  }
+
+  private static void stopThreads(EventLoopGroup threads) {
+    threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 }

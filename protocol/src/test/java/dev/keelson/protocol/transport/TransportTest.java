@@ -62,6 +62,47 @@ class TransportTest {
   }
 
   @Test
+  void deliversFramesOfADedicatedKindWhileTheOtherThreadsAreBlocked() throws Exception {
+    Transport transport =
+        new Transport(CREDENTIALS, "node", "node", 1, Map.of(ConnectionKind.STREAM, 1));
+    transports.add(transport);
+    NodeAddress address =
+        NodeAddress.createLoopback(
+            transport
+                .listen(
+                    NodeAddress.createLoopback(0),
+                    Map.of(
+                        ConnectionKind.SHUFFLE,
+                        _ -> new RecordingHandler(),
+                        ConnectionKind.STREAM,
+                        _ -> serverHandler))
+                .getPort());
+    Connection shuffle =
+        transport.connect(address, ConnectionKind.SHUFFLE, new RecordingHandler()).get();
+    Connection stream = transport.connect(address, ConnectionKind.STREAM, clientHandler).get();
+    CompletableFuture<Void> blockStart = new CompletableFuture<>();
+    CompletableFuture<Void> blockEnd = new CompletableFuture<>();
+    shuffle
+        .getExecutor()
+        .execute(
+            () -> {
+              blockStart.complete(null);
+              blockEnd.join();
+            });
+    blockStart.get();
+
+    try {
+      stream.send(StringValue.of("credit"));
+      serverHandler.opened.get().send(StringValue.of("barrier"));
+
+      assertThat(serverHandler.headers.take()).isEqualTo("credit");
+      assertThat(clientHandler.headers.take()).isEqualTo("barrier");
+    } finally {
+      blockEnd.complete(null);
+    }
+  }
+
+  @Test
   void connectsByHostName() throws Exception {
     NodeAddress address = new NodeAddress("localhost", startServer(CREDENTIALS).port());
 

@@ -35,7 +35,7 @@ final class Attempt {
   /** Whether its run may exceed the slot count; see {@link SlotPool}. */
   boolean isTiny;
 
-  TaskThreads.@Nullable Run run;
+  @Nullable RunHandle run;
   AttemptStatus reportedStatus;
 
   Attempt(Assignment assignment, @Nullable StageRuntime stage) {
@@ -46,6 +46,10 @@ final class Attempt {
 
   AttemptId getId() {
     return assignment.getAttempt();
+  }
+
+  boolean isTask() {
+    return assignment.getKind() == Assignment.Kind.COMPUTE;
   }
 
   AttemptStatus createActiveStatus() {

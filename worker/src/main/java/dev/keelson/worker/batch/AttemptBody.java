@@ -13,6 +13,9 @@ interface AttemptBody {
   /** Asks the work to stop soon. Any thread may call it. */
   default void cancelBody() {}
 
+  /** Asks the work to pause soon, or to continue. Any thread may call it. */
+  default void setSuspended(boolean isSuspended) {}
+
   /**
    * Returns where in its input the work is, or nothing, for error messages. Any thread may call it.
    */

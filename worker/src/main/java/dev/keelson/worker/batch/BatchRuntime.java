@@ -55,6 +55,7 @@ public final class BatchRuntime implements AutoCloseable {
 
   private final WorkerServices services;
   private final EventLoop deletionLoop = new EventLoop("worker-deletion");
+  private final EventLoop localReadLoop = new EventLoop("worker-local-reads");
   private final OutputStore outputs;
   private final OutputCopier copier;
   private final ShuffleFetcher fetcher;
@@ -68,6 +69,7 @@ public final class BatchRuntime implements AutoCloseable {
   private final Map<StageKey, StageRuntime> stages = new HashMap<>();
   private final Map<AttemptId, Attempt> attempts = new LinkedHashMap<>();
   private boolean isDispatchScheduled;
+  private boolean isTimeSliceScheduled;
   private boolean haveInputsChanged;
 
   /**
@@ -85,13 +87,20 @@ public final class BatchRuntime implements AutoCloseable {
         new OutputStore(
             services.directory().resolve("shuffle"),
             services.incarnation(),
-            budget.getMergeCacheBytes(),
+            budget,
+            slotCount,
             deletionLoop,
             attempt -> services.eventLoop().execute(() -> handleLostOutput(attempt)));
     outputs.listResults().forEach(reporter::retainSinkResult);
     copier = new OutputCopier(outputs, services.connectorContext());
     fetcher =
-        new ShuffleFetcher(services, outputs, budget.getFetchBytes(), this::handleInputChange);
+        new ShuffleFetcher(
+            services,
+            outputs,
+            budget.getFetchBytes(),
+            localReadLoop,
+            deletionLoop,
+            this::handleInputChange);
     broadcasts = new BroadcastCache(services, fetcher);
     server = new ShuffleServer(outputs, broadcasts);
     prefetcher = new InputPrefetcher(fetcher, broadcasts, slotCount);
@@ -100,7 +109,7 @@ public final class BatchRuntime implements AutoCloseable {
         new TaskThreads(
             services.eventLoop(),
             () -> slotCount == 1 && services.memoryManager().hasStreamTasks());
-    slots = new SlotPool(slotCount);
+    slots = new SlotPool(slotCount, this::startRun);
     diskMonitor =
         new DiskMonitor(
             services.directory(),
@@ -131,6 +140,10 @@ public final class BatchRuntime implements AutoCloseable {
         "keelson_worker_running_tasks",
         "Batch tasks that hold a slot",
         slots.getRunningTaskCount());
+    page.addGauge(
+        "keelson_worker_suspended_tasks",
+        "Batch tasks that have yielded their slot to another job",
+        slots.getSuspendedTaskCount());
     page.addGauge(
         "keelson_worker_blocked_attempts",
         "Attempts whose input no reachable worker has",
@@ -344,33 +357,36 @@ public final class BatchRuntime implements AutoCloseable {
   }
 
   private void startRuns(List<Attempt> queue) {
-    boolean awaitsIsolation = false;
     for (Attempt attempt : queue) {
-      if (!attempt.isReady() || (awaitsIsolation && attempt.stage != null)) {
-        continue;
+      if (attempt.run == null) {
+        attempt.isTiny =
+            attempt.assignment.getPriority() == 0
+                || (attempt.stage != null && attempt.stage.hasTinyTasks());
       }
-      attempt.isTiny =
-          attempt.assignment.getPriority() == 0
-              || (attempt.stage != null && attempt.stage.hasTinyTasks());
-      if (slots.canStart(attempt)) {
-        startRun(attempt);
-      } else {
-        awaitsIsolation |= attempt.assignment.getIsIsolated();
-      }
+    }
+    slots.assignSlots(queue, System.nanoTime());
+    if (!isTimeSliceScheduled && slots.isContended()) {
+      isTimeSliceScheduled = true;
+      services
+          .eventLoop()
+          .scheduleOnce(
+              SlotPool.TIME_SLICE.dividedBy(2),
+              () -> {
+                isTimeSliceScheduled = false;
+                dispatchAttempts();
+              });
     }
   }
 
-  private void startRun(Attempt attempt) {
-    slots.acquireSlot(attempt);
+  private RunHandle startRun(Attempt attempt) {
     StageRuntime stage = attempt.stage;
     AttemptBody body = stage == null ? createCopyBody(attempt) : createTaskBody(attempt, stage);
     attempt.runCount++;
-    attempt.run =
-        threads.startRun(
-            body,
-            stage == null ? COPY_TIMEOUT : getTimeout(stage),
-            outcome -> finishRun(attempt, outcome),
-            this::discardOutcome);
+    return threads.startRun(
+        body,
+        stage == null ? COPY_TIMEOUT : getTimeout(stage),
+        outcome -> finishRun(attempt, outcome),
+        this::discardOutcome);
   }
 
   private AttemptBody createTaskBody(Attempt attempt, StageRuntime stage) {
@@ -405,8 +421,7 @@ public final class BatchRuntime implements AutoCloseable {
   }
 
   private void finishRun(Attempt attempt, AttemptOutcome outcome) {
-    attempt.run = null;
-    slots.releaseSlot(attempt);
+    slots.releaseSlot(attempt, System.nanoTime());
     if (attempt.stage != null) {
       attempt.stage.releaseSharedBuilds();
     }
@@ -449,6 +464,7 @@ public final class BatchRuntime implements AutoCloseable {
     threads.close();
     attempts.values().forEach(prefetcher::closeInputs);
     broadcasts.removeStages(_ -> true);
+    localReadLoop.close();
     deletionLoop.close();
     outputs.close();
   }

@@ -55,7 +55,11 @@ final class TaskExecution implements AttemptBody {
   private final Map<Integer, ExchangeWriter> exchangeWriters = new TreeMap<>();
   private volatile @Nullable TaskContext context;
   private volatile @Nullable ScanPosition scanPosition;
-  private volatile boolean isCancelled;
+  private long suspendedNanos;
+
+  // Requests that may precede the context. This object's monitor guards them.
+  private boolean isCancelled;
+  private boolean isSuspended;
 
   /**
    * Prepares a run, on the event loop.
@@ -110,7 +114,8 @@ final class TaskExecution implements AttemptBody {
           .setAttempt(assignment.getAttempt())
           .setHasRunSinks(!assignment.getSkipsSinks())
           .setDigest(digest.getValue())
-          .setRunTimeMicros(TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos));
+          .setRunTimeMicros(
+              TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos - suspendedNanos));
       MapOutput output =
           file == null ? null : file.finishFile(result.build(), stage.getIsNondeterministic());
       return new AttemptOutcome.Succeeded(result.build(), output, histograms);
@@ -129,10 +134,7 @@ final class TaskExecution implements AttemptBody {
             classLoader,
             services.memoryManager().createTaskMemory(MemoryManager.TaskKind.BATCH),
             services.temporaryDirectory())) {
-      context = taskContext;
-      if (isCancelled) {
-        taskContext.cancel();
-      }
+      setContext(taskContext);
       try (FragmentRunner runner =
           new FragmentRunner(
               stage.getFragment(),
@@ -143,6 +145,7 @@ final class TaskExecution implements AttemptBody {
         runner.runToCompletion((nodeIndex, output) -> readLeaf(runner, nodeIndex, output));
       }
       result.setSpilledBytes(taskContext.getSpilledBytes());
+      suspendedNanos = taskContext.getSuspendedNanos();
     }
   }
 
@@ -253,11 +256,29 @@ final class TaskExecution implements AttemptBody {
   }
 
   @Override
-  public void cancelBody() {
+  public synchronized void cancelBody() {
     isCancelled = true;
+    forwardRequests();
+  }
+
+  @Override
+  public synchronized void setSuspended(boolean shouldSuspend) {
+    isSuspended = shouldSuspend;
+    forwardRequests();
+  }
+
+  private synchronized void setContext(TaskContext taskContext) {
+    context = taskContext;
+    forwardRequests();
+  }
+
+  private void forwardRequests() {
     TaskContext current = context;
     if (current != null) {
-      current.cancel();
+      current.setSuspended(isSuspended);
+      if (isCancelled) {
+        current.cancel();
+      }
     }
   }
 

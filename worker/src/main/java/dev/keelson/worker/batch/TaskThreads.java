@@ -67,7 +67,7 @@ final class TaskThreads implements AutoCloseable {
    * @param listener gets the outcome once, on the event loop, when the run has freed its slot
    * @param lateListener gets the real outcome of an abandoned run, if that ever returns
    */
-  Run startRun(
+  RunHandle startRun(
       AttemptBody body,
       Duration timeout,
       Consumer<AttemptOutcome> listener,
@@ -102,7 +102,7 @@ final class TaskThreads implements AutoCloseable {
   }
 
   /** One execution of a body. */
-  final class Run {
+  private final class Run implements RunHandle {
     private final AttemptBody body;
     private final Duration timeout;
     private final Consumer<AttemptOutcome> listener;
@@ -126,7 +126,13 @@ final class TaskThreads implements AutoCloseable {
       this.lateListener = lateListener;
     }
 
-    void cancelRun() {
+    @Override
+    public void setSuspended(boolean isSuspended) {
+      body.setSuspended(isSuspended);
+    }
+
+    @Override
+    public void cancelRun() {
       cancelledTickCount = Math.max(cancelledTickCount, 0);
       body.cancelBody();
     }

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The received bytes of one input: in memory within the budget, otherwise on disk. Thread-safe. */
@@ -24,21 +25,27 @@ final class ChunkStore {
   }
 
   /** Consumes {@code length} bytes of {@code source}. A closed store discards them. */
-  synchronized Chunk storeBytes(ByteBuf source, int length) {
-    if (isClosed || length == 0) {
-      source.skipBytes(length);
-      return new Chunk.InFile(overflowFile, 0, length);
+  Chunk storeBytes(ByteBuf source, int length) {
+    long position;
+    // The write holds no lock, so that closeStore never waits for the disk.
+    synchronized (this) {
+      if (isClosed || length == 0) {
+        source.skipBytes(length);
+        return new Chunk.InFile(overflowFile, 0, length);
+      }
+      if (availableMemoryBytes.addAndGet(-length) >= 0) {
+        memoryBytes += length;
+        // The padding lets the decoder load 8 bytes at the last value.
+        byte[] bytes = new byte[length + Long.BYTES];
+        source.readBytes(bytes, 0, length);
+        return new Chunk.InMemory(ByteBuffer.wrap(bytes, 0, length));
+      }
+      availableMemoryBytes.addAndGet(length);
+      position = fileBytes;
+      fileBytes += length;
+      // An open store owns a reference, so this succeeds.
+      overflowFile.tryRetain();
     }
-    if (availableMemoryBytes.addAndGet(-length) >= 0) {
-      memoryBytes += length;
-      // The padding lets the decoder load 8 bytes at the last value.
-      byte[] bytes = new byte[length + Long.BYTES];
-      source.readBytes(bytes, 0, length);
-      return new Chunk.InMemory(ByteBuffer.wrap(bytes, 0, length));
-    }
-    availableMemoryBytes.addAndGet(length);
-    long position = fileBytes;
-    fileBytes += length;
     ByteBuf content = source.readSlice(length);
     Path path = overflowFile.getPath();
     try (FileChannel channel =
@@ -48,16 +55,18 @@ final class ChunkStore {
       }
     } catch (IOException e) {
       throw LocalDisk.createFailure("write", path, e);
+    } finally {
+      overflowFile.releaseFile();
     }
     return new Chunk.InFile(overflowFile, position, length);
   }
 
-  synchronized void closeStore() {
+  synchronized void closeStore(Executor deletionExecutor) {
     isClosed = true;
     availableMemoryBytes.addAndGet(memoryBytes);
     memoryBytes = 0;
     if (fileBytes > 0) {
-      overflowFile.releaseFile();
+      deletionExecutor.execute(overflowFile::releaseFile);
     }
   }
 }

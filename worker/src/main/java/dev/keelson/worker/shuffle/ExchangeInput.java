@@ -1,7 +1,6 @@
 package dev.keelson.worker.shuffle;
 
 import dev.keelson.columnar.BatchConsumer;
-import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.control.StageKey;
 import dev.keelson.protocol.shuffle.SliceRead;
 import java.util.BitSet;
@@ -42,8 +41,12 @@ public final class ExchangeInput {
 
   final FetchPlan plan;
   State state = State.FETCHING;
+
+  /** Whether the current round waits for the local outputs, before it asks other workers. */
+  boolean isReadingLocally;
+
   List<String> unreachableSources = List.of();
-  @Nullable KeelsonException failure;
+  @Nullable Throwable failure;
 
   ExchangeInput(SliceRead slice, FetchPlan plan, ChunkStore chunkStore) {
     this.slice = slice;
@@ -61,7 +64,7 @@ public final class ExchangeInput {
   }
 
   /** Returns the cause if the state is FAILED. */
-  public @Nullable KeelsonException getFailure() {
+  public @Nullable Throwable getFailure() {
     return failure;
   }
 

@@ -81,6 +81,7 @@ public final class ExchangeWriter implements Operator {
     this.segment = new SegmentBuffer(nodeIndex, partitionCount, file);
     this.partitionEnds = new int[partitionCount];
     this.partitionRowCounts = new long[partitionCount];
+    reservation.setRevocationHandler(this::releaseMemory);
   }
 
   @Override
@@ -97,16 +98,20 @@ public final class ExchangeWriter implements Operator {
     long runBytes = scatterer.getRetainedBytes() + smallBatches.getRetainedBytes();
     // The encoded run is assumed to be at most a quarter of the two copies that runBytes counts.
     if (!tryReserve(runBytes + runBytes / 4 + segment.getRetainedBytes())) {
-      flushRun();
-      writeSegment();
-      scatterer.releaseBuffers();
-      segment.releaseBuffer();
-      reservation.resize(0);
+      releaseMemory();
     } else if (runBytes >= MAX_RUN_BYTES
         || smallBatches.isFull()
         || scatterer.getRowCount() >= runRowCount) {
       flushRun();
     }
+  }
+
+  private void releaseMemory() {
+    flushRun();
+    writeSegment();
+    scatterer.releaseBuffers();
+    segment.releaseBuffer();
+    reservation.resize(0);
   }
 
   private boolean tryReserve(long byteCount) {

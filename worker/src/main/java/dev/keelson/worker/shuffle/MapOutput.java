@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A complete output, in its own file or in a pack, and the index of its partitions. Thread-safe.
@@ -18,23 +20,34 @@ public final class MapOutput {
   private final AttemptResult result;
   private final List<Segment> segments = new ArrayList<>();
   private final long dataBytes;
-  private final long rowCount;
+
   private volatile boolean isApproved;
 
+  /** Creates an output whose indexes are only on disk. */
   MapOutput(Chunk.InFile content, OutputFooter footer) {
+    this(content, footer, _ -> null);
+  }
+
+  MapOutput(
+      Chunk.InFile content,
+      OutputFooter footer,
+      IntFunction<IndexCache.@Nullable Entry> cacheEntries) {
     this.content = content;
     this.result = footer.getResult();
     this.isApproved = !footer.getRequiresApproval();
     long position = 0;
-    long totalRowCount = 0;
+
     for (OutputFooter.Segment description : footer.getSegmentsList()) {
-      Segment segment = new Segment(description, content.file(), content.position() + position);
+      Segment segment =
+          new Segment(
+              description,
+              content.file(),
+              content.position() + position,
+              cacheEntries.apply(segments.size()));
       segments.add(segment);
-      position += segment.getByteCount();
-      totalRowCount += segment.getRowCount();
+      position += segment.getFileBytes();
     }
     this.dataBytes = position;
-    this.rowCount = totalRowCount;
   }
 
   public AttemptResult getResult() {
@@ -57,6 +70,10 @@ public final class MapOutput {
     return dataBytes;
   }
 
+  void evictIndexes() {
+    segments.forEach(Segment::evictIndex);
+  }
+
   void markApproved() {
     isApproved = true;
   }
@@ -77,10 +94,7 @@ public final class MapOutput {
     }
     for (Segment segment : segments) {
       if (segment.getNodeIndex() == read.getNodeIndex()) {
-        segment.appendEntries(
-            segment.findEntry(read.getPartitionStart()),
-            segment.findEntry(read.getPartitionEnd()),
-            target);
+        segment.appendPartitions(read.getPartitionStart(), read.getPartitionEnd(), target);
       }
     }
   }
@@ -103,8 +117,10 @@ public final class MapOutput {
     verifyLength();
     OutputFiles.readFooter(content);
     SliceData data = new SliceData();
-    data.addChunk(content.slice(0, dataBytes));
-    data.addRows(rowCount);
+    for (Segment segment : segments) {
+      segment.readIndex(0, segment.getPartitionCount());
+      segment.appendPartitions(0, segment.getPartitionCount(), data);
+    }
     BlockReader.verifyRows(data);
   }
 

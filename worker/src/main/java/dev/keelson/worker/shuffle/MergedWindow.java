@@ -34,17 +34,18 @@ final class MergedWindow {
     SliceData mixedBlocks = new SliceData();
     for (Segment segment : segments) {
       int endPartition = firstPartition + width;
-      int entry = segment.findEntry(firstPartition);
+      SegmentIndex index = segment.getIndex(firstPartition, endPartition);
+      int entry = index.findEntry(firstPartition);
       // Consecutive entries with several partitions each become one read of the file.
       int firstMixedEntry = entry;
-      for (int start; (start = segment.getPartitionStart(entry)) < endPartition; entry++) {
-        if (segment.getPartitionStart(entry + 1) - start == 1) {
-          segment.appendEntries(firstMixedEntry, entry, mixedBlocks);
-          segment.appendEntries(entry, entry + 1, partitions[start - firstPartition]);
+      for (int start; (start = index.getPartitionStart(entry)) < endPartition; entry++) {
+        if (index.getPartitionStart(entry + 1) - start == 1) {
+          segment.appendEntries(index, firstMixedEntry, entry, mixedBlocks);
+          segment.appendEntries(index, entry, entry + 1, partitions[start - firstPartition]);
           firstMixedEntry = entry + 1;
         }
       }
-      segment.appendEntries(firstMixedEntry, entry, mixedBlocks);
+      segment.appendEntries(index, firstMixedEntry, entry, mixedBlocks);
     }
     Splitter splitter = new Splitter();
     BlockReader.decodeRows(mixedBlocks, splitter::addRows);

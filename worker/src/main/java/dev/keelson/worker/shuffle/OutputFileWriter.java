@@ -8,34 +8,38 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the output of one attempt, on one thread that has no other writer open. Closing it before
- * {@link #finishFile} deletes what it wrote. Failures are {@code LOCAL_DISK_FAILURE}s.
+ * Writes the output of one attempt, on one thread. Closing it before {@link #finishFile} deletes
+ * what it wrote. Failures are {@code LOCAL_DISK_FAILURE}s.
  */
 public final class OutputFileWriter implements AutoCloseable {
-  /** A buffer of this size stays in the processor's cache. */
-  private static final int FLUSH_BYTES = 256 << 10;
-
-  private static final int MAX_PACKED_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 512, FLUSH_BYTES, 2 << 20);
-  private static final ThreadLocal<ByteBuffer> BUFFERS =
-      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(MAX_PACKED_BYTES));
+  private static final int FLUSH_BYTES = WriteBufferPool.MIN_BUFFER_BYTES;
 
   private final Path path;
   private final @Nullable PackFile pack;
-  private final ByteBuffer buffer = BUFFERS.get().clear();
+  private final WriteBufferPool bufferPool;
+  private final IndexCache indexCache;
+  private final ByteBuffer buffer;
+  private final List<IndexCache.Entry> cacheEntries = new ArrayList<>();
   private final OutputFooter.Builder footer = OutputFooter.newBuilder();
   private @Nullable FileChannel channel;
   private long fileBytes;
   private boolean isFinished;
+  private boolean isClosed;
 
   /** Creates a writer to {@code path}, or to {@code pack} if the whole output fits the buffer. */
-  OutputFileWriter(Path path, @Nullable PackFile pack) {
+  OutputFileWriter(
+      Path path, @Nullable PackFile pack, WriteBufferPool bufferPool, IndexCache indexCache) {
     this.path = path;
     this.pack = pack;
-    buffer.limit(pack == null ? FLUSH_BYTES : MAX_PACKED_BYTES);
+    this.bufferPool = bufferPool;
+    this.indexCache = indexCache;
+    buffer = bufferPool.acquireBuffer();
+    buffer.limit(pack == null ? FLUSH_BYTES : buffer.capacity());
   }
 
   /** Appends {@code bytes[start..end)}. */
@@ -50,9 +54,12 @@ public final class OutputFileWriter implements AutoCloseable {
     }
   }
 
-  /** Describes the bytes that were appended since the previous segment. */
-  void finishSegment(OutputFooter.Segment segment) {
-    footer.addSegments(segment);
+  /** Appends the index of the bytes that were appended since the previous segment. */
+  void finishSegment(int nodeIndex, SegmentIndex index) {
+    byte[] pages = index.encodePages();
+    appendBytes(pages, 0, pages.length);
+    footer.addSegments(index.describeSegment(nodeIndex));
+    cacheEntries.add(indexCache.addIndex(index));
   }
 
   public MapOutput finishFile(AttemptResult result, boolean requiresApproval) {
@@ -60,15 +67,21 @@ public final class OutputFileWriter implements AutoCloseable {
     byte[] encodedFooter = OutputFiles.encodeFooter(footer.build());
     appendBytes(encodedFooter, 0, encodedFooter.length);
     if (channel == null && pack != null) {
-      return new MapOutput(pack.appendRecord(buffer.flip()), footer.build());
+      return createOutput(pack.appendRecord(buffer.flip()));
     }
     try {
       flushBuffer().close();
     } catch (IOException e) {
       throw LocalDisk.createFailure("write", path, e);
     }
+    return createOutput(new Chunk.InFile(new SharedFile(path), 0, fileBytes));
+  }
+
+  private MapOutput createOutput(Chunk.InFile content) {
     isFinished = true;
-    return new MapOutput(new Chunk.InFile(new SharedFile(path), 0, fileBytes), footer.build());
+    return cacheEntries.isEmpty()
+        ? new MapOutput(content, footer.build())
+        : new MapOutput(content, footer.build(), cacheEntries::get);
   }
 
   /** Treats the appended bytes as a copy of an output, verifies it and gives it a new owner. */
@@ -111,7 +124,18 @@ public final class OutputFileWriter implements AutoCloseable {
 
   @Override
   public void close() {
-    if (isFinished || channel == null) {
+    if (!isClosed) {
+      isClosed = true;
+      bufferPool.releaseBuffer(buffer);
+      if (!isFinished) {
+        discardFile();
+      }
+    }
+  }
+
+  private void discardFile() {
+    cacheEntries.forEach(IndexCache.Entry::evictIndex);
+    if (channel == null) {
       return;
     }
     LocalDisk.deleteFile(path);

@@ -13,6 +13,7 @@ final class OutputSelection {
   private final List<MapOutput> outputs;
   private final List<MapOutput> ungroupedOutputs = new ArrayList<>();
   private final PartitionMerger.@Nullable SegmentSet groupedSegments;
+  private final List<Segment> ungroupedSegments = new ArrayList<>();
   private final int[] groupedMapIndexes;
   private long byteCount;
   private int partitionCount = 1;
@@ -32,6 +33,7 @@ final class OutputSelection {
         groupedOutputs.add(output);
       } else if (!exchange.isEmpty()) {
         ungroupedOutputs.add(output);
+        ungroupedSegments.addAll(exchange);
       }
     }
     groupedSegments = segments.isEmpty() ? null : new PartitionMerger.SegmentSet(segments);
@@ -40,6 +42,10 @@ final class OutputSelection {
 
   List<MapOutput> getOutputs() {
     return outputs;
+  }
+
+  boolean needsDiskAccess() {
+    return groupedSegments != null || ungroupedSegments.stream().anyMatch(Segment::needsDiskAccess);
   }
 
   /** Returns the mean size that one map contributes to the partitions of {@code read}. */

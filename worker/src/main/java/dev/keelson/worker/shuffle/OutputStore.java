@@ -1,5 +1,6 @@
 package dev.keelson.worker.shuffle;
 
+import dev.keelson.columnar.MemoryBudget;
 import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.AttemptResult;
 import dev.keelson.protocol.control.StageKey;
@@ -34,6 +35,8 @@ public final class OutputStore implements AutoCloseable {
   private final AtomicLong fileCount = new AtomicLong();
 
   private final PartitionMerger merger;
+  private final IndexCache indexCache;
+  private final WriteBufferPool writeBuffers;
   private final Map<StageKey, PackFile> packs = new ConcurrentHashMap<>();
 
   // Guarded by this store's monitor.
@@ -48,13 +51,16 @@ public final class OutputStore implements AutoCloseable {
   public OutputStore(
       Path directory,
       long incarnation,
-      long mergeCacheBytes,
+      MemoryBudget budget,
+      int slotCount,
       Executor deletionExecutor,
       Consumer<AttemptId> lossListener)
       throws IOException {
     this.directory = Files.createDirectories(directory).toAbsolutePath();
     this.incarnation = incarnation;
-    this.merger = new PartitionMerger(mergeCacheBytes);
+    this.merger = new PartitionMerger(budget.getMergeCacheBytes());
+    this.indexCache = new IndexCache(budget.getShuffleIndexCacheBytes());
+    this.writeBuffers = new WriteBufferPool(budget.getShuffleWriteBufferBytes(), slotCount);
     this.deletionExecutor = deletionExecutor;
     this.lossListener = lossListener;
     long deadlineNanos = System.nanoTime() + MAX_STARTUP_VERIFICATION_TIME.toNanos();
@@ -99,7 +105,10 @@ public final class OutputStore implements AutoCloseable {
                 _ -> new PackFile(() -> new SharedFile(createPath(prefix, PackFile.SUFFIX))))
             : null;
     return new OutputFileWriter(
-        createPath(prefix + "-task" + attempt.getTaskIndex(), ".shuffle"), pack);
+        createPath(prefix + "-task" + attempt.getTaskIndex(), ".shuffle"),
+        pack,
+        writeBuffers,
+        indexCache);
   }
 
   private Path createPath(String prefix, String suffix) {
@@ -116,6 +125,7 @@ public final class OutputStore implements AutoCloseable {
 
   /** Deletes the file of an output that is not, or no longer, in this store. */
   public void discardOutput(MapOutput output) {
+    output.evictIndexes();
     deletionExecutor.execute(output.getFile()::releaseFile);
   }
 
@@ -170,6 +180,11 @@ public final class OutputStore implements AutoCloseable {
       deleteCorruptOutputs(read);
       return new SliceData();
     }
+  }
+
+  /** Returns whether {@link #selectData} would read files. */
+  boolean needsDiskAccess(SliceRead read) {
+    return read.getVerifiesChecksums() || selectOutputs(read).needsDiskAccess();
   }
 
   synchronized OutputSelection selectOutputs(SliceRead read) {

@@ -5,8 +5,8 @@ import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
-import dev.keelson.protocol.shuffle.OutputFooter;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Writes a small output with many partitions as a grouped segment: a block holds an aligned range
@@ -46,8 +46,9 @@ final class PartitionGrouping {
     int partitionCount = partitionEnds.length;
     int width = computeGroupWidth(partitionCount, rows.getRowCount());
     RowBatch labelledRows = addPartitionColumn(rows, partitionEnds);
-    OutputFooter.Segment.Builder segment =
-        OutputFooter.Segment.newBuilder().setNodeIndex(nodeIndex);
+    IntStream.Builder partitionStarts = IntStream.builder().add(0);
+    IntStream.Builder byteOffsets = IntStream.builder().add(0);
+    IntStream.Builder rowOffsets = IntStream.builder().add(0);
     BatchEncoder encoder = new BatchEncoder();
     ByteWriter bytes = new ByteWriter(2 * rows.getRowCount() * labelledRows.getColumnCount());
     int startPartition = 0;
@@ -58,18 +59,23 @@ final class PartitionGrouping {
           || isHot(partitionEnds, end - 1)
           || isHot(partitionEnds, end)) {
         int count = partitionEnds[end - 1] - startRow;
-        int startByte = bytes.getSize();
+
         encoder.writeBlocks(end - startPartition > 1 ? labelledRows : rows, startRow, count, bytes);
-        segment
-            .addPartitionStarts(startPartition)
-            .addByteCounts(bytes.getSize() - startByte)
-            .addRowCounts(count);
+
         startPartition = end;
         startRow += count;
+        partitionStarts.add(end);
+        byteOffsets.add(bytes.getSize());
+        rowOffsets.add(startRow);
       }
     }
     file.appendBytes(bytes.getArray(), 0, bytes.getSize());
-    file.finishSegment(segment.addPartitionStarts(partitionCount).build());
+    file.finishSegment(
+        nodeIndex,
+        new SegmentIndex(
+            partitionStarts.build().toArray(),
+            byteOffsets.build().toArray(),
+            rowOffsets.build().toArray()));
     return bytes.getSize();
   }
 

@@ -1,51 +1,42 @@
 package dev.keelson.worker.shuffle;
 
 import dev.keelson.protocol.shuffle.OutputFooter;
-import java.util.Arrays;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Collections;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The index of one segment of an output file. The segment is a sequence of entries that each hold
- * one partition or, in a grouped segment, a range of partitions.
+ * One segment of an output file: blocks in the order of their partitions, then a {@link
+ * SegmentIndex}.
  */
 final class Segment {
-  private final int nodeIndex;
-  private final int partitionCount;
+  private final OutputFooter.Segment description;
   private final SharedFile file;
   private final long position;
-  // Each has one element per entry, and one for the end.
-  private final int @Nullable [] partitionStarts;
-  private final int[] byteOffsets;
-  private final int[] rowOffsets;
+  private final IndexCache.@Nullable Entry cacheEntry;
 
-  Segment(OutputFooter.Segment description, SharedFile file, long position) {
-    int entryCount = description.getByteCountsCount();
-    this.nodeIndex = description.getNodeIndex();
+  Segment(
+      OutputFooter.Segment description,
+      SharedFile file,
+      long position,
+      IndexCache.@Nullable Entry cacheEntry) {
+    this.description = description;
     this.file = file;
     this.position = position;
-    this.partitionStarts =
-        description.getPartitionStartsCount() == 0
-            ? null
-            : description.getPartitionStartsList().stream().mapToInt(Integer::intValue).toArray();
-    this.partitionCount = partitionStarts == null ? entryCount : partitionStarts[entryCount];
-    this.byteOffsets = new int[entryCount + 1];
-    this.rowOffsets = new int[entryCount + 1];
-    for (int entry = 0; entry < entryCount; entry++) {
-      byteOffsets[entry + 1] = Math.addExact(byteOffsets[entry], description.getByteCounts(entry));
-      rowOffsets[entry + 1] = Math.addExact(rowOffsets[entry], description.getRowCounts(entry));
-    }
+    this.cacheEntry = cacheEntry;
   }
 
   int getNodeIndex() {
-    return nodeIndex;
+    return description.getNodeIndex();
   }
 
   int getPartitionCount() {
-    return partitionCount;
+    return description.getPartitionCount();
   }
 
   boolean isGrouped() {
-    return partitionStarts != null;
+    return description.getPagePartitionStartsCount() > 0;
   }
 
   boolean isDeleted() {
@@ -53,34 +44,95 @@ final class Segment {
   }
 
   int getByteCount() {
-    return byteOffsets[byteOffsets.length - 1];
+    return description.getByteCount();
   }
 
   int getRowCount() {
-    return rowOffsets[rowOffsets.length - 1];
+    return description.getRowCount();
   }
 
-  /** Returns the entry that holds {@code partition}, or the entry count if none does. */
-  int findEntry(int partition) {
-    int boundedPartition = Math.min(partition, partitionCount);
-    if (partitionStarts == null) {
-      return boundedPartition;
+  /** Returns the size of the blocks and the index. */
+  long getFileBytes() {
+    return (long) getByteCount()
+        + SegmentIndex.computeEncodedBytes(description.getEntryCount(), isGrouped());
+  }
+
+  /** Returns whether {@link #appendPartitions} may have to read the file. */
+  boolean needsDiskAccess() {
+    return getPartitionCount() > 1 && findCachedIndex() == null;
+  }
+
+  void evictIndex() {
+    if (cacheEntry != null) {
+      cacheEntry.evictIndex();
     }
-    int index = Arrays.binarySearch(partitionStarts, boundedPartition);
+  }
+
+  /**
+   * Appends the partitions {@code [start, end)}, which must not divide an entry, to {@code target}.
+   */
+  void appendPartitions(int start, int end, SliceData target) {
+    if (start == 0 && end >= getPartitionCount()) {
+      appendRange(0, getByteCount(), getRowCount(), target);
+    } else {
+      SegmentIndex index = getIndex(start, end);
+      appendEntries(index, index.findEntry(start), index.findEntry(end), target);
+    }
+  }
+
+  /** Appends the entries {@code [start, end)} of {@code index} to {@code target}. */
+  void appendEntries(SegmentIndex index, int start, int end, SliceData target) {
+    int offset = index.getByteOffset(start);
+    appendRange(
+        offset,
+        index.getByteOffset(end) - offset,
+        index.getRowOffset(end) - index.getRowOffset(start),
+        target);
+  }
+
+  private void appendRange(int offset, int byteCount, int rowCount, SliceData target) {
+    if (byteCount > 0) {
+      target.addChunk(new Chunk.InFile(file, position + offset, byteCount));
+      target.addRows(rowCount);
+    }
+  }
+
+  /** Like {@link #readIndex}, but returns the cached index if there is one. */
+  SegmentIndex getIndex(int startPartition, int endPartition) {
+    SegmentIndex index = findCachedIndex();
+    return index != null ? index : readIndex(startPartition, endPartition);
+  }
+
+  /**
+   * Reads the index of at least the partitions {@code [startPartition, endPartition)}.
+   *
+   * @throws InvalidInputException if the index is corrupt or the file is deleted
+   */
+  SegmentIndex readIndex(int startPartition, int endPartition) {
+    int firstEntry = findPage(startPartition) * SegmentIndex.PAGE_ENTRY_COUNT;
+    int endPage = findPage(Math.max(startPartition, endPartition - 1)) + 1;
+    int entryCount =
+        Math.min(description.getEntryCount(), endPage * SegmentIndex.PAGE_ENTRY_COUNT) - firstEntry;
+    byte[] bytes = new byte[SegmentIndex.computeEncodedBytes(entryCount, isGrouped())];
+    try {
+      file.readFully(
+          position + getByteCount() + SegmentIndex.computeEncodedBytes(firstEntry, isGrouped()),
+          ByteBuffer.wrap(bytes));
+      return SegmentIndex.decodePages(bytes, firstEntry, entryCount, isGrouped());
+    } catch (IOException e) {
+      throw new InvalidInputException("cannot read %s: %s".formatted(file.getPath(), e), e);
+    }
+  }
+
+  private int findPage(int partition) {
+    if (!isGrouped()) {
+      return Math.min(partition, getPartitionCount() - 1) / SegmentIndex.PAGE_ENTRY_COUNT;
+    }
+    int index = Collections.binarySearch(description.getPagePartitionStartsList(), partition);
     return index >= 0 ? index : -index - 2;
   }
 
-  /** Returns the first partition of {@code entry}, or the partition count for the entry count. */
-  int getPartitionStart(int entry) {
-    return partitionStarts == null ? entry : partitionStarts[entry];
-  }
-
-  /** Appends the bytes of the entries {@code [start, end)} to {@code target}. */
-  void appendEntries(int start, int end, SliceData target) {
-    int byteCount = byteOffsets[end] - byteOffsets[start];
-    if (byteCount > 0) {
-      target.addChunk(new Chunk.InFile(file, position + byteOffsets[start], byteCount));
-      target.addRows(rowOffsets[end] - rowOffsets[start]);
-    }
+  private @Nullable SegmentIndex findCachedIndex() {
+    return cacheEntry == null ? null : cacheEntry.findIndex();
   }
 }

@@ -3,7 +3,6 @@ package dev.keelson.worker.shuffle;
 import dev.keelson.columnar.BatchEncoder;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.RowBatch;
-import dev.keelson.protocol.shuffle.OutputFooter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -58,17 +57,18 @@ final class SegmentBuffer {
   }
 
   void writeSegment() {
-    OutputFooter.Segment.Builder segment =
-        OutputFooter.Segment.newBuilder().setNodeIndex(nodeIndex);
+    int[] byteOffsets = new int[partitionCount + 1];
+    int[] rowOffsets = new int[partitionCount + 1];
     for (int partition = 0; partition < partitionCount; partition++) {
       int byteCount = 0;
       for (int[] offsets : runOffsets) {
         file.appendBytes(bytes.getArray(), offsets[partition], offsets[partition + 1]);
         byteCount += offsets[partition + 1] - offsets[partition];
       }
-      segment.addByteCounts(byteCount).addRowCounts(segmentRowCounts[partition]);
+      byteOffsets[partition + 1] = byteOffsets[partition] + byteCount;
+      rowOffsets[partition + 1] = rowOffsets[partition] + segmentRowCounts[partition];
     }
-    file.finishSegment(segment.build());
+    file.finishSegment(nodeIndex, new SegmentIndex(null, byteOffsets, rowOffsets));
     writtenBytes += bytes.getSize();
     bytes.setSize(0);
     runOffsets.clear();

@@ -9,7 +9,10 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +31,8 @@ public final class ShuffleFetcher {
 
   private final WorkerServices services;
   private final OutputStore outputs;
+  private final LocalOutputReader localReader;
+  private final Executor deletionExecutor;
   private final Runnable stateListener;
   private final PeerPool peers;
   private final long memoryBudgetBytes;
@@ -42,9 +47,13 @@ public final class ShuffleFetcher {
       WorkerServices services,
       OutputStore outputs,
       long memoryBudgetBytes,
+      Executor readExecutor,
+      Executor deletionExecutor,
       Runnable stateListener) {
     this.services = services;
     this.outputs = outputs;
+    this.localReader = new LocalOutputReader(outputs, services.eventLoop(), readExecutor);
+    this.deletionExecutor = deletionExecutor;
     this.stateListener = stateListener;
     this.peers =
         new PeerPool(
@@ -144,7 +153,7 @@ public final class ShuffleFetcher {
   public void closeInput(ExchangeInput input) {
     if (input.state != State.CLOSED) {
       finishInput(input, State.CLOSED);
-      input.chunkStore.closeStore();
+      input.chunkStore.closeStore(deletionExecutor);
     }
   }
 
@@ -155,6 +164,7 @@ public final class ShuffleFetcher {
       cancelReads(input);
     }
     while (input.isIncomplete()
+        && !input.isReadingLocally
         && input.pendingReads.keySet().stream().noneMatch(peers::isResponsive)) {
       List<String> sources = getSources(input);
       if (input.plan.isExhausted(input.missingMaps)) {
@@ -177,7 +187,37 @@ public final class ShuffleFetcher {
   private void startRound(ExchangeInput input, List<String> sources, long nowNanos) {
     FetchPlan.Round round =
         input.plan.startRound(input.slice, input.missingMaps, sources, nowNanos);
-    addAnswer(input, outputs.selectData(round.read()));
+    CompletableFuture<SliceData> localData = localReader.readSlice(round.read());
+    if (localData.isDone()) {
+      continueRound(input, round, localData.join());
+      return;
+    }
+    input.isReadingLocally = true;
+    localData
+        .thenAccept(
+            data -> {
+              input.isReadingLocally = false;
+              if (input.isIncomplete()) {
+                continueRound(input, round, data);
+                advanceInput(input);
+              }
+            })
+        .exceptionally(
+            error -> {
+              failInput(input, Objects.requireNonNullElse(error.getCause(), error));
+              return null;
+            });
+  }
+
+  private void failInput(ExchangeInput input, Throwable failure) {
+    if (input.isIncomplete()) {
+      input.failure = failure;
+      finishInput(input, State.FAILED);
+    }
+  }
+
+  private void continueRound(ExchangeInput input, FetchPlan.Round round, SliceData localData) {
+    addAnswer(input, localData);
     if (!input.isIncomplete()) {
       return;
     }
@@ -254,10 +294,7 @@ public final class ShuffleFetcher {
 
     @Override
     public void handleStorageFailure(ExchangeInput input, KeelsonException failure) {
-      if (input.isIncomplete()) {
-        input.failure = failure;
-        finishInput(input, State.FAILED);
-      }
+      failInput(input, failure);
     }
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.MemoryBudget;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.memory.MemoryManager;
 import dev.keelson.protocol.control.AttemptId;
@@ -14,6 +15,7 @@ import dev.keelson.worker.runtime.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,7 +34,8 @@ class OutputStoreTest {
     int partitionCount = 2 + random.nextInt(1 << random.nextInt(12));
     int mapCount = 1 + random.nextInt(6);
     Path directory = Files.createTempDirectory("outputs");
-    try (OutputStore store = new OutputStore(directory, 1, 1 << 16, Runnable::run, _ -> {})) {
+    try (OutputStore store =
+        new OutputStore(directory, 1, createBudget(seed % 2 == 0), 1, Runnable::run, _ -> {})) {
       List<List<Object>> allRows = new ArrayList<>();
       for (int map = 0; map < mapCount; map++) {
         allRows.addAll(writeMap(store, map, partitionCount, random));
@@ -55,6 +58,34 @@ class OutputStoreTest {
     } finally {
       LocalDisk.deleteRecursively(directory);
     }
+  }
+
+  /** A zeroed index would otherwise describe empty partitions, and lose their rows silently. */
+  @Property(tries = 20, seed = "2")
+  void reportsAnOutputWithAZeroedIndexAsLost(@ForAll long seed) throws IOException {
+    Path directory = Files.createTempDirectory("outputs");
+    List<AttemptId> lostOutputs = new ArrayList<>();
+    try (OutputStore store =
+        new OutputStore(directory, 1, createBudget(false), 1, Runnable::run, lostOutputs::add)) {
+      writeMap(store, 0, 1000, new Random(seed));
+      SliceRead read = SliceRead.newBuilder().setPartitionEnd(1).setMapEnd(1).build();
+      MapOutput output = store.selectOutputs(read).getOutputs().getFirst();
+      Files.write(
+          output.getFile().getPath(),
+          new byte[(int) output.getFileBytes()],
+          StandardOpenOption.WRITE);
+
+      assertThat(store.needsDiskAccess(read)).isTrue();
+      assertThat(store.selectData(read).getMapCount()).isZero();
+      assertThat(lostOutputs).hasSize(1);
+    } finally {
+      LocalDisk.deleteRecursively(directory);
+    }
+  }
+
+  /** Returns a budget with small caches, or with none. */
+  private static MemoryBudget createBudget(boolean hasCaches) {
+    return new MemoryBudget((hasCaches ? 26 : 24) << 20);
   }
 
   /** Writes a map with a hot partition, in little memory or much, and returns its rows. */

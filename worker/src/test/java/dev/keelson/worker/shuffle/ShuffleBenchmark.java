@@ -27,6 +27,8 @@ import java.util.stream.IntStream;
  * are partition counts. A row has seven integers, two with NULLs, and a string with 8 values.
  */
 final class ShuffleBenchmark {
+  private static final WriteBufferPool WRITE_BUFFERS = new WriteBufferPool(4 << 20, 1);
+  private static final IndexCache INDEX_CACHE = new IndexCache(64 << 20);
   private static final int BATCH_COUNT = 256;
   private static final int ITERATION_COUNT = 51;
 
@@ -69,7 +71,7 @@ final class ShuffleBenchmark {
     types.add(DataType.VARCHAR);
     ExchangeWriteNode node =
         ExchangeWriteNode.newBuilder().setPartitionCount(partitionCount).addHashColumns(0).build();
-    try (OutputFileWriter file = new OutputFileWriter(path, null);
+    try (OutputFileWriter file = new OutputFileWriter(path, null, WRITE_BUFFERS, INDEX_CACHE);
         ExchangeWriter writer =
             new ExchangeWriter(
                 0,
