@@ -17,6 +17,11 @@
       <groupId>dev.keelson</groupId>
       <artifactId>keelson-system-tests</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.trino.tpcds</groupId>
+      <artifactId>tpcds</artifactId>
+      <version>1.7</version>
+    </dependency>
   </dependencies>
 
   <build>

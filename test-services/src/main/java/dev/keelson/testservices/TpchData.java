@@ -1,5 +1,6 @@
 package dev.keelson.testservices;
 
+import com.google.common.collect.Iterables;
 import com.google.common.io.Resources;
 import io.trino.tpch.TpchColumn;
 import io.trino.tpch.TpchEntity;
@@ -15,7 +16,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Properties;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The TPC-H tables and queries of {@code io.trino.tpch}. Needs DuckDB's JDBC driver. */
@@ -50,26 +50,30 @@ public final class TpchData {
           .forEach(
               part ->
                   writeFile(
-                      table,
-                      table.createGenerator(scaleFactor, part, fileCount),
+                      table.getColumns().stream().map(TpchData::declareColumn).toList(),
+                      Iterables.transform(
+                          table.createGenerator(scaleFactor, part, fileCount), TpchData::formatRow),
                       tableDirectory.resolve("part-%d.parquet".formatted(part))));
     }
   }
 
-  private static void writeFile(
-      TpchTable<?> table, Iterable<? extends TpchEntity> rows, Path file) {
+  private static String formatRow(TpchEntity row) {
+    String line = row.toLine();
+    return line.substring(0, line.length() - 1);
+  }
+
+  /** Writes {@code lines}, whose fields are separated by bars, as a Parquet file. */
+  public static void writeFile(List<String> columnDeclarations, Iterable<String> lines, Path file) {
     Path textFile = file.resolveSibling(file.getFileName() + ".tbl");
-    String columns =
-        table.getColumns().stream().map(TpchData::declareColumn).collect(Collectors.joining(", "));
+    String columns = String.join(", ", columnDeclarations);
     Properties settings = new Properties();
     settings.setProperty("autoinstall_known_extensions", "false");
     settings.setProperty("threads", "1");
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:", settings);
         Statement statement = connection.createStatement()) {
       try (Writer writer = Files.newBufferedWriter(textFile)) {
-        for (TpchEntity row : rows) {
-          String line = row.toLine();
-          writer.append(line, 0, line.length() - 1).append('\n');
+        for (String line : lines) {
+          writer.append(line).append('\n');
         }
       }
       statement.execute(

@@ -4,6 +4,7 @@ import dev.keelson.testservices.TpchData;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -22,7 +23,9 @@ final class DuckDbEngine implements QueryEngine {
     connection = DriverManager.getConnection("jdbc:duckdb:", settings);
     try (Statement statement = connection.createStatement()) {
       statement.execute("SET parquet_metadata_cache = true");
-      for (String table : TpchData.listTableNames()) {
+      statement.execute("SET default_null_order = 'nulls_last_on_asc_first_on_desc'");
+      statement.execute("SET integer_division = true");
+      for (String table : QueryEngine.listTableNames(dataDirectory)) {
         Path files = dataDirectory.resolve(table).resolve("*.parquet");
         statement.execute("CREATE VIEW %s AS FROM %s".formatted(table, TpchData.quotePath(files)));
       }
@@ -46,6 +49,12 @@ final class DuckDbEngine implements QueryEngine {
       }
     }
     return values;
+  }
+
+  int countColumns(String sql) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      return statement.getMetaData().getColumnCount();
+    }
   }
 
   @Override

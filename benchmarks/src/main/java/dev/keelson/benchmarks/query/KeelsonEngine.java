@@ -22,7 +22,7 @@ final class KeelsonEngine implements QueryEngine {
         BenchmarkFunctions.class.getProtectionDomain().getCodeSource().getLocation().toString();
     this.addJarStatement =
         "ADD JAR %s;".formatted(TpchData.quotePath(Path.of(URI.create(functionJar))));
-    for (String table : TpchData.listTableNames()) {
+    for (String table : QueryEngine.listTableNames(dataDirectory)) {
       declarations.append(
           "CREATE TABLE %s WITH ('connector' = 'filesystem', 'format' = 'parquet', 'path' = %s);%n"
               .formatted(table, TpchData.quotePath(dataDirectory.resolve(table))));

@@ -3,6 +3,7 @@ package dev.keelson.benchmarks.query;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Doubles;
+import dev.keelson.api.client.ClientException;
 import dev.keelson.benchmarks.BenchmarkLauncher;
 import dev.keelson.cli.client.ConnectionOptions;
 import dev.keelson.examples.nightrun.Percentiles;
@@ -28,7 +29,7 @@ import picocli.CommandLine.Option;
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     description =
-        "Times queries on the TPC-H tables on a running cluster, DuckDB and Spark alternately, and compares their rows.")
+        "Times queries on the TPC-H or TPC-DS tables on a running cluster, DuckDB and Spark alternately, and compares their rows.")
 public final class QueryBenchmark implements Callable<Integer> {
   /** DuckDB averages and divides decimals as doubles; the others round them to six digits. */
   private static final double ABSOLUTE_TOLERANCE = 1e-6;
@@ -52,6 +53,12 @@ public final class QueryBenchmark implements Callable<Integer> {
       paramLabel = "FILE",
       description = "Queries to run instead of TPC-H, such as benchmarks/queries/features.sql.")
   private @Nullable Path queryFile;
+
+  @Option(
+      names = "--tpcds",
+      paramLabel = "JAR",
+      description = "Runs TPC-DS, with the queries in the tests JAR of Maven's spark-sql.")
+  private @Nullable Path tpcdsJar;
 
   @Option(names = "--queries", split = ",", paramLabel = "NAME", description = "Runs only these.")
   private List<String> queryNames = List.of();
@@ -84,12 +91,13 @@ public final class QueryBenchmark implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, SQLException {
     if (!Files.exists(dataDirectory)) {
-      TpchData.writeTables(scaleFactor, dataDirectory);
+      if (tpcdsJar == null) {
+        TpchData.writeTables(scaleFactor, dataDirectory);
+      } else {
+        TpcdsData.writeTables(scaleFactor, dataDirectory);
+      }
     }
-    List<BenchmarkQuery> queries =
-        queryFile == null
-            ? BenchmarkQuery.listTpchQueries()
-            : BenchmarkQuery.readQueries(queryFile);
+    List<BenchmarkQuery> queries = readQueries();
     try {
       engines.add(new KeelsonEngine(connection.createClient(), dataDirectory));
       if (!omitsDuckDb) {
@@ -98,7 +106,7 @@ public final class QueryBenchmark implements Callable<Integer> {
       if (sparkCommand != null) {
         engines.add(new SparkEngine(sparkCommand, dataDirectory));
       }
-      timeQueries(
+      return timeQueries(
           queries.stream()
               .filter(query -> queryNames.isEmpty() || queryNames.contains(query.name()))
               .toList());
@@ -107,20 +115,41 @@ public final class QueryBenchmark implements Callable<Integer> {
         engine.close();
       }
     }
-    return 0;
   }
 
-  private void timeQueries(List<BenchmarkQuery> queries) throws IOException, SQLException {
+  private List<BenchmarkQuery> readQueries() throws IOException, SQLException {
+    if (queryFile != null) {
+      return BenchmarkQuery.readQueries(queryFile);
+    }
+    return tpcdsJar == null
+        ? BenchmarkQuery.listTpchQueries()
+        : TpcdsData.readQueries(tpcdsJar, dataDirectory);
+  }
+
+  /** Returns the exit status. No mean is printed if a query fails or its rows differ. */
+  private int timeQueries(List<BenchmarkQuery> queries) throws IOException, SQLException {
     printRow("seconds", engines.stream().map(QueryEngine::getName));
     double[] meanLogarithms = new double[engines.size()];
+    boolean hasFailure = false;
     for (BenchmarkQuery query : queries) {
-      double[] seconds = timeQuery(query);
+      double[] seconds;
+      try {
+        seconds = timeQuery(query);
+      } catch (IllegalStateException | ClientException | SQLException e) {
+        output.printf("%-18sFAILED: %s%n", query.name(), e.getMessage());
+        hasFailure = true;
+        continue;
+      }
       printSeconds(query.name(), seconds);
       for (int index = 0; index < seconds.length; index++) {
         meanLogarithms[index] += Math.log(seconds[index]) / queries.size();
       }
     }
+    if (hasFailure) {
+      return 1;
+    }
     printSeconds("geometric-mean", Arrays.stream(meanLogarithms).map(Math::exp).toArray());
+    return 0;
   }
 
   /** Returns each engine's median time, and throws if its rows differ from Keelson's. */
@@ -151,8 +180,10 @@ public final class QueryBenchmark implements Callable<Integer> {
     output.println();
   }
 
-  private static void requireSameValues(
+  private void requireSameValues(
       BenchmarkQuery query, QueryEngine peer, List<String> values, List<String> peerValues) {
+    // TPC-DS multiplies rounded quotients by 100.
+    double absoluteTolerance = tpcdsJar == null ? ABSOLUTE_TOLERANCE : 100 * ABSOLUTE_TOLERANCE;
     if (values.size() != peerValues.size()) {
       throw new IllegalStateException(
           "Query %s gives %d values; %s gives %d"
@@ -164,7 +195,7 @@ public final class QueryBenchmark implements Callable<Integer> {
       if ((number == null || peerNumber == null)
           ? !values.get(index).equals(peerValues.get(index))
           : Math.abs(number - peerNumber)
-              > Math.max(ABSOLUTE_TOLERANCE, RELATIVE_TOLERANCE * Math.abs(number))) {
+              > Math.max(absoluteTolerance, RELATIVE_TOLERANCE * Math.abs(number))) {
         throw new IllegalStateException(
             "Value %d of query %s is %s; %s gives %s"
                 .formatted(

@@ -23,7 +23,7 @@ final class SparkEngine implements QueryEngine {
             .start();
     requests = process.outputWriter(UTF_8);
     responses = process.inputReader(UTF_8);
-    for (String table : TpchData.listTableNames()) {
+    for (String table : QueryEngine.listTableNames(dataDirectory)) {
       runStatement(
           "CREATE TABLE %s USING parquet LOCATION %s"
               .formatted(table, TpchData.quotePath(dataDirectory.resolve(table))));
