@@ -21,6 +21,7 @@
     <module>execution</module>
     <module>formats</module>
     <module>connectors</module>
+    <module>parser</module>
     <module>planner</module>
     <module>worker</module>
     <module>master</module>
@@ -91,6 +92,11 @@
       <dependency>
         <groupId>dev.keelson</groupId>
         <artifactId>keelson-connectors</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.keelson</groupId>
+        <artifactId>keelson-parser</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -255,11 +261,6 @@
       <dependency>
         <groupId>org.apache.calcite</groupId>
         <artifactId>calcite-core</artifactId>
-        <version>${calcite.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>org.apache.calcite</groupId>
-        <artifactId>calcite-babel</artifactId>
         <version>${calcite.version}</version>
       </dependency>
       <dependency>

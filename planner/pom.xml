@@ -26,8 +26,8 @@
       <artifactId>calcite-core</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.apache.calcite</groupId>
-      <artifactId>calcite-babel</artifactId>
+      <groupId>dev.keelson</groupId>
+      <artifactId>keelson-parser</artifactId>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

@@ -39,7 +39,7 @@ class ScriptPlannerTest {
       quoteCharacter = '~',
       textBlock =
           """
-          SELECT id,, 1 FROM numbers                  | SYNTAX_ERROR   | 10 | Encountered
+          SELECT id,, 1 FROM numbers                  | SYNTAX_ERROR   | 11 | expected an expression
           SELECT /* é */ missing FROM numbers         | INVALID_SQL    | 16 | 'missing' not found
           SELECT 1; SELECT * FROM nowhere             | INVALID_SQL    | 25 | 'nowhere' not found
           SELECT id, COUNT(*) FROM numbers            | INVALID_SQL    | 8  | not being grouped

@@ -95,7 +95,7 @@ public final class CallTranslator {
   }
 
   /** Compares two row constructors. A NULL field makes the result NULL unless others decide it. */
-  private static Expression compareFields(
+  public static Expression compareFields(
       SqlKind kind, List<Expression> left, List<Expression> right) {
     Expression result = createComparison(kind, left.getLast(), right.getLast());
     for (int index = left.size() - 2; index >= 0; index--) {

@@ -34,7 +34,6 @@ public final class OperatorTable {
           SqlLibraryOperators.IF,
           SqlLibraryOperators.IFNULL,
           SqlLibraryOperators.ILIKE,
-          SqlLibraryOperators.INFIX_CAST,
           SqlLibraryOperators.LEAST_PG,
           SqlLibraryOperators.RLIKE,
           SqlLibraryOperators.NOT_RLIKE,

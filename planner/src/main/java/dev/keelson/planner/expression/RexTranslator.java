@@ -5,6 +5,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.execution.expression.ExpressionCompiler;
 import dev.keelson.planner.SqlException;
 import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.relational.RexNodes;
 import dev.keelson.planner.script.QueryText;
 import dev.keelson.protocol.plan.Expression;
 import java.util.ArrayList;
@@ -12,13 +13,10 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.rex.RexCall;
-import org.apache.calcite.rex.RexCorrelVariable;
 import org.apache.calcite.rex.RexFieldAccess;
 import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
-import org.apache.calcite.rex.RexOver;
-import org.apache.calcite.rex.RexSubQuery;
 import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlTableFunction;
@@ -90,9 +88,8 @@ public final class RexTranslator {
   private Expression translateNode(RexNode node, Scope scope, List<TranslatedCall> calls) {
     return switch (node) {
       case RexLiteral literal -> LiteralTranslator.translateLiteral(literal);
-      case RexInputRef _, RexSubQuery _, RexOver _ -> scope.resolveReference(node);
-      case RexFieldAccess access when access.getReferenceExpr() instanceof RexCorrelVariable ->
-          scope.resolveReference(node);
+      case RexInputRef _ -> scope.resolveReference(node);
+      case RexCall call when RexNodes.findOperation(call) != null -> scope.resolveReference(node);
       case RexFieldAccess access ->
           Expressions.createCall(
               "field",

@@ -166,8 +166,13 @@ final class TableParser {
           case "MAP" -> parseCollection(TypeKind.MAP, List.of("key", "value"), depth);
           case "ROW" -> parseRow(depth);
           default ->
-              throw name.createError(
-                  ErrorCode.UNSUPPORTED, "Type %s is not supported".formatted(name.value()));
+              Optional.ofNullable(
+                      TypeAliases.TYPES_BY_NAME.get(name.value().toUpperCase(Locale.ROOT)))
+                  .orElseThrow(
+                      () ->
+                          name.createError(
+                              ErrorCode.UNSUPPORTED,
+                              "Type %s is not supported".formatted(name.value())));
         };
     if (depth > 0) {
       parseNotNull();

@@ -119,11 +119,11 @@ final class TokenCursor {
     if (isAtStatementEnd()) {
       throw createSyntaxError("a query");
     }
-    return new QueryText(DialectSyntax.rewriteTokens(readStatementTokens()));
+    return new QueryText(readStatementTokens());
   }
 
   /** Consumes the rest of the statement, and returns each token with its trailing white space. */
-  List<Token> readStatementTokens() {
+  private List<Token> readStatementTokens() {
     List<Token> queryTokens = new ArrayList<>();
     while (!isAtStatementEnd()) {
       int startIndex = index;

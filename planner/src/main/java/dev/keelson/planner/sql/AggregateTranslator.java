@@ -1,7 +1,5 @@
 package dev.keelson.planner.sql;
 
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.KeelsonException;
 import dev.keelson.execution.aggregation.AggregateFunctions;
 import dev.keelson.planner.expression.Coercions;
 import dev.keelson.planner.expression.TypeMapping;
@@ -9,6 +7,10 @@ import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.relational.BoundRelation.Aggregate;
+import dev.keelson.planner.relational.Operation;
+import dev.keelson.planner.relational.RexNodes;
+import dev.keelson.planner.relational.SortOrder;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.ExpandNode;
 import dev.keelson.protocol.plan.Expression;
@@ -18,22 +20,22 @@ import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.protocol.plan.TypeDescriptor;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.calcite.rel.RelFieldCollation;
-import org.apache.calcite.rel.core.Aggregate;
+import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.sql.SqlAggFunction;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.util.ImmutableBitSet;
 import org.apache.calcite.util.Optionality;
 
 /** Translates one GROUP BY, with its grouping sets. */
 final class AggregateTranslator {
-  private static final int MAX_GROUPING_SET_COUNT = 4096;
-
   private final Aggregate aggregate;
   private final Domain domain;
 
-  /** The fields of the aggregate's input, then the order keys of its nested values. */
+  /** The keys, the operands of the calls, and then the order keys of nested values. */
   private final List<Expression> fields;
 
+  private final List<RexNode> operands;
   private final LogicalNode input;
   private final List<Integer> keyColumns;
   private final List<AggregateCall> calls = new ArrayList<>();
@@ -41,12 +43,14 @@ final class AggregateTranslator {
   AggregateTranslator(RelTranslator translator, Aggregate aggregate, Domain domain) {
     this.aggregate = aggregate;
     this.domain = domain;
-    LogicalNode rows = translator.translateRelation(aggregate.getInput(), domain);
-    this.fields =
-        new ArrayList<>(
-            rows.getColumns().subList(0, aggregate.getInput().getRowType().getFieldCount()));
-    this.keyColumns = aggregate.getGroupSet().asList();
-    for (var call : aggregate.getAggCallList()) {
+    RowScope scope = translator.createScope(aggregate.input(), domain);
+    this.operands = new ArrayList<>(aggregate.keys());
+    aggregate
+        .calls()
+        .forEach(call -> call.getOperands().forEach(operand -> Nodes.findOrAdd(operands, operand)));
+    this.fields = new ArrayList<>(scope.translateExpressions(operands));
+    this.keyColumns = Nodes.listRange(0, aggregate.keys().size());
+    for (RexCall call : aggregate.calls()) {
       if (!isGroupingCall(call)) {
         calls.add(
             translator
@@ -54,21 +58,14 @@ final class AggregateTranslator {
                 .reportErrors(call.getParserPosition(), () -> translateCall(call)));
       }
     }
-    this.input =
-        rows.addProject(Nodes.concatenate(fields, domain.getDomainColumns(rows.getColumns())));
+    this.input = scope.projectRow(fields);
   }
 
   /** An empty grouping set is a separate aggregation, because it has a row for empty input. */
   LogicalNode translateAggregate() {
-    if (aggregate.getGroupSets().size() > MAX_GROUPING_SET_COUNT) {
-      throw new KeelsonException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "The query has %d grouping sets; expected at most %d"
-              .formatted(aggregate.getGroupSets().size(), MAX_GROUPING_SET_COUNT));
-    }
     List<LogicalNode> branches = new ArrayList<>();
     List<ImmutableBitSet> sets = new ArrayList<>();
-    for (ImmutableBitSet set : aggregate.getGroupSets()) {
+    for (ImmutableBitSet set : aggregate.groupingSets()) {
       if (set.isEmpty()) {
         branches.add(aggregateAllRows());
       } else {
@@ -81,38 +78,44 @@ final class AggregateTranslator {
     return Nodes.createUnion(branches);
   }
 
-  private static boolean isGroupingCall(org.apache.calcite.rel.core.AggregateCall call) {
-    return call.getAggregation().getKind() == SqlKind.GROUPING;
+  private static SqlAggFunction getFunction(RexCall call) {
+    return RexNodes.getOperation(call, Operation.Aggregation.class).function();
   }
 
-  private AggregateCall translateCall(org.apache.calcite.rel.core.AggregateCall call) {
-    if (call.distinctKeys != null) {
-      throw RelTranslator.createUnsupportedError("WITHIN DISTINCT");
-    }
-    List<Integer> argumentColumns = new ArrayList<>(call.getArgList());
-    if (call.getAggregation().requiresGroupOrder() == Optionality.MANDATORY) {
+  private static boolean isGroupingCall(RexCall call) {
+    return getFunction(call).getKind() == SqlKind.GROUPING;
+  }
+
+  private List<Integer> listOperandColumns(RexCall call) {
+    return call.getOperands().stream().map(operands::indexOf).toList();
+  }
+
+  private AggregateCall translateCall(RexCall call) {
+    Operation.Aggregation aggregation = RexNodes.getOperation(call, Operation.Aggregation.class);
+    List<Integer> columns = listOperandColumns(call);
+    int sortKeyStart = columns.size() - aggregation.orders().size();
+    int argumentCount = sortKeyStart - (aggregation.hasFilter() ? 1 : 0);
+    List<Integer> argumentColumns = new ArrayList<>(columns.subList(0, argumentCount));
+    if (aggregation.function().requiresGroupOrder() == Optionality.MANDATORY) {
       // A percentile aggregates the column of its WITHIN GROUP clause.
-      argumentColumns.addAll(call.getCollation().getKeys());
+      argumentColumns.add(columns.getLast());
     }
+    List<Expression> values = argumentColumns.stream().map(fields::get).toList();
     List<Expression> arguments =
-        AggregateCalls.encodeArguments(
-                call.getAggregation(), argumentColumns.stream().map(fields::get).toList())
-            .stream()
+        AggregateCalls.encodeArguments(aggregation.function(), values).stream()
             .map(this::addField)
             .toList();
     AggregateCall.Builder result =
-        AggregateCalls.createCall(call.getAggregation(), call.getType(), arguments, false)
+        AggregateCalls.createCall(aggregation.function(), call.getType(), arguments, false)
             .toBuilder();
     result.setIsDistinct(
-        call.isDistinct() && !List.of("min", "max").contains(result.getFunctionName()));
-    if (call.hasFilter()) {
-      result.setFilterColumn(call.filterArg);
+        aggregation.isDistinct() && !List.of("min", "max").contains(result.getFunctionName()));
+    if (aggregation.hasFilter()) {
+      result.setFilterColumn(columns.get(argumentCount));
     }
-    for (RelFieldCollation key : call.getCollation().getFieldCollations()) {
-      Expression column = addField(Coercions.toOrderKey(fields.get(key.getFieldIndex())));
-      result.addOrder(
-          RelTranslator.createSortKey(
-              column.getColumnIndex(), key.getDirection(), key.nullDirection));
+    for (SortOrder order : aggregation.orders()) {
+      Expression key = fields.get(columns.get(sortKeyStart + result.getOrderCount()));
+      result.addOrder(order.toSortKey(addField(Coercions.toOrderKey(key)).getColumnIndex()));
     }
     return result.build();
   }
@@ -123,7 +126,7 @@ final class AggregateTranslator {
 
   private LogicalNode aggregateAllRows() {
     LogicalNode node = Nodes.createAggregate(input, domain.listColumnIndexes(input), calls);
-    int domainColumnCount = domain.columns().size();
+    int domainColumnCount = domain.getColumnCount();
     if (!domain.isEmpty()) {
       // An outer row for which the input is empty still has a group.
       List<Expression> columns = Joins.listInputColumns(domain.node(), node);
@@ -151,7 +154,7 @@ final class AggregateTranslator {
   }
 
   private LogicalNode aggregateGroups(List<ImmutableBitSet> sets) {
-    boolean isExpanded = !sets.equals(List.of(aggregate.getGroupSet()));
+    boolean isExpanded = !sets.equals(List.of(ImmutableBitSet.of(keyColumns)));
     LogicalNode rows = isExpanded ? expandRows(sets) : input;
     List<Integer> groupColumns =
         isExpanded ? Nodes.listRange(input.getColumnCount(), rows.getColumnCount()) : keyColumns;
@@ -203,13 +206,16 @@ final class AggregateTranslator {
       List<Expression> results, List<ImmutableBitSet> sets, Expression setIndex) {
     List<Expression> outputs = new ArrayList<>();
     var remainingResults = results.iterator();
-    for (var call : aggregate.getAggCallList()) {
+    for (RexCall call : aggregate.calls()) {
       outputs.add(
           isGroupingCall(call)
               ? computeGrouping(
-                  call.getArgList(), TypeMapping.toDescriptor(call.getType()), sets, setIndex)
+                  listOperandColumns(call),
+                  TypeMapping.toDescriptor(call.getType()),
+                  sets,
+                  setIndex)
               : AggregateCalls.decodeResult(
-                  call.getAggregation(), call.getType(), remainingResults.next()));
+                  getFunction(call), call.getType(), remainingResults.next()));
     }
     return outputs;
   }

@@ -1,53 +1,26 @@
 package dev.keelson.planner.sql;
 
-import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.execution.expression.function.UserFunction;
+import dev.keelson.planner.binder.Environment;
+import dev.keelson.planner.expression.FunctionAliases;
 import dev.keelson.planner.expression.OperatorTable;
-import dev.keelson.planner.expression.TypeMapping;
 import dev.keelson.planner.expression.UserOperators;
-import dev.keelson.planner.script.FunctionAliases;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
-import org.apache.calcite.config.CalciteConnectionConfig;
-import org.apache.calcite.config.CalciteConnectionProperty;
-import org.apache.calcite.jdbc.CalciteSchema;
-import org.apache.calcite.prepare.CalciteCatalogReader;
-import org.apache.calcite.rel.type.RelDataType;
-import org.apache.calcite.rel.type.RelDataTypeFactory;
-import org.apache.calcite.schema.impl.AbstractTable;
 import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlOperatorTable;
 
 /** The relations and functions that a script has defined so far. Names ignore case. */
-public final class Catalog {
-  private static final CalciteConnectionConfig READER_CONFIG =
-      CalciteConnectionConfig.DEFAULT.set(CalciteConnectionProperty.CASE_SENSITIVE, "false");
-  private static final Map<String, DataType> TYPE_ALIASES =
-      Map.of(
-          "string",
-          DataType.VARCHAR,
-          "text",
-          DataType.VARCHAR,
-          "long",
-          DataType.BIGINT,
-          "timestamp_ntz",
-          DataType.TIMESTAMP,
-          "bytes",
-          DataType.VARBINARY,
-          "timestamptz",
-          DataType.TIMESTAMP_TZ,
-          "timestamp_ltz",
-          DataType.TIMESTAMP_TZ);
-
+public final class Catalog implements Environment {
   private final Map<String, Relation> relations = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
   private final Map<String, SqlOperator> functions = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-  private AtomicLong lastRecursionId = new AtomicLong();
+  private long lastRecursionId;
   private ClassLoader userClassLoader = Catalog.class.getClassLoader();
 
   public Optional<Relation> findRelation(String name) {
@@ -81,38 +54,18 @@ public final class Catalog {
     return function;
   }
 
-  /** Returns a catalog whose later definitions do not affect this one. */
-  Catalog copyCatalog() {
-    Catalog copy = new Catalog();
-    copy.relations.putAll(relations);
-    copy.functions.putAll(functions);
-    copy.userClassLoader = userClassLoader;
-    copy.lastRecursionId = lastRecursionId;
-    return copy;
+  @Override
+  public Optional<List<Field>> findColumns(String name) {
+    return findRelation(name).map(Relation::getColumns);
   }
 
-  /** Returns a number above 0 that no other WITH RECURSIVE of the script has. */
-  long allocateRecursionId() {
-    return lastRecursionId.incrementAndGet();
+  @Override
+  public long allocateRecursionId() {
+    return ++lastRecursionId;
   }
 
-  SqlOperatorTable getOperators() {
+  @Override
+  public SqlOperatorTable getOperators() {
     return OperatorTable.addFunctions(functions.values());
-  }
-
-  CalciteCatalogReader createReader() {
-    CalciteSchema schema = CalciteSchema.createRootSchema(false, false);
-    TYPE_ALIASES.forEach((name, type) -> schema.add(name, _ -> TypeMapping.toCalciteType(type)));
-    relations.forEach(
-        (name, relation) ->
-            schema.add(
-                name,
-                new AbstractTable() {
-                  @Override
-                  public RelDataType getRowType(RelDataTypeFactory typeFactory) {
-                    return TypeMapping.toRowType(relation.getColumns());
-                  }
-                }));
-    return new CalciteCatalogReader(schema, List.of(), TypeMapping.TYPE_FACTORY, READER_CONFIG);
   }
 }

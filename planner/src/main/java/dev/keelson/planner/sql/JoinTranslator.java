@@ -4,20 +4,18 @@ import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
-import dev.keelson.planner.sql.Domain.OuterColumn;
+import dev.keelson.planner.relational.BoundRelation.Join;
+import dev.keelson.planner.relational.Operation;
+import dev.keelson.planner.relational.RexNodes;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.apache.calcite.plan.RelOptUtil;
-import org.apache.calcite.rel.core.Join;
-import org.apache.calcite.rel.core.JoinRelType;
+import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
-import org.apache.calcite.rex.RexShuttle;
-import org.apache.calcite.rex.RexSubQuery;
 
 /** Translates one join. Within a correlated subquery, its inputs also match on the domain. */
 final class JoinTranslator {
@@ -25,8 +23,6 @@ final class JoinTranslator {
   private final Join join;
   private final JoinNode.Type type;
   private final Domain domain;
-  private final Domain rightDomain;
-  private final int leftFieldCount;
   private final RowScope left;
   private final RowScope right;
   private final List<Expression> leftFields;
@@ -35,40 +31,31 @@ final class JoinTranslator {
   JoinTranslator(RelTranslator translator, Join join, Domain domain) {
     this.translator = translator;
     this.join = join;
-    this.type = translateType(join.getJoinType());
+    this.type = join.type();
     this.domain = domain;
     boolean rightNeedsDomain =
         Joins.emitsUnmatchedRows(type, 1)
-            || Domain.isCorrelated(join.getRight())
-            || RelTranslator.hasSubquery(join.getCondition());
-    this.rightDomain = rightNeedsDomain ? domain : Domain.createEmpty();
-    this.leftFieldCount = join.getLeft().getRowType().getFieldCount();
-    this.left = translator.createScope(join.getLeft(), domain);
-    this.leftFields = left.getNode().getColumns().subList(0, leftFieldCount);
+            || join.right().isCorrelated()
+            || RelTranslator.hasSubquery(join.condition());
+    Domain rightDomain = rightNeedsDomain ? domain : Domain.createEmpty();
+    this.left = translator.createScope(join.left(), domain);
+    this.leftFields = domain.getFields(left.getNode().getColumns());
 
-    LogicalNode rightNode = translator.translateRelation(join.getRight(), rightDomain);
+    LogicalNode rightNode = translator.translateRelation(join.right(), rightDomain);
     List<Expression> rightColumns = rightNode.getColumns();
-    this.rightFields = rightColumns.subList(0, join.getRight().getRowType().getFieldCount());
+    this.rightFields = rightDomain.getFields(rightColumns);
     // The condition numbers the right fields after the left ones.
     this.right =
         new RowScope(
             translator,
             rightNode,
-            rightDomain,
             Nodes.concatenate(leftFields, rightFields),
             rightDomain.getDomainColumns(rightColumns));
   }
 
-  static JoinNode.Type translateType(JoinRelType type) {
-    return switch (type) {
-      case INNER, LEFT, RIGHT, FULL -> JoinNode.Type.valueOf(type.name());
-      default -> throw RelTranslator.createUnsupportedError(type + " JOIN");
-    };
-  }
-
   LogicalNode translateJoin() {
-    Map<RexSubQuery, Expression> leftValues = new LinkedHashMap<>();
-    Map<RexSubQuery, Expression> rightValues = new LinkedHashMap<>();
+    Map<RexNode, Expression> leftValues = new LinkedHashMap<>();
+    Map<RexNode, Expression> rightValues = new LinkedHashMap<>();
     if (type != JoinNode.Type.INNER) {
       computeSubqueries(leftValues, rightValues);
     }
@@ -79,17 +66,17 @@ final class JoinTranslator {
             Joins.createNullSafeEqualities(rightDomainColumns, left.getDomainColumns()));
     LogicalNode innerJoin =
         Joins.createJoin(JoinNode.Type.INNER, left.getNode(), right.getNode(), conjuncts);
-    RowScope scope = new RowScope(translator, innerJoin, domain, fields, left.getDomainColumns());
+    RowScope scope = new RowScope(translator, innerJoin, fields, left.getDomainColumns());
     if (type == JoinNode.Type.INNER) {
-      translator.applyConjuncts(scope, RelOptUtil.conjunctions(join.getCondition()));
+      translator.applyConjuncts(scope, RelOptUtil.conjunctions(join.condition()));
       return scope.projectRow(fields);
     }
 
     leftValues.forEach(scope::putComputedValue);
     rightValues.forEach((subquery, value) -> scope.putComputedValue(subquery, shiftRight(value)));
-    conjuncts.add(scope.translateExpression(join.getCondition()));
+    conjuncts.add(scope.translateExpression(join.condition()));
     List<Expression> outputs = new ArrayList<>(fields);
-    for (int index = 0; index < domain.columns().size(); index++) {
+    for (int index = 0; index < domain.getColumnCount(); index++) {
       Expression column = left.getDomainColumns().get(index);
       outputs.add(
           Joins.emitsUnmatchedRows(type, 1)
@@ -102,34 +89,25 @@ final class JoinTranslator {
 
   /** An outer join needs its whole condition at once, so each subquery is computed on an input. */
   private void computeSubqueries(
-      Map<RexSubQuery, Expression> leftValues, Map<RexSubQuery, Expression> rightValues) {
-    join.getCondition()
-        .accept(
-            new RexShuttle() {
-              @Override
-              public RexNode visitSubQuery(RexSubQuery subquery) {
-                List<Integer> fieldIndexes = findFields(subquery);
-                if (fieldIndexes.stream().allMatch(field -> field < leftFieldCount)) {
-                  leftValues.put(subquery, left.resolveReference(subquery));
-                } else if (fieldIndexes.stream().allMatch(field -> field >= leftFieldCount)) {
-                  rightValues.put(subquery, right.resolveReference(subquery));
-                } else {
+      Map<RexNode, Expression> leftValues, Map<RexNode, Expression> rightValues) {
+    for (RexCall subquery :
+        RexNodes.findCalls(List.of(join.condition()), Operation.Subquery.class)) {
+      List<Integer> fieldIndexes = RexNodes.findFields(List.of(subquery));
+      if (fieldIndexes.stream().allMatch(field -> field < leftFields.size())) {
+        leftValues.put(subquery, left.resolveReference(subquery));
+      } else if (fieldIndexes.stream().allMatch(field -> field >= leftFields.size())) {
+        rightValues.put(subquery, right.resolveReference(subquery));
+      } else {
+        translator
+            .getExpressions()
+            .reportErrors(
+                subquery.getParserPosition(),
+                () -> {
                   throw RelTranslator.createUnsupportedError(
                       "A subquery that reads both inputs of an outer join");
-                }
-                return subquery;
-              }
-            });
-  }
-
-  private List<Integer> findFields(RexSubQuery subquery) {
-    return IntStream.concat(
-            RelOptUtil.InputFinder.bits(subquery).asList().stream().mapToInt(Integer::intValue),
-            Domain.findOuterColumns(subquery).stream()
-                .filter(column -> !domain.columns().contains(column))
-                .mapToInt(OuterColumn::fieldIndex))
-        .boxed()
-        .toList();
+                });
+      }
+    }
   }
 
   private Expression shiftRight(Expression expression) {

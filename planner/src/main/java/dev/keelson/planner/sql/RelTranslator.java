@@ -3,7 +3,6 @@ package dev.keelson.planner.sql;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.expression.Coercions;
-import dev.keelson.planner.expression.LiteralTranslator;
 import dev.keelson.planner.expression.RexTranslator;
 import dev.keelson.planner.expression.TypeMapping;
 import dev.keelson.planner.logical.Expressions;
@@ -11,55 +10,62 @@ import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.logical.Predicates;
+import dev.keelson.planner.logical.Recursions;
+import dev.keelson.planner.relational.BoundRelation;
+import dev.keelson.planner.relational.BoundRelation.Aggregate;
+import dev.keelson.planner.relational.BoundRelation.Filter;
+import dev.keelson.planner.relational.BoundRelation.Join;
+import dev.keelson.planner.relational.BoundRelation.LateralJoin;
+import dev.keelson.planner.relational.BoundRelation.Project;
+import dev.keelson.planner.relational.BoundRelation.Recursion;
+import dev.keelson.planner.relational.BoundRelation.RecursionRows;
+import dev.keelson.planner.relational.BoundRelation.Scan;
+import dev.keelson.planner.relational.BoundRelation.SetOperation;
+import dev.keelson.planner.relational.BoundRelation.Shared;
+import dev.keelson.planner.relational.BoundRelation.Sort;
+import dev.keelson.planner.relational.BoundRelation.TimeWindows;
+import dev.keelson.planner.relational.BoundRelation.Unnest;
+import dev.keelson.planner.relational.BoundRelation.Values;
+import dev.keelson.planner.relational.Operation;
+import dev.keelson.planner.relational.RexNodes;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.Literal;
 import dev.keelson.protocol.plan.PlanNode;
-import dev.keelson.protocol.plan.SortKey;
 import dev.keelson.protocol.plan.SortNode;
 import dev.keelson.protocol.plan.TypeDescriptor;
-import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.apache.calcite.plan.RelOptUtil;
-import org.apache.calcite.rel.RelFieldCollation;
-import org.apache.calcite.rel.RelNode;
-import org.apache.calcite.rel.core.Aggregate;
-import org.apache.calcite.rel.core.Correlate;
-import org.apache.calcite.rel.core.Filter;
-import org.apache.calcite.rel.core.Join;
-import org.apache.calcite.rel.core.JoinRelType;
-import org.apache.calcite.rel.core.Project;
-import org.apache.calcite.rel.core.RepeatUnion;
-import org.apache.calcite.rel.core.SetOp;
-import org.apache.calcite.rel.core.Sort;
-import org.apache.calcite.rel.core.TableFunctionScan;
-import org.apache.calcite.rel.core.TableScan;
-import org.apache.calcite.rel.core.Uncollect;
-import org.apache.calcite.rel.core.Values;
-import org.apache.calcite.rex.RexLiteral;
+import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexNode;
-import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.SqlKind;
 
-/** Translates Calcite's relational algebra to logical nodes, and decorrelates it on the way. */
+/** Translates bound relational algebra to logical nodes, and decorrelates it on the way. */
 final class RelTranslator {
-  private static final long MAX_ROW_COUNT = Long.MAX_VALUE / 2;
-
   private final Catalog catalog;
   private final RexTranslator expressions;
   private final Set<LogicalNode> namedNodes = new HashSet<>();
+  private final Map<BoundRelation, LogicalNode> sharedNodes = new HashMap<>();
 
   RelTranslator(Catalog catalog, RexTranslator expressions) {
     this.catalog = catalog;
     this.expressions = expressions;
   }
 
-  /** Gives {@code name} to the nodes of this query, down to the tables and views that it reads. */
-  void nameNodes(LogicalNode node, String name) {
+  /** Translates a query without parameters, and gives {@code name} to its new nodes. */
+  LogicalNode translateQuery(BoundRelation query, String name) {
+    LogicalNode node = translateRelation(query, Domain.createEmpty());
+    nameNodes(node, name);
+    return node;
+  }
+
+  private void nameNodes(LogicalNode node, String name) {
     if (namedNodes.add(node)) {
       node.setName(name).getInputs().forEach(input -> nameNodes(input, name));
     }
@@ -70,8 +76,8 @@ final class RelTranslator {
   }
 
   /** Returns a node that emits the fields of {@code relation}, then the domain's columns. */
-  LogicalNode translateRelation(RelNode relation, Domain domain) {
-    if (!domain.isEmpty() && !Domain.isCorrelated(relation)) {
+  LogicalNode translateRelation(BoundRelation relation, Domain domain) {
+    if (!domain.isEmpty() && !relation.isCorrelated()) {
       return Joins.createJoin(
           JoinNode.Type.INNER,
           translateRelation(relation, Domain.createEmpty()),
@@ -79,50 +85,60 @@ final class RelTranslator {
           List.of());
     }
     return switch (relation) {
-      case TableScan scan -> {
-        String name = scan.getTable().getQualifiedName().getLast();
-        LogicalNode node = catalog.findRelation(name).orElseThrow().getNode();
+      case Scan scan -> {
+        LogicalNode node = catalog.findRelation(scan.name()).orElseThrow().getNode();
         namedNodes.add(node);
         yield node;
       }
-      case RelNode _ when UnnestTranslator.isRowExpansion(relation) -> {
+      case Shared shared -> {
+        if (!sharedNodes.containsKey(shared)) {
+          sharedNodes.put(shared, translateQuery(shared.getDefinition(), shared.getName()));
+        }
+        yield Objects.requireNonNull(sharedNodes.get(shared));
+      }
+      case Recursion recursion ->
+          Recursions.createRecursion(
+              recursion.id(),
+              translateRelation(recursion.anchor(), domain),
+              translateRelation(recursion.step(), domain),
+              recursion.isDistinct());
+      case RecursionRows rows ->
+          sharedNodes.computeIfAbsent(
+              rows,
+              _ ->
+                  Recursions.createParameter(
+                      rows.id(), Recursions.NEW_ROWS, toDescriptors(rows.types())));
+      case Unnest unnest -> {
         RowScope scope = new RowScope(this, domain.node(), domain);
-        yield scope.projectRow(UnnestTranslator.expandRow(scope, relation, false));
+        yield scope.projectRow(UnnestTranslator.expandRow(scope, unnest, false));
       }
-      case Uncollect uncollect -> {
-        RowScope scope = createScope(uncollect.getInput(), domain);
-        List<Expression> collections =
-            scope
-                .getNode()
-                .getColumns()
-                .subList(0, uncollect.getInput().getRowType().getFieldCount());
-        yield scope.projectRow(
-            UnnestTranslator.unnestCollections(scope, collections, uncollect, false));
-      }
-      case RepeatUnion _ ->
-          throw createUnsupportedError("WITH RECURSIVE in a subquery, instead of a view,");
-      case Values values -> translateValues(values);
+      case Values values -> translateValues(values, domain);
       case Project project -> translateProject(project, domain);
       case Filter filter -> {
-        RowScope scope = createScope(filter.getInput(), domain);
+        RowScope scope = createScope(filter.input(), domain);
         List<Expression> columns = scope.getNode().getColumns();
-        applyConjuncts(scope, RelOptUtil.conjunctions(filter.getCondition()));
+        applyConjuncts(scope, RelOptUtil.conjunctions(filter.condition()));
         yield scope.getNode().addProject(columns);
       }
       case Aggregate aggregate ->
           new AggregateTranslator(this, aggregate, domain).translateAggregate();
       case Join join -> new JoinTranslator(this, join, domain).translateJoin();
-      case Correlate correlate -> translateLateralJoin(correlate, domain);
-      case SetOp operation -> translateSetOperation(operation, domain);
+      case LateralJoin join -> translateLateralJoin(join, domain);
+      case SetOperation operation -> translateSetOperation(operation, domain);
       case Sort sort -> translateSort(sort, domain);
-      case TableFunctionScan scan
-          when WindowTableFunctions.isWindowFunction(scan) && domain.isEmpty() ->
-          WindowTableFunctions.translateFunction(scan, translateRelation(scan.getInput(0), domain));
-      default -> throw createUnsupportedError(relation.getRelTypeName().replace("Logical", ""));
+      case TimeWindows windows when domain.isEmpty() ->
+          WindowTableFunctions.translateFunction(
+              windows, translateRelation(windows.input(), domain));
+      case TimeWindows windows ->
+          throw createUnsupportedError(windows.kind() + " of a query that reads an outer row");
     };
   }
 
-  RowScope createScope(RelNode input, Domain domain) {
+  private static List<TypeDescriptor> toDescriptors(List<RelDataType> types) {
+    return types.stream().map(TypeMapping::toDescriptor).toList();
+  }
+
+  RowScope createScope(BoundRelation input, Domain domain) {
     return new RowScope(this, translateRelation(input, domain), domain);
   }
 
@@ -156,68 +172,69 @@ final class RelTranslator {
   }
 
   static boolean hasSubquery(RexNode expression) {
-    return RexUtil.SubQueryFinder.find(expression) != null;
+    return RexNodes.hasCall(expression, Operation.Subquery.class);
   }
 
-  private static LogicalNode translateValues(Values values) {
-    List<TypeDescriptor> types = TypeMapping.toDescriptors(values.getRowType());
-    List<List<Literal>> rows = new ArrayList<>();
-    for (List<RexLiteral> tuple : values.getTuples()) {
-      List<Literal> row = new ArrayList<>();
-      for (RexLiteral literal : tuple) {
-        row.add(LiteralTranslator.encodeLiteral(literal, types.get(row.size())));
+  /** The rows of constants become one node, and each other row becomes a projection. */
+  private LogicalNode translateValues(Values values, Domain domain) {
+    List<LogicalNode> parts = new ArrayList<>();
+    List<List<Literal>> constantRows = new ArrayList<>();
+    for (List<RexNode> row : values.rows()) {
+      RowScope scope = new RowScope(this, domain.node(), domain);
+      List<Expression> fields = scope.translateExpressions(row);
+      if (domain.isEmpty() && fields.stream().allMatch(Expression::hasLiteral)) {
+        constantRows.add(fields.stream().map(Expression::getLiteral).toList());
+      } else {
+        parts.add(scope.projectRow(fields));
       }
-      rows.add(row);
     }
-    return Nodes.createValues(types, rows);
+    if (!constantRows.isEmpty()) {
+      parts.add(Nodes.createValues(toDescriptors(values.types()), constantRows));
+    }
+    return Nodes.createUnion(parts);
   }
 
   private LogicalNode translateProject(Project project, Domain domain) {
-    RowScope scope = createScope(project.getInput(), domain);
-    new WindowTranslator(expressions, scope).addWindows(project.getProjects());
-    return scope.projectRow(scope.translateExpressions(project.getProjects()));
+    RowScope scope = createScope(project.input(), domain);
+    new WindowTranslator(expressions, scope).addWindows(project.outputs());
+    return scope.projectRow(scope.translateExpressions(project.outputs()));
   }
 
-  private LogicalNode translateLateralJoin(Correlate correlate, Domain domain) {
-    RowScope scope = createScope(correlate.getLeft(), domain);
-    int leftFieldCount = correlate.getLeft().getRowType().getFieldCount();
-    List<Expression> fields = scope.getNode().getColumns().subList(0, leftFieldCount);
-    List<Expression> rightFields =
-        UnnestTranslator.isRowExpansion(correlate.getRight())
-            ? UnnestTranslator.expandRow(
-                scope, correlate.getRight(), correlate.getJoinType() == JoinRelType.LEFT)
-            : new SubqueryTranslator(this, scope)
-                .joinRelation(
-                    JoinTranslator.translateType(correlate.getJoinType()), correlate.getRight());
-    return scope.projectRow(Nodes.concatenate(fields, rightFields));
+  /** UNNEST expands each left row in place, so it needs neither a domain nor a join. */
+  private LogicalNode translateLateralJoin(LateralJoin join, Domain domain) {
+    RowScope scope = createScope(join.left(), domain);
+    List<Expression> fields = new ArrayList<>(domain.getFields(scope.getNode().getColumns()));
+    if (join.right() instanceof Unnest unnest) {
+      List<RexNode> collections =
+          unnest.collections().stream()
+              .map(collection -> RexNodes.substituteParameters(collection, join.arguments()))
+              .toList();
+      fields.addAll(
+          UnnestTranslator.expandRow(
+              scope,
+              new Unnest(collections, unnest.hasOrdinality()),
+              join.type() == JoinNode.Type.LEFT));
+    } else {
+      fields.addAll(
+          new SubqueryTranslator(this, scope)
+              .joinRelation(join.type(), join.right(), join.arguments()));
+    }
+    return scope.projectRow(fields);
   }
 
-  private LogicalNode translateSetOperation(SetOp operation, Domain domain) {
-    List<TypeDescriptor> types = TypeMapping.toDescriptors(operation.getRowType());
-    List<LogicalNode> inputs = new ArrayList<>();
-    for (RelNode input : operation.getInputs()) {
-      LogicalNode node = translateRelation(input, domain);
-      List<Expression> columns = node.getColumns();
-      for (int index = 0; index < types.size(); index++) {
-        columns.set(index, Expressions.createCast(columns.get(index), types.get(index)));
-      }
-      inputs.add(node.addProject(columns));
+  private LogicalNode translateSetOperation(SetOperation operation, Domain domain) {
+    LogicalNode left = translateRelation(operation.left(), domain);
+    LogicalNode right = translateRelation(operation.right(), domain);
+    if (operation.kind() == SqlKind.UNION) {
+      LogicalNode union = Nodes.createUnion(List.of(left, right));
+      return operation.keepsDuplicates() ? union : Nodes.createDistinct(union);
     }
-    if (operation.kind == SqlKind.UNION) {
-      LogicalNode union = Nodes.createUnion(inputs);
-      return operation.all ? union : Nodes.createDistinct(union);
-    }
-    JoinNode.Type type =
-        operation.kind == SqlKind.INTERSECT ? JoinNode.Type.SEMI : JoinNode.Type.ANTI;
-    LogicalNode result = inputs.getFirst();
-    List<Integer> allColumns = Nodes.listRange(0, result.getColumnCount());
-    for (LogicalNode input : inputs.subList(1, inputs.size())) {
-      // With ALL, the n-th copy of a row matches the n-th copy in the other input.
-      LogicalNode probe = numberDuplicates(result, operation.all);
-      LogicalNode build = numberDuplicates(input, operation.all);
-      result = Joins.filterByRows(type, probe, build).selectColumns(allColumns);
-    }
-    return result;
+    // With ALL, the n-th copy of a row matches the n-th copy in the other input.
+    return Joins.filterByRows(
+            operation.kind() == SqlKind.INTERSECT ? JoinNode.Type.SEMI : JoinNode.Type.ANTI,
+            numberDuplicates(left, operation.keepsDuplicates()),
+            numberDuplicates(right, operation.keepsDuplicates()))
+        .selectColumns(Nodes.listRange(0, left.getColumnCount()));
   }
 
   /** Makes the rows of {@code input} distinct, by numbering its duplicates or by dropping them. */
@@ -229,22 +246,15 @@ final class RelTranslator {
   }
 
   private LogicalNode translateSort(Sort sort, Domain domain) {
-    RowScope scope = createScope(sort.getInput(), domain);
+    RowScope scope = createScope(sort.input(), domain);
     LogicalNode original = scope.getNode();
-    SortNode.Builder operator = SortNode.newBuilder();
-    for (RelFieldCollation key : sort.getCollation().getFieldCollations()) {
-      Expression column =
-          scope.addColumn(Coercions.toOrderKey(original.getColumn(key.getFieldIndex())));
-      operator.addKeys(
-          createSortKey(column.getColumnIndex(), key.getDirection(), key.nullDirection));
+    SortNode.Builder operator = SortNode.newBuilder().setOffset(sort.offset());
+    sort.limit().ifPresent(operator::setLimit);
+    for (Expression key : scope.translateExpressions(sort.keys())) {
+      int columnIndex = scope.addColumn(Coercions.toOrderKey(key)).getColumnIndex();
+      operator.addKeys(sort.orders().get(operator.getKeysCount()).toSortKey(columnIndex));
     }
     LogicalNode input = scope.getNode();
-    if (sort.offset != null) {
-      operator.setOffset(getRowCount(sort.offset));
-    }
-    if (sort.fetch != null) {
-      operator.setLimit(getRowCount(sort.fetch));
-    }
     if (domain.isEmpty()) {
       return LogicalNode.create(PlanNode.newBuilder().setSort(operator), input.getTypes(), input)
           .addProject(original.getColumns());
@@ -253,37 +263,13 @@ final class RelTranslator {
         WindowTranslator.addRowNumber(
             input, domain.listColumnIndexes(original), operator.getKeysList());
     Expression rowNumber = numbered.getColumn(input.getColumnCount());
-    long lastRowNumber = operator.hasLimit() ? operator.getLimit() : MAX_ROW_COUNT;
+    long lastRowNumber = sort.limit().orElse(Sort.MAX_ROW_COUNT);
     return numbered.addProject(
         List.of(
             Expressions.compareWithInteger(
                 "less_or_equal", rowNumber, operator.getOffset() + lastRowNumber),
             Expressions.compareWithInteger("greater", rowNumber, operator.getOffset())),
         original.getColumns());
-  }
-
-  private static long getRowCount(RexNode count) {
-    if (!(count instanceof RexLiteral literal)) {
-      throw createUnsupportedError("A LIMIT or OFFSET that is not an integer literal");
-    }
-    return Objects.requireNonNull(literal.getValueAs(BigDecimal.class))
-        .min(BigDecimal.valueOf(MAX_ROW_COUNT))
-        .longValue();
-  }
-
-  /** By default NULL is the largest value. */
-  static SortKey createSortKey(
-      int columnIndex,
-      RelFieldCollation.Direction direction,
-      RelFieldCollation.NullDirection nullDirection) {
-    return SortKey.newBuilder()
-        .setColumnIndex(columnIndex)
-        .setIsDescending(direction.isDescending())
-        .setNullsFirst(
-            nullDirection == RelFieldCollation.NullDirection.UNSPECIFIED
-                ? direction.isDescending()
-                : nullDirection == RelFieldCollation.NullDirection.FIRST)
-        .build();
   }
 
   static KeelsonException createUnsupportedError(String feature) {

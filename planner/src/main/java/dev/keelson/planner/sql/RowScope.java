@@ -3,16 +3,16 @@ package dev.keelson.planner.sql;
 import dev.keelson.planner.expression.RexTranslator;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
-import dev.keelson.planner.sql.Domain.OuterColumn;
+import dev.keelson.planner.relational.Operation;
+import dev.keelson.planner.relational.RexNodes;
 import dev.keelson.protocol.plan.Expression;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.apache.calcite.rex.RexFieldAccess;
+import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexNode;
-import org.apache.calcite.rex.RexSubQuery;
 
 /**
  * The input row of one relational operator. Subqueries and window calls append columns to it, so a
@@ -20,7 +20,6 @@ import org.apache.calcite.rex.RexSubQuery;
  */
 final class RowScope implements RexTranslator.Scope {
   private final RelTranslator translator;
-  private final Domain domain;
   private final List<Expression> fields;
   private final List<Expression> domainColumns;
   private final Map<RexNode, Expression> computedValues = new HashMap<>();
@@ -28,18 +27,16 @@ final class RowScope implements RexTranslator.Scope {
 
   /** Creates the scope of a node whose columns are its fields, then those of {@code domain}. */
   RowScope(RelTranslator translator, LogicalNode node, Domain domain) {
-    this(translator, node, domain, node.getColumns(), domain.getDomainColumns(node.getColumns()));
+    this(translator, node, node.getColumns(), domain.getDomainColumns(node.getColumns()));
   }
 
   RowScope(
       RelTranslator translator,
       LogicalNode node,
-      Domain domain,
       List<Expression> fields,
       List<Expression> domainColumns) {
     this.translator = translator;
     this.node = node;
-    this.domain = domain;
     this.fields = fields;
     this.domainColumns = domainColumns;
   }
@@ -83,23 +80,19 @@ final class RowScope implements RexTranslator.Scope {
     return node.addProject(Nodes.concatenate(outputs, domainColumns));
   }
 
-  /** An outer column that is not in the domain is a field of this row, read by a subquery. */
-  Expression resolveOuterColumn(OuterColumn column) {
-    int domainIndex = domain.columns().indexOf(column);
-    return domainIndex >= 0 ? domainColumns.get(domainIndex) : fields.get(column.fieldIndex());
-  }
-
   @Override
   public Expression resolveReference(RexNode reference) {
-    return switch (reference) {
-      case RexInputRef input -> fields.get(input.getIndex());
-      case RexFieldAccess access -> resolveOuterColumn(OuterColumn.of(access));
-      case RexSubQuery subquery when !computedValues.containsKey(subquery) -> {
-        Expression value = new SubqueryTranslator(translator, this).translateValue(subquery);
-        computedValues.put(subquery, value);
-        yield value;
-      }
-      default -> Objects.requireNonNull(computedValues.get(reference));
-    };
+    if (reference instanceof RexInputRef field) {
+      return fields.get(field.getIndex());
+    }
+    Operation operation = RexNodes.findOperation(reference);
+    if (operation instanceof Operation.Parameter(int index)) {
+      return domainColumns.get(index);
+    }
+    if (operation instanceof Operation.Subquery && !computedValues.containsKey(reference)) {
+      computedValues.put(
+          reference, new SubqueryTranslator(translator, this).translateValue((RexCall) reference));
+    }
+    return Objects.requireNonNull(computedValues.get(reference));
   }
 }

@@ -9,7 +9,12 @@ import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
-import dev.keelson.planner.sql.Domain.OuterColumn;
+import dev.keelson.planner.relational.BoundRelation;
+import dev.keelson.planner.relational.BoundRelation.Aggregate;
+import dev.keelson.planner.relational.BoundRelation.Filter;
+import dev.keelson.planner.relational.BoundRelation.Project;
+import dev.keelson.planner.relational.Operation;
+import dev.keelson.planner.relational.RexNodes;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
@@ -18,15 +23,9 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.calcite.plan.RelOptUtil;
-import org.apache.calcite.rel.RelNode;
-import org.apache.calcite.rel.core.Aggregate;
-import org.apache.calcite.rel.core.Filter;
-import org.apache.calcite.rel.core.Project;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
-import org.apache.calcite.rex.RexSubQuery;
 import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.fun.SqlQuantifyOperator;
 
 /** Turns the subqueries of one operator into joins with its input row. See {@link Domain}. */
 final class SubqueryTranslator {
@@ -57,6 +56,20 @@ final class SubqueryTranslator {
     }
   }
 
+  /** The parts of a call of {@link Operation.Subquery}. */
+  private record SubqueryCall(
+      SqlKind kind, BoundRelation relation, List<RexNode> comparedValues, List<RexNode> arguments) {
+    static SubqueryCall splitCall(RexCall call) {
+      Operation.Subquery operation = RexNodes.getOperation(call, Operation.Subquery.class);
+      List<RexNode> operands = call.getOperands();
+      return new SubqueryCall(
+          operation.kind(),
+          operation.relation(),
+          operands.subList(0, operation.comparedCount()),
+          operands.subList(operation.comparedCount(), operands.size()));
+    }
+  }
+
   private final RelTranslator translator;
   private final RowScope scope;
 
@@ -69,37 +82,39 @@ final class SubqueryTranslator {
   void applyConjunct(RexNode conjunct) {
     boolean isNegated = conjunct.isA(SqlKind.NOT);
     RexNode operand = isNegated ? ((RexCall) conjunct).getOperands().getFirst() : conjunct;
-    if (operand instanceof RexSubQuery subquery
-        && (operand.isA(SqlKind.EXISTS) || (operand.isA(SqlKind.IN) && !isNegated))) {
-      applyFilteringJoin(isNegated ? JoinNode.Type.ANTI : JoinNode.Type.SEMI, subquery);
+    if (RexNodes.findOperation(operand) instanceof Operation.Subquery subquery
+        && (subquery.kind() == SqlKind.EXISTS
+            || (subquery.kind() == SqlKind.EQUALS && !isNegated))) {
+      applyFilteringJoin(
+          isNegated ? JoinNode.Type.ANTI : JoinNode.Type.SEMI,
+          SubqueryCall.splitCall((RexCall) operand));
     } else {
       Expression condition = scope.translateExpression(conjunct);
       scope.setNode(scope.getNode().addFilter(List.of(condition)));
     }
   }
 
-  private void applyFilteringJoin(JoinNode.Type type, RexSubQuery subquery) {
-    List<Expression> operands = scope.translateExpressions(subquery.getOperands());
-    RelNode body = subquery.rel;
+  private void applyFilteringJoin(JoinNode.Type type, SubqueryCall subquery) {
+    List<Expression> operands = scope.translateExpressions(subquery.comparedValues());
+    BoundRelation body = subquery.relation();
     List<RexNode> outputs = List.of();
     if (body instanceof Project project
-        && !project.containsOver()
-        && project.getProjects().stream().noneMatch(RelTranslator::hasSubquery)) {
-      outputs = project.getProjects();
-      body = project.getInput();
+        && RexNodes.findCalls(project.outputs(), Operation.WindowFunction.class).isEmpty()
+        && project.outputs().stream().noneMatch(RelTranslator::hasSubquery)) {
+      outputs = project.outputs();
+      body = project.input();
     }
     if (body instanceof Filter filter
-        && !Domain.isCorrelated(filter.getInput())
+        && !filter.input().isCorrelated()
         && (operands.isEmpty() || !outputs.isEmpty())
-        && filter.getVariablesSet().isEmpty()
-        && RelOptUtil.conjunctions(filter.getCondition()).stream()
+        && RelOptUtil.conjunctions(filter.condition()).stream()
             .noneMatch(term -> isCorrelated(term) && RelTranslator.hasSubquery(term))) {
-      joinFilter(type, filter, operands, outputs, Domain.findOuterColumns(subquery.rel));
+      joinFilter(type, filter, operands, outputs, scope.translateExpressions(subquery.arguments()));
     } else {
       joinSubquery(
           type,
-          planSubquery(subquery.rel),
-          fields -> compareRows(SqlKind.EQUALS, operands, fields));
+          planSubquery(subquery.relation(), subquery.arguments()),
+          fields -> createEqualities(operands, fields));
     }
   }
 
@@ -109,9 +124,9 @@ final class SubqueryTranslator {
       Filter filter,
       List<Expression> operands,
       List<RexNode> outputs,
-      List<OuterColumn> outerColumns) {
-    List<RexNode> conjuncts = RelOptUtil.conjunctions(filter.getCondition());
-    RowScope innerScope = translator.createScope(filter.getInput(), Domain.createEmpty());
+      List<Expression> arguments) {
+    List<RexNode> conjuncts = RelOptUtil.conjunctions(filter.condition());
+    RowScope innerScope = translator.createScope(filter.input(), Domain.createEmpty());
     translator.applyConjuncts(
         innerScope, conjuncts.stream().filter(term -> !isCorrelated(term)).toList());
     LogicalNode probe = scope.getNode();
@@ -119,56 +134,51 @@ final class SubqueryTranslator {
     List<Expression> columns = Joins.listInputColumns(probe, build);
     RowScope joinScope =
         new RowScope(
-            translator,
-            probe,
-            new Domain(outerColumns, probe),
-            columns.subList(probe.getColumnCount(), columns.size()),
-            outerColumns.stream().map(scope::resolveOuterColumn).toList());
+            translator, probe, columns.subList(probe.getColumnCount(), columns.size()), arguments);
     List<Expression> condition =
         Nodes.concatenate(
             joinScope.translateExpressions(
                 conjuncts.stream().filter(SubqueryTranslator::isCorrelated).toList()),
-            compareRows(SqlKind.EQUALS, operands, joinScope.translateExpressions(outputs)));
+            createEqualities(operands, joinScope.translateExpressions(outputs)));
     scope.setNode(Joins.createJoin(type, probe, build, condition));
   }
 
   private static boolean isCorrelated(RexNode expression) {
-    return !Domain.findOuterColumns(expression).isEmpty();
+    return RexNodes.hasCall(expression, Operation.Parameter.class);
   }
 
   /** Joins each row with its rows of {@code relation}, and returns that relation's fields. */
-  List<Expression> joinRelation(JoinNode.Type type, RelNode relation) {
-    return joinSubquery(type, planSubquery(relation), _ -> List.of());
+  List<Expression> joinRelation(
+      JoinNode.Type type, BoundRelation relation, List<RexNode> arguments) {
+    return joinSubquery(type, planSubquery(relation, arguments), _ -> List.of());
   }
 
   /** Appends the columns from which the returned expression computes the subquery's value. */
-  Expression translateValue(RexSubQuery subquery) {
-    List<Expression> operands = scope.translateExpressions(subquery.getOperands());
-    return switch (subquery.getKind()) {
+  Expression translateValue(RexCall expression) {
+    SubqueryCall call = SubqueryCall.splitCall(expression);
+    List<Expression> operands = scope.translateExpressions(call.comparedValues());
+    Subquery subquery = planSubquery(call.relation(), call.arguments());
+    return switch (call.kind()) {
       case SCALAR_QUERY ->
-          joinRelation(
-                  hasAtMostOneRow(subquery.rel) ? JoinNode.Type.LEFT : JoinNode.Type.SINGLE,
-                  subquery.rel)
+          joinSubquery(
+                  hasAtMostOneRow(call.relation()) ? JoinNode.Type.LEFT : JoinNode.Type.SINGLE,
+                  subquery,
+                  _ -> List.of())
               .getFirst();
-      case EXISTS -> isPositive(joinAggregates(planSubquery(subquery.rel), countRows()).getFirst());
-      case IN ->
-          operands.size() == 1
-              ? translateIn(operands.getFirst(), planSubquery(subquery.rel))
-              : translateSome(SqlKind.EQUALS, operands, planSubquery(subquery.rel));
-      case SOME ->
-          translateSome(
-              ((SqlQuantifyOperator) subquery.getOperator()).comparisonKind,
-              operands,
-              planSubquery(subquery.rel));
-      default -> throw RelTranslator.createUnsupportedError(subquery.getOperator() + " (subquery)");
+      case EXISTS -> isPositive(joinAggregates(subquery, countRows()).getFirst());
+      default ->
+          call.kind() == SqlKind.EQUALS && operands.size() == 1
+              ? translateIn(operands.getFirst(), subquery)
+              : translateSome(call.kind(), operands, subquery);
     };
   }
 
-  private static boolean hasAtMostOneRow(RelNode relation) {
+  private static boolean hasAtMostOneRow(BoundRelation relation) {
     return switch (relation) {
-      case Project _, Filter _ -> hasAtMostOneRow(relation.getInput(0));
+      case Project project -> hasAtMostOneRow(project.input());
+      case Filter filter -> hasAtMostOneRow(filter.input());
       case Aggregate aggregate ->
-          aggregate.getGroupCount() == 0 && aggregate.getGroupSets().size() == 1;
+          aggregate.keys().isEmpty() && aggregate.groupingSets().size() == 1;
       default -> false;
     };
   }
@@ -184,7 +194,7 @@ final class SubqueryTranslator {
                 new Subquery(
                     Nodes.createDistinct(castCandidates(operand, candidates)),
                     subquery.outerValues()),
-                fields -> compareRows(SqlKind.EQUALS, List.of(operand), fields))
+                fields -> createEqualities(List.of(operand), fields))
             .getFirst();
     List<Expression> counts = joinAggregates(subquery, countRows(), countValues);
     Expression comparesNull =
@@ -227,8 +237,8 @@ final class SubqueryTranslator {
                 columns.subList(operands.size(), outerValues.size()),
                 innerColumns.subList(operands.size(), innerColumns.size())));
     Expression comparison =
-        Expressions.combineConjuncts(
-            compareRows(kind, columns.subList(0, operands.size()), innerColumns));
+        CallTranslator.compareFields(
+            kind, columns.subList(0, operands.size()), innerColumns.subList(0, operands.size()));
     LogicalNode outcomes =
         pairs.addProject(
             Nodes.concatenate(
@@ -261,22 +271,23 @@ final class SubqueryTranslator {
         Expressions.FALSE);
   }
 
-  private static List<Expression> compareRows(
-      SqlKind kind, List<Expression> operands, List<Expression> fields) {
+  private static List<Expression> createEqualities(
+      List<Expression> operands, List<Expression> fields) {
     return IntStream.range(0, operands.size())
         .mapToObj(
-            index -> CallTranslator.createComparison(kind, operands.get(index), fields.get(index)))
+            index ->
+                CallTranslator.createComparison(
+                    SqlKind.EQUALS, operands.get(index), fields.get(index)))
         .toList();
   }
 
-  private Subquery planSubquery(RelNode relation) {
-    List<OuterColumn> outerColumns = Domain.findOuterColumns(relation);
-    List<Expression> outerValues = outerColumns.stream().map(scope::resolveOuterColumn).toList();
+  private Subquery planSubquery(BoundRelation relation, List<RexNode> arguments) {
+    List<Expression> outerValues =
+        relation.isCorrelated() ? scope.translateExpressions(arguments) : List.of();
     Domain domain =
-        outerColumns.isEmpty()
+        outerValues.isEmpty()
             ? Domain.createEmpty()
-            : new Domain(
-                outerColumns, Nodes.createDistinct(scope.getNode().addProject(outerValues)));
+            : new Domain(Nodes.createDistinct(scope.getNode().addProject(outerValues)));
     return new Subquery(translator.translateRelation(relation, domain), outerValues);
   }
 

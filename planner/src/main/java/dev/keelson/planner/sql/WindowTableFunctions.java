@@ -11,6 +11,7 @@ import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.logical.TimeShift;
+import dev.keelson.planner.relational.BoundRelation.TimeWindows;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.ExpandNode;
 import dev.keelson.protocol.plan.Expression;
@@ -18,52 +19,26 @@ import dev.keelson.protocol.plan.FrameBound;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.protocol.plan.WindowNode;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
-import org.apache.calcite.rel.core.TableFunctionScan;
-import org.apache.calcite.rex.RexCall;
-import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlNodeList;
-import org.apache.calcite.sql.fun.SqlStdOperatorTable;
-import org.apache.calcite.sql.util.SqlShuttle;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Translates TUMBLE, HOP and SESSION, which append {@code window_start} and {@code window_end} to
  * the rows of a table. A row whose time is NULL is in no window.
  */
 final class WindowTableFunctions {
-  private static final Set<String> NAMES = Set.of("TUMBLE", "HOP", "SESSION");
   private static final int MAX_WINDOWS_PER_ROW = 1024;
 
   private final String name;
-  private final List<List<Integer>> descriptors = new ArrayList<>();
-  private final List<Long> intervalsMicros = new ArrayList<>();
+  private final List<Long> intervalsMicros;
   private final LogicalNode input;
   private final Expression time;
 
-  private WindowTableFunctions(TableFunctionScan scan, LogicalNode rows) {
-    RexCall call = (RexCall) scan.getCall();
-    name = call.getOperator().getName();
-    List<String> columnNames = scan.getInput(0).getRowType().getFieldNames();
-    for (RexNode operand : call.getOperands()) {
-      if (operand instanceof RexCall descriptor && operand.getKind() == SqlKind.DESCRIPTOR) {
-        descriptors.add(
-            descriptor.getOperands().stream()
-                .map(column -> findColumn(columnNames, column))
-                .toList());
-      } else if (operand.getKind() != SqlKind.DEFAULT) {
-        intervalsMicros.add(translateInterval(operand));
-      }
-    }
-    time = rows.getColumn(descriptors.getFirst().getFirst());
+  private WindowTableFunctions(TimeWindows call, LogicalNode rows) {
+    name = call.kind().name();
+    intervalsMicros = call.intervals().stream().map(this::translateInterval).toList();
+    time = rows.getColumn(call.timeField());
     if (!TimeShift.isTimestamp(time)) {
       throw createError("a TIMESTAMP column in its first DESCRIPTOR");
     }
@@ -71,46 +46,20 @@ final class WindowTableFunctions {
         rows.addFilter(List.of(Expressions.createCall("is_not_null", Expressions.BOOLEAN, time)));
   }
 
-  /** Rewrites Flink's {@code SESSION(TABLE t PARTITION BY k, ...)} to Calcite's key descriptor. */
-  static SqlNode rewriteSessionKeys(SqlNode query) {
-    SqlShuttle rewriter =
-        new SqlShuttle() {
-          @Override
-          public @Nullable SqlNode visit(SqlCall original) {
-            SqlNode node = super.visit(original);
-            if (!(node instanceof SqlCall call)
-                || !call.getOperator().getName().equalsIgnoreCase("SESSION")
-                || call.operandCount() != 3
-                || !(call.getOperandList().getFirst() instanceof SqlCall table)
-                || table.getKind() != SqlKind.SET_SEMANTICS_TABLE) {
-              return node;
-            }
-            SqlNodeList keys = table.operand(1);
-            SqlNode descriptor =
-                SqlStdOperatorTable.DESCRIPTOR.createCall(keys.getParserPosition(), keys.getList());
-            List<SqlNode> operands =
-                List.of(table.operand(0), call.operand(1), descriptor, call.operand(2));
-            return call.getOperator().createCall(call.getParserPosition(), operands);
-          }
-        };
-    return Objects.requireNonNull(query.accept(rewriter));
-  }
-
-  static boolean isWindowFunction(TableFunctionScan scan) {
-    return scan.getCall() instanceof RexCall call && NAMES.contains(call.getOperator().getName());
-  }
-
   /** Returns the windows of {@code rows}, which are the function's table argument. */
-  static LogicalNode translateFunction(TableFunctionScan scan, LogicalNode rows) {
-    WindowTableFunctions function = new WindowTableFunctions(scan, rows);
+  static LogicalNode translateFunction(TimeWindows call, LogicalNode rows) {
+    WindowTableFunctions function = new WindowTableFunctions(call, rows);
     LogicalNode windows =
-        switch (function.name) {
-          case "TUMBLE" ->
+        switch (call.kind()) {
+          case TUMBLE ->
               function.assignWindows(function.getDuration(0), function.getDuration(0), 1);
-          case "HOP" -> function.assignWindows(function.getDuration(0), function.getDuration(1), 2);
-          default -> function.assignSessions(function.getDuration(0));
+          case HOP -> function.assignWindows(function.getDuration(0), function.getDuration(1), 2);
+          case SESSION -> function.assignSessions(call.keyFields(), function.getDuration(0));
         };
-    List<TypeDescriptor> types = TypeMapping.toDescriptors(scan.getRowType());
+    List<TypeDescriptor> types =
+        Nodes.concatenate(
+            rows.getTypes(),
+            TypeCodec.encodeTypes(List.of(DataType.TIMESTAMP, DataType.TIMESTAMP)));
     return windows.addProject(
         Nodes.listRange(0, types.size()).stream()
             .map(column -> Expressions.createCast(windows.getColumn(column), types.get(column)))
@@ -146,10 +95,8 @@ final class WindowTableFunctions {
     return appendColumn(rows, end);
   }
 
-  private LogicalNode assignSessions(long gapMicros) {
-    WindowNode.Builder window =
-        WindowNode.newBuilder()
-            .addAllPartitionColumns(descriptors.size() > 1 ? descriptors.get(1) : List.of());
+  private LogicalNode assignSessions(List<Integer> keyColumns, long gapMicros) {
+    WindowNode.Builder window = WindowNode.newBuilder().addAllPartitionColumns(keyColumns);
     window.addOrderBuilder().setColumnIndex(time.getColumnIndex());
     for (String functionName : List.of(SessionFunction.START_NAME, SessionFunction.END_NAME)) {
       window
@@ -181,17 +128,6 @@ final class WindowTableFunctions {
       throw createError("interval literals of days, hours, minutes or seconds");
     }
     return LiteralTranslator.encodeLiteral(literal, type).getLongValue();
-  }
-
-  private static int findColumn(List<String> columnNames, RexNode column) {
-    if (column instanceof RexInputRef reference) {
-      return reference.getIndex();
-    }
-    String columnName = ((RexLiteral) column).getValueAs(String.class);
-    return Nodes.listRange(0, columnNames.size()).stream()
-        .filter(index -> columnNames.get(index).equalsIgnoreCase(columnName))
-        .findFirst()
-        .orElseThrow();
   }
 
   private KeelsonException createError(String expectation) {

@@ -1,12 +1,15 @@
 package dev.keelson.planner.sql;
 
+import com.google.common.collect.Lists;
 import dev.keelson.planner.expression.Coercions;
 import dev.keelson.planner.expression.RexTranslator;
 import dev.keelson.planner.expression.TypeMapping;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
-import dev.keelson.planner.script.QueryText;
+import dev.keelson.planner.relational.Operation;
+import dev.keelson.planner.relational.RexNodes;
+import dev.keelson.planner.relational.SortOrder;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.FrameBound;
@@ -17,21 +20,14 @@ import dev.keelson.protocol.plan.WindowNode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import org.apache.calcite.rex.RexFieldCollation;
+import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
-import org.apache.calcite.rex.RexOver;
-import org.apache.calcite.rex.RexVisitorImpl;
-import org.apache.calcite.rex.RexWindow;
-import org.apache.calcite.rex.RexWindowBound;
-import org.apache.calcite.rex.RexWindowExclusion;
 import org.apache.calcite.sql.SqlKind;
-import org.jspecify.annotations.Nullable;
 
 /** Computes the window calls of one SELECT list, with as few sorts as possible. */
 final class WindowTranslator {
@@ -43,7 +39,7 @@ final class WindowTranslator {
       Set.of(SqlKind.LAG, SqlKind.LEAD, SqlKind.NTH_VALUE, SqlKind.NTILE);
 
   private record Call(
-      RexOver over, List<Integer> partitionColumns, List<SortKey> order, WindowCall call) {
+      RexCall over, List<Integer> partitionColumns, List<SortKey> order, WindowCall call) {
     /** A whole-partition aggregate has the same value in any order, so it can share any sort. */
     boolean canShareSort(Call other) {
       boolean isOrderFree =
@@ -83,7 +79,7 @@ final class WindowTranslator {
   /** Appends a column to the scope for each window call in {@code projections}. */
   void addWindows(List<RexNode> projections) {
     List<Call> calls = new ArrayList<>();
-    for (RexOver over : findWindowCalls(projections)) {
+    for (RexCall over : RexNodes.findCalls(projections, Operation.WindowFunction.class)) {
       calls.add(expressions.reportErrors(over.getParserPosition(), () -> translateCall(over)));
     }
     // A window on fewer partition columns leaves the rows partitioned for the next one.
@@ -104,75 +100,66 @@ final class WindowTranslator {
       int columnIndex = scope.getNode().getColumnCount();
       scope.setNode(Nodes.createWindow(scope.getNode(), window));
       for (Call call : group) {
-        RexOver over = call.over();
+        RexCall over = call.over();
         Expression result = scope.getNode().getColumn(columnIndex++);
         scope.putComputedValue(
-            over, AggregateCalls.decodeResult(over.getAggOperator(), over.getType(), result));
+            over,
+            AggregateCalls.decodeResult(
+                getWindowFunction(over).function(), over.getType(), result));
       }
     }
   }
 
-  private static Set<RexOver> findWindowCalls(List<RexNode> projections) {
-    Set<RexOver> calls = new LinkedHashSet<>();
-    new RexVisitorImpl<@Nullable Void>(true) {
-      @Override
-      public @Nullable Void visitOver(RexOver over) {
-        calls.add(over);
-        return null;
-      }
-    }.visitEach(projections);
-    return calls;
+  private static Operation.WindowFunction getWindowFunction(RexCall over) {
+    return RexNodes.getOperation(over, Operation.WindowFunction.class);
   }
 
-  private Call translateCall(RexOver over) {
-    RexWindow window = over.getWindow();
-    if (window.getExclude() != RexWindowExclusion.EXCLUDE_NO_OTHER && over.isA(FRAME_VALUE_KINDS)) {
-      throw RelTranslator.createUnsupportedError("EXCLUDE in the frame of " + over.getKind());
+  private Call translateCall(RexCall over) {
+    Operation.WindowFunction window = getWindowFunction(over);
+    SqlKind kind = window.function().getKind();
+    Operation.Frame frame = window.frame();
+    if (frame.exclusion() != WindowCall.Exclusion.EXCLUDE_NO_OTHER
+        && FRAME_VALUE_KINDS.contains(kind)) {
+      throw RelTranslator.createUnsupportedError("EXCLUDE in the frame of " + kind);
     }
-    WindowCall.FrameUnit unit =
-        window.isRows() ? WindowCall.FrameUnit.ROWS : WindowCall.FrameUnit.RANGE;
+    Iterator<Expression> operands = scope.translateExpressions(over.getOperands()).iterator();
     Set<Integer> partitionColumns = new TreeSet<>();
-    window.partitionKeys.forEach(
-        key -> partitionColumns.add(addColumn(scope.translateExpression(key)).getColumnIndex()));
+    for (int index = 0; index < window.partitionKeyCount(); index++) {
+      partitionColumns.add(addColumn(operands.next()).getColumnIndex());
+    }
     scope.getDomainColumns().forEach(column -> partitionColumns.add(column.getColumnIndex()));
     List<SortKey> order = new ArrayList<>();
-    for (RexFieldCollation key : window.orderKeys) {
-      Expression value = scope.translateExpression(key.left);
-      if (value.equals(Expressions.createString(QueryText.GROUPS_FRAME_MARKER))) {
-        unit = WindowCall.FrameUnit.GROUPS;
-        continue;
-      }
-      int columnIndex = addColumn(Coercions.toOrderKey(value)).getColumnIndex();
+    for (SortOrder sortOrder : window.orders()) {
       order.add(
-          RelTranslator.createSortKey(columnIndex, key.getDirection(), key.getNullDirection()));
+          sortOrder.toSortKey(addColumn(Coercions.toOrderKey(operands.next())).getColumnIndex()));
     }
-    List<Expression> arguments = new ArrayList<>(scope.translateExpressions(over.getOperands()));
-    if (over.isA(Set.of(SqlKind.LAG, SqlKind.LEAD)) && arguments.size() == 3) {
+    List<Expression> arguments = Lists.newArrayList(operands);
+    if ((kind == SqlKind.LAG || kind == SqlKind.LEAD) && arguments.size() == 3) {
       TypeDescriptor type = TypeMapping.toDescriptor(over.getType());
       arguments.set(0, Expressions.createCast(arguments.getFirst(), type));
       arguments.set(2, Expressions.createCast(arguments.getLast(), type));
     }
-    int countIndex = over.isA(SqlKind.NTILE) ? 0 : 1;
-    if (over.isA(COUNTING_KINDS) && countIndex < arguments.size()) {
+    int countIndex = kind == SqlKind.NTILE ? 0 : 1;
+    if (COUNTING_KINDS.contains(kind) && countIndex < arguments.size()) {
       arguments.set(
           countIndex, Expressions.createCast(arguments.get(countIndex), Expressions.BIGINT));
     }
     AggregateCall function =
         AggregateCalls.createCall(
-            over.getAggOperator(),
+            window.function(),
             over.getType(),
-            AggregateCalls.encodeArguments(over.getAggOperator(), arguments).stream()
+            AggregateCalls.encodeArguments(window.function(), arguments).stream()
                 .map(this::addColumn)
                 .toList(),
             true);
     WindowCall call =
         WindowCall.newBuilder()
-            .setFunction(function.toBuilder().setIsDistinct(over.isDistinct()))
-            .setFrameUnit(unit)
-            .setExclusion(WindowCall.Exclusion.valueOf(window.getExclude().name()))
-            .setFrameStart(translateBound(window.getLowerBound()))
-            .setFrameEnd(translateBound(window.getUpperBound()))
-            .setIgnoresNulls(over.ignoreNulls())
+            .setFunction(function.toBuilder().setIsDistinct(window.isDistinct()))
+            .setFrameUnit(frame.unit())
+            .setExclusion(frame.exclusion())
+            .setFrameStart(translateBound(frame.start()))
+            .setFrameEnd(translateBound(frame.end()))
+            .setIgnoresNulls(window.ignoresNulls())
             .build();
     return new Call(over, List.copyOf(partitionColumns), order, call);
   }
@@ -181,26 +168,9 @@ final class WindowTranslator {
     return computedColumns.computeIfAbsent(expression, scope::addColumn);
   }
 
-  private FrameBound translateBound(RexWindowBound bound) {
-    FrameBound.Builder result = FrameBound.newBuilder();
-    if (bound.isCurrentRow()) {
-      return result.setKind(FrameBound.Kind.CURRENT_ROW).build();
-    }
-    if (bound.isUnbounded()) {
-      return result
-          .setKind(
-              bound.isPreceding()
-                  ? FrameBound.Kind.UNBOUNDED_PRECEDING
-                  : FrameBound.Kind.UNBOUNDED_FOLLOWING)
-          .build();
-    }
-    Expression offset = scope.translateExpression(Objects.requireNonNull(bound.getOffset()));
-    if (!offset.hasLiteral()) {
-      throw RelTranslator.createUnsupportedError("A frame offset that is not a literal");
-    }
-    return result
-        .setKind(bound.isPreceding() ? FrameBound.Kind.PRECEDING : FrameBound.Kind.FOLLOWING)
-        .setOffset(offset)
-        .build();
+  private FrameBound translateBound(Operation.Bound bound) {
+    FrameBound.Builder result = FrameBound.newBuilder().setKind(bound.kind());
+    bound.offset().map(scope::translateExpression).ifPresent(result::setOffset);
+    return result.build();
   }
 }

@@ -1,0 +1,100 @@
+package dev.keelson.parser;
+
+import dev.keelson.parser.generated.GeneratedParser;
+import dev.keelson.parser.generated.GeneratedParserConstants;
+import dev.keelson.parser.generated.ParseException;
+import dev.keelson.parser.generated.Token;
+import dev.keelson.parser.generated.TokenMgrError;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.apache.calcite.avatica.util.Casing;
+import org.apache.calcite.runtime.CalciteContextException;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.parser.SqlAbstractParserImpl;
+import org.apache.calcite.sql.parser.SqlParseException;
+import org.apache.calcite.sql.parser.SqlParser;
+import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.sql.validate.SqlConformanceEnum;
+import org.apache.calcite.util.SourceStringReader;
+
+/** Parses text to Calcite's syntax tree. Every method throws {@link SyntaxException}. */
+public final class QueryParser {
+  private static final int MAX_LISTED_TOKEN_COUNT = 6;
+
+  private interface Production {
+    SqlNode parseNode(GeneratedParser parser) throws ParseException;
+  }
+
+  private QueryParser() {}
+
+  public static SqlNode parseQuery(String text) {
+    return parseText(text, GeneratedParser::SqlStmtEof);
+  }
+
+  public static SqlNode parseExpression(String text) {
+    return parseText(text, GeneratedParser::SqlExpressionEof);
+  }
+
+  /** Parses the name of a unit, such as the first argument of TIMESTAMPADD. */
+  public static SqlNode parseTimeUnit(String text) {
+    return parseText(text, GeneratedParser::TimeUnitOrName);
+  }
+
+  private static SqlNode parseText(String text, Production production) {
+    GeneratedParser parser =
+        (GeneratedParser) GeneratedParser.FACTORY.getParser(new SourceStringReader(text));
+    parser.setTabSize(1);
+    parser.setQuotedCasing(Casing.UNCHANGED);
+    parser.setUnquotedCasing(Casing.UNCHANGED);
+    parser.setIdentifierMaxLength(SqlParser.DEFAULT_IDENTIFIER_MAX_LENGTH);
+    parser.setConformance(SqlConformanceEnum.LENIENT);
+    parser.switchTo(SqlAbstractParserImpl.LexicalState.DQID);
+    try {
+      return production.parseNode(parser);
+    } catch (ParseException e) {
+      throw describeError(e);
+    } catch (TokenMgrError | CalciteContextException e) {
+      SqlParseException error = parser.normalizeException(e);
+      throw new SyntaxException(
+          Objects.requireNonNullElse(error.getPos(), SqlParserPos.ZERO),
+          e instanceof TokenMgrError
+              ? "Found a character that starts no token"
+              : String.valueOf(error.getMessage()));
+    }
+  }
+
+  /** Reports the first token that no alternative accepts, however far each has looked ahead. */
+  private static SyntaxException describeError(ParseException error) {
+    int length =
+        Arrays.stream(error.expectedTokenSequences).mapToInt(kinds -> kinds.length).max().orElse(1);
+    Token token = error.currentToken;
+    for (int index = 0; index < length && token.next != null; index++) {
+      token = token.next;
+    }
+    List<String> expectedTokens =
+        Arrays.stream(error.expectedTokenSequences)
+            .filter(kinds -> kinds.length == length)
+            .map(kinds -> error.tokenImage[kinds[length - 1]].replace("\"", ""))
+            .distinct()
+            .toList();
+    String found =
+        switch (token.kind) {
+          case GeneratedParserConstants.EOF -> "the end of the query";
+          case GeneratedParserConstants.QUOTED_STRING -> "a string";
+          default -> token.image;
+        };
+    return new SyntaxException(
+        new SqlParserPos(token.beginLine, token.beginColumn),
+        "Found %s%s".formatted(found, describeExpectation(expectedTokens)));
+  }
+
+  private static String describeExpectation(List<String> expectedTokens) {
+    if (!expectedTokens.isEmpty() && expectedTokens.size() <= MAX_LISTED_TOKEN_COUNT) {
+      return "; expected " + String.join(" or ", expectedTokens);
+    }
+    return expectedTokens.contains("CASE")
+        ? "; expected an expression"
+        : ", which is not valid here";
+  }
+}

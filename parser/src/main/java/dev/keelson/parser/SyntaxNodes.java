@@ -1,0 +1,238 @@
+package dev.keelson.parser;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.apache.calcite.avatica.util.TimeUnit;
+import org.apache.calcite.sql.JoinConditionType;
+import org.apache.calcite.sql.JoinType;
+import org.apache.calcite.sql.SqlBasicTypeNameSpec;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlDataTypeSpec;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlIntervalQualifier;
+import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlNumericLiteral;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.SqlWindow;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.sql.type.SqlTypeName;
+import org.apache.calcite.sql.validate.SqlValidatorUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds syntax tree nodes. A dialect's spelling of a standard construct gets the standard node.
+ */
+public final class SyntaxNodes {
+  private static final Pattern INTERVAL_WITH_UNIT =
+      Pattern.compile(
+          "\\s*(-?[\\d.]+)\\s*(year|month|week|day|hour|minute|second)s?\\s*",
+          Pattern.CASE_INSENSITIVE);
+  private static final Pattern FRACTIONAL_FIELD = Pattern.compile("(?i)EPOCH|(MILLI)?SECONDS?");
+
+  private static final Pattern CANONICAL_DATETIME =
+      Pattern.compile(
+          "([12]\\d{3}-\\d\\d-\\d\\d)? ?(([01]\\d|2[0-3]):[0-5]\\d:[0-5]\\d(\\.\\d{1,6})?)?");
+  private static final Pattern LONG_UNICODE_ESCAPE = Pattern.compile("(?is)U&'.*\\\\[+-]");
+
+  private SyntaxNodes() {}
+
+  public static boolean isStar(SqlNode node) {
+    return node instanceof SqlIdentifier identifier && identifier.isStar();
+  }
+
+  public static boolean isSingleQuery(SqlNodeList nodes) {
+    return nodes.size() == 1 && nodes.getFirst().isA(SqlKind.QUERY);
+  }
+
+  public static SqlCall createCall(
+      String functionName, SqlParserPos position, List<SqlNode> arguments) {
+    return SyntaxOperators.createFunction(functionName, position).createCall(position, arguments);
+  }
+
+  /** Returns {@code node AS alias (columns)}, or {@code node} if {@code alias} is null. */
+  public static SqlNode addAlias(
+      SqlNode node, @Nullable SqlIdentifier alias, List<SqlNode> columns) {
+    if (alias == null) {
+      return node;
+    }
+    List<SqlNode> operands = new ArrayList<>(List.of(node, alias));
+    operands.addAll(columns);
+    return SqlStdOperatorTable.AS.createCall(node.getParserPosition(), operands);
+  }
+
+  /** Returns {@code prefix.name}. */
+  public static SqlIdentifier appendName(SqlIdentifier prefix, SqlIdentifier name) {
+    List<String> names = new ArrayList<>(prefix.names);
+    List<SqlParserPos> positions = new ArrayList<>();
+    names.forEach(_ -> positions.add(prefix.getComponentParserPosition(positions.size())));
+    names.add(name.names.getFirst());
+    positions.add(name.getParserPosition());
+    return new SqlIdentifier(names, null, SqlParserPos.sum(positions), positions);
+  }
+
+  /** Returns {@code SELECT items FROM from WHERE condition}. */
+  public static SqlSelect createSelect(
+      SqlParserPos position,
+      List<SqlNode> items,
+      @Nullable SqlNode from,
+      @Nullable SqlNode condition) {
+    return new SqlSelect(
+        position,
+        null,
+        new SqlNodeList(items, position),
+        from,
+        condition,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null);
+  }
+
+  /** A negative number is one literal, so the least INT has the type INT. */
+  public static SqlNode createNegation(SqlParserPos position, SqlNode value) {
+    return value instanceof SqlNumericLiteral number
+        ? SqlLiteral.createNegative(number, position.plus(value.getParserPosition()))
+        : SqlStdOperatorTable.UNARY_MINUS.createCall(position, value);
+  }
+
+  /**
+   * Calcite misreads some texts, such as a year with five digits, so only the canonical format
+   * becomes a literal. Any other becomes a cast, which the engine evaluates.
+   */
+  public static SqlNode createTypedLiteral(SqlParserPos position, SqlTypeName type, String text) {
+    boolean hasZone = SqlTypeName.TZ_TYPES.contains(type);
+    if (!hasZone && CANONICAL_DATETIME.matcher(text).matches()) {
+      return SqlLiteral.createUnknown(type.name(), text, position);
+    }
+    SqlTypeName target = hasZone ? SqlTypeName.TIMESTAMP_WITH_LOCAL_TIME_ZONE : type;
+    return SqlStdOperatorTable.CAST.createCall(
+        position,
+        SqlLiteral.createCharString(text, position),
+        new SqlDataTypeSpec(new SqlBasicTypeNameSpec(target, position), position));
+  }
+
+  /** Calcite would read the sign and three digits of a six-digit escape as a four-digit one. */
+  public static void refuseLongUnicodeEscape(String literalText, int line, int column) {
+    if (LONG_UNICODE_ESCAPE.matcher(literalText).lookingAt()) {
+      throw SyntaxException.createUnsupported(
+          new SqlParserPos(line, column), "A Unicode escape with six digits");
+    }
+  }
+
+  public static boolean hasIntervalUnit(String text) {
+    return INTERVAL_WITH_UNIT.matcher(text).matches();
+  }
+
+  /** Returns the literal for a string that {@linkplain #hasIntervalUnit contains its unit}. */
+  public static SqlNode createInterval(SqlParserPos position, String text) {
+    MatchResult parts = INTERVAL_WITH_UNIT.matcher(text).results().findFirst().orElseThrow();
+    TimeUnit unit = TimeUnit.valueOf(parts.group(2).toUpperCase(Locale.ROOT));
+    return SqlLiteral.createInterval(
+        1, parts.group(1), new SqlIntervalQualifier(unit, null, position), position);
+  }
+
+  /** Calcite's EXTRACT is always an integer, so a field with a fraction uses DATE_PART. */
+  public static SqlNode createExtract(
+      SqlParserPos position, SqlIntervalQualifier unit, SqlNode value) {
+    String field = unit.timeFrameName == null ? unit.timeUnitRange.name() : unit.timeFrameName;
+    return FRACTIONAL_FIELD.matcher(field).matches()
+        ? createCall(
+            "DATE_PART", position, List.of(SqlLiteral.createCharString(field, position), value))
+        : SqlStdOperatorTable.EXTRACT.createCall(position, unit, value);
+  }
+
+  /** A field's name is its alias, its column's name, or {@code col1} and so on. */
+  public static SqlNode createStruct(SqlParserPos position, List<SqlNode> fields) {
+    List<SqlNode> arguments = new ArrayList<>();
+    for (int index = 0; index < fields.size(); index++) {
+      SqlNode field = fields.get(index);
+      String name = Objects.requireNonNullElse(SqlValidatorUtil.alias(field), "col" + (index + 1));
+      arguments.add(SqlLiteral.createCharString(name, position));
+      arguments.add(SqlUtil.stripAs(field));
+    }
+    return createCall("NAMED_STRUCT", position, arguments);
+  }
+
+  /** Converts a RANGE frame to GROUPS. Without offsets, the two have the same rows. */
+  public static SqlWindow toGroupsFrame(SqlWindow window) {
+    if (window.getOrderList().isEmpty() && window.getRefName() == null) {
+      throw new SyntaxException(window.getParserPosition(), "A GROUPS frame needs an ORDER BY");
+    }
+    for (SqlNode bound : Arrays.asList(window.getLowerBound(), window.getUpperBound())) {
+      if (bound instanceof SqlCall offsetBound) {
+        offsetBound.setOperand(
+            0,
+            SyntaxOperators.PEER_GROUPS.createCall(
+                bound.getParserPosition(), offsetBound.getOperandList()));
+      }
+    }
+    return window;
+  }
+
+  /**
+   * Returns {@code left, right}. If {@code right} is a chain of joins, then {@code left} joins the
+   * chain's first table wherever that gives the same rows, so that the joins can read its columns.
+   */
+  public static SqlNode createCommaJoin(SqlParserPos position, SqlNode left, SqlNode right) {
+    if (right instanceof SqlJoin join
+        && !join.getJoinType().generatesNullsOnLeft()
+        && !join.isNatural()
+        && join.getConditionType() != JoinConditionType.USING) {
+      join.setLeft(createCommaJoin(position, left, join.getLeft()));
+      return join;
+    }
+    return createJoin(position, left, JoinType.COMMA, right, null);
+  }
+
+  public static SqlNode createLateralView(
+      SqlParserPos position,
+      SqlNode left,
+      boolean isOuter,
+      SqlNode collection,
+      @Nullable SqlIdentifier alias,
+      List<SqlNode> columns) {
+    String defaultName = "$view %d:%d".formatted(position.getLineNum(), position.getColumnNum());
+    SqlNode elements =
+        addAlias(
+            SqlStdOperatorTable.UNNEST.createCall(position, collection),
+            alias == null ? new SqlIdentifier(defaultName, position) : alias,
+            columns);
+    return isOuter
+        ? createJoin(
+            position, left, JoinType.LEFT, elements, SqlLiteral.createBoolean(true, position))
+        : createJoin(position, left, JoinType.CROSS, elements, null);
+  }
+
+  private static SqlJoin createJoin(
+      SqlParserPos position,
+      SqlNode left,
+      JoinType type,
+      SqlNode right,
+      @Nullable SqlNode condition) {
+    JoinConditionType conditionType =
+        condition == null ? JoinConditionType.NONE : JoinConditionType.ON;
+    return new SqlJoin(
+        position,
+        left,
+        SqlLiteral.createBoolean(false, position),
+        type.symbol(position),
+        right,
+        conditionType.symbol(position),
+        condition);
+  }
+}

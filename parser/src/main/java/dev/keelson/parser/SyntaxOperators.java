@@ -1,0 +1,45 @@
+package dev.keelson.parser;
+
+import org.apache.calcite.sql.SqlFunctionCategory;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlInternalOperator;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlOperator;
+import org.apache.calcite.sql.SqlUnresolvedFunction;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.sql.parser.SqlParserPos;
+
+/** The operators of the syntax tree nodes that Calcite lacks. */
+public final class SyntaxOperators {
+  /** The only key of {@code GROUP BY ALL}. It has no operands. */
+  public static final SqlOperator GROUP_BY_ALL = new SqlInternalOperator("ALL", SqlKind.OTHER);
+
+  /** The offset of a GROUPS frame. Its operand counts peer groups instead of rows. */
+  public static final SqlOperator PEER_GROUPS =
+      new SqlInternalOperator("PEER_GROUPS", SqlKind.OTHER);
+
+  private SyntaxOperators() {}
+
+  /** Returns a function that the validator resolves by its name. */
+  public static SqlOperator createFunction(String name, SqlParserPos position) {
+    return new SqlUnresolvedFunction(
+        new SqlIdentifier(name, position),
+        null,
+        null,
+        null,
+        null,
+        SqlFunctionCategory.USER_DEFINED_FUNCTION);
+  }
+
+  public static SqlOperator getComparison(SqlKind kind) {
+    return switch (kind) {
+      case EQUALS -> SqlStdOperatorTable.EQUALS;
+      case NOT_EQUALS -> SqlStdOperatorTable.NOT_EQUALS;
+      case LESS_THAN -> SqlStdOperatorTable.LESS_THAN;
+      case LESS_THAN_OR_EQUAL -> SqlStdOperatorTable.LESS_THAN_OR_EQUAL;
+      case GREATER_THAN -> SqlStdOperatorTable.GREATER_THAN;
+      case GREATER_THAN_OR_EQUAL -> SqlStdOperatorTable.GREATER_THAN_OR_EQUAL;
+      default -> throw new IllegalArgumentException("kind is " + kind + "; expected a comparison");
+    };
+  }
+}

@@ -1,0 +1,17 @@
+package dev.keelson.planner.binder;
+
+import dev.keelson.columnar.Field;
+import java.util.List;
+import java.util.Optional;
+import org.apache.calcite.sql.SqlOperatorTable;
+
+/** What the binder needs from the script that contains a query. */
+public interface Environment {
+  /** Returns the columns of the table or view {@code name}. */
+  Optional<List<Field>> findColumns(String name);
+
+  SqlOperatorTable getOperators();
+
+  /** Returns a number above 0 that no other WITH RECURSIVE of the script has. */
+  long allocateRecursionId();
+}

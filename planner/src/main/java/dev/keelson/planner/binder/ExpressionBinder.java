@@ -1,0 +1,165 @@
+package dev.keelson.planner.binder;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.parser.SyntaxNodes;
+import dev.keelson.planner.expression.FunctionAliases;
+import dev.keelson.planner.relational.Operation;
+import dev.keelson.planner.relational.RexNodes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlDataTypeSpec;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlIntervalLiteral;
+import org.apache.calcite.sql.SqlIntervalQualifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.sql.type.SqlTypeName;
+
+/**
+ * Binds the expressions of one clause. It resolves the names, subqueries, aggregates and window
+ * functions itself, and passes the scalar expression around them to {@link ScalarConverter}.
+ */
+final class ExpressionBinder {
+  private static final Pattern FUNCTION_WITHOUT_PARENTHESES =
+      Pattern.compile("(?i)CURRENT_(DATE|TIME|TIMESTAMP)|LOCALTIME(STAMP)?");
+
+  /** Calcite would truncate these digits. */
+  private static final Pattern SUBMILLISECOND_FRACTION = Pattern.compile("\\.\\d{3}0*[1-9]");
+
+  private final Scope scope;
+  private final ScalarConverter converter;
+
+  ExpressionBinder(Scope scope) {
+    this.scope = scope;
+    this.converter = scope.context().converter();
+  }
+
+  RexNode bindExpression(SqlNode expression) {
+    return converter.convertExpression(bindLeaves(expression));
+  }
+
+  RexNode bindCondition(SqlNode condition, String clause) {
+    return converter.convertCondition(bindLeaves(condition), clause);
+  }
+
+  /** Returns {@code value}, or throws if it contains an aggregate or a window function. */
+  static RexNode requireScalar(RexNode value, String clause) {
+    refuseCalls(value, Operation.Aggregation.class, "An aggregate function", clause);
+    return requireNoWindowFunction(value, clause);
+  }
+
+  static RexNode requireNoWindowFunction(RexNode value, String clause) {
+    refuseCalls(value, Operation.WindowFunction.class, "A window function", clause);
+    return value;
+  }
+
+  private static void refuseCalls(
+      RexNode value, Class<? extends Operation> operationClass, String description, String clause) {
+    List<RexCall> calls = RexNodes.findCalls(List.of(value), operationClass);
+    if (!calls.isEmpty()) {
+      throw new BindException(
+          ErrorCode.INVALID_SQL,
+          calls.getFirst().getParserPosition(),
+          "%s is not allowed in %s".formatted(description, clause));
+    }
+  }
+
+  /**
+   * Returns a copy of {@code node} whose leaves are literals and {@link BoundValue}s. Calcite
+   * changes that copy in place and records a type for each of its nodes.
+   */
+  SqlNode bindLeaves(SqlNode node) {
+    return switch (node) {
+      case BoundValue _, SqlIntervalQualifier _, SqlDataTypeSpec _ -> node;
+      case SqlIdentifier name -> bindName(name);
+      case SqlLiteral literal -> bindLiteral(literal);
+      case SqlNodeList list -> new SqlNodeList(bindOperands(list), list.getParserPosition());
+      case SqlCall call -> bindCall(call);
+      default -> throw BindException.createUnsupported(node, "A dynamic parameter");
+    };
+  }
+
+  /** An optional operand that the query omits is null. */
+  private List<SqlNode> bindOperands(List<SqlNode> operands) {
+    List<SqlNode> result = new ArrayList<>(operands);
+    for (int index = 0; index < result.size(); index++) {
+      if (result.get(index) != null) {
+        result.set(index, bindLeaves(result.get(index)));
+      }
+    }
+    return result;
+  }
+
+  private SqlNode bindName(SqlIdentifier name) {
+    if (name.isStar()) {
+      throw new BindException(name, "* is allowed only in a select list and in COUNT(*)");
+    }
+    if (name.isSimple()
+        && !name.isComponentQuoted(0)
+        && FUNCTION_WITHOUT_PARENTHESES.matcher(name.getSimple()).matches()) {
+      return SyntaxNodes.createCall(name.getSimple(), name.getParserPosition(), List.of());
+    }
+    return new BoundValue(scope.resolveName(name), name.getParserPosition());
+  }
+
+  private SqlNode bindLiteral(SqlLiteral literal) {
+    if (literal instanceof SqlIntervalLiteral
+        && SUBMILLISECOND_FRACTION.matcher(String.valueOf(literal.getValue())).find()) {
+      throw new BindException(
+          ErrorCode.UNSUPPORTED,
+          literal.getParserPosition(),
+          "An INTERVAL literal has at most three fractional digits; use TIMESTAMPADD(MICROSECOND, ...)");
+    }
+    // The type of NULL depends on its context, so each use needs a node of its own.
+    return literal.getTypeName() == SqlTypeName.NULL
+        ? SqlLiteral.createNull(literal.getParserPosition())
+        : converter.resolveLiteral(literal);
+  }
+
+  private SqlNode bindCall(SqlCall call) {
+    SqlParserPos position = call.getParserPosition();
+    Optional<SqlNode> definition = FunctionAliases.expandCall(call);
+    if (definition.isPresent()) {
+      return bindLeaves(definition.get());
+    }
+    if (call.isA(FunctionAliases.CLAUSE_KINDS) || converter.isAggregate(call.getOperator())) {
+      return new BoundValue(new AggregateBinder(scope, call).bindCall(), position);
+    }
+    if (SubqueryBinder.isSubqueryOrQuantifier(call)) {
+      return new BoundValue(new SubqueryBinder(scope, position).bindCall(call), position);
+    }
+    refuseUnsupportedCall(call);
+    if (call.getKind() == SqlKind.DOT) {
+      return new BoundValue(
+          ScalarConverter.selectField(bindExpression(call.operand(0)), call.operand(1)), position);
+    }
+    return call.getOperator().createCall(position, bindOperands(call.getOperandList()));
+  }
+
+  /** Refuses the modifiers that Calcite drops. A function without a kernel is refused later. */
+  private static void refuseUnsupportedCall(SqlCall call) {
+    if (call.getFunctionQuantifier() != null) {
+      throw new BindException(call, "DISTINCT and ALL need an aggregate function");
+    }
+    switch (call.getKind()) {
+      case LAMBDA -> throw BindException.createUnsupported(call, "A lambda function");
+      case DEFAULT -> throw BindException.createUnsupported(call, "DEFAULT");
+      case ARGUMENT_ASSIGNMENT -> throw BindException.createUnsupported(call, "A named argument");
+      case SET_SEMANTICS_TABLE -> throw BindException.createUnsupported(call, "A table argument");
+      case CAST, SAFE_CAST -> {
+        if (call.operandCount() > 2) {
+          throw BindException.createUnsupported(call.operand(2), "FORMAT in a cast");
+        }
+      }
+      default -> {}
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package dev.keelson.planner.binder;
+
+import dev.keelson.columnar.DataType;
+import dev.keelson.planner.expression.TypeMapping;
+import dev.keelson.planner.relational.BoundRelation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlPivot;
+import org.apache.calcite.sql.SqlTableFunction;
+import org.apache.calcite.sql.SqlUnnestOperator;
+import org.apache.calcite.sql.SqlUnpivot;
+import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.type.ArraySqlType;
+import org.apache.calcite.sql.type.MapSqlType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds the items of a FROM clause.
+ *
+ * @param context what an ordinary item sees
+ * @param lateralContext what a lateral item sees: also the tables on its left. It has the same
+ *     parameters as {@code context}.
+ */
+record FromBinder(QueryContext context, QueryContext lateralContext) {
+  static FromItem bindClause(@Nullable SqlNode from, QueryContext context) {
+    return from == null
+        ? new FromItem(BoundRelation.ONE_ROW, Namespace.EMPTY)
+        : new FromBinder(context, context).bindItem(from);
+  }
+
+  /** Returns whether {@code item} may read the tables on its left. */
+  static boolean isLateral(SqlNode item) {
+    return switch (item.getKind()) {
+      case LATERAL, UNNEST, COLLECTION_TABLE -> true;
+      case AS, PIVOT, UNPIVOT -> isLateral(((SqlCall) item).operand(0));
+      case JOIN -> isLateral(((SqlJoin) item).getLeft()) || isLateral(((SqlJoin) item).getRight());
+      default -> false;
+    };
+  }
+
+  FromItem bindItem(SqlNode item) {
+    return switch (item) {
+      case SqlJoin join -> new JoinBinder(this, join).bindJoin();
+      case SqlIdentifier name -> FromItem.createTable(name, bindTable(name));
+      case SqlCall alias when alias.getKind() == SqlKind.AS -> bindAlias(alias);
+      default -> FromItem.createTable(null, bindTable(item));
+    };
+  }
+
+  /** As in PostgreSQL, the alias of a function with one unnamed column also names that column. */
+  private FromItem bindAlias(SqlCall call) {
+    SqlNode table = call.operand(0);
+    SqlIdentifier alias = call.operand(1);
+    BoundQuery query = bindTable(table);
+    List<SqlNode> names = call.getOperandList().subList(2, call.operandCount());
+    if (names.isEmpty()
+        && table.getKind() == SqlKind.UNNEST
+        && query.columns().size() == 1
+        && SqlUtil.isGeneratedAlias(query.columns().getFirst().name())) {
+      names = List.of(alias);
+    }
+    return FromItem.createTable(alias, query.renameColumns(names, alias));
+  }
+
+  private BoundQuery bindTable(SqlNode table) {
+    return switch (table.getKind()) {
+      case IDENTIFIER -> bindName((SqlIdentifier) table);
+      case LATERAL ->
+          new FromBinder(lateralContext, lateralContext).bindTable(((SqlCall) table).operand(0));
+      case UNNEST -> bindUnnest((SqlCall) table);
+      case COLLECTION_TABLE -> bindFunction(((SqlCall) table).operand(0));
+      case PIVOT -> createPivotBinder(((SqlPivot) table).query).bindPivot((SqlPivot) table);
+      case UNPIVOT -> createPivotBinder(((SqlUnpivot) table).query).bindUnpivot((SqlUnpivot) table);
+      default -> QueryBinder.bindQuery(table, context);
+    };
+  }
+
+  private PivotBinder createPivotBinder(SqlNode input) {
+    return new PivotBinder(bindItem(input), context);
+  }
+
+  private BoundQuery bindName(SqlIdentifier identifier) {
+    Optional<String> name =
+        Optional.of(identifier.names.getFirst()).filter(_ -> identifier.isSimple());
+    return name.flatMap(context::findCommonTable)
+        .map(table -> table.bindReference().apply(context))
+        .or(() -> name.flatMap(this::findScan))
+        .orElseThrow(
+            () -> new BindException(identifier, "Table '%s' not found".formatted(identifier)));
+  }
+
+  private Optional<BoundQuery> findScan(String name) {
+    return context
+        .environment()
+        .findColumns(name)
+        .map(
+            fields ->
+                new BoundQuery(
+                    new BoundRelation.Scan(name), listFields(TypeMapping.toRowType(fields))));
+  }
+
+  private static List<Column> listFields(RelDataType rowType) {
+    return rowType.getFieldList().stream()
+        .map(field -> Column.createField(field.getName(), field.getIndex(), field.getType()))
+        .toList();
+  }
+
+  private BoundQuery bindUnnest(SqlCall call) {
+    ExpressionBinder expressions =
+        new ExpressionBinder(lateralContext.createScope(Namespace.EMPTY));
+    List<RexNode> collections = new ArrayList<>();
+    List<Column> columns = new ArrayList<>();
+    for (SqlNode operand : call.getOperandList()) {
+      RexNode collection =
+          ExpressionBinder.requireScalar(expressions.bindExpression(operand), "UNNEST");
+      columns.addAll(listElementColumns(collection.getType(), collections.size(), operand));
+      collections.add(collection);
+    }
+    boolean hasOrdinality = ((SqlUnnestOperator) call.getOperator()).withOrdinality;
+    if (hasOrdinality) {
+      columns.add(Column.createField("ORDINALITY", 0, TypeMapping.toCalciteType(DataType.INTEGER)));
+    }
+    return BoundQuery.createQuery(new BoundRelation.Unnest(collections, hasOrdinality), columns);
+  }
+
+  private static List<Column> listElementColumns(
+      RelDataType type, int operandIndex, SqlNode operand) {
+    return switch (type) {
+      case MapSqlType map ->
+          List.of(
+              Column.createField("KEY", 0, map.getKeyType()),
+              Column.createField("VALUE", 1, map.getValueType()));
+      case ArraySqlType array when array.getComponentType().isStruct() ->
+          listFields(array.getComponentType());
+      case ArraySqlType array ->
+          List.of(
+              Column.createField(
+                  SqlUtil.deriveAliasFromOrdinal(operandIndex), 0, array.getComponentType()));
+      default ->
+          throw new BindException(
+              operand,
+              "The argument of UNNEST has type %s; expected an ARRAY or a MAP".formatted(type));
+    };
+  }
+
+  private BoundQuery bindFunction(SqlCall call) {
+    if (TimeWindowBinder.isWindowFunction(call)) {
+      return new TimeWindowBinder(call, context).bindFunction();
+    }
+    SqlNode boundCall =
+        new ExpressionBinder(lateralContext.createScope(Namespace.EMPTY)).bindLeaves(call);
+    RexNode rows =
+        ExpressionBinder.requireScalar(context.converter().convertExpression(boundCall), "FROM");
+    if (!(rows instanceof RexCall resolved
+        && resolved.getOperator() instanceof SqlTableFunction function)) {
+      throw new BindException(call, call.getOperator().getName() + " is no table function");
+    }
+    return new BoundQuery(
+        new BoundRelation.Unnest(List.of(rows), false),
+        listFields(context.converter().deriveRowType(function, (SqlCall) boundCall)));
+  }
+}

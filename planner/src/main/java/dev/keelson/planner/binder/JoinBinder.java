@@ -1,0 +1,188 @@
+package dev.keelson.planner.binder;
+
+import dev.keelson.parser.SyntaxNodes;
+import dev.keelson.planner.relational.BoundRelation;
+import dev.keelson.planner.relational.Operation;
+import dev.keelson.planner.relational.RexNodes;
+import dev.keelson.protocol.plan.JoinNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.apache.calcite.rex.RexInputRef;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexUtil;
+import org.apache.calcite.sql.JoinConditionType;
+import org.apache.calcite.sql.JoinType;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.sql.parser.SqlParserPos;
+
+/** Binds one join. */
+final class JoinBinder {
+  private final FromBinder from;
+  private final SqlJoin join;
+  private final ScalarConverter converter;
+  private final FromItem left;
+
+  JoinBinder(FromBinder from, SqlJoin join) {
+    this.from = from;
+    this.join = join;
+    this.converter = from.context().converter();
+    this.left = from.bindItem(join.getLeft());
+  }
+
+  FromItem bindJoin() {
+    boolean isCross = join.getJoinType() == JoinType.CROSS || join.getJoinType() == JoinType.COMMA;
+    int conditionCount = (join.isNatural() ? 1 : 0) + (join.getCondition() == null ? 0 : 1);
+    if (conditionCount != (isCross ? 0 : 1)) {
+      throw new BindException(
+          join,
+          isCross
+              ? "CROSS JOIN takes no condition"
+              : "A join needs exactly one of NATURAL, ON and USING");
+    }
+    return switch (join.getJoinType()) {
+      case INNER, CROSS, COMMA -> joinInputs(JoinNode.Type.INNER);
+      case LEFT -> joinInputs(JoinNode.Type.LEFT);
+      case RIGHT -> joinInputs(JoinNode.Type.RIGHT);
+      case FULL -> joinInputs(JoinNode.Type.FULL);
+      case LEFT_SEMI_JOIN, LEFT_ANTI_JOIN -> filterLeftInput();
+      default -> throw BindException.createUnsupported(join, join.getJoinType() + " JOIN");
+    };
+  }
+
+  /** A semi or anti join is {@code WHERE [NOT] EXISTS (SELECT ... FROM right WHERE condition)}. */
+  private FromItem filterLeftInput() {
+    if (join.getConditionType() != JoinConditionType.ON) {
+      throw BindException.createUnsupported(join, "A semi or anti join without ON");
+    }
+    SqlParserPos position = join.getParserPosition();
+    SqlNode matches =
+        SyntaxNodes.createSelect(
+            position,
+            List.of(SqlLiteral.createBoolean(true, position)),
+            join.getRight(),
+            join.getCondition());
+    SqlNode exists = SqlStdOperatorTable.EXISTS.createCall(position, matches);
+    SqlNode condition =
+        join.getJoinType() == JoinType.LEFT_ANTI_JOIN
+            ? SqlStdOperatorTable.NOT.createCall(position, exists)
+            : exists;
+    return new FromItem(
+        new BoundRelation.Filter(left.relation(), bindCondition(condition, left.namespace())),
+        left.namespace());
+  }
+
+  private FromItem joinInputs(JoinNode.Type type) {
+    boolean isLateral =
+        FromBinder.isLateral(join.getRight()) && !join.getJoinType().generatesNullsOnLeft();
+    Parameters parameters = new Parameters(from.context().parameters());
+    FromBinder rightBinder =
+        isLateral
+            ? new FromBinder(
+                from.context().createScope(Namespace.EMPTY).createInnerContext(parameters),
+                from.lateralContext().createScope(left.namespace()).createInnerContext(parameters))
+            : from;
+    FromItem right = rightBinder.bindItem(join.getRight());
+    Namespace namespace = left.namespace().appendNamespace(right.namespace());
+    List<RexNode> conjuncts = new ArrayList<>();
+    if (join.getConditionType() == JoinConditionType.ON) {
+      conjuncts.add(bindCondition(Objects.requireNonNull(join.getCondition()), namespace));
+    } else {
+      namespace = mergeColumns(namespace, listCommonNames(right.namespace()), conjuncts);
+    }
+    RexNode condition = RexUtil.composeConjunction(ScalarConverter.BUILDER, conjuncts);
+    return new FromItem(
+        parameters.getArguments().isEmpty()
+            ? new BoundRelation.Join(type, left.relation(), right.relation(), condition)
+            : createLateralJoin(type, right.relation(), condition, parameters),
+        namespace);
+  }
+
+  private RexNode bindCondition(SqlNode condition, Namespace namespace) {
+    return ExpressionBinder.requireScalar(
+        new ExpressionBinder(from.context().createScope(namespace)).bindCondition(condition, "ON"),
+        "ON");
+  }
+
+  private List<SqlIdentifier> listCommonNames(Namespace right) {
+    if (join.getCondition() instanceof SqlNodeList names) {
+      return names.stream().map(SqlIdentifier.class::cast).toList();
+    }
+    return left.namespace().columns().stream()
+        .filter(
+            column ->
+                join.isNatural()
+                    && right.columns().stream().anyMatch(other -> other.hasName(column.name())))
+        .map(column -> new SqlIdentifier(column.name(), join.getParserPosition()))
+        .toList();
+  }
+
+  /**
+   * Replaces the two columns of each name by one, which precedes the other columns, and adds their
+   * equality to {@code conjuncts}. A qualified name still refers to the column of its own table.
+   */
+  private Namespace mergeColumns(
+      Namespace namespace, List<SqlIdentifier> names, List<RexNode> conjuncts) {
+    List<Column> leftColumns = new ArrayList<>(left.namespace().columns());
+    List<Column> rightColumns =
+        new ArrayList<>(
+            namespace.columns().subList(leftColumns.size(), namespace.columns().size()));
+    List<Column> columns = new ArrayList<>();
+    for (SqlIdentifier name : names) {
+      Column leftColumn = Column.getColumn(leftColumns, name);
+      Column rightColumn = Column.getColumn(rightColumns, name);
+      leftColumns.remove(leftColumn);
+      rightColumns.remove(rightColumn);
+      List<RexNode> values = List.of(leftColumn.value(), rightColumn.value());
+      conjuncts.add(
+          converter.convertCall(SqlStdOperatorTable.EQUALS, name.getParserPosition(), values));
+      columns.add(new Column(leftColumn.name(), mergeValues(values, name)));
+    }
+    columns.addAll(leftColumns);
+    columns.addAll(rightColumns);
+    return new Namespace(columns, namespace.tables(), namespace.fieldCount());
+  }
+
+  private RexNode mergeValues(List<RexNode> values, SqlIdentifier name) {
+    if (join.getJoinType() == JoinType.FULL) {
+      return converter.convertCall(SqlStdOperatorTable.COALESCE, name.getParserPosition(), values);
+    }
+    return ScalarConverter.castValue(
+        join.getJoinType() == JoinType.RIGHT ? values.getLast() : values.getFirst(),
+        converter.findCommonType(RexUtil.types(values), name));
+  }
+
+  private BoundRelation createLateralJoin(
+      JoinNode.Type type, BoundRelation right, RexNode condition, Parameters parameters) {
+    if (type == JoinNode.Type.INNER || condition.isAlwaysTrue()) {
+      BoundRelation rows =
+          new BoundRelation.LateralJoin(type, left.relation(), right, parameters.getArguments());
+      return condition.isAlwaysTrue() ? rows : new BoundRelation.Filter(rows, condition);
+    }
+    // The condition of a left join filters the right input, which gets the left row as parameters.
+    BoundRelation matches =
+        new BoundRelation.Filter(right, moveToRightInput(condition, parameters));
+    return new BoundRelation.LateralJoin(type, left.relation(), matches, parameters.getArguments());
+  }
+
+  private RexNode moveToRightInput(RexNode condition, Parameters parameters) {
+    int leftFieldCount = left.namespace().fieldCount();
+    return RexNodes.replaceNodes(
+        condition,
+        node -> {
+          if (node instanceof RexInputRef field && field.getIndex() >= leftFieldCount) {
+            return Optional.of(RexNodes.shiftFields(field, -leftFieldCount));
+          }
+          return node instanceof RexInputRef
+                  || RexNodes.findOperation(node) instanceof Operation.Parameter
+              ? Optional.of(parameters.addParameter(node))
+              : Optional.empty();
+        });
+  }
+}

@@ -1,0 +1,77 @@
+package dev.keelson.planner.binder;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.sql.SqlIdentifier;
+
+/**
+ * Resolves the names in one clause: among the clause's own columns, and then in the outer queries.
+ *
+ * @param aliases the outputs of the select list, if the clause may read them
+ * @param hidesAlias whether an input column takes precedence over an alias of the same name
+ */
+record Scope(
+    QueryContext context,
+    Namespace namespace,
+    NamedWindows windows,
+    List<Column> aliases,
+    Predicate<Column> hidesAlias) {
+  Scope addAliases(List<Column> outputs, Predicate<Column> inputHidesAlias) {
+    return new Scope(context, namespace, windows, outputs, inputHidesAlias);
+  }
+
+  Scope addWindows(NamedWindows definitions) {
+    return new Scope(context, namespace, definitions, aliases, hidesAlias);
+  }
+
+  /** Returns the context of a query that is nested in this clause. */
+  QueryContext createInnerContext() {
+    return createInnerContext(new Parameters(context.parameters()));
+  }
+
+  QueryContext createInnerContext(Parameters parameters) {
+    return new QueryContext(
+        context.environment(), context.converter(), this, parameters, context.commonTables());
+  }
+
+  /**
+   * In {@code a.b}, {@code a} is a table if there is one with that column, or else a ROW column.
+   */
+  RexNode resolveName(SqlIdentifier name) {
+    return findValue(name, /* isQualified= */ true)
+        .or(() -> findValue(name, /* isQualified= */ false))
+        .orElseThrow(() -> Column.createNotFoundError(name));
+  }
+
+  private Optional<RexNode> findValue(SqlIdentifier name, boolean isQualified) {
+    Optional<Column> column =
+        isQualified ? findQualifiedColumn(name) : findColumn(name.getComponent(0));
+    if (column.isEmpty()) {
+      return Optional.ofNullable(context.outerScope())
+          .flatMap(outerScope -> outerScope.findValue(name, isQualified))
+          .map(context.parameters()::addParameter);
+    }
+    RexNode value = ColumnReference.attachIdentifier(column.get().value(), name);
+    for (int index = isQualified ? 2 : 1; index < name.names.size(); index++) {
+      value = ScalarConverter.selectField(value, name.getComponent(index));
+    }
+    return Optional.of(value);
+  }
+
+  private Optional<Column> findQualifiedColumn(SqlIdentifier name) {
+    return namespace
+        .findTable(name.names.getFirst())
+        .filter(_ -> name.names.size() > 1)
+        .flatMap(table -> Column.findColumn(table.columns(), name.getComponent(1)));
+  }
+
+  private Optional<Column> findColumn(SqlIdentifier name) {
+    List<Column> inputs =
+        namespace.columns().stream().filter(column -> column.hasName(name.getSimple())).toList();
+    return inputs.size() == 1 && hidesAlias.test(inputs.getFirst())
+        ? Optional.of(inputs.getFirst())
+        : Column.findColumn(aliases, name).or(() -> Column.findColumn(inputs, name));
+  }
+}

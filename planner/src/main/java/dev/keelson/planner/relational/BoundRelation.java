@@ -1,0 +1,136 @@
+package dev.keelson.planner.relational;
+
+import dev.keelson.protocol.plan.JoinNode;
+import java.util.List;
+import java.util.OptionalLong;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.util.ImmutableBitSet;
+
+/**
+ * The relational algebra of a query whose names and types are resolved. An expression reads the
+ * fields of its operator's input by index; those of a join's right input follow the left ones.
+ */
+public sealed interface BoundRelation {
+  /** The input of a SELECT without FROM. */
+  BoundRelation ONE_ROW = new Values(List.of(), List.of(List.of()));
+
+  /** A table or a view of the script. */
+  record Scan(String name) implements BoundRelation {}
+
+  record Values(List<RelDataType> types, List<List<RexNode>> rows) implements BoundRelation {}
+
+  /** The only operator whose expressions may contain window functions. */
+  record Project(BoundRelation input, List<RexNode> outputs) implements BoundRelation {}
+
+  record Filter(BoundRelation input, RexNode condition) implements BoundRelation {}
+
+  /**
+   * Emits {@code keys}, then the results of {@code calls}.
+   *
+   * @param groupingSets indexes into {@code keys}; a repeated set repeats its rows
+   */
+  record Aggregate(
+      BoundRelation input,
+      List<RexNode> keys,
+      List<ImmutableBitSet> groupingSets,
+      List<RexCall> calls)
+      implements BoundRelation {}
+
+  record Join(JoinNode.Type type, BoundRelation left, BoundRelation right, RexNode condition)
+      implements BoundRelation {}
+
+  /** Evaluates {@code right} for each left row, with {@code arguments} as its parameters. */
+  record LateralJoin(
+      JoinNode.Type type, BoundRelation left, BoundRelation right, List<RexNode> arguments)
+      implements BoundRelation {}
+
+  record SetOperation(
+      SqlKind kind, boolean keepsDuplicates, BoundRelation left, BoundRelation right)
+      implements BoundRelation {}
+
+  record Sort(
+      BoundRelation input,
+      List<RexNode> keys,
+      List<SortOrder> orders,
+      long offset,
+      OptionalLong limit)
+      implements BoundRelation {
+    public static final long MAX_ROW_COUNT = Long.MAX_VALUE / 2;
+  }
+
+  /** The elements of arrays, of maps or of a table function's result, side by side. */
+  record Unnest(List<RexNode> collections, boolean hasOrdinality) implements BoundRelation {}
+
+  /** TUMBLE, HOP or SESSION. {@code intervals} are the function's last arguments. */
+  record TimeWindows(
+      TimeWindowKind kind,
+      BoundRelation input,
+      int timeField,
+      List<Integer> keyFields,
+      List<RexNode> intervals)
+      implements BoundRelation {}
+
+  enum TimeWindowKind {
+    TUMBLE,
+    HOP,
+    SESSION
+  }
+
+  /** WITH RECURSIVE. {@code step} reads the {@link RecursionRows} with the same {@code id}. */
+  record Recursion(long id, BoundRelation anchor, BoundRelation step, boolean isDistinct)
+      implements BoundRelation {}
+
+  /** The rows that the previous iteration added. */
+  record RecursionRows(long id, List<RelDataType> types) implements BoundRelation {}
+
+  /** An item of WITH that reads no parameter. It is computed once for all its references. */
+  final class Shared implements BoundRelation {
+    private final String name;
+    private final BoundRelation definition;
+
+    public Shared(String name, BoundRelation definition) {
+      this.name = name;
+      this.definition = definition;
+    }
+
+    public String getName() {
+      return name;
+    }
+
+    public BoundRelation getDefinition() {
+      return definition;
+    }
+  }
+
+  /** Returns whether this relation reads a parameter of the subquery that contains it. */
+  default boolean isCorrelated() {
+    return switch (this) {
+      case Values values -> values.rows().stream().anyMatch(BoundRelation::readsParameter);
+      case Scan _, Recursion _, RecursionRows _, Shared _ -> false;
+      case Project project -> readsParameter(project.outputs()) || project.input().isCorrelated();
+      case Filter filter ->
+          readsParameter(List.of(filter.condition())) || filter.input().isCorrelated();
+      case Aggregate aggregate ->
+          readsParameter(aggregate.keys())
+              || readsParameter(aggregate.calls())
+              || aggregate.input().isCorrelated();
+      case Join join ->
+          readsParameter(List.of(join.condition()))
+              || join.left().isCorrelated()
+              || join.right().isCorrelated();
+      case LateralJoin join -> readsParameter(join.arguments()) || join.left().isCorrelated();
+      case SetOperation operation ->
+          operation.left().isCorrelated() || operation.right().isCorrelated();
+      case Sort sort -> sort.input().isCorrelated();
+      case Unnest unnest -> readsParameter(unnest.collections());
+      case TimeWindows windows -> windows.input().isCorrelated();
+    };
+  }
+
+  private static boolean readsParameter(List<? extends RexNode> expressions) {
+    return !RexNodes.findCalls(expressions, Operation.Parameter.class).isEmpty();
+  }
+}

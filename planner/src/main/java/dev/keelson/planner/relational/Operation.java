@@ -1,0 +1,47 @@
+package dev.keelson.planner.relational;
+
+import dev.keelson.protocol.plan.FrameBound;
+import dev.keelson.protocol.plan.WindowCall;
+import java.util.List;
+import java.util.Optional;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.sql.SqlAggFunction;
+import org.apache.calcite.sql.SqlKind;
+
+/**
+ * The operator of an expression that no scalar kernel computes, because its value depends on other
+ * rows. {@link RexNodes#createCall} embeds it in Calcite's expression tree.
+ */
+public sealed interface Operation {
+  /**
+   * A value that the innermost enclosing subquery or lateral join gets from its outer row. A value
+   * from further out passes through a parameter at each level.
+   */
+  record Parameter(int index) implements Operation {}
+
+  /**
+   * The call's operands are the values that ANY compares, then the arguments of the parameters.
+   *
+   * @param kind SCALAR_QUERY, EXISTS, or the comparison of ANY
+   */
+  record Subquery(SqlKind kind, BoundRelation relation, int comparedCount) implements Operation {}
+
+  /** The call's operands are the arguments, the FILTER condition if any, and the sort keys. */
+  record Aggregation(
+      SqlAggFunction function, boolean isDistinct, boolean hasFilter, List<SortOrder> orders)
+      implements Operation {}
+
+  /** The call's operands are the partition keys, the sort keys and the arguments. */
+  record WindowFunction(
+      SqlAggFunction function,
+      boolean isDistinct,
+      boolean ignoresNulls,
+      int partitionKeyCount,
+      List<SortOrder> orders,
+      Frame frame)
+      implements Operation {}
+
+  record Frame(WindowCall.FrameUnit unit, Bound start, Bound end, WindowCall.Exclusion exclusion) {}
+
+  record Bound(FrameBound.Kind kind, Optional<RexNode> offset) {}
+}

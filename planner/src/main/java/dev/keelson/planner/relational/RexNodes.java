@@ -1,0 +1,144 @@
+package dev.keelson.planner.relational;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rel.type.RelDataTypeSystem;
+import org.apache.calcite.rex.RexBuilder;
+import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexFieldAccess;
+import org.apache.calcite.rex.RexInputRef;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlSpecialOperator;
+import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.sql.type.SqlTypeFactoryImpl;
+import org.jspecify.annotations.Nullable;
+
+/** Creates, inspects and rewrites the expressions of a {@link BoundRelation}. */
+public final class RexNodes {
+  private static final class OperationOperator extends SqlSpecialOperator {
+    private final Operation operation;
+
+    OperationOperator(Operation operation) {
+      super(operation.getClass().getSimpleName(), SqlKind.OTHER);
+      this.operation = operation;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof OperationOperator operator && operation.equals(operator.operation);
+    }
+
+    @Override
+    public int hashCode() {
+      return operation.hashCode();
+    }
+  }
+
+  /** It only creates calls whose type is given, so its type system is irrelevant. */
+  private static final RexBuilder CALL_BUILDER =
+      new RexBuilder(new SqlTypeFactoryImpl(RelDataTypeSystem.DEFAULT));
+
+  private RexNodes() {}
+
+  public static RexNode createCall(
+      SqlParserPos position, RelDataType type, Operation operation, List<RexNode> operands) {
+    return CALL_BUILDER.makeCall(position, type, new OperationOperator(operation), operands);
+  }
+
+  /** Returns the operation that {@code node} calls, or null for any other expression. */
+  public static @Nullable Operation findOperation(RexNode node) {
+    return node instanceof RexCall call && call.getOperator() instanceof OperationOperator operator
+        ? operator.operation
+        : null;
+  }
+
+  public static <T extends Operation> T getOperation(RexNode call, Class<T> operationClass) {
+    return operationClass.cast(Objects.requireNonNull(findOperation(call)));
+  }
+
+  /** Returns the distinct outermost calls of an operation, from left to right. */
+  public static List<RexCall> findCalls(
+      List<? extends RexNode> nodes, Class<? extends Operation> operationClass) {
+    return findNodes(nodes, node -> operationClass.isInstance(findOperation(node))).stream()
+        .map(RexCall.class::cast)
+        .toList();
+  }
+
+  public static boolean hasCall(RexNode node, Class<? extends Operation> operationClass) {
+    return !findCalls(List.of(node), operationClass).isEmpty();
+  }
+
+  /** Returns the indexes of the input fields that {@code nodes} read. */
+  public static List<Integer> findFields(List<? extends RexNode> nodes) {
+    return findNodes(nodes, RexInputRef.class::isInstance).stream()
+        .map(field -> ((RexInputRef) field).getIndex())
+        .toList();
+  }
+
+  /** Returns the distinct outermost subexpressions that satisfy {@code predicate}. */
+  public static List<RexNode> findNodes(
+      List<? extends RexNode> nodes, Predicate<RexNode> predicate) {
+    Set<RexNode> matches = new LinkedHashSet<>();
+    for (RexNode root : nodes) {
+      replaceNodes(
+          root,
+          node -> {
+            if (!predicate.test(node)) {
+              return Optional.empty();
+            }
+            matches.add(node);
+            return Optional.of(node);
+          });
+    }
+    return List.copyOf(matches);
+  }
+
+  /** Replaces the outermost subexpressions for which {@code findReplacement} has a value. */
+  public static RexNode replaceNodes(
+      RexNode node, Function<RexNode, Optional<RexNode>> findReplacement) {
+    Optional<RexNode> replacement = findReplacement.apply(node);
+    if (replacement.isPresent()) {
+      return replacement.get();
+    }
+    if (node instanceof RexFieldAccess access) {
+      RexNode row = replaceNodes(access.getReferenceExpr(), findReplacement);
+      return CALL_BUILDER.makeFieldAccess(row, access.getField().getIndex());
+    }
+    if (!(node instanceof RexCall call)) {
+      return node;
+    }
+    List<RexNode> operands = new ArrayList<>();
+    for (RexNode operand : call.getOperands()) {
+      operands.add(replaceNodes(operand, findReplacement));
+    }
+    return call.clone(call.getType(), operands);
+  }
+
+  /** Adds {@code offset} to the index of each input field. */
+  public static RexNode shiftFields(RexNode expression, int offset) {
+    return replaceNodes(
+        expression,
+        node ->
+            node instanceof RexInputRef field
+                ? Optional.of(new RexInputRef(field.getIndex() + offset, field.getType()))
+                : Optional.empty());
+  }
+
+  /** Replaces each parameter by its argument. */
+  public static RexNode substituteParameters(RexNode expression, List<RexNode> arguments) {
+    return replaceNodes(
+        expression,
+        node ->
+            findOperation(node) instanceof Operation.Parameter(int index)
+                ? Optional.of(arguments.get(index))
+                : Optional.empty());
+  }
+}
