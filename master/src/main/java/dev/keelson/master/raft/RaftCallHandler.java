@@ -65,12 +65,12 @@ final class RaftCallHandler implements FrameHandler<RaftCall> {
       case APPEND_ENTRIES -> {
         AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(content);
         gate.checkAppend(request.getLeaderTerm());
-        yield member.getServer().appendEntries(request).toByteArray();
+        yield member.appendEntries(request).toByteArray();
       }
       case INSTALL_SNAPSHOT -> {
         InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(content);
         gate.checkAppend(request.getLeaderTerm());
-        yield member.getServer().installSnapshot(request).toByteArray();
+        yield member.installSnapshot(request).toByteArray();
       }
       // The resulting campaign passes the gate in RatisRpc.
       case START_ELECTION ->

@@ -1,5 +1,9 @@
 package dev.keelson.master.raft;
 
+import com.google.common.collect.Iterables;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+
 import dev.keelson.protocol.raft.RaftCall.Method;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -48,7 +52,10 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
 
   private final AtomicLong highestFollowerTerm = new AtomicLong();
 
-  RatisRpc(RaftPeers peers, VoteGateDriver gate) {
+  private final VoteConfirmation voteConfirmation = new VoteConfirmation();
+private volatile @Nullable RaftServer localServer;
+
+RatisRpc(RaftPeers peers, VoteGateDriver gate) {
     this.peers = peers;
     this.gate = gate;
   }
@@ -56,7 +63,17 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     gate.checkVote(request);
-    return RequestVoteReplyProto.parseFrom(
+RequestVoteReplyProto reply = sendVoteRequest(request);
+// With one member fewer, this candidate may not yet know that a replacement has joined.
+if (request.getPreVote() || !reply.getServerReply().getSuccess() || countMembers() + 1 < VoteGate.MIN_MEMBERS_FOR_MISSING_REPORT) {
+return reply;
+}
+voteConfirmation.waitUntilTermIsKnown(request.getCandidateTerm(), getTargetId(request.getServerRequest()));
+return sendVoteRequest(request);
+}
+
+private RequestVoteReplyProto sendVoteRequest(RequestVoteRequestProto request) throws IOException {
+return RequestVoteReplyProto.parseFrom(
         call(request.getServerRequest(), Method.REQUEST_VOTE, request));
   }
 
@@ -119,7 +136,13 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
     }
   }
 
-  private static String getTargetId(RaftRpcRequestProto envelope) {
+  /** During a change, counts the members of both configurations. */
+private int countMembers() throws IOException {
+RaftServer server = requireNonNull(localServer);
+return server.getDivision(Iterables.getOnlyElement(server.getGroupIds())).getRaftConf().getAllPeers().size();
+}
+
+private static String getTargetId(RaftRpcRequestProto envelope) {
     return envelope.getReplyId().toStringUtf8();
   }
 
@@ -158,6 +181,7 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
 
   @Override
   public RaftServerRpc newRaftServerRpc(RaftServer server) {
+localServer = server;
     return this;
   }
 

@@ -61,7 +61,7 @@ public final class ReplicatedLog implements AutoCloseable {
     stateMachine =
         new RatisStateMachine(application, roleChanges::release, cause -> failure = cause);
     rpc = new RatisRpc(peers, gate);
-    member = new RatisMember(configuration, stateMachine, rpc);
+    member = new RatisMember(configuration, stateMachine, rpc, gate);
     earlyElection = new EarlyElection(configuration.nodeId(), member, peers);
     callHandler =
         new RaftCallHandler(
@@ -113,7 +113,12 @@ public final class ReplicatedLog implements AutoCloseable {
                     : Optional.of("the masters have no leader; a majority must be reachable"));
   }
 
-  /**
+  /** Returns why the group cannot yet rely on this member's copy of the log, if that is so. */
+public Optional<String> findUnreadyCause() {
+return getWaitCause().or(() -> member.isCaughtUp() ? Optional.empty() : Optional.of("this master is catching up with the leader's log"));
+}
+
+/**
    * Changes the group to {@code members}, on the leader. Blocks until added members, which must be
    * running, have caught up.
    */

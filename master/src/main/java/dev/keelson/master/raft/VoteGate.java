@@ -1,5 +1,9 @@
 package dev.keelson.master.raft;
 
+import com.google.common.collect.Maps;
+import java.util.Collection;
+import java.util.Set;
+
 import dev.keelson.protocol.raft.PositionReport;
 import java.util.Collections;
 import java.util.Comparator;
@@ -16,11 +20,19 @@ import java.util.TreeSet;
  * known to the candidate or leader that it told, so the maxima of the reports bound it. The bounds
  * stay in force: once the member has caught up, Raft's own rules are stricter.
  *
+ * <p>A group of five can do without one report, if the others have caught up and one of them leads
+ * the highest reported term. The missing member then cannot use anything that was forgotten. It
+ * cannot lead a later term, whose voters would have reported it. It cannot count a forgotten vote,
+ * because {@link VoteConfirmation} first makes the term known to another voter.
+ *
  * @param minTerm the highest term in which this member may have voted before its restart
  * @param minLastEntry the most recent entry that this member may have acknowledged
  */
 record VoteGate(long minTerm, LogPosition minLastEntry) {
-  static final VoteGate CLOSED =
+  /** The smallest group in which a gate can open without the report of one member. */
+static final int MIN_MEMBERS_FOR_MISSING_REPORT = 5;
+
+static final VoteGate CLOSED =
       new VoteGate(Long.MAX_VALUE, new LogPosition(Long.MAX_VALUE, Long.MAX_VALUE));
 
   /** Restricts nothing: the operator's override. */
@@ -31,12 +43,20 @@ record VoteGate(long minTerm, LogPosition minLastEntry) {
    * and were all requested after its start.
    */
   static VoteGate createFromReports(Map<String, PositionReport> reports) {
-    if (!findMissingMembers(reports).isEmpty()) {
-      return CLOSED;
-    }
     long maxTerm = reports.values().stream().mapToLong(PositionReport::getTerm).max().orElseThrow();
-    return new VoteGate(maxTerm, getLastEntry(findMostRecentReport(reports)));
-  }
+int missingCount = findMissingMembers(reports).size();
+return missingCount == 0 || (missingCount == 1 && allowsMissingReport(reports, maxTerm))
+ ? new VoteGate(maxTerm, getLastEntry(findMostRecentReport(reports))) : CLOSED;
+}
+
+private static boolean allowsMissingReport(Map<String, PositionReport> reports, long maxTerm) {
+Set<String> memberIds = findMostRecentReport(reports).getMemberAddressesMap().keySet();
+Collection<PositionReport> memberReports = Maps.filterKeys(reports, memberIds::contains).values();
+// The two that need not have caught up are this member and the missing one.
+return memberIds.size() >= MIN_MEMBERS_FOR_MISSING_REPORT
+ && memberReports.stream().filter(PositionReport::getIsCaughtUp).count() >= memberIds.size() - 2
+ && memberReports.stream().anyMatch(report -> report.getIsLeader() && report.getTerm() == maxTerm);
+}
 
   /** Returns the members without a report, by the configuration of the most recent log. */
   static SortedSet<String> findMissingMembers(Map<String, PositionReport> reports) {

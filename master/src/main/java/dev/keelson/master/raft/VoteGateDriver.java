@@ -34,7 +34,7 @@ final class VoteGateDriver {
   }
 
   /**
-   * Queries the members that have not reported. Called periodically.
+   * Queries the other members. Called periodically. It also repeats answered queries, because the group may since have elected a leader or removed the member that does not answer.
    *
    * <p>While no leader exists, it collects reports again: a reported entry may never have reached a
    * disk, and no candidate could then pass the gate. Any complete set of reports is a valid bound.
@@ -71,7 +71,7 @@ final class VoteGateDriver {
   }
 
   private void queryMember(RaftMember member) {
-    if (!missingMemberIds.contains(member.nodeId()) || !queriedMemberIds.add(member.nodeId())) {
+    if (member.nodeId().equals(nodeId) || !queriedMemberIds.add(member.nodeId())) {
       return;
     }
     var _ =
@@ -90,7 +90,12 @@ final class VoteGateDriver {
         : Optional.empty();
   }
 
-  void checkAppend(long leaderTerm) throws IOException {
+  /** Returns whether a log that ends at {@code lastEntry} has all that this member forgot. */
+boolean hasRecovered(LogPosition lastEntry) {
+return lastEntry.isAtLeast(gate.minLastEntry());
+}
+
+void checkAppend(long leaderTerm) throws IOException {
     checkAllowed(gate.allowsAppend(leaderTerm), "an append in term " + leaderTerm);
   }
 

@@ -40,7 +40,7 @@ final class MonitoringRoutes {
   private Response checkReadiness() {
     return masters
         .log()
-        .getWaitCause()
+        .findUnreadyCause()
         .map(cause -> Response.createText(Reason.NO_QUORUM.getHttpStatus(), cause + "\n"))
         .orElseGet(() -> Response.createText(Response.OK_STATUS, "ready\n"));
   }
@@ -51,8 +51,8 @@ final class MonitoringRoutes {
     page.addGauge("keelson_master_leader", "1 if this master leads", leader.isPresent() ? 1 : 0);
     page.addGauge(
         "keelson_master_ready",
-        "1 if this master votes and knows the leader",
-        masters.log().getWaitCause().isEmpty() ? 1 : 0);
+        "1 if this master votes, knows the leader and has caught up",
+        masters.log().findUnreadyCause().isEmpty() ? 1 : 0);
     page.addGauge(
         "keelson_master_epoch",
         "The last epoch in this master's log",

@@ -1,5 +1,13 @@
 package dev.keelson.master.raft;
 
+import dev.keelson.protocol.raft.RaftCall;
+import dev.keelson.protocol.transport.ClusterCredentials;
+import dev.keelson.protocol.transport.Transport;
+import java.util.UUID;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.protocol.RaftGroupId;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -267,7 +275,94 @@ class ReplicatedLogTest {
     assertConverged();
   }
 
-  private void damageDisk(RaftMember member, DiskFault fault, Path backup) throws IOException {
+  @Test
+void replacementJoinsThatStartedWhileTheDeadMemberWasInTheGroup() throws Exception {
+appendRecords(5);
+TestMember leader = waitForLeader();
+RaftMember removed = listFollowers().getFirst();
+stopMember(removed);
+List<RaftMember> remainingMembers = List.copyOf(running.keySet());
+List<RaftMember> newGroup = new ArrayList<>(remainingMembers);
+newGroup.add(createMember("d"));
+TestMember added = startMember(newGroup.getLast(), newGroup, false);
+waitUntil(() -> added.log.getWaitCause().orElseThrow().contains("[" + removed.nodeId() + "]"));
+
+leader.log.setMembers(remainingMembers);
+leader.log.setMembers(newGroup);
+
+waitUntilReady(added);
+assertConverged();
+}
+
+@Test
+void emptiedMemberIsReadyOnlyWithAllRecords() throws Exception {
+for (int index = 0; index < 100; index++) {
+appendRecord(index + "x".repeat(100_000));
+}
+for (RaftMember emptied : List.of(listFollowers().getFirst(), waitForLeader().identity)) {
+stopMember(emptied);
+directories.remove(emptied);
+TestMember restarted = startMember(emptied);
+
+waitUntilReady(restarted);
+
+assertThat(restarted.records.size()).isEqualTo(acknowledgedRecords.size());
+}
+appendRecords(1);
+assertConverged();
+}
+
+@Test
+void fiveMembersRestartInTurnWithEmptyDisksWhileOneIsDead() throws Exception {
+List<RaftMember> fiveMembers = new ArrayList<>(group);
+fiveMembers.addAll(List.of(createMember("d"), createMember("e")));
+stopGroup();
+directories.clear();
+for (RaftMember member : fiveMembers) {
+startMember(member, fiveMembers, false);
+}
+appendRecords(5);
+assertConverged();
+stopMember(waitForLeader().identity);
+
+for (RaftMember member : List.copyOf(running.keySet())) {
+stopMember(member);
+directories.remove(member);
+appendRecords(1);
+waitUntilReady(startMember(member, fiveMembers, false));
+}
+
+assertConverged();
+}
+
+@Test
+void snapshotChunkOfFormerLeaderLeavesTheMembershipUnchanged() throws Exception {
+appendRecords(1);
+assertConverged();
+TestMember formerLeader = waitForLeader();
+long formerTerm = formerLeader.leaderLog.orElseThrow().getEpoch();
+stopMember(formerLeader.identity);
+appendRecords(1);
+RaftMember follower = listFollowers().getFirst();
+InstallSnapshotRequestProto.Builder chunk = InstallSnapshotRequestProto.newBuilder().setLeaderTerm(formerTerm);
+chunk.getServerRequestBuilder().setRequestorId(formerLeader.identity.toPeer().getId().toByteString())
+ .getRaftGroupIdBuilder().setId(RaftGroupId.valueOf(UUID.nameUUIDFromBytes("cluster".getBytes(UTF_8))).toByteString());
+chunk.getSnapshotChunkBuilder().getTermIndexBuilder().setTerm(formerTerm);
+chunk.getLastRaftConfigurationLogEntryProtoBuilder().getConfigurationEntryBuilder().addPeers(formerLeader.identity.toPeer().getRaftPeerProto());
+
+try (Transport transport = new Transport(new ClusterCredentials("cluster", "token"), "former", "former", 1);
+RaftPeers peers = new RaftPeers(transport, group)) {
+peers.getClient(follower).call(RaftCall.Method.INSTALL_SNAPSHOT, chunk.build().toByteArray()).get();
+}
+
+assertThat(running.get(follower).log.getMembers()).isEqualTo(group);
+}
+
+private static void waitUntilReady(TestMember member) throws InterruptedException {
+waitUntil(() -> member.log.findUnreadyCause().isEmpty());
+}
+
+private void damageDisk(RaftMember member, DiskFault fault, Path backup) throws IOException {
     switch (fault) {
       case EMPTIED -> directories.remove(member);
       case ROLLED_BACK -> directories.put(member, backup);
