@@ -25,6 +25,7 @@ import java.io.PrintWriter;
 import java.net.URI;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.ServiceLoader;
@@ -59,6 +60,8 @@ public final class KeelsonCommand {
   private KeelsonCommand() {}
 
   public static void main(String[] arguments) {
+    // Formatted numbers become file names and SQL, so they must not use the digits of a locale.
+    Locale.setDefault(Locale.ROOT);
     if (arguments.length > 0 && Set.of("run", "sql", "job", "node").contains(arguments[0])) {
       Thread.ofPlatform().name("client-warmup").daemon().start(KeelsonCommand::prepareClient);
     }

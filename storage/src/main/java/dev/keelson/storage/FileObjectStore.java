@@ -2,6 +2,7 @@ package dev.keelson.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keelson.columnar.Cancellation;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import java.io.IOException;
@@ -56,6 +57,7 @@ final class FileObjectStore implements ObjectStore {
         new ConcurrentVisitor() {
           @Override
           public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            Cancellation.checkInterrupt();
             if (attributes.isRegularFile() && !file.equals(root) && !isTemporary(file)) {
               objects.add(toMetadata(ObjectUris.FILE_PREFIX + file, attributes));
             }
@@ -75,6 +77,7 @@ final class FileObjectStore implements ObjectStore {
     try (DirectoryStream<Path> entries =
         LocalFiles.lookUpUncached(ObjectUris.toPath(directoryUri), Files::newDirectoryStream)) {
       for (Path entry : entries) {
+        Cancellation.checkInterrupt();
         String uri = ObjectUris.FILE_PREFIX + entry;
         if ((uri.compareTo(startUri) > 0 || startUri.startsWith(uri)) && !isTemporary(entry)) {
           getMetadata(uri).ifPresentOrElse(objects::add, () -> objects.addAll(listObjects(uri)));

@@ -76,6 +76,18 @@ public final class LocalFiles {
     syncDirectory(parent);
   }
 
+  /** The exception has no error number, and its reason is in the language of the locale. */
+  private static boolean isOnReadOnlyMount(Path path) {
+    try {
+      return Files.getFileStore(path).isReadOnly();
+    } catch (NoSuchFileException e) {
+      Path parent = path.getParent();
+      return parent != null && isOnReadOnlyMount(parent);
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   /** Returns the error for a failed {@code operation}, such as "read", on {@code uri}. */
   public static KeelsonException translateFailure(String operation, String uri, IOException cause) {
     String prefix = "Cannot %s %s: ".formatted(operation, uri);
@@ -87,7 +99,8 @@ public final class LocalFiles {
               ErrorCode.PATH_NOT_FOUND, prefix + e.getFile() + " is not a directory", cause);
       case AccessDeniedException _ ->
           new KeelsonException(ErrorCode.ACCESS_DENIED, prefix + "permission denied", cause);
-      case FileSystemException e when "Read-only file system".equals(e.getReason()) ->
+      case FileSystemException e
+          when e.getFile() != null && isOnReadOnlyMount(Path.of(e.getFile())) ->
           new KeelsonException(ErrorCode.ACCESS_DENIED, prefix + "read-only file system", cause);
       case ClosedByInterruptException _ ->
           new KeelsonException(ErrorCode.CANCELLED, prefix + "interrupted", cause);

@@ -175,7 +175,7 @@ public final class JobSubmitter {
             ChronoUnit.MICROS.between(Instant.EPOCH, now),
             StatefulOperator.listIds(checkpoint));
     JobPlan plan = planning.runPlanner(() -> planJob(script, pins), requester);
-    PlanSizes.checkPlan(plan);
+    PlanSizes.checkPlan(plan, shape.map(ClusterShape::workerCount).orElse(1));
     List<PlanStep> steps =
         plan.hasStream() || shape.isEmpty()
             ? List.of()

@@ -84,7 +84,7 @@ public final class PlanningSupervisor {
       throws InterruptedException {
     Optional<PlanStep> step =
         runPlanner(() -> StagePlanner.planNextStep(plannerState, statistics, cluster), requester);
-    step.ifPresent(PlanSizes::checkStep);
+    step.ifPresent(planned -> PlanSizes.checkStep(planned, cluster.workerCount()));
     return step;
   }
 

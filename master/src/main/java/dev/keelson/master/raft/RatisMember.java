@@ -1,10 +1,5 @@
 package dev.keelson.master.raft;
 
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Throwables;
@@ -23,9 +18,13 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
@@ -56,15 +55,20 @@ final class RatisMember implements AutoCloseable {
   private final RaftServer server;
   private final RaftServer.Division division;
   private final RaftGroupId groupId;
-private final VoteGateDriver gate;
+  private final VoteGateDriver gate;
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong lastCallId = new AtomicLong();
-// Keeps appends from changing the membership while a snapshot chunk is checked and installed.
-private final ReadWriteLock installationLock = new ReentrantReadWriteLock();
+  // Keeps appends from changing the membership while a snapshot chunk is checked and installed.
+  private final ReadWriteLock installationLock = new ReentrantReadWriteLock();
 
   /** Loads the log and starts the server. */
-  RatisMember(RaftConfiguration configuration, RatisStateMachine stateMachine, RatisRpc rpc, VoteGateDriver gate) throws IOException {
-this.gate = gate;
+  RatisMember(
+      RaftConfiguration configuration,
+      RatisStateMachine stateMachine,
+      RatisRpc rpc,
+      VoteGateDriver gate)
+      throws IOException {
+    this.gate = gate;
     groupId =
         RaftGroupId.valueOf(UUID.nameUUIDFromBytes(configuration.clusterId().getBytes(UTF_8)));
     // The log holds query results.
@@ -149,12 +153,14 @@ this.gate = gate;
 
   PositionReport createPositionReport() {
     TermIndex lastEntry = getLastEntry();
-long term = getInfo().getCurrentTerm();
+    long term = getInfo().getCurrentTerm();
     PositionReport.Builder report =
         PositionReport.newBuilder()
             .setLastEntryTerm(lastEntry.getTerm())
             .setLastEntryIndex(lastEntry.getIndex())
-            .setTerm(term).setIsLeader(getInfo().isLeader() && getInfo().getCurrentTerm() == term).setIsCaughtUp(isCaughtUp())
+            .setTerm(term)
+            .setIsLeader(getInfo().isLeader() && getInfo().getCurrentTerm() == term)
+            .setIsCaughtUp(isCaughtUp())
             .setLeaderSilenceMillis(
                 getInfo()
                     .getRoleInfoProto()
@@ -166,38 +172,47 @@ long term = getInfo().getCurrentTerm();
     return report.build();
   }
 
-  /** Returns whether it has applied what it may have forgotten, and an entry of the current term. */
-boolean isCaughtUp() {
-TermIndex applied = division.getStateMachine().getLastAppliedTermIndex();
-return applied.getTerm() == getInfo().getCurrentTerm() && gate.hasRecovered(LogPosition.create(applied.getTerm(), applied.getIndex()));
-}
+  /**
+   * Returns whether it has applied what it may have forgotten, and an entry of the current term.
+   */
+  boolean isCaughtUp() {
+    TermIndex applied = division.getStateMachine().getLastAppliedTermIndex();
+    return applied.getTerm() == getInfo().getCurrentTerm()
+        && gate.hasRecovered(LogPosition.create(applied.getTerm(), applied.getIndex()));
+  }
 
-/**
- * Ratis adopts the membership in a snapshot chunk even if it rejects the chunk, so a chunk that a
- * paused leader sends late would undo later changes of the group.
- */
-InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
-installationLock.writeLock().lock();
-try {
-long configurationIndex = division.getRaftConf().getLogEntryIndex();
-boolean isStale = request.getLeaderTerm() < getInfo().getCurrentTerm()
- || (request.getLastRaftConfigurationLogEntryProto().getIndex() < configurationIndex && configurationIndex <= division.getRaftLog().getLastCommittedIndex());
-return server.installSnapshot(isStale ? request.toBuilder().clearLastRaftConfigurationLogEntryProto().build() : request);
-} finally {
-installationLock.writeLock().unlock();
-}
-}
+  /**
+   * Ratis adopts the membership in a snapshot chunk even if it rejects the chunk, so a chunk that a
+   * paused leader sends late would undo later changes of the group.
+   */
+  InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    installationLock.writeLock().lock();
+    try {
+      long configurationIndex = division.getRaftConf().getLogEntryIndex();
+      boolean isStale =
+          request.getLeaderTerm() < getInfo().getCurrentTerm()
+              || (request.getLastRaftConfigurationLogEntryProto().getIndex() < configurationIndex
+                  && configurationIndex <= division.getRaftLog().getLastCommittedIndex());
+      return server.installSnapshot(
+          isStale
+              ? request.toBuilder().clearLastRaftConfigurationLogEntryProto().build()
+              : request);
+    } finally {
+      installationLock.writeLock().unlock();
+    }
+  }
 
-AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
-installationLock.readLock().lock();
-try {
-return server.appendEntries(request);
-} finally {
-installationLock.readLock().unlock();
-}
-}
+  AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
+    installationLock.readLock().lock();
+    try {
+      return server.appendEntries(request);
+    } finally {
+      installationLock.readLock().unlock();
+    }
+  }
 
-private TermIndex getLastEntry() {
+  private TermIndex getLastEntry() {
     TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
     if (lastEntry != null) {
       return lastEntry;

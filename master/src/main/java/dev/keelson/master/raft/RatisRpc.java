@@ -1,9 +1,8 @@
 package dev.keelson.master.raft;
 
-import com.google.common.collect.Iterables;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import dev.keelson.protocol.raft.RaftCall.Method;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -33,6 +32,7 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,9 +53,9 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
   private final AtomicLong highestFollowerTerm = new AtomicLong();
 
   private final VoteConfirmation voteConfirmation = new VoteConfirmation();
-private volatile @Nullable RaftServer localServer;
+  private volatile @Nullable RaftServer localServer;
 
-RatisRpc(RaftPeers peers, VoteGateDriver gate) {
+  RatisRpc(RaftPeers peers, VoteGateDriver gate) {
     this.peers = peers;
     this.gate = gate;
   }
@@ -63,17 +63,21 @@ RatisRpc(RaftPeers peers, VoteGateDriver gate) {
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     gate.checkVote(request);
-RequestVoteReplyProto reply = sendVoteRequest(request);
-// With one member fewer, this candidate may not yet know that a replacement has joined.
-if (request.getPreVote() || !reply.getServerReply().getSuccess() || countMembers() + 1 < VoteGate.MIN_MEMBERS_FOR_MISSING_REPORT) {
-return reply;
-}
-voteConfirmation.waitUntilTermIsKnown(request.getCandidateTerm(), getTargetId(request.getServerRequest()));
-return sendVoteRequest(request);
-}
+    RequestVoteReplyProto reply = sendVoteRequest(request);
+    // With one member fewer, this candidate may not yet know that a replacement has joined.
+    if (request.getPreVote()
+        || !reply.getServerReply().getSuccess()
+        || countMembers() + 1 < VoteGate.MIN_MEMBERS_FOR_MISSING_REPORT) {
+      return reply;
+    }
+    voteConfirmation.waitUntilTermIsKnown(
+        request.getCandidateTerm(), getTargetId(request.getServerRequest()));
+    return sendVoteRequest(request);
+  }
 
-private RequestVoteReplyProto sendVoteRequest(RequestVoteRequestProto request) throws IOException {
-return RequestVoteReplyProto.parseFrom(
+  private RequestVoteReplyProto sendVoteRequest(RequestVoteRequestProto request)
+      throws IOException {
+    return RequestVoteReplyProto.parseFrom(
         call(request.getServerRequest(), Method.REQUEST_VOTE, request));
   }
 
@@ -137,12 +141,16 @@ return RequestVoteReplyProto.parseFrom(
   }
 
   /** During a change, counts the members of both configurations. */
-private int countMembers() throws IOException {
-RaftServer server = requireNonNull(localServer);
-return server.getDivision(Iterables.getOnlyElement(server.getGroupIds())).getRaftConf().getAllPeers().size();
-}
+  private int countMembers() throws IOException {
+    RaftServer server = requireNonNull(localServer);
+    return server
+        .getDivision(Iterables.getOnlyElement(server.getGroupIds()))
+        .getRaftConf()
+        .getAllPeers()
+        .size();
+  }
 
-private static String getTargetId(RaftRpcRequestProto envelope) {
+  private static String getTargetId(RaftRpcRequestProto envelope) {
     return envelope.getReplyId().toStringUtf8();
   }
 
@@ -181,7 +189,7 @@ private static String getTargetId(RaftRpcRequestProto envelope) {
 
   @Override
   public RaftServerRpc newRaftServerRpc(RaftServer server) {
-localServer = server;
+    localServer = server;
     return this;
   }
 

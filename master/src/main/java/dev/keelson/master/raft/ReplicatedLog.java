@@ -114,11 +114,16 @@ public final class ReplicatedLog implements AutoCloseable {
   }
 
   /** Returns why the group cannot yet rely on this member's copy of the log, if that is so. */
-public Optional<String> findUnreadyCause() {
-return getWaitCause().or(() -> member.isCaughtUp() ? Optional.empty() : Optional.of("this master is catching up with the leader's log"));
-}
+  public Optional<String> findUnreadyCause() {
+    return getWaitCause()
+        .or(
+            () ->
+                member.isCaughtUp()
+                    ? Optional.empty()
+                    : Optional.of("this master is catching up with the leader's log"));
+  }
 
-/**
+  /**
    * Changes the group to {@code members}, on the leader. Blocks until added members, which must be
    * running, have caught up.
    */

@@ -27,7 +27,9 @@ final class VoteConfirmation {
       informedMemberIds.add(voterId);
     }
     notifyAll();
-    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(RatisSettings.MAX_ELECTION_TIMEOUT_MILLIS);
+    long deadlineNanos =
+        System.nanoTime()
+            + TimeUnit.MILLISECONDS.toNanos(RatisSettings.MAX_ELECTION_TIMEOUT_MILLIS);
     try {
       while (term != currentTerm || informedMemberIds.size() < MIN_INFORMED_MEMBER_COUNT) {
         long remainingNanos = deadlineNanos - System.nanoTime();

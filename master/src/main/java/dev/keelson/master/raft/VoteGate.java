@@ -1,13 +1,12 @@
 package dev.keelson.master.raft;
 
 import com.google.common.collect.Maps;
-import java.util.Collection;
-import java.util.Set;
-
 import dev.keelson.protocol.raft.PositionReport;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
@@ -30,9 +29,9 @@ import java.util.TreeSet;
  */
 record VoteGate(long minTerm, LogPosition minLastEntry) {
   /** The smallest group in which a gate can open without the report of one member. */
-static final int MIN_MEMBERS_FOR_MISSING_REPORT = 5;
+  static final int MIN_MEMBERS_FOR_MISSING_REPORT = 5;
 
-static final VoteGate CLOSED =
+  static final VoteGate CLOSED =
       new VoteGate(Long.MAX_VALUE, new LogPosition(Long.MAX_VALUE, Long.MAX_VALUE));
 
   /** Restricts nothing: the operator's override. */
@@ -44,19 +43,23 @@ static final VoteGate CLOSED =
    */
   static VoteGate createFromReports(Map<String, PositionReport> reports) {
     long maxTerm = reports.values().stream().mapToLong(PositionReport::getTerm).max().orElseThrow();
-int missingCount = findMissingMembers(reports).size();
-return missingCount == 0 || (missingCount == 1 && allowsMissingReport(reports, maxTerm))
- ? new VoteGate(maxTerm, getLastEntry(findMostRecentReport(reports))) : CLOSED;
-}
+    int missingCount = findMissingMembers(reports).size();
+    return missingCount == 0 || (missingCount == 1 && allowsMissingReport(reports, maxTerm))
+        ? new VoteGate(maxTerm, getLastEntry(findMostRecentReport(reports)))
+        : CLOSED;
+  }
 
-private static boolean allowsMissingReport(Map<String, PositionReport> reports, long maxTerm) {
-Set<String> memberIds = findMostRecentReport(reports).getMemberAddressesMap().keySet();
-Collection<PositionReport> memberReports = Maps.filterKeys(reports, memberIds::contains).values();
-// The two that need not have caught up are this member and the missing one.
-return memberIds.size() >= MIN_MEMBERS_FOR_MISSING_REPORT
- && memberReports.stream().filter(PositionReport::getIsCaughtUp).count() >= memberIds.size() - 2
- && memberReports.stream().anyMatch(report -> report.getIsLeader() && report.getTerm() == maxTerm);
-}
+  private static boolean allowsMissingReport(Map<String, PositionReport> reports, long maxTerm) {
+    Set<String> memberIds = findMostRecentReport(reports).getMemberAddressesMap().keySet();
+    Collection<PositionReport> memberReports =
+        Maps.filterKeys(reports, memberIds::contains).values();
+    // The two that need not have caught up are this member and the missing one.
+    return memberIds.size() >= MIN_MEMBERS_FOR_MISSING_REPORT
+        && memberReports.stream().filter(PositionReport::getIsCaughtUp).count()
+            >= memberIds.size() - 2
+        && memberReports.stream()
+            .anyMatch(report -> report.getIsLeader() && report.getTerm() == maxTerm);
+  }
 
   /** Returns the members without a report, by the configuration of the most recent log. */
   static SortedSet<String> findMissingMembers(Map<String, PositionReport> reports) {

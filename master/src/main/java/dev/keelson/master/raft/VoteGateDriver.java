@@ -34,7 +34,8 @@ final class VoteGateDriver {
   }
 
   /**
-   * Queries the other members. Called periodically. It also repeats answered queries, because the group may since have elected a leader or removed the member that does not answer.
+   * Queries the other members. Called periodically. It also repeats answered queries, because the
+   * group may since have elected a leader or removed the member that does not answer.
    *
    * <p>While no leader exists, it collects reports again: a reported entry may never have reached a
    * disk, and no candidate could then pass the gate. Any complete set of reports is a valid bound.
@@ -91,11 +92,11 @@ final class VoteGateDriver {
   }
 
   /** Returns whether a log that ends at {@code lastEntry} has all that this member forgot. */
-boolean hasRecovered(LogPosition lastEntry) {
-return lastEntry.isAtLeast(gate.minLastEntry());
-}
+  boolean hasRecovered(LogPosition lastEntry) {
+    return lastEntry.isAtLeast(gate.minLastEntry());
+  }
 
-void checkAppend(long leaderTerm) throws IOException {
+  void checkAppend(long leaderTerm) throws IOException {
     checkAllowed(gate.allowsAppend(leaderTerm), "an append in term " + leaderTerm);
   }
 

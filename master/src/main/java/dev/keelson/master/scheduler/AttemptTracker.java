@@ -64,7 +64,7 @@ final class AttemptTracker {
     } else if (assignment.getKind() == Assignment.Kind.DOWNLOAD) {
       assignment.setStoredOutput(Objects.requireNonNull(task.storedOutput));
     }
-    outbox.getWorkerCommand(worker).addAssignments(assignment.setAttempt(id));
+    outbox.getWorkerCommand(worker, assignment.getTask()).addAssignments(assignment.setAttempt(id));
     trackAttempt(
         new Attempt(id, assignment.getKind(), task, worker, reason, assignment.getPriority()),
         nowMillis);

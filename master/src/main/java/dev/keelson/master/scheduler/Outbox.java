@@ -1,5 +1,6 @@
 package dev.keelson.master.scheduler;
 
+import com.google.protobuf.MessageLite;
 import dev.keelson.protocol.control.BatchCommand;
 import dev.keelson.protocol.control.InputStage;
 import dev.keelson.protocol.control.OutputSources;
@@ -12,6 +13,8 @@ import java.util.Map;
 
 /** Collects commands, merging those for one worker into one message. */
 final class Outbox {
+  private static final int MAX_MERGED_PART_BYTES = 64 << 10;
+
   private final Map<Integer, BatchCommand.Builder> openCommands = new LinkedHashMap<>();
   private final List<SchedulerCommand> commands = new ArrayList<>();
 
@@ -25,6 +28,14 @@ final class Outbox {
 
   BatchCommand.Builder getWorkerCommand(int workerIndex) {
     return openCommands.computeIfAbsent(workerIndex, _ -> BatchCommand.newBuilder());
+  }
+
+  /** Returns the message for {@code part}: a new one if it is large, so that no frame overflows. */
+  BatchCommand.Builder getWorkerCommand(ScheduledWorker worker, MessageLite part) {
+    if (part.getSerializedSize() > MAX_MERGED_PART_BYTES) {
+      closeWorkerCommand(worker.index);
+    }
+    return getWorkerCommand(worker);
   }
 
   void releaseStage(int workerIndex, StageKey stage) {
@@ -82,7 +93,7 @@ final class Outbox {
       definition.addInputStages(
           InputStage.newBuilder().setStage(producer.key).setTaskCount(producer.tasks.length));
     }
-    getWorkerCommand(worker).addStages(definition);
+    getWorkerCommand(worker, definition.getFragment()).addStages(definition);
   }
 
   List<SchedulerCommand> drainCommands() {

@@ -1,5 +1,7 @@
 package dev.keelson.master.raft;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.keelson.protocol.raft.PositionReport;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -12,7 +14,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 /**
  * Raft with a few members and terms, in which member 0 restarts once with any earlier state of its
@@ -33,7 +34,11 @@ final class RaftModel {
     COUNTS_UNCONFIRMED_VOTES
   }
 
-  record Result(int stateCount, boolean hasCommitThatNeededRestartedMember, boolean hasCommitDespiteMissingReport, Optional<String> violation) {}
+  record Result(
+      int stateCount,
+      boolean hasCommitThatNeededRestartedMember,
+      boolean hasCommitDespiteMissingReport,
+      Optional<String> violation) {}
 
   private static final int RESTARTED = 0;
   private static final byte FOLLOWER = 0;
@@ -61,9 +66,9 @@ final class RaftModel {
   private static final int BACKUP = REPORTED_TERM;
   private static final int HAS_RESTARTED = 11;
   // The history of the whole group, in the row of member 0.
-private static final int ELECTED_TERMS = 12;
-private static final int COMMITTED_LOG = 13;
-private static final int MEMBER_BYTES = 14;
+  private static final int ELECTED_TERMS = 12;
+  private static final int COMMITTED_LOG = 13;
+  private static final int MEMBER_BYTES = 14;
 
   private final GateVariant variant;
   private final int memberCount;
@@ -90,12 +95,17 @@ private static final int MEMBER_BYTES = 14;
         addMemberSteps(state, member);
       }
     }
-    return new Result(visitedStates.size(), hasCommitThatNeededRestartedMember, hasCommitDespiteMissingReport, violation);
+    return new Result(
+        visitedStates.size(),
+        hasCommitThatNeededRestartedMember,
+        hasCommitDespiteMissingReport,
+        violation);
   }
 
   private void addDiskSteps(byte[][] state) {
     if (!isGated(state, RESTARTED)) {
-      addSuccessor(state, next -> System.arraycopy(next[RESTARTED], 0, next[RESTARTED], BACKUP, DISK_BYTES));
+      addSuccessor(
+          state, next -> System.arraycopy(next[RESTARTED], 0, next[RESTARTED], BACKUP, DISK_BYTES));
       addSuccessor(state, RaftModel::restartFromBackup);
       return;
     }
@@ -157,16 +167,18 @@ private static final int MEMBER_BYTES = 14;
     int term = candidate[TERM];
     adoptTerm(voter, term);
     boolean isRepeated = voterIndex == RESTARTED && candidate[HAS_UNCONFIRMED_VOTE] == 1;
-    if ((voter[HAS_VOTED] == 1 && !isRepeated) || !getLastEntry(candidate[LOG]).isAtLeast(getLastEntry(voter[LOG]))) {
+    if ((voter[HAS_VOTED] == 1 && !isRepeated)
+        || !getLastEntry(candidate[LOG]).isAtLeast(getLastEntry(voter[LOG]))) {
       return;
     }
     voter[HAS_VOTED] = 1;
     if (voterIndex != RESTARTED) {
       candidate[SUPPORTER_COUNT]++;
     } else {
-      boolean isCounted = memberCount < VoteGate.MIN_MEMBERS_FOR_MISSING_REPORT
-          || variant == GateVariant.COUNTS_UNCONFIRMED_VOTES
-          || candidate[SUPPORTER_COUNT] + 1 >= VoteConfirmation.MIN_INFORMED_MEMBER_COUNT;
+      boolean isCounted =
+          memberCount < VoteGate.MIN_MEMBERS_FOR_MISSING_REPORT
+              || variant == GateVariant.COUNTS_UNCONFIRMED_VOTES
+              || candidate[SUPPORTER_COUNT] + 1 >= VoteConfirmation.MIN_INFORMED_MEMBER_COUNT;
       candidate[isCounted ? HAS_RESTARTED_SUPPORTER : HAS_UNCONFIRMED_VOTE] = 1;
     }
     if (hasMajority(candidate)) {
@@ -201,7 +213,8 @@ private static final int MEMBER_BYTES = 14;
       commitLog(state[RESTARTED], leader[LOG]);
       if (isGated(state, followerIndex)) {
         hasCommitThatNeededRestartedMember = true;
-        hasCommitDespiteMissingReport |= Arrays.stream(state).anyMatch(member -> member[REPORTED_TERM] == NONE);
+        hasCommitDespiteMissingReport |=
+            Arrays.stream(state).anyMatch(member -> member[REPORTED_TERM] == NONE);
       }
     }
   }
@@ -214,7 +227,9 @@ private static final int MEMBER_BYTES = 14;
     if (isPrefix(history[COMMITTED_LOG], log)) {
       history[COMMITTED_LOG] = (byte) log;
     } else if (!isPrefix(log, history[COMMITTED_LOG])) {
-      violation = Optional.of("the committed logs %d and %d diverge".formatted(log, history[COMMITTED_LOG]));
+      violation =
+          Optional.of(
+              "the committed logs %d and %d diverge".formatted(log, history[COMMITTED_LOG]));
     }
   }
 
@@ -237,7 +252,10 @@ private static final int MEMBER_BYTES = 14;
   }
 
   private static LogPosition getLastEntry(int log) {
-    return log == 0 ? LogPosition.EMPTY : new LogPosition(Integer.numberOfTrailingZeros(Integer.highestOneBit(log)), Integer.bitCount(log) - 1);
+    return log == 0
+        ? LogPosition.EMPTY
+        : new LogPosition(
+            Integer.numberOfTrailingZeros(Integer.highestOneBit(log)), Integer.bitCount(log) - 1);
   }
 
   private static boolean isGated(byte[][] state, int member) {
@@ -252,22 +270,30 @@ private static final int MEMBER_BYTES = 14;
     return !gate.isClosed()
         && gate.allowsVote(
             variant == GateVariant.IGNORES_REPORTED_TERMS_IN_VOTES ? maxTerm + 1 : candidateTerm,
-            variant == GateVariant.IGNORES_REPORTED_LOGS_IN_VOTES ? gate.minLastEntry() : getLastEntry(candidateLog));
+            variant == GateVariant.IGNORES_REPORTED_LOGS_IN_VOTES
+                ? gate.minLastEntry()
+                : getLastEntry(candidateLog));
   }
 
   private boolean allowsAppend(byte[][] state, int follower, int leaderTerm) {
-    return !isGated(state, follower) || variant == GateVariant.ACCEPTS_ALL_APPENDS || createGate(state).allowsAppend(leaderTerm);
+    return !isGated(state, follower)
+        || variant == GateVariant.ACCEPTS_ALL_APPENDS
+        || createGate(state).allowsAppend(leaderTerm);
   }
 
   private VoteGate createGate(byte[][] state) {
-    return gatesByReports.computeIfAbsent(encodeFields(state, REPORTED_TERM, HAS_RESTARTED), _ -> VoteGate.createFromReports(listReports(state)));
+    return gatesByReports.computeIfAbsent(
+        encodeFields(state, REPORTED_TERM, HAS_RESTARTED),
+        _ -> VoteGate.createFromReports(listReports(state)));
   }
 
   private Map<String, PositionReport> listReports(byte[][] state) {
     Map<String, String> members = new HashMap<>();
     IntStream.range(0, memberCount).forEach(member -> members.put(Integer.toString(member), ""));
     if (variant == GateVariant.ALWAYS_ALLOWS_ONE_MISSING_REPORT) {
-      IntStream.range(0, memberCount).filter(member -> state[member][REPORTED_TERM] == NONE).findFirst()
+      IntStream.range(0, memberCount)
+          .filter(member -> state[member][REPORTED_TERM] == NONE)
+          .findFirst()
           .ifPresent(member -> members.remove(Integer.toString(member)));
     }
     Map<String, PositionReport> reports = new HashMap<>();

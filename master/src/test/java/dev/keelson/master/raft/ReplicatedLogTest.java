@@ -1,20 +1,16 @@
 package dev.keelson.master.raft;
 
-import dev.keelson.protocol.raft.RaftCall;
-import dev.keelson.protocol.transport.ClusterCredentials;
-import dev.keelson.protocol.transport.Transport;
-import java.util.UUID;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
-import org.apache.ratis.protocol.RaftGroupId;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
+import dev.keelson.protocol.raft.RaftCall;
+import dev.keelson.protocol.transport.ClusterCredentials;
 import dev.keelson.protocol.transport.NodeAddress;
+import dev.keelson.protocol.transport.Transport;
 import dev.keelson.testservices.LoopbackPorts;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -26,10 +22,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.protocol.RaftGroupId;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -276,93 +275,105 @@ class ReplicatedLogTest {
   }
 
   @Test
-void replacementJoinsThatStartedWhileTheDeadMemberWasInTheGroup() throws Exception {
-appendRecords(5);
-TestMember leader = waitForLeader();
-RaftMember removed = listFollowers().getFirst();
-stopMember(removed);
-List<RaftMember> remainingMembers = List.copyOf(running.keySet());
-List<RaftMember> newGroup = new ArrayList<>(remainingMembers);
-newGroup.add(createMember("d"));
-TestMember added = startMember(newGroup.getLast(), newGroup, false);
-waitUntil(() -> added.log.getWaitCause().orElseThrow().contains("[" + removed.nodeId() + "]"));
+  void replacementJoinsThatStartedWhileTheDeadMemberWasInTheGroup() throws Exception {
+    appendRecords(5);
+    TestMember leader = waitForLeader();
+    RaftMember removed = listFollowers().getFirst();
+    stopMember(removed);
+    List<RaftMember> remainingMembers = List.copyOf(running.keySet());
+    List<RaftMember> newGroup = new ArrayList<>(remainingMembers);
+    newGroup.add(createMember("d"));
+    TestMember added = startMember(newGroup.getLast(), newGroup, false);
+    waitUntil(() -> added.log.getWaitCause().orElseThrow().contains("[" + removed.nodeId() + "]"));
 
-leader.log.setMembers(remainingMembers);
-leader.log.setMembers(newGroup);
+    leader.log.setMembers(remainingMembers);
+    leader.log.setMembers(newGroup);
 
-waitUntilReady(added);
-assertConverged();
-}
+    waitUntilReady(added);
+    assertConverged();
+  }
 
-@Test
-void emptiedMemberIsReadyOnlyWithAllRecords() throws Exception {
-for (int index = 0; index < 100; index++) {
-appendRecord(index + "x".repeat(100_000));
-}
-for (RaftMember emptied : List.of(listFollowers().getFirst(), waitForLeader().identity)) {
-stopMember(emptied);
-directories.remove(emptied);
-TestMember restarted = startMember(emptied);
+  @Test
+  void emptiedMemberIsReadyOnlyWithAllRecords() throws Exception {
+    for (int index = 0; index < 100; index++) {
+      appendRecord(index + "x".repeat(100_000));
+    }
+    for (RaftMember emptied : List.of(listFollowers().getFirst(), waitForLeader().identity)) {
+      stopMember(emptied);
+      directories.remove(emptied);
+      TestMember restarted = startMember(emptied);
 
-waitUntilReady(restarted);
+      waitUntilReady(restarted);
 
-assertThat(restarted.records.size()).isEqualTo(acknowledgedRecords.size());
-}
-appendRecords(1);
-assertConverged();
-}
+      assertThat(restarted.records.size()).isEqualTo(acknowledgedRecords.size());
+    }
+    appendRecords(1);
+    assertConverged();
+  }
 
-@Test
-void fiveMembersRestartInTurnWithEmptyDisksWhileOneIsDead() throws Exception {
-List<RaftMember> fiveMembers = new ArrayList<>(group);
-fiveMembers.addAll(List.of(createMember("d"), createMember("e")));
-stopGroup();
-directories.clear();
-for (RaftMember member : fiveMembers) {
-startMember(member, fiveMembers, false);
-}
-appendRecords(5);
-assertConverged();
-stopMember(waitForLeader().identity);
+  @Test
+  void fiveMembersRestartInTurnWithEmptyDisksWhileOneIsDead() throws Exception {
+    List<RaftMember> fiveMembers = new ArrayList<>(group);
+    fiveMembers.addAll(List.of(createMember("d"), createMember("e")));
+    stopGroup();
+    directories.clear();
+    for (RaftMember member : fiveMembers) {
+      startMember(member, fiveMembers, false);
+    }
+    appendRecords(5);
+    assertConverged();
+    stopMember(waitForLeader().identity);
 
-for (RaftMember member : List.copyOf(running.keySet())) {
-stopMember(member);
-directories.remove(member);
-appendRecords(1);
-waitUntilReady(startMember(member, fiveMembers, false));
-}
+    for (RaftMember member : List.copyOf(running.keySet())) {
+      stopMember(member);
+      directories.remove(member);
+      appendRecords(1);
+      waitUntilReady(startMember(member, fiveMembers, false));
+    }
 
-assertConverged();
-}
+    assertConverged();
+  }
 
-@Test
-void snapshotChunkOfFormerLeaderLeavesTheMembershipUnchanged() throws Exception {
-appendRecords(1);
-assertConverged();
-TestMember formerLeader = waitForLeader();
-long formerTerm = formerLeader.leaderLog.orElseThrow().getEpoch();
-stopMember(formerLeader.identity);
-appendRecords(1);
-RaftMember follower = listFollowers().getFirst();
-InstallSnapshotRequestProto.Builder chunk = InstallSnapshotRequestProto.newBuilder().setLeaderTerm(formerTerm);
-chunk.getServerRequestBuilder().setRequestorId(formerLeader.identity.toPeer().getId().toByteString())
- .getRaftGroupIdBuilder().setId(RaftGroupId.valueOf(UUID.nameUUIDFromBytes("cluster".getBytes(UTF_8))).toByteString());
-chunk.getSnapshotChunkBuilder().getTermIndexBuilder().setTerm(formerTerm);
-chunk.getLastRaftConfigurationLogEntryProtoBuilder().getConfigurationEntryBuilder().addPeers(formerLeader.identity.toPeer().getRaftPeerProto());
+  @Test
+  void snapshotChunkOfFormerLeaderLeavesTheMembershipUnchanged() throws Exception {
+    appendRecords(1);
+    assertConverged();
+    TestMember formerLeader = waitForLeader();
+    long formerTerm = formerLeader.leaderLog.orElseThrow().getEpoch();
+    stopMember(formerLeader.identity);
+    appendRecords(1);
+    RaftMember follower = listFollowers().getFirst();
+    InstallSnapshotRequestProto.Builder chunk =
+        InstallSnapshotRequestProto.newBuilder().setLeaderTerm(formerTerm);
+    chunk
+        .getServerRequestBuilder()
+        .setRequestorId(formerLeader.identity.toPeer().getId().toByteString())
+        .getRaftGroupIdBuilder()
+        .setId(
+            RaftGroupId.valueOf(UUID.nameUUIDFromBytes("cluster".getBytes(UTF_8))).toByteString());
+    chunk.getSnapshotChunkBuilder().getTermIndexBuilder().setTerm(formerTerm);
+    chunk
+        .getLastRaftConfigurationLogEntryProtoBuilder()
+        .getConfigurationEntryBuilder()
+        .addPeers(formerLeader.identity.toPeer().getRaftPeerProto());
 
-try (Transport transport = new Transport(new ClusterCredentials("cluster", "token"), "former", "former", 1);
-RaftPeers peers = new RaftPeers(transport, group)) {
-peers.getClient(follower).call(RaftCall.Method.INSTALL_SNAPSHOT, chunk.build().toByteArray()).get();
-}
+    try (Transport transport =
+            new Transport(new ClusterCredentials("cluster", "token"), "former", "former", 1);
+        RaftPeers peers = new RaftPeers(transport, group)) {
+      peers
+          .getClient(follower)
+          .call(RaftCall.Method.INSTALL_SNAPSHOT, chunk.build().toByteArray())
+          .get();
+    }
 
-assertThat(running.get(follower).log.getMembers()).isEqualTo(group);
-}
+    assertThat(running.get(follower).log.getMembers()).isEqualTo(group);
+  }
 
-private static void waitUntilReady(TestMember member) throws InterruptedException {
-waitUntil(() -> member.log.findUnreadyCause().isEmpty());
-}
+  private static void waitUntilReady(TestMember member) throws InterruptedException {
+    waitUntil(() -> member.log.findUnreadyCause().isEmpty());
+  }
 
-private void damageDisk(RaftMember member, DiskFault fault, Path backup) throws IOException {
+  private void damageDisk(RaftMember member, DiskFault fault, Path backup) throws IOException {
     switch (fault) {
       case EMPTIED -> directories.remove(member);
       case ROLLED_BACK -> directories.put(member, backup);

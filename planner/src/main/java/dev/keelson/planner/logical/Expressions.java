@@ -1,6 +1,7 @@
 package dev.keelson.planner.logical;
 
 import com.google.protobuf.ByteString;
+import dev.keelson.columnar.Cancellation;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.execution.expression.function.FunctionLibrary;
@@ -93,6 +94,7 @@ public final class Expressions {
 
   /** Returns the arguments of a call, and an empty list for any other expression. */
   public static List<Expression> getArguments(Expression expression) {
+    Cancellation.checkInterrupt();
     return expression.getCall().getArgumentsList();
   }
 

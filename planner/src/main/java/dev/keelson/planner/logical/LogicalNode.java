@@ -1,5 +1,6 @@
 package dev.keelson.planner.logical;
 
+import dev.keelson.columnar.Cancellation;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ProjectNode;
@@ -19,6 +20,7 @@ public final class LogicalNode {
 
   /** Creates a node. {@code operator} has its output types and no {@code input_nodes}. */
   public LogicalNode(PlanNode operator, List<LogicalNode> inputs) {
+    Cancellation.checkInterrupt();
     this.operator = operator;
     this.inputs = List.copyOf(inputs);
   }
@@ -30,6 +32,8 @@ public final class LogicalNode {
   }
 
   public PlanNode getOperator() {
+    // Every pass over a plan calls this, so the check bounds how long a cancelled planner runs.
+    Cancellation.checkInterrupt();
     return operator;
   }
 

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MessageSizeEstimator;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -22,11 +23,13 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.channels.ClosedChannelException;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
@@ -48,10 +51,12 @@ public final class Transport implements AutoCloseable {
   /** The limit on a frame's header and payload together. A larger frame closes the connection. */
   public static final int MAX_FRAME_BYTES = 64 << 20;
 
-  // Longer than the 30 s pause that a node must survive without a failure.
   // Tunnels and address translators forget an idle path, and the next shuffle then starts slowly.
   private static final int KEEPALIVE_IDLE_SECONDS = 15;
+  // Longer than the 30 s pause that a node must survive without a failure.
   private static final int CONNECT_TIMEOUT_MILLIS = 45_000;
+  // Linux gives up after 3 s with the lowest value of tcp_syn_retries.
+  private static final Duration MIN_KERNEL_CONNECT_TIMEOUT = Duration.ofSeconds(2);
   private static final int ACCEPT_BACKLOG = 4096;
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(128 << 10, 512 << 10);
@@ -99,6 +104,11 @@ public final class Transport implements AutoCloseable {
   private static EventLoopGroup createThreads(String threadName, int threadCount) {
     return new MultiThreadIoEventLoopGroup(
         threadCount, new DefaultThreadFactory(threadName, true), NioIoHandler.newFactory());
+  }
+
+  /** Returns the memory that the unsent frames of all connections of this process share. */
+  public static long getMaxBufferBytes() {
+    return PlatformDependent.maxDirectMemory();
   }
 
   /**
@@ -165,6 +175,7 @@ public final class Transport implements AutoCloseable {
               : new ClosedChannelException());
       return;
     }
+    long startNanos = System.nanoTime();
     ChannelFuture attempt =
         new Bootstrap()
             .group(dedicatedThreads.getOrDefault(kind, ioThreads))
@@ -179,7 +190,8 @@ public final class Transport implements AutoCloseable {
     attempt.addListener(
         _ -> {
           if (!attempt.isSuccess()) {
-            result.completeExceptionally(attempt.cause());
+            result.completeExceptionally(
+                classifyFailure(attempt.cause(), Duration.ofNanos(System.nanoTime() - startNanos)));
           }
         });
     result.exceptionally(
@@ -193,8 +205,17 @@ public final class Transport implements AutoCloseable {
    * Returns whether {@code error}, from {@link #connect}, shows that nothing listens on the port.
    */
   public static boolean isRefusedConnection(@Nullable Throwable error) {
-    return error instanceof ConnectException
-        && String.valueOf(error.getMessage()).contains("refused");
+    return error instanceof ConnectException && !(error instanceof ConnectTimeoutException);
+  }
+
+  /**
+   * The JDK reports a refusal and the kernel's timeout as the same exception, with a message in the
+   * language of the locale. Only the duration of the attempt tells them apart.
+   */
+  static Throwable classifyFailure(Throwable error, Duration attemptDuration) {
+    return isRefusedConnection(error) && attemptDuration.compareTo(MIN_KERNEL_CONNECT_TIMEOUT) >= 0
+        ? new ConnectTimeoutException(error.getMessage())
+        : error;
   }
 
   private ChannelHandler createInitializer(

@@ -17,6 +17,7 @@ import java.net.ConnectException;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,19 @@ class TransportTest {
   @AfterEach
   void closeTransports() {
     transports.forEach(Transport::close);
+  }
+
+  @Test
+  void tellsRefusalFromTimeoutInAnyLanguage() {
+    Throwable refusal =
+        Transport.classifyFailure(
+            new ConnectException("Verbindungsaufbau abgelehnt"), Duration.ofMillis(1));
+    Throwable timeout =
+        Transport.classifyFailure(
+            new ConnectException("Wartezeit abgelaufen"), Duration.ofSeconds(3));
+
+    assertThat(Transport.isRefusedConnection(refusal)).isTrue();
+    assertThat(Transport.isRefusedConnection(timeout)).isFalse();
   }
 
   @Test
