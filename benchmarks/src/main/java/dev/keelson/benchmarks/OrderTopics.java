@@ -27,7 +27,7 @@ record OrderTopics(String bootstrapServers, int orderCount) {
   private static final int ITEM_COUNT = 10_000;
   private static final int ORDERS_PER_MILLISECOND = 10;
   private static final int PAYMENT_DELAY_MILLIS = 3000;
-  private static final LocalDateTime START_TIME = LocalDateTime.of(2027, 1, 4, 12, 0);
+  private static final LocalDateTime START_TIME = LocalDateTime.of(2021, 1, 4, 12, 0);
   private static final DateTimeFormatter TIME_FORMAT =
       DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm:ss.SSS");
 

@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
  */
 final class EventTables {
   static final List<String> NAMES = List.of("a", "b");
-  static final LocalDateTime START_TIME = LocalDateTime.of(2027, 1, 4, 23, 59, 0);
+  static final LocalDateTime START_TIME = LocalDateTime.of(2021, 1, 4, 23, 59, 0);
 
   private static final List<String> COLUMN_NAMES = List.of("id", "k", "s", "v", "d", "m", "t");
   private static final List<DataType> TYPES =

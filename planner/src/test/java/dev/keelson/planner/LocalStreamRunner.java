@@ -1,5 +1,7 @@
 package dev.keelson.planner;
 
+import dev.keelson.spi.read.ReaderStatus;
+import dev.keelson.protocol.control.PartitionProgress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.columnar.BatchConsumer;
@@ -173,7 +175,7 @@ final class LocalStreamRunner implements AutoCloseable {
     if (!readers.isEmpty()) {
       SourceFilter reader = readers.get(random.nextInt(readers.size()));
       reader.addBatch(
-          rows.selectColumns(ColumnIndexes.toArray(reader.getSource().getColumnsList())));
+          rows.selectColumns(ColumnIndexes.toArray(reader.getSource().getColumnsList())), _ -> "partition");
       deliverBatches(_ -> random.nextBoolean());
     }
   }
@@ -196,15 +198,15 @@ final class LocalStreamRunner implements AutoCloseable {
       TaskSnapshot.Builder snapshot = TaskSnapshot.newBuilder();
       task.source.ifPresent(
           reader -> {
-            reader.recordPoll(0, OptionalLong.of(0));
+            reader.getWatermarkTracker().recordStatus(new ReaderStatus(Map.of(), 1, Long.MAX_VALUE, 0, OptionalLong.of(0), true, Optional.empty()));
             reader.handleBarrier(barrier.build());
             reader.addToSnapshot(snapshot);
           });
-      if (snapshot.getEventTime().hasEffectiveWatermarkMicros()) {
+      for (PartitionProgress partition : snapshot.getEventTime().getPartitionsList()) {
         next.setEffectiveWatermarkMicros(
             Math.max(
                 next.getEffectiveWatermarkMicros(),
-                snapshot.getEventTime().getEffectiveWatermarkMicros()));
+                partition.getWatermarkMicros()));
       }
       deliverBatches(channel -> channel.consumer() == task);
       task.fragment.flushOutput(barrier.build());

@@ -89,7 +89,7 @@ final class StreamPlanTest {
     try (LocalStreamRunner runner = startPastFirstWindow(APPEND_SINK + WINDOW_COUNTS)) {
       assertThatThrownBy(() -> runner.addRows("a", EventTables.createEvent(1, START_TIME)))
           .hasMessageContainingAll(
-              "Table a has a late record", "2027-01-04 23:59:00", "stream.dead-letter-table");
+              "Table a has a late record", "2021-01-04 23:59:00", "stream.dead-letter-table");
     }
   }
 
@@ -115,7 +115,7 @@ final class StreamPlanTest {
           .containsExactlyInAnyOrder(
               "truncated",
               "the event time t is NULL",
-              "the event time t is 2027-01-04 23:59:00; expected at least 2027-01-05 00:58:55");
+              "the event time t is 2021-01-04 23:59:00; expected at least 2021-01-05 00:58:55");
     }
   }
 

@@ -318,7 +318,7 @@ final class StreamFaultTest extends ServiceClusterFixture {
     for (int minute = 1; minute <= 6; minute++) {
       Files.writeString(
           events.resolve(minute + ".json"),
-          "{\"t\":\"2027-01-04 10:0%d:00\"}\n{\"t\":\"2027-01-04 10:0%d:30\"}\n"
+          "{\"t\":\"2021-01-04 10:0%d:00\"}\n{\"t\":\"2021-01-04 10:0%d:30\"}\n"
               .formatted(minute, minute - 1));
       long eventCount = 2L * minute;
       stream.waitUntil(() -> getStatus().eventCount() == eventCount);

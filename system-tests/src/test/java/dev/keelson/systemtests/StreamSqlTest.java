@@ -39,7 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs stream SQL from Kafka on a cluster of real processes, through the commands. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
 final class StreamSqlTest {
-  private static final LocalDateTime START_TIME = LocalDateTime.of(2027, 1, 4, 10, 0);
+  private static final LocalDateTime START_TIME = LocalDateTime.of(2021, 1, 4, 10, 0);
 
   /** Each query has the columns x, y and n, and is unique in x and y. */
   private static final List<String> QUERIES =

@@ -1,5 +1,6 @@
 package dev.keelson.api.client;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 
 /**
@@ -9,11 +10,12 @@ import java.util.List;
  * @param checkpointTimeMillis when that checkpoint was published
  * @param checkpointDurationMillis the time from its barrier to its publication
  * @param eventCount the input events in the last decided checkpoint, which may not be published yet
- * @param lagMillis the time since its barrier: the age of the committed view
+ * @param lagMillis an upper bound of the age of the oldest event that the sinks do not show
  * @param restartCount how often the tasks were restored from a checkpoint
  * @param workerIds the workers that run the tasks
  * @param parallelism the task count of the widest stage
- * @param backlogEventCount the events that the sources know to be unread
+ * @param backlogEventCount the unread events, or null if some reader cannot tell
+ * @param unreachableReaderCount the source tasks that cannot reach their table
  * @param deadLetterCount the events in the dead-letter table
  * @param stateBytes the size of the checkpoint's state files
  */
@@ -27,6 +29,6 @@ public record StreamStatus(
     int restartCount,
     List<String> workerIds,
     int parallelism,
-    long backlogEventCount,
+    @Nullable Long backlogEventCount, int unreachableReaderCount,
     long deadLetterCount,
     long stateBytes) {}

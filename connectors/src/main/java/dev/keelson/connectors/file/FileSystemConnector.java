@@ -1,5 +1,6 @@
 package dev.keelson.connectors.file;
 
+import dev.keelson.spi.read.DataLossPolicy;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.file.metadata.DirectoryListing;
@@ -38,6 +39,7 @@ public final class FileSystemConnector implements Connector {
     String uri = options.getPathUri();
     FileFormat format = createFormat(table, options, store);
     Optional<Duration> monitorInterval = options.findPositiveDuration("source.monitor-interval");
+DataLossPolicy dataLossPolicy = monitorInterval.isPresent() ? DataLossPolicy.parseOption(options) : DataLossPolicy.FAIL;
     options.rejectUnknownOptions();
     if (monitorInterval.isPresent()) {
       if (!(format instanceof JsonLinesFormat json)) {
@@ -48,7 +50,7 @@ public final class FileSystemConnector implements Connector {
           uri,
           json.getFiles(),
           TableColumns.getDeclaredColumns(table),
-          monitorInterval.get());
+          monitorInterval.get(), dataLossPolicy);
     }
     return new FileTableSource(
         TypeCodec.decodeFields(table.getColumnsList()),

@@ -1,5 +1,7 @@
 package dev.keelson.connectors.file;
 
+import dev.keelson.spi.read.DataLossPolicy;
+import java.time.InstantSource;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.Field;
@@ -20,11 +22,10 @@ import java.util.Map;
 import java.util.function.Predicate;
 
 /**
- * A directory of JSON Lines files that appear or grow. Each file is a partition, named by its path
- * relative to the directory.
+ * A directory of JSON Lines files that appear or grow. Each file has its own position.
  */
 record MonitoredDirectory(
-    ObjectStore store, String uri, TextFiles files, List<Field> columns, Duration interval)
+    ObjectStore store, String uri, TextFiles files, List<Field> columns, Duration interval, DataLossPolicy dataLossPolicy)
     implements TableSource.Unbounded {
   /** Every reader lists the whole directory, so more readers cost more than they gain. */
   private static final int MAX_READER_COUNT = 16;
@@ -61,15 +62,11 @@ record MonitoredDirectory(
       int readerCount,
       Map<String, ByteString> positions,
       MalformedRecordHandler handler) {
-    Predicate<String> isAssigned =
-        name -> Math.floorMod(name.hashCode(), readerCount) == readerIndex;
-    Map<String, ByteString> assignedPositions = Maps.filterKeys(positions, isAssigned::test);
+    
     return new DirectoryReader(
         uri,
         Arrays.stream(columnIndexes).mapToObj(columns::get).toList(),
-        assignedPositions,
-        new DirectoryScanner(
-            new MonitoredPath(store, uri, files, interval), isAssigned, assignedPositions),
+        new DirectoryScanner(new MonitoredPath(store, uri, files, interval, dataLossPolicy), readerIndex, readerCount, positions, InstantSource.system()),
         handler);
   }
 }

@@ -1,5 +1,6 @@
 package dev.keelson.connectors.kafka;
 
+import dev.keelson.connectors.kafka.read.RangeReader;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -28,17 +29,16 @@ import org.apache.kafka.common.Uuid;
 /** A fixed range of offsets in each partition of a topic. */
 final class KafkaBoundedSource implements TableSource.Bounded {
   private static final long SPLIT_OFFSET_COUNT = 1 << 20;
-  private static final Duration POLL_TIMEOUT = Duration.ofMillis(500);
-  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
+  
 
   private final KafkaTable table;
   private final List<Field> columns;
-  private final Supplier<List<KafkaRange>> ranges;
+  private final boolean endsAtLatestOffset; private final Supplier<Boolean> isCompacted; private final Supplier<List<KafkaRange>> ranges;
 
   KafkaBoundedSource(
-      KafkaTable table, List<Field> columns, OffsetSelector start, OffsetSelector end) {
+      KafkaTable table, List<Field> columns, OffsetSelector start, OffsetSelector end, boolean endsAtLatestOffset) {
     this.table = table;
-    this.columns = columns;
+    this.columns = columns; this.endsAtLatestOffset = endsAtLatestOffset; this.isCompacted = Suppliers.memoize(table::mayBeCompacted);
     this.ranges =
         Suppliers.memoize(
             () ->
@@ -66,55 +66,30 @@ final class KafkaBoundedSource implements TableSource.Bounded {
   }
 
   @Override
+  public boolean isDeterministic() { return !isCompacted.get(); }
+
+  @Override
   public void readSplit(ByteString split, int[] columnIndexes, BatchConsumer output) {
-    KafkaRange range = Messages.parseMessage(KafkaRange.parser(), split);
-    TopicPartition partition = new TopicPartition(table.getTopic(), range.getPartition());
-    try (TopicReader reader =
-        new TopicReader(
-            table,
-            Arrays.stream(columnIndexes).mapToObj(columns::get).toList(),
-            this::rejectRecord,
-            PROGRESS_TIMEOUT)) {
-      reader.requireTopic(range);
-      reader.addPartition(partition, range.getStartOffset());
-      long progressNanos = System.nanoTime();
-      for (long offset = range.getStartOffset(); offset < range.getEndOffset(); ) {
-        reader.pollRecords(POLL_TIMEOUT, range.getEndOffset(), output);
-        long nextOffset = requireNonNull(reader.getNextOffsets().get(partition));
-        if (nextOffset > offset) {
-          progressNanos = System.nanoTime();
-        } else if (System.nanoTime() - progressNanos > PROGRESS_TIMEOUT.toNanos()) {
-          throw new KeelsonException(
-              ErrorCode.SERVICE_UNAVAILABLE,
-              "%s: partition %d gave nothing at offset %d for %d s"
-                  .formatted(table, range.getPartition(), offset, PROGRESS_TIMEOUT.toSeconds()));
-        }
-        offset = nextOffset;
-      }
-    }
+    new RangeReader(table, Arrays.stream(columnIndexes).mapToObj(columns::get).toList())
+        .readRange(Messages.parseMessage(KafkaRange.parser(), split), endsAtLatestOffset, output);
   }
 
-  private void rejectRecord(String partition, long offset, byte[] record, String reason) {
-    throw new KeelsonException(
-        ErrorCode.MALFORMED_INPUT,
-        "Cannot read partition %s, offset %d of %s: %s"
-            .formatted(partition, offset, table, reason));
-  }
-
-  private static List<KafkaRange> divideOffsets(
+  private List<KafkaRange> divideOffsets(
       Uuid topicId, Map<TopicPartition, Long> startOffsets, Map<TopicPartition, Long> endOffsets) {
     List<KafkaRange> ranges = new ArrayList<>();
+// The task that meets a compacted offset must also be the one that reads the end of the partition.
+long splitOffsetCount = isCompacted.get() ? Long.MAX_VALUE / 2 : SPLIT_OFFSET_COUNT;
     endOffsets.forEach(
         (partition, end) -> {
           for (long start = startOffsets.getOrDefault(partition, 0L);
               start < end;
-              start += SPLIT_OFFSET_COUNT) {
+              start += splitOffsetCount) {
             ranges.add(
                 KafkaRange.newBuilder()
                     .setPartition(partition.partition())
                     .setStartOffset(start)
                     .setTopicId(topicId.toString())
-                    .setEndOffset(Math.min(end, start + SPLIT_OFFSET_COUNT))
+                    .setEndOffset(Math.min(end, start + splitOffsetCount)).setIsCompacted(isCompacted.get())
                     .build());
           }
         });

@@ -1,5 +1,6 @@
 package dev.keelson.connectors.kafka;
 
+import dev.keelson.spi.read.DataLossPolicy;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
@@ -82,9 +83,10 @@ public final class KafkaConnector implements Connector {
         options
             .findPositiveDuration("scan.topic-partition-discovery.interval")
             .orElse(DEFAULT_DISCOVERY_INTERVAL);
-    options.rejectUnknownOptions();
+    DataLossPolicy dataLossPolicy = boundedMode.equals("unbounded") ? DataLossPolicy.parseOption(options) : DataLossPolicy.FAIL;
+options.rejectUnknownOptions();
     return boundedMode.equals("unbounded")
-        ? new KafkaStreamSource(table, columns, start, discoveryInterval)
-        : new KafkaBoundedSource(table, columns, start, end);
+        ? new KafkaStreamSource(table, columns, start, discoveryInterval, dataLossPolicy)
+        : new KafkaBoundedSource(table, columns, start, end, boundedMode.equals("latest-offset"));
   }
 }

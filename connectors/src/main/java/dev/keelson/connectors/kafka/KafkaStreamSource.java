@@ -1,5 +1,6 @@
 package dev.keelson.connectors.kafka;
 
+import dev.keelson.spi.read.DataLossPolicy;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.Field;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
@@ -16,7 +17,7 @@ import java.util.Map;
 
 /** A topic as an unbounded table. A partition is named {@code topic-index}. */
 record KafkaStreamSource(
-    KafkaTable table, List<Field> columns, OffsetSelector start, Duration discoveryInterval)
+    KafkaTable table, List<Field> columns, OffsetSelector start, Duration discoveryInterval, DataLossPolicy dataLossPolicy)
     implements TableSource.Unbounded {
   @Override
   public List<Field> getColumns() {
@@ -45,7 +46,7 @@ record KafkaStreamSource(
             table,
             Arrays.stream(columnIndexes).mapToObj(columns::get).toList(),
             handler,
-            discoveryInterval);
+            discoveryInterval, dataLossPolicy);
     try {
       return new KafkaStreamReader(
           table, reader, index -> index % readerCount == readerIndex, positions);

@@ -178,21 +178,7 @@ class DirectoryTest {
     assertThat(malformedRecords).containsExactly("a.json@9: broken");
   }
 
-  @Test
-  void removesPositionOfDeletedFileOnce() throws IOException {
-    append("a.json", "{\"id\":1}\n");
-    append("b.json", "{\"id\":2}\n");
-    try (StreamReader reader = openReader(Map.of())) {
-      pollUntil(reader, 2);
-
-      Files.delete(path.resolve("a.json"));
-      while (!reader.getPositions().get("a.json").isEmpty()) {
-        assertThat(reader.pollRecords(Duration.ofMillis(10), _ -> {})).isZero();
-      }
-
-      assertThat(reader.getPositions()).containsOnlyKeys("b.json");
-    }
-  }
+  
 
   @Test
   void failsWhenMonitoredFileIsReplaced() throws IOException {

@@ -1,6 +1,7 @@
 package dev.keelson.connectors.kafka;
 
 import static dev.keelson.connectors.TestTables.TOKEN;
+import dev.keelson.spi.read.ReaderStatus;
 import static dev.keelson.connectors.TestTables.assertFailure;
 import static dev.keelson.connectors.TestTables.createRow;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -69,7 +70,7 @@ class KafkaTest extends SinkContract {
 
   @BeforeAll
   static void startServer() throws IOException {
-    server = KafkaServer.start();
+    server = KafkaServer.start(_ -> "log.cleaner.backoff.ms=100");
     admin = server.createAdmin();
   }
 
@@ -247,6 +248,119 @@ class KafkaTest extends SinkContract {
   }
 
   @Test
+  void recordsDeletedOffsetsThatItIsToldToSkip() throws Exception {
+    table = table.toBuilder().putOptions("scan.on-data-loss", "skip").build();
+    Map<String, ByteString> positions = createSource().resolveStartPositions();
+    sendTransaction(true, 1, "{\"id\":1}", "{\"id\":2}", "{\"id\":3}");
+    admin.deleteRecords(Map.of(new TopicPartition(topic, 1), RecordsToDelete.beforeOffset(2))).all().get();
+    try (StreamReader reader = openReader(0, 1, positions)) {
+      pollUntil(reader, 1);
+    }
+
+    assertThat(rows).extracting(List::getFirst).containsExactly(3L);
+    assertThat(malformedRecords).containsExactly(topic + "-1@0: ");
+  }
+
+  @Test
+  void detectsLogThatWasTruncatedBeforeRestore() throws Exception {
+    sendKeyedRecords(0, 3);
+    Map<String, ByteString> positions;
+    try (StreamReader reader = openReader(0, 1, Map.of())) {
+      pollUntil(reader, 3);
+      positions = reader.getPositions();
+    }
+    server.kill();
+    server.truncateLog(topic, 0);
+    server.restart();
+    sendKeyedRecords(10, 15);
+
+    try (StreamReader reader = openReader(0, 1, positions)) {
+      assertFailure(ErrorCode.OFFSET_OUT_OF_RANGE, () -> pollUntil(reader, 4), "truncated to offset 0");
+    }
+    table = table.toBuilder().putOptions("scan.on-data-loss", "skip").build();
+    try (StreamReader reader = openReader(0, 1, positions)) {
+      pollUntil(reader, 8);
+    }
+    assertThat(rows).extracting(List::getFirst).containsExactly(0L, 1L, 2L, 10L, 11L, 12L, 13L, 14L);
+    assertThat(malformedRecords).containsExactly(topic + "-0@3: ");
+  }
+
+  @Test
+  void reportsOpenTransactionAsBacklog() throws Exception {
+    try (KafkaProducer<String, String> producer = beginTransaction("none");
+        StreamReader reader = openReader(0, 1, Map.of())) {
+      producer.send(new ProducerRecord<>(topic, 0, null, "{}")).get();
+      while (reader.pollStatus().backlogRecordCount().isEmpty()) {
+        assertThat(reader.pollRecords(Duration.ofMillis(10), _ -> {})).isZero();
+      }
+      ReaderStatus status = reader.pollStatus();
+
+      assertThat(status.backlogRecordCount()).hasValue(1);
+      assertThat(status.partitions()).containsEntry(topic + "-0", ReaderStatus.PartitionState.BEHIND).containsEntry(topic + "-1", ReaderStatus.PartitionState.CAUGHT_UP);
+      assertThat(status.waitCause().orElseThrow()).contains("open transaction at offset 0");
+      producer.abortTransaction();
+    }
+  }
+
+  @Test
+  void updatesBacklogOfPausedReaderWithFullBuffer() throws InterruptedException {
+    table = table.toBuilder().putOptions("properties.fetch.max.bytes", "100").build();
+    try (StreamReader reader = openReader(0, 1, Map.of())) {
+      for (int recordCount = 100; recordCount <= 300; recordCount += 100) {
+        sendKeyedRecords(recordCount - 100, recordCount);
+        while (reader.pollStatus().backlogRecordCount().orElse(0) != recordCount) {
+          Thread.sleep(10);
+        }
+      }
+      pollUntil(reader, 300);
+    }
+    assertThat(rows).hasSize(300).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void omitsTombstonesFromBoundedRead() throws IOException {
+    sendTransaction(true, 0, "{\"id\":1}", null, "{\"id\":2}");
+    readCommittedRows();
+
+    assertThat(tables.readRows(table.toBuilder().putOptions("scan.bounded.mode", "latest-offset").build()))
+        .extracting(List::getFirst).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void readsEveryKeyOfTopicThatIsCompactedAfterPlanning() throws InterruptedException {
+    topic += "-compacted";
+    server.createTopic(new NewTopic(topic, 1, (short) 1).configs(Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0")));
+    table = table.toBuilder().putOptions("topic", topic).putOptions("scan.bounded.mode", "latest-offset").build();
+    sendKeyedRecords(0, 1000);
+    TableSource.Bounded source = (TableSource.Bounded) tables.createSource(table);
+    ByteString split = source.listSplits(new int[] {0}, List.of()).getFirst().descriptor();
+    sendKeyedRecords(1000, 1600);
+    // A record in a later segment lets the cleaner process the earlier segments.
+    while (tables.readRows(table).stream().anyMatch(row -> row.getFirst().equals(599L))) {
+      sendKeyedRecords(1000, 1001);
+      Thread.sleep(100);
+    }
+    source.readSplit(split, new int[] {0}, batch -> rows.addAll(ColumnValues.getRows(List.of(DataType.BIGINT), batch)));
+
+    assertThat(rows.stream().map(row -> (Long) row.getFirst() % 1000).distinct()).hasSize(1000);
+    assertThat(source.isDeterministic()).isFalse();
+    TableDefinition fixedEnd =
+        table.toBuilder().putOptions("scan.bounded.mode", "specific-offsets").putOptions("scan.bounded.specific-offsets", "partition:0,offset:1000").build();
+    assertFailure(ErrorCode.INPUT_CHANGED, () -> tables.readRows(fixedEnd), "compaction");
+  }
+
+  /** Sends the ids from {@code startId} to {@code endId}, exclusive, with the keys id % 1000. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void sendKeyedRecords(int startId, int endId) {
+    try (KafkaProducer<String, String> producer =
+        new KafkaProducer<>(Map.of("bootstrap.servers", server.getBootstrapServers()), new StringSerializer(), new StringSerializer())) {
+      for (int id = startId; id < endId; id++) {
+        producer.send(new ProducerRecord<>(topic, 0, "key" + id % 1000, "{\"id\":" + id + "}"));
+      }
+    }
+  }
+
+  @Test
   void keepsPositionsWhileBrokerIsUnreachable() {
     Map<String, ByteString> positions = createSource().resolveStartPositions();
     table =
@@ -257,7 +371,7 @@ class KafkaTest extends SinkContract {
     try (StreamReader reader = openReader(0, 1, positions)) {
       assertThat(reader.pollRecords(Duration.ofMillis(10), _ -> {})).isZero();
       assertThat(reader.getPositions()).isEqualTo(positions);
-      assertThat(reader.getBacklog()).isEmpty();
+      assertThat(reader.pollStatus().backlogRecordCount()).isEmpty();
     }
   }
 
@@ -328,15 +442,15 @@ class KafkaTest extends SinkContract {
     sendTransaction(true, 0, "{\"id\":1}");
     try (StreamReader reader = openReader(0, 1, Map.of())) {
       pollUntil(reader, 1);
-      while (reader.getBacklog().orElse(1) > 0) {
+      while (reader.pollStatus().backlogRecordCount().orElse(1) > 0) {
         reader.pollRecords(Duration.ofMillis(10), _ -> {});
       }
 
       server.kill();
       assertThat(reader.pollRecords(Duration.ofMillis(200), _ -> {})).isZero();
       // A backlog of zero would let event time pass the unreachable partitions.
-      assertThat(reader.pollRecords(Duration.ofSeconds(2), _ -> {})).isZero();
-      assertThat(reader.getBacklog()).isEmpty();
+      assertThat(reader.pollRecords(Duration.ofSeconds(3), _ -> {})).isZero(); assertThat(reader.pollStatus().waitCause().orElseThrow()).contains(topic, "unreachable");
+      assertThat(reader.pollStatus().backlogRecordCount()).isEmpty();
       server.restart();
       sendTransaction(true, 0, "{\"id\":2}");
 

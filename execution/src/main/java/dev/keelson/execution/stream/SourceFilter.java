@@ -1,5 +1,6 @@
 package dev.keelson.execution.stream;
 
+import java.time.InstantSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.columnar.BatchConsumer;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * earlier than the effective watermark goes to the dead-letter table; without one, it fails the
  * job.
  */
-public final class SourceFilter implements BatchConsumer, MalformedRecordHandler {
+public final class SourceFilter implements MalformedRecordHandler {
   /** The columns of a dead-letter table. */
   public static final List<Field> DEAD_LETTER_COLUMNS =
       List.of(
@@ -54,16 +55,9 @@ public final class SourceFilter implements BatchConsumer, MalformedRecordHandler
   private final int deadLetterIndex;
   private final RowBatchBuilder deadLetters = RowBatchBuilder.forTypes(DEAD_LETTER_TYPES, 0);
 
-  private IntFunction<Optional<RecordLocation>> rowLocator = _ -> Optional.empty();
+  private final WatermarkTracker watermarks;
+private IntFunction<Optional<RecordLocation>> rowLocator = _ -> Optional.empty();
   private long effectiveWatermarkMicros = NO_TIME;
-  private long latestTimeMicros = NO_TIME;
-
-  /** The value of {@code latestTimeMicros} when the reader last had no backlog. */
-  private long completeTimeMicros = NO_TIME;
-
-  private long activeTimeNanos = System.nanoTime();
-  private boolean hasBacklog = true;
-  private boolean hasReadSinceSnapshot;
   private long deadLetterCount;
 
   private SourceFilter(
@@ -72,7 +66,7 @@ public final class SourceFilter implements BatchConsumer, MalformedRecordHandler
     this.columns =
         TypeCodec.decodeFields(
             source.getColumnsList().stream().map(source.getTable()::getColumns).toList());
-    this.fragment = fragment;
+    this.fragment = fragment; this.watermarks = new WatermarkTracker(source, InstantSource.system());
     this.sourceIndex = sourceIndex;
     this.deadLetterIndex = deadLetterIndex;
   }
@@ -106,41 +100,75 @@ public final class SourceFilter implements BatchConsumer, MalformedRecordHandler
     this.effectiveWatermarkMicros = effectiveWatermarkMicros;
   }
 
-  @Override
-  public void addBatch(RowBatch batch) {
+  public WatermarkTracker getWatermarkTracker() {
+    return watermarks;
+  }
+
+  /** Adds rows, whose partitions {@code partitionNames} gives by row index. */
+  public void addBatch(RowBatch batch, IntFunction<String> partitionNames) {
+    if (source.hasTimeColumn()) {
+      watermarks.addEventTimes(batch.getLongColumn(source.getTimeColumn()), partitionNames);
+    }
     fragment.addBatch(sourceIndex, source.hasTimeColumn() ? removeLateRows(batch) : batch);
   }
 
   private RowBatch removeLateRows(RowBatch batch) {
     LongColumn times = batch.getLongColumn(source.getTimeColumn());
+    int firstLateIndex = 0;
+    while (firstLateIndex < batch.getRowCount() && !isLate(times, firstLateIndex)) {
+      firstLateIndex++;
+    }
+    if (firstLateIndex == batch.getRowCount()) {
+      return batch;
+    }
     int[] rowIndexes = new int[batch.getRowCount()];
     int rowCount = 0;
     for (int rowIndex = 0; rowIndex < rowIndexes.length; rowIndex++) {
-      if (times.isNull(rowIndex) || times.getLong(rowIndex) < effectiveWatermarkMicros) {
+      if (isLate(times, rowIndex)) {
         rejectLateRow(batch, rowIndex);
       } else {
-        latestTimeMicros = Math.max(latestTimeMicros, times.getLong(rowIndex));
         rowIndexes[rowCount++] = rowIndex;
       }
     }
-    return rowCount == rowIndexes.length ? batch : batch.gather(rowIndexes, 0, rowCount);
+    return batch.gather(rowIndexes, 0, rowCount);
+  }
+
+  private boolean isLate(LongColumn times, int rowIndex) {
+    return times.isNull(rowIndex) || times.getLong(rowIndex) < effectiveWatermarkMicros;
+  }
+
+  /** Returns why event time cannot advance although the source is readable. */
+  public Optional<String> findWaitCause() {
+    return source.hasTimeColumn()
+        ? describeFutureWatermark().or(watermarks::findWaitCause)
+        : Optional.empty();
+  }
+
+  private Optional<String> describeFutureWatermark() {
+    return effectiveWatermarkMicros <= watermarks.getClockMicros()
+        ? Optional.empty()
+        : Optional.of(
+            "the effective watermark %s is in the future; resume the job with 'stream.watermark.reset-to'"
+                .formatted(formatTime(effectiveWatermarkMicros)));
+  }
+
+  private @Nullable String formatTime(long micros) {
+    return ColumnValues.getText(
+        columns.get(source.getTimeColumn()).type(), new LongColumn(1, new long[] {micros}, null), 0);
   }
 
   private void rejectLateRow(RowBatch batch, int rowIndex) {
-    Field timeColumn = columns.get(source.getTimeColumn());
-    String time =
-        ColumnValues.getText(timeColumn.type(), batch.getColumn(source.getTimeColumn()), rowIndex);
+    String timeColumnName = columns.get(source.getTimeColumn()).name();
+    LongColumn times = batch.getLongColumn(source.getTimeColumn());
     String reason =
-        time == null
-            ? "the event time %s is NULL".formatted(timeColumn.name())
-            : "the event time %s is %s; expected at least %s"
+        times.isNull(rowIndex)
+            ? "the event time %s is NULL".formatted(timeColumnName)
+            : "the event time %s is %s; expected at least %s%s"
                 .formatted(
-                    timeColumn.name(),
-                    time,
-                    ColumnValues.getText(
-                        timeColumn.type(),
-                        new LongColumn(1, new long[] {effectiveWatermarkMicros}, null),
-                        0));
+                    timeColumnName,
+                    formatTime(times.getLong(rowIndex)),
+                    formatTime(effectiveWatermarkMicros),
+                    describeFutureWatermark().map(" (%s)"::formatted).orElse(""));
     StringJoiner record = new StringJoiner(", ");
     for (int index = 0; index < columns.size(); index++) {
       Field column = columns.get(index);
@@ -156,6 +184,11 @@ public final class SourceFilter implements BatchConsumer, MalformedRecordHandler
   @Override
   public void handleRecord(String partition, long offset, byte[] record, String reason) {
     addDeadLetter("malformed", new RecordLocation(partition, offset), record, reason);
+  }
+
+  @Override
+  public void handleLostInput(String partition, long offset, String reason) {
+    addDeadLetter("lost", new RecordLocation(partition, offset), new byte[0], reason);
   }
 
   private void addDeadLetter(
@@ -188,20 +221,6 @@ public final class SourceFilter implements BatchConsumer, MalformedRecordHandler
     }
   }
 
-  /**
-   * Records the outcome of one poll of the reader. An unknown backlog holds the effective watermark
-   * back.
-   */
-  public void recordPoll(int recordCount, OptionalLong backlog) {
-    hasReadSinceSnapshot |= recordCount > 0;
-    hasBacklog = backlog.isEmpty() || backlog.getAsLong() > 0;
-    if (hasBacklog || recordCount > 0) {
-      activeTimeNanos = System.nanoTime();
-    }
-    if (!hasBacklog) {
-      completeTimeMicros = latestTimeMicros;
-    }
-  }
 
   /**
    * Emits the dead letters, which belong before the barrier, and takes over its effective
@@ -218,19 +237,9 @@ public final class SourceFilter implements BatchConsumer, MalformedRecordHandler
   public void addToSnapshot(TaskSnapshot.Builder snapshot) {
     snapshot.setDeadLetterCount(deadLetterCount);
     if (source.hasTimeColumn()) {
-      EventTimeProgress.Builder progress = snapshot.getEventTimeBuilder();
-      progress.setSourceId(source.getSourceId()).setIsIdle(!hasBacklog && !hasReadSinceSnapshot);
-      progress.setHasTimedOut(
-          progress.getIsIdle()
-              && source.getIdleTimeoutMillis() > 0
-              && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - activeTimeNanos)
-                  >= source.getIdleTimeoutMillis());
-      if (completeTimeMicros != NO_TIME) {
-        progress.setEffectiveWatermarkMicros(completeTimeMicros - source.getWatermarkDelayMicros());
-      }
-    }
-    deadLetterCount = 0;
-    hasReadSinceSnapshot = false;
+      snapshot.setEventTime(watermarks.getProgress());
+}
+deadLetterCount = 0;
   }
 
   private void flushDeadLetters() {

@@ -141,7 +141,10 @@ public final class JsonDecoder {
     return recordNumber == 1 && Arrays.stream(lastRecordNumbers).allMatch(number -> number == 0);
   }
 
-  /** Locates a row that {@link #decodeEvent} has added to the batch that is being emitted. */
+  /** Returns the partition of {@link #locateEvent}, without an allocation. */
+public String getEventPartition(int rowIndex) { return eventPartitions[rowIndex]; }
+
+/** Locates a row that {@link #decodeEvent} has added to the batch that is being emitted. */
   public RecordLocation locateEvent(int rowIndex) {
     return new RecordLocation(eventPartitions[rowIndex], eventOffsets[rowIndex]);
   }

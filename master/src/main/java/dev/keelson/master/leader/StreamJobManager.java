@@ -175,7 +175,7 @@ final class StreamJobManager {
             status.restartCount(),
             status.workerIds(),
             status.parallelism(),
-            status.backlogRecordCount(),
+            status.backlogRecordCount().isPresent() ? status.backlogRecordCount().getAsLong() : null, status.unreachableReaderCount(),
             status.deadLetterCount(),
             status.stateBytes());
     return new JobSummary(

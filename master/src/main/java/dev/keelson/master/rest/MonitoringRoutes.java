@@ -1,5 +1,6 @@
 package dev.keelson.master.rest;
 
+import java.util.Objects;
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.NodeStatus;
@@ -113,7 +114,7 @@ final class MonitoringRoutes {
       if (stream != null) {
         page.addGauge(
             "keelson_stream_lag_seconds",
-            "Age of the committed view",
+            "Age of the oldest event that is not yet visible, at most",
             labels,
             stream.lagMillis() / MILLIS_PER_SECOND);
         page.addGauge(
@@ -128,9 +129,10 @@ final class MonitoringRoutes {
             stream.eventCount());
         page.addGauge(
             "keelson_stream_backlog_events",
-            "Events that the sources know to be unread",
+            "Unread events; NaN if unknown",
             labels,
-            stream.backlogEventCount());
+            Objects.<Number>requireNonNullElse(stream.backlogEventCount(), Double.NaN));
+ page.addGauge("keelson_stream_unreachable_readers", "Source tasks that cannot reach their table", labels, stream.unreachableReaderCount());
         page.addGauge(
             "keelson_stream_state_bytes",
             "Size of the last checkpoint's state",

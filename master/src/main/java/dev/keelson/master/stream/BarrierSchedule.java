@@ -126,9 +126,7 @@ final class BarrierSchedule {
     return lastDurationMillis;
   }
 
-  long getLagMillis(long nowMillis) {
-    return nowMillis - publishedStartTimeMillis;
-  }
+  long getPublicationDurationMillis() { return publicationDurationMillis; }
 
   private long getPeriodMillis() {
     if (earlyBarrierCount > 0) {

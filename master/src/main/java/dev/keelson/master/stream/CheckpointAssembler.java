@@ -46,8 +46,7 @@ public final class CheckpointAssembler {
       StreamCheckpoint previous,
       long publishedCheckpointId,
       Execution execution,
-      List<TaskSnapshot> snapshots) {
-    StreamCheckpoint.Builder builder = StreamCheckpoint.newBuilder();
+      List<TaskSnapshot> snapshots, long recordLimit) { StreamCheckpoint.Builder builder = StreamCheckpoint.newBuilder().setRecordLimit(recordLimit);
     Watermarks.advanceWatermarks(previous, snapshots, builder);
     Set<String> garbageFiles = new TreeSet<>();
     previous.getOperatorsList().stream()

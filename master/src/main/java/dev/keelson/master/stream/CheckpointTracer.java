@@ -75,7 +75,7 @@ final class CheckpointTracer {
             .orElse(0);
     trace.lastTiming = lastSnapshot.getTiming();
     trace.lastTask = execution.describeTask(lastSnapshot.getTask());
-    trace.backlogRecordCount = execution.getBacklogRecordCount();
+    trace.backlogRecordCount = execution.getKnownBacklogRecordCount();
     trace.completionTimeMillis = nowMillis;
   }
 

@@ -1,5 +1,8 @@
 package dev.keelson.master.stream;
 
+import java.util.OptionalLong;
+import java.util.Comparator;
+import dev.keelson.protocol.control.SourceStatus;
 import dev.keelson.master.stream.StreamAction.SendCommand;
 import dev.keelson.protocol.StreamTopology;
 import dev.keelson.protocol.control.ExecutionId;
@@ -66,8 +69,43 @@ final class Execution {
     return statuses.values();
   }
 
-  long getBacklogRecordCount() {
-    return statuses.values().stream().mapToLong(StreamTaskStatus::getBacklogRecordCount).sum();
+  String getWorkerId(StreamTaskId task) {
+    return topology.getSlot(task).getWorkerId();
+  }
+
+  List<StreamTaskStatus> listSourceStatuses() {
+    return statuses.values().stream().filter(StreamTaskStatus::hasSource).toList();
+  }
+
+  /** Returns the backlog of the readers that know theirs. */
+long getKnownBacklogRecordCount() { return statuses.values().stream().mapToLong(status -> status.getSource().getBacklogRecordCount()).sum(); }
+
+/** Returns nothing unless every reader knows its backlog. */
+OptionalLong getBacklogRecordCount() { return isRunning() && listSourceStatuses().stream().allMatch(reader -> reader.getSource().hasBacklogRecordCount()) ? OptionalLong.of(getKnownBacklogRecordCount()) : OptionalLong.empty(); }
+
+  int getUnreachableReaderCount() {
+    return (int) statuses.values().stream().filter(status -> status.getSource().hasUnreachableMillis()).count();
+  }
+
+  /** Names a reader that waits, or else the one furthest behind if that exceeds {@code maxAgeMillis}. */
+  Optional<String> findSourceWaitCause(long maxAgeMillis) {
+    List<StreamTaskStatus> readers = listSourceStatuses();
+    return readers.stream()
+        .filter(reader -> !reader.getSource().getWaitCause().isEmpty())
+        .max(Comparator.comparingLong(reader -> reader.getSource().getUnreachableMillis()))
+        .or(() -> readers.stream()
+                    .filter(reader -> reader.getSource().getUnreadAgeMillis() > maxAgeMillis)
+                    .max(Comparator.comparingLong(reader -> reader.getSource().getUnreadAgeMillis())))
+        .map(this::describeSourceWait);
+  }
+
+  String describeSourceWait(StreamTaskStatus reader) {
+    SourceStatus source = reader.getSource();
+    String subject =
+        "the reader of table %s on worker %s".formatted(source.getTableName(), getWorkerId(reader.getTask()));
+    return source.getWaitCause().isEmpty()
+        ? "%s is %d s behind its source".formatted(subject, source.getUnreadAgeMillis() / 1000)
+        : "%s is waiting: %s".formatted(subject, source.getWaitCause());
   }
 
   void addReport(StreamReport report) {

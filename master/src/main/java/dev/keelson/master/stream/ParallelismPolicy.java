@@ -70,7 +70,7 @@ final class ParallelismPolicy {
             .filter(stage -> settings.getMaxStageParallelisms(stage.getKey()) > slotCount)
             .mapToDouble(Map.Entry::getValue)
             .sum();
-    long backlog = execution.getBacklogRecordCount();
+    long backlog = execution.getKnownBacklogRecordCount();
     if (scalableUtilization < HIGH_UTILIZATION || backlog == 0 || overloadStartBacklog == 0) {
       overloadStartMillis = nowMillis;
       overloadStartBacklog = backlog;

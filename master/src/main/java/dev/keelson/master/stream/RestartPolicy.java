@@ -10,6 +10,9 @@ import java.util.Optional;
 /**
  * Decides whether and when a stream job restarts. Data errors, other task errors and worker crashes
  * have separate limits. An unreachable server or a silent worker never fails the job.
+ *
+ * <p>A crash counts only if the job could have shown progress. An execution that starts while the
+ * sinks are behind can take no checkpoint and reads no input, so its crashes are not recorded.
  */
 final class RestartPolicy {
   static final long WINDOW_MILLIS = 10 * 60_000;
@@ -56,6 +59,11 @@ final class RestartPolicy {
             ErrorCode.WORKER_CRASHED,
             "%d consecutive executions ended with a worker crash before they made progress; the last was on worker %s"
                 .formatted(crashCount, workerId)));
+  }
+
+  /** Records that an outage of a server, not a crash, has kept an execution from making progress. */
+  void recordOutage() {
+    crashCount = 0;
   }
 
   void recordRelocation(long nowMillis) {

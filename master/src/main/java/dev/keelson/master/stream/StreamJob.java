@@ -1,5 +1,7 @@
 package dev.keelson.master.stream;
 
+import java.util.OptionalLong;
+import com.google.common.collect.Sets;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.master.stream.StreamAction.DecideCheckpoint;
 import dev.keelson.master.stream.StreamAction.SendCommand;
@@ -28,6 +30,14 @@ import org.jspecify.annotations.Nullable;
  * The state machine of one stream job. It has at most one execution, which it starts, or adopts
  * from an earlier leader, and ends after a failure.
  *
+ * <pre>
+ * ADOPTING  -> RESTORING  a worker reports a running execution, or the adoption timeout passes
+ * WAITING   -> RESTORING  the restart delay has passed, and a worker is usable
+ * RESTORING -> RUNNING    every task has restored its state
+ * RESTORING, RUNNING -> WAITING  a failure, a relocation, a change of parallelism, or the job's end
+ * ADOPTING, WAITING  -> ENDED    the job has failed or stopped, and no decision is pending
+ * </pre>
+ *
  * <p>Invariant: the execution is a continuation of the last decided checkpoint. No execution starts
  * while a decision is pending; otherwise it would repeat input that the sinks are about to get.
  */
@@ -41,28 +51,38 @@ final class StreamJob {
   /** After this time a stop gives up its last checkpoint. */
   private static final long STOP_TIMEOUT_MILLIS = 30_000;
 
-  private static final long MIN_SLOW_CHECKPOINT_MILLIS = 3000;
+  /** A reader that is further behind than this, and than two intervals, is a wait cause. */
+  private static final long MIN_REPORTED_UNREAD_AGE_MILLIS = 5000;
 
-  /** A checkpoint may overlap the publication of its predecessor, but of no earlier one. */
-  private static final int MAX_UNPUBLISHED_CHECKPOINT_COUNT = 2;
+  private enum State {
+    ADOPTING, WAITING, RESTORING, RUNNING, ENDED;
+
+    boolean canTransitionTo(State next) {
+      return switch (this) {
+        case ADOPTING, WAITING -> next == RESTORING || next == ENDED;
+        case RESTORING -> next == RUNNING || next == WAITING;
+        case RUNNING -> next == WAITING;
+        case ENDED -> false;
+      };
+    }
+  }
 
   private final StreamJobDefinition definition;
   private final StreamSettings settings;
   private final long epoch;
   private final WorkerPool workers;
   private final Consumer<StreamAction> actions;
-  private final CheckpointAssembler assembler;
-  private final BarrierSchedule schedule;
-  private final CheckpointTracer tracer;
+  private final CheckpointCoordinator checkpoints;
   private final ParallelismPolicy parallelismPolicy;
   private final RestartPolicy restartPolicy = new RestartPolicy();
+  private final ReaderRelocationPolicy readerRelocationPolicy = new ReaderRelocationPolicy();
   private final long adoptionDeadlineMillis;
 
-  private StreamCheckpoint checkpoint;
-  private @Nullable StreamCheckpoint pendingDecision;
-  private long publishedCheckpointId;
+  private State state;
 
+  /** Not null exactly in the states RESTORING and RUNNING. */
   private @Nullable Execution execution;
+
   private StreamPlacement lastPlacement = StreamPlacement.getDefaultInstance();
 
   // The workers that had a full disk or a broken path since the job last made progress.
@@ -70,20 +90,17 @@ final class StreamJob {
 
   private long executionCount;
   private long startTimeMillis;
-  private boolean canAdopt;
-  private boolean hasExecutionRun;
-  private boolean isBarrierInFlight;
+  
   private boolean isThrottled;
 
   private long stopDeadlineMillis = Long.MAX_VALUE;
   private long finalCheckpointId = Long.MAX_VALUE;
   private @Nullable Failure failure;
-  private boolean hasEnded;
+  
 
   private int restartCount;
   private @Nullable String lastRestartCause;
-  private long lastCompletionTimeMillis;
-  private double recordsPerSecond;
+  
 
   StreamJob(
       StreamJobDefinition definition,
@@ -96,22 +113,23 @@ final class StreamJob {
     this.epoch = epoch;
     this.workers = workers;
     this.actions = actions;
-    this.assembler = new CheckpointAssembler(definition);
-    this.schedule = new BarrierSchedule(settings.getCheckpointIntervalMillis(), nowMillis);
-    this.tracer =
-        new CheckpointTracer(definition.jobId(), settings.getCheckpointIntervalMillis(), nowMillis);
-    this.parallelismPolicy =
+    this.checkpoints = new CheckpointCoordinator(definition, nowMillis); this.parallelismPolicy =
         new ParallelismPolicy(settings, definition.checkpoint().getParallelism());
-    this.checkpoint = definition.checkpoint();
-    this.publishedCheckpointId = definition.publishedCheckpointId();
-    this.canAdopt = definition.isRecovered();
+    this.state = definition.isRecovered() ? State.ADOPTING : State.WAITING;
     this.adoptionDeadlineMillis = nowMillis + ADOPTION_TIMEOUT_MILLIS;
-    this.startTimeMillis = canAdopt ? adoptionDeadlineMillis : nowMillis;
-    this.lastCompletionTimeMillis = nowMillis;
+    this.startTimeMillis = definition.isRecovered() ? adoptionDeadlineMillis : nowMillis;
   }
 
   boolean hasEnded() {
-    return hasEnded;
+    return state == State.ENDED;
+  }
+
+  private void transitionTo(State next) {
+    if (!state.canTransitionTo(next)) {
+      throw new IllegalStateException(
+          "Stream job %s cannot go from %s to %s".formatted(definition.jobId(), state, next));
+    }
+    state = next;
   }
 
   void requestStop(long nowMillis) {
@@ -127,14 +145,14 @@ final class StreamJob {
             .filter(candidate -> candidate.getExecution().getJobId().equals(definition.jobId()))
             .findFirst()
             .orElse(null);
-    if (report != null && canAdopt && continuesCheckpoint(report)) {
+    if (report != null && state == State.ADOPTING && continuesCheckpoint(report)) {
       adoptExecution(workerId, report, nowMillis);
     }
     Execution current = execution;
     if (report != null && current != null && report.getExecution().equals(current.getId())) {
       // The commands since the previous connection ended are lost.
       sendCommand(workerId, current, StreamCommand.newBuilder().setIsThrottled(isThrottled));
-      if (isBarrierInFlight) {
+      if (!checkpoints.isIdle()) {
         sendCommand(workerId, current, createBarrierCommand());
       }
       handleReport(workerId, report, nowMillis);
@@ -166,7 +184,8 @@ final class StreamJob {
   }
 
   private boolean continuesCheckpoint(StreamReport report) {
-    return report.getExecution().equals(checkpoint.getExecution())
+    StreamCheckpoint checkpoint = checkpoints.getCheckpoint();
+return report.getExecution().equals(checkpoint.getExecution())
         || report.getRestoredCheckpointId() == checkpoint.getCheckpointId();
   }
 
@@ -176,11 +195,12 @@ final class StreamJob {
     }
     execution.addReport(report);
     if (report.hasFailure()) {
-      if (FailureCodec.getErrorCode(report.getFailure()) == ErrorCode.LOCAL_DISK_FAILURE) {
+      ErrorCode code = FailureCodec.getErrorCode(report.getFailure());
+if (code == ErrorCode.LOCAL_DISK_FAILURE) {
         avoidedWorkerIds.add(workerId);
       } else if (!report.getUnreachableWorkerId().isEmpty()) {
         avoidedWorkerIds.add(report.getUnreachableWorkerId());
-      }
+      } else if (code == ErrorCode.SERVICE_UNAVAILABLE) { restartPolicy.recordOutage(); }
       failure = restartPolicy.recordTaskFailure(report.getFailure(), nowMillis).orElse(null);
       restartExecution(
           "a task on worker %s failed: %s".formatted(workerId, report.getFailure().getMessage()),
@@ -189,31 +209,18 @@ final class StreamJob {
   }
 
   void handleDecision(long checkpointId, long nowMillis) {
-    StreamCheckpoint decided = pendingDecision;
-    if (decided == null || decided.getCheckpointId() != checkpointId) {
-      return;
-    }
-    // The first checkpoint of an execution may precede the record that makes it fail.
-    if (decided.getRecordCount() > checkpoint.getRecordCount()
-        || decided.getExecution().equals(checkpoint.getExecution())) {
+    if (checkpoints.handleDecision(checkpointId, nowMillis)) {
       restartPolicy.recordProgress();
       avoidedWorkerIds.clear();
     }
-    schedule.recordDecision(nowMillis);
-    tracer.recordDecision(checkpointId, nowMillis);
-    checkpoint = decided;
-    pendingDecision = null;
-    isBarrierInFlight = false;
   }
 
   void handlePublication(long checkpointId, long nowMillis) {
-    publishedCheckpointId = Math.max(publishedCheckpointId, checkpointId);
-    schedule.recordPublication(checkpointId, nowMillis);
-    tracer.recordPublication(checkpointId, nowMillis);
+    checkpoints.handlePublication(checkpointId, nowMillis);
   }
 
   void advanceTime(long nowMillis) {
-    tracer.recordTick(nowMillis);
+    checkpoints.recordTick(nowMillis);
     if (execution != null) {
       checkWorkers(execution, nowMillis);
     }
@@ -221,7 +228,7 @@ final class StreamJob {
       endJob();
     } else if (execution != null) {
       advanceCheckpoint(execution, nowMillis);
-    } else if (pendingDecision == null && nowMillis >= startTimeMillis) {
+    } else if (!checkpoints.isDeciding() && nowMillis >= startTimeMillis) {
       startExecution();
     }
   }
@@ -230,9 +237,7 @@ final class StreamJob {
     if (execution != null) {
       broadcastCommand(execution, StreamCommand.newBuilder().setIsCancelled(true));
       workers.releaseSlots(execution.getPlacement());
-      execution = null;
-    }
-    isBarrierInFlight = false;
+      execution = null; transitionTo(State.WAITING); } checkpoints.abortBarrier();
     isThrottled = false;
   }
 
@@ -241,22 +246,22 @@ final class StreamJob {
   }
 
   private boolean isReadyToStop(long nowMillis) {
-    return checkpoint.getCheckpointId() >= finalCheckpointId
+    return checkpoints.getCheckpoint().getCheckpointId() >= finalCheckpointId
         || nowMillis >= stopDeadlineMillis
-        || (isStopping() && execution == null && !canAdopt);
+        || (isStopping() && state == State.WAITING);
   }
 
   private void endJob() {
     cancelExecution();
-    if (pendingDecision != null) {
+    if (checkpoints.isDeciding()) {
       return;
     }
     if (failure != null) {
       actions.accept(new StreamAction.FailJob(definition.jobId(), failure));
-      hasEnded = true;
-    } else if (publishedCheckpointId >= checkpoint.getCheckpointId()) {
+      transitionTo(State.ENDED);
+    } else if (checkpoints.getPublishedCheckpointId() >= checkpoints.getCheckpoint().getCheckpointId()) {
       actions.accept(new StreamAction.StopJob(definition.jobId()));
-      hasEnded = true;
+      transitionTo(State.ENDED);
     }
   }
 
@@ -273,25 +278,23 @@ final class StreamJob {
             .setSequenceNumber(++executionCount)
             .build();
     Execution started =
-        setExecution(id, workers.choosePlacement(slotCount, lastPlacement, avoidedWorkerIds));
+        setExecution(id, workers.choosePlacement(slotCount, lastPlacement, Sets.union(avoidedWorkerIds, readerRelocationPolicy.getAvoidedWorkerIds())));
     broadcastCommand(
         started,
         StreamCommand.newBuilder()
             .setDeployment(
-                StreamDeployment.newBuilder()
+                checkpoints.createDeployment(id)
                     .setSettings(definition.plan().getSettings())
                     .setPlan(definition.plan().getStream())
                     .setPlacement(started.getPlacement())
-                    .setCheckpoint(checkpoint.toBuilder().clearSinks())
-                    .setStateDirectory(assembler.getStateDirectory(epoch, executionCount))));
+                    ));
   }
 
   private Execution setExecution(ExecutionId id, StreamPlacement placement) {
     execution = new Execution(id, new StreamTopology(definition.plan().getStream(), placement));
     workers.reserveSlots(placement);
     lastPlacement = placement;
-    canAdopt = false;
-    hasExecutionRun = false;
+    transitionTo(State.RESTORING);
     return execution;
   }
 
@@ -311,7 +314,7 @@ final class StreamJob {
       }
       if (health == Health.SUSPECT) {
         restartPolicy.recordRelocation(nowMillis);
-      } else if (hasExecutionRun && (health == Health.DISCONNECTED || health == Health.RESTARTED)) {
+      } else if (state == State.RUNNING && !checkpoints.isSinkBehind() && (health == Health.DISCONNECTED || health == Health.RESTARTED)) {
         failure = restartPolicy.recordCrash(slot.getWorkerId()).orElse(null);
       }
       restartExecution("worker %s is %s".formatted(slot.getWorkerId(), health), nowMillis);
@@ -329,7 +332,7 @@ final class StreamJob {
       case SUSPECT ->
           durationMillis >= restartPolicy.getRelocationDelayMillis(nowMillis)
               && workers.getUsableSlotCount() > 0;
-      case DRAINING -> !isBarrierInFlight && workers.getUsableSlotCount() > 0;
+      case DRAINING -> checkpoints.isIdle() && workers.getUsableSlotCount() > 0;
     };
   }
 
@@ -337,69 +340,43 @@ final class StreamJob {
     if (!current.isRunning()) {
       return;
     }
-    if (!hasExecutionRun) {
-      hasExecutionRun = true;
-      schedule.handleExecutionStart(nowMillis);
+    if (state == State.RESTORING) {
+      transitionTo(State.RUNNING);
+      checkpoints.handleExecutionStart(nowMillis);
       parallelismPolicy.handleExecutionStart(nowMillis);
     }
-    long nextCheckpointId = checkpoint.getCheckpointId() + 1;
-    if (!isBarrierInFlight
-        && !isSinkBehind()
-        && (isStopping() || schedule.isBarrierDue(nowMillis))) {
-      isBarrierInFlight = true;
-      schedule.recordBarrier(nextCheckpointId, nowMillis);
-      tracer.recordBarrier(nextCheckpointId, nowMillis);
+    if (checkpoints.isIdle()
+        && !checkpoints.isSinkBehind()
+        && (isStopping() || checkpoints.isBarrierDue(nowMillis))) {
+      checkpoints.startBarrier(nowMillis);
       broadcastCommand(current, createBarrierCommand());
       if (isStopping()) {
-        finalCheckpointId = nextCheckpointId;
+        finalCheckpointId = checkpoints.getNextCheckpointId();
       }
     }
-    if (isThrottled != isCheckpointSlow(nowMillis)) {
+    if (isThrottled != checkpoints.isCheckpointSlow(nowMillis)) {
       isThrottled = !isThrottled;
       broadcastCommand(current, StreamCommand.newBuilder().setIsThrottled(isThrottled));
     }
-    if (isBarrierInFlight && pendingDecision == null) {
-      current
-          .getSnapshots(nextCheckpointId)
-          .ifPresent(snapshots -> requestDecision(current, snapshots, nowMillis));
+    Optional<DecideCheckpoint> decision = checkpoints.completeCheckpoint(current, nowMillis);
+    decision.ifPresent(actions);
+    if (decision.isPresent() && !isStopping()) {
+      checkPlacement(current, nowMillis);
     }
   }
 
-  private void requestDecision(Execution current, List<TaskSnapshot> snapshots, long nowMillis) {
-    DecideCheckpoint decision =
-        assembler.assembleCheckpoint(checkpoint, publishedCheckpointId, current, snapshots);
-    pendingDecision = decision.checkpoint();
-    tracer.recordCompletion(current, snapshots, nowMillis);
-    long recordCount = decision.checkpoint().getRecordCount() - checkpoint.getRecordCount();
-    recordsPerSecond = recordCount * 1000.0 / Math.max(1, nowMillis - lastCompletionTimeMillis);
-    lastCompletionTimeMillis = nowMillis;
-    actions.accept(decision);
-    // Right after a checkpoint, a change of parallelism repeats the least input.
-    if (!isStopping()
-        && parallelismPolicy.sampleLoad(current, workers.getUsableSlotCount(), nowMillis)) {
+  /** Runs right after a checkpoint, when a new execution repeats the least input. */
+  private void checkPlacement(Execution current, long nowMillis) {
+    Optional<String> relocationCause = readerRelocationPolicy.checkReaders(current, workers, nowMillis);
+    if (relocationCause.isPresent()) {
+      restartExecution(relocationCause.get(), nowMillis);
+    } else if (parallelismPolicy.sampleLoad(current, workers.getUsableSlotCount(), nowMillis)) {
       cancelExecution();
     }
   }
 
-  private boolean isSinkBehind() {
-    return checkpoint.getCheckpointId() - publishedCheckpointId >= MAX_UNPUBLISHED_CHECKPOINT_COUNT;
-  }
-
-  /** Unlimited intake during a slow checkpoint would make the next checkpoint slower still. */
-  private boolean isCheckpointSlow(long nowMillis) {
-    long limitMillis =
-        Math.max(MIN_SLOW_CHECKPOINT_MILLIS, 2 * settings.getCheckpointIntervalMillis());
-    return (isBarrierInFlight || isSinkBehind())
-        && schedule.getTimeSinceBarrierMillis(nowMillis) > limitMillis;
-  }
-
   private StreamCommand.Builder createBarrierCommand() {
-    Barrier.Builder barrier =
-        Barrier.newBuilder().setCheckpointId(checkpoint.getCheckpointId() + 1);
-    if (checkpoint.hasEffectiveWatermarkMicros()) {
-      barrier.setEffectiveWatermarkMicros(checkpoint.getEffectiveWatermarkMicros());
-    }
-    return StreamCommand.newBuilder().setBarrier(barrier);
+    return StreamCommand.newBuilder().setBarrier(checkpoints.createBarrier());
   }
 
   private void broadcastCommand(Execution target, StreamCommand.Builder command) {
@@ -411,20 +388,18 @@ final class StreamJob {
   }
 
   StreamJobStatus getStatus(long nowMillis) {
-    return new StreamJobStatus(
+    StreamCheckpoint checkpoint = checkpoints.getCheckpoint();
+return new StreamJobStatus(
         lastPlacement.getSlotsCount(),
         execution == null ? List.of() : execution.getWorkerIds(),
         checkpoint.getCheckpointId(),
-        publishedCheckpointId,
-        checkpoint.getRecordCount(),
+        checkpoints.getPublishedCheckpointId(), checkpoint.getRecordCount(),
         checkpoint.getDeadLetterCount(),
-        execution == null ? 0 : recordsPerSecond,
-        execution == null ? 0 : execution.getBacklogRecordCount(),
+        execution == null ? 0 : checkpoints.getProgress().getRecordsPerSecond(), execution == null ? OptionalLong.empty() : execution.getBacklogRecordCount(), execution == null ? 0 : execution.getUnreachableReaderCount(),
         CheckpointAssembler.listStateFiles(checkpoint).values().stream()
             .mapToLong(Long::longValue)
             .sum(),
-        schedule.getLastDurationMillis(),
-        schedule.getLagMillis(nowMillis),
+        checkpoints.getLastDurationMillis(), checkpoints.getProgress().getLagMillis(nowMillis),
         restartCount,
         isThrottled,
         describeWait().orElse(null),
@@ -433,7 +408,7 @@ final class StreamJob {
 
   private Optional<String> describeWait() {
     if (execution == null) {
-      if (canAdopt) {
+      if (state == State.ADOPTING) {
         return Optional.of("waiting for the workers to register with the new leader");
       }
       return Optional.of(
@@ -444,14 +419,9 @@ final class StreamJob {
     if (!execution.isRunning()) {
       return execution.describeRestoringTask().map(task -> "waiting for the restore of " + task);
     }
-    if (!isThrottled) {
-      return Optional.empty();
-    }
-    long nextCheckpointId = checkpoint.getCheckpointId() + 1;
-    return Optional.of(
-        isBarrierInFlight
-            ? "checkpoint %d is waiting for %s"
-                .formatted(nextCheckpointId, execution.describeSlowestTask(nextCheckpointId))
-            : "waiting for the sinks to accept checkpoint " + (publishedCheckpointId + 1));
+    return isThrottled
+        ? Optional.of(checkpoints.describeWait(execution))
+        : execution.findSourceWaitCause(
+            Math.max(MIN_REPORTED_UNREAD_AGE_MILLIS, 2 * settings.getCheckpointIntervalMillis()));
   }
 }

@@ -1,5 +1,6 @@
 package dev.keelson.master.stream;
 
+import java.util.OptionalLong;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param checkpointId the last decided checkpoint
  * @param recordCount the input records that the last decided checkpoint covers
  * @param checkpointDurationMillis from the barrier to the publication of the last checkpoint
- * @param lagMillis the age of the barrier of the last published checkpoint
+ * @param lagMillis an upper bound of the age of the oldest event that the sinks do not show
+ * @param backlogRecordCount empty if unknown
  * @param waitCause why the job makes no progress or is throttled, if it is
  * @param lastRestartCause why the previous execution ended
  */
@@ -21,7 +23,7 @@ public record StreamJobStatus(
     long recordCount,
     long deadLetterCount,
     double recordsPerSecond,
-    long backlogRecordCount,
+    OptionalLong backlogRecordCount, int unreachableReaderCount,
     long stateBytes,
     long checkpointDurationMillis,
     long lagMillis,

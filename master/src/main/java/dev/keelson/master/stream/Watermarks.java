@@ -1,66 +1,113 @@
 package dev.keelson.master.stream;
 
-import dev.keelson.protocol.control.EventTimeProgress;
-import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.control.PartitionProgress;
 import dev.keelson.protocol.control.TaskSnapshot;
+import dev.keelson.protocol.plan.StreamSettings;
+import java.util.ArrayList;
+import dev.keelson.protocol.control.EventTimeProgress;
 import java.util.List;
-import java.util.Map;
+import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.control.PartitionWatermarks;
 import java.util.stream.Collectors;
-
 /**
- * Advances a job's event-time effective watermark, which never decreases. A source's effective
- * watermark is the earliest of its active readers, or the latest if all are idle, and the job's is
- * the earliest of its sources that have not timed out, or the latest if all have.
+ * Computes a job's effective watermark, which never decreases. A source's watermark is the minimum
+ * over its active partitions, and the job's is the minimum over its active sources. Where all
+ * inputs are idle, the maximum replaces the minimum.
  */
 final class Watermarks {
   private static final long UNKNOWN = Long.MIN_VALUE;
 
+  /** A partition or a source. */
+  private record Input(long watermarkMicros, boolean isIdle) {}
+
   private Watermarks() {}
+
+  /**
+   * Returns the checkpoint that {@code job} starts from. A reset applies only to an effective
+   * watermark in the future, so an option that stays in the script does not affect later resumes.
+   */
+  static StreamCheckpoint applyReset(StreamJobDefinition job) {
+    StreamCheckpoint checkpoint = job.checkpoint();
+    StreamSettings settings = job.plan().getStream().getSettings();
+    if (!settings.hasWatermarkResetMicros()
+        || checkpoint.getExecution().getJobId().equals(job.jobId())
+        || checkpoint.getEffectiveWatermarkMicros() <= job.plan().getSettings().getSubmissionTimeMicros()) {
+      return checkpoint;
+    }
+    long resetMicros =
+        Math.min(settings.getWatermarkResetMicros(), checkpoint.getEffectiveWatermarkMicros());
+    StreamCheckpoint.Builder result =
+        checkpoint.toBuilder().setEffectiveWatermarkMicros(resetMicros).clearPartitionWatermarks();
+    checkpoint
+        .getWatermarksBySourceMap()
+        .forEach((id, micros) -> result.putWatermarksBySource(id, Math.min(micros, resetMicros)));
+    return result.build();
+  }
 
   static void advanceWatermarks(
       StreamCheckpoint previous, List<TaskSnapshot> snapshots, StreamCheckpoint.Builder next) {
-    Map<String, List<EventTimeProgress>> readersBySource =
-        snapshots.stream()
-            .filter(TaskSnapshot::hasEventTime)
-            .map(TaskSnapshot::getEventTime)
-            .collect(Collectors.groupingBy(EventTimeProgress::getSourceId));
-    readersBySource.forEach(
-        (sourceId, readers) ->
-            next.putWatermarksBySource(
-                sourceId,
-                Math.max(
-                    previous.getWatermarksBySourceOrDefault(sourceId, UNKNOWN),
-                    combineReaders(readers))));
-    Map<String, Long> watermarks = next.getWatermarksBySourceMap();
-    long sourcesMicros =
-        readersBySource.entrySet().stream()
-            .filter(
-                source -> !source.getValue().stream().allMatch(EventTimeProgress::getHasTimedOut))
-            .mapToLong(source -> watermarks.getOrDefault(source.getKey(), UNKNOWN))
+    List<EventTimeProgress> readers =
+        snapshots.stream().filter(TaskSnapshot::hasEventTime).map(TaskSnapshot::getEventTime).toList();
+    List<Input> sources = new ArrayList<>();
+    readers.stream()
+        .collect(Collectors.groupingBy(EventTimeProgress::getSourceId))
+        .forEach((id, sourceReaders) -> sources.add(advanceSource(id, sourceReaders, previous, next)));
+    // An idle input limits the watermark too, because it was seen to be empty only up to some time.
+    long limitMicros =
+        readers.stream()
+            .mapToLong(reader -> reader.hasMaxWatermarkMicros() ? reader.getMaxWatermarkMicros() : UNKNOWN)
             .min()
-            .orElseGet(() -> watermarks.values().stream().reduce(UNKNOWN, Math::max));
+            .orElse(UNKNOWN);
     long effectiveWatermarkMicros =
         Math.max(
-            previous.hasEffectiveWatermarkMicros()
-                ? previous.getEffectiveWatermarkMicros()
-                : UNKNOWN,
-            sourcesMicros);
+            previous.hasEffectiveWatermarkMicros() ? previous.getEffectiveWatermarkMicros() : UNKNOWN,
+            Math.min(combineInputs(sources), limitMicros));
     if (effectiveWatermarkMicros != UNKNOWN) {
       next.setEffectiveWatermarkMicros(effectiveWatermarkMicros);
     }
   }
 
-  private static long combineReaders(List<EventTimeProgress> readers) {
-    long earliestActiveMicros = Long.MAX_VALUE;
-    long latestMicros = UNKNOWN;
+  private static Input advanceSource(
+      String sourceId,
+      List<EventTimeProgress> readers,
+      StreamCheckpoint previous,
+      StreamCheckpoint.Builder next) {
+    PartitionWatermarks.Builder watermarks =
+        previous
+            .getPartitionWatermarksOrDefault(sourceId, PartitionWatermarks.getDefaultInstance())
+            .toBuilder();
+    long previousMicros = previous.getWatermarksBySourceOrDefault(sourceId, UNKNOWN);
+    if (previousMicros > readers.getFirst().getClockMicros()) {
+      // A version without a plausibility check stored the time of a future event.
+      previousMicros = UNKNOWN;
+    }
+    List<Input> partitions = new ArrayList<>();
     for (EventTimeProgress reader : readers) {
-      long effectiveWatermarkMicros =
-          reader.hasEffectiveWatermarkMicros() ? reader.getEffectiveWatermarkMicros() : UNKNOWN;
-      latestMicros = Math.max(latestMicros, effectiveWatermarkMicros);
-      if (!reader.getIsIdle()) {
-        earliestActiveMicros = Math.min(earliestActiveMicros, effectiveWatermarkMicros);
+      for (PartitionProgress partition : reader.getPartitionsList()) {
+        long micros = watermarks.getWatermarksOrDefault(partition.getName(), UNKNOWN);
+        if (partition.hasWatermarkMicros() && partition.getWatermarkMicros() > micros) {
+          micros = partition.getWatermarkMicros();
+          watermarks.putWatermarks(partition.getName(), micros);
+        }
+        partitions.add(new Input(micros, partition.getIsIdle()));
       }
     }
-    return Math.min(earliestActiveMicros, latestMicros);
+    if (readers.stream().anyMatch(reader -> reader.getTablePartitionCount() > partitions.size())) {
+      // One reader has discovered a partition before the reader that it is assigned to.
+      partitions.add(new Input(UNKNOWN, false));
+    }
+    long sourceMicros = Math.max(previousMicros, combineInputs(partitions));
+    next.putWatermarksBySource(sourceId, sourceMicros).putPartitionWatermarks(sourceId, watermarks.build());
+    return new Input(
+        sourceMicros,
+        readers.getFirst().getCanTableBeIdle() && partitions.stream().allMatch(Input::isIdle));
+  }
+
+  private static long combineInputs(List<Input> inputs) {
+    return inputs.stream()
+        .filter(input -> !input.isIdle())
+        .mapToLong(Input::watermarkMicros)
+        .min()
+        .orElseGet(() -> inputs.stream().mapToLong(Input::watermarkMicros).max().orElse(UNKNOWN));
   }
 }

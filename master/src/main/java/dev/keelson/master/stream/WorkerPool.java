@@ -93,6 +93,10 @@ final class WorkerPool {
     return listUsableWorkers().stream().mapToInt(WorkerDescriptor::getSlotCount).sum();
   }
 
+  boolean hasUsableWorkerOutside(Set<String> workerIds) {
+    return listUsableWorkers().stream().anyMatch(worker -> !workerIds.contains(worker.getWorkerId()));
+  }
+
   Set<String> getReservedWorkerIds() {
     return reservedWorkerIds;
   }

@@ -244,7 +244,8 @@ components:
         restartCount: { type: integer }
         workerIds: { type: array, items: { type: string } }
         parallelism: { type: integer }
-        backlogEventCount: { type: integer }
+        backlogEventCount: { type: [integer, "null"], description: Null if unknown. }
+        unreachableReaderCount: { type: integer }
         deadLetterCount: { type: integer }
         stateBytes: { type: integer }
     JobLog:

@@ -1,5 +1,6 @@
 package dev.keelson.master.stream;
 
+import dev.keelson.protocol.control.SourceStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -38,7 +39,7 @@ final class SimulatedStreamWorker {
     final Map<Integer, TaskSnapshot> snapshots = new TreeMap<>();
     final Map<String, ByteString> positions = new HashMap<>();
     final Map<Integer, List<StateFile>> files = new TreeMap<>();
-    long barrierId;
+    final long startTimeMillis = cluster.getTimeMillis(); long barrierId;
     boolean isRestored;
     Failure failure;
 
@@ -72,14 +73,15 @@ final class SimulatedStreamWorker {
           partition < PARTITION_COUNT;
           partition += deployment.getPlacement().getSlotsCount()) {
         String name = String.valueOf(partition);
-        ByteString end = ByteString.copyFromUtf8(String.valueOf(cluster.getTimeMillis()));
         String start = positions.getOrDefault(name, ByteString.copyFromUtf8("0")).toStringUtf8();
-        positions.put(name, end);
+ long endOffset = cluster.getTimeMillis() < sourceOutageStartMillis ? cluster.getTimeMillis() : Long.parseLong(start);
+ snapshot.setUnreadAgeMillis(cluster.getTimeMillis() - endOffset);
+ ByteString end = ByteString.copyFromUtf8(String.valueOf(endOffset)); positions.put(name, end);
         source.putPositions(name, end);
         sink.addPendingWrites(
             ByteString.copyFromUtf8(name + " " + start + " " + end.toStringUtf8()));
         snapshot.setRecordCount(
-            snapshot.getRecordCount() + cluster.getTimeMillis() - Long.parseLong(start));
+            snapshot.getRecordCount() + endOffset - Long.parseLong(start));
       }
       String uri = "%s/%d-%d".formatted(deployment.getStateDirectory(), taskIndex, barrierId);
       cluster.storedFiles.add(uri);
@@ -97,12 +99,15 @@ final class SimulatedStreamWorker {
     StreamReport.Builder createStatusReport() {
       StreamReport.Builder report = StreamReport.newBuilder().setExecution(id);
       for (int taskIndex : isRestored ? files.keySet() : Set.<Integer>of()) {
-        report
+        SourceStatus.Builder source = report
             .addStatusesBuilder()
             .setTask(StreamTopology.createTaskId(0, taskIndex))
             .setBarrierCheckpointId(barrierId)
             .setCpuUtilization(cluster.isOverloaded ? 1 : 0.1)
-            .setBacklogRecordCount(cluster.isOverloaded ? cluster.getTimeMillis() : 0);
+            .getSourceBuilder().setBacklogRecordCount(cluster.isOverloaded ? cluster.getTimeMillis() : 0);
+ if (cluster.getTimeMillis() >= sourceOutageStartMillis) {
+   source.clearBacklogRecordCount().setWaitCause("the broker is unreachable").setUnreachableMillis(cluster.getTimeMillis() - Math.max(startTimeMillis, sourceOutageStartMillis));
+ }
       }
       return failure == null ? report : report.setFailure(failure);
     }
@@ -111,7 +116,7 @@ final class SimulatedStreamWorker {
   final String workerId;
   long incarnation = 1;
   long snapshotDelayMillis = 20;
-  long pausedUntilMillis;
+  long pausedUntilMillis; long sourceOutageStartMillis = Long.MAX_VALUE;
   boolean isAlive = true;
   boolean isThrottled;
 

@@ -157,6 +157,43 @@ final class StreamCoordinatorTest {
   }
 
   @Test
+  void survivesWorkerRestartsWhileSinkIsDown() {
+    cluster.sinkUnavailableUntilMillis = cluster.getTimeMillis() + 120_000;
+    for (int restartCount = 0; restartCount < 20; restartCount++) {
+      cluster.runFor(5000);
+      cluster.killWorker(cluster.findBusyWorker(), 1000);
+    }
+    cluster.runFor(30_000);
+
+    assertThat(cluster.endAction).isNull();
+    assertThat(cluster.getLagMillis()).isLessThan(INTERVAL_MILLIS);
+  }
+
+  @Test
+  void movesReaderThatAloneCannotReachItsSource() {
+    SimulatedStreamWorker isolatedWorker = cluster.findBusyWorker();
+    isolatedWorker.sourceOutageStartMillis = cluster.getTimeMillis();
+    cluster.runFor(ReaderRelocationPolicy.ISOLATED_READER_DELAY_MILLIS + 2 * INTERVAL_MILLIS);
+
+    assertThat(isolatedWorker.hasTasks()).isFalse();
+    assertThat(cluster.getStatus().lastRestartCause()).contains("worker-0", "unreachable");
+    assertThat(cluster.getStatus().lagMillis()).isLessThan(INTERVAL_MILLIS);
+  }
+
+  @Test
+  void reportsSourceOutageAndRarelyMoves() {
+    cluster.workers.forEach(worker -> worker.sourceOutageStartMillis = cluster.getTimeMillis());
+    cluster.runFor(600_000);
+
+    StreamJobStatus status = cluster.getStatus();
+    assertThat(status.lagMillis()).isBetween(600_000L, 600_000 + INTERVAL_MILLIS);
+    assertThat(status.backlogRecordCount()).isEmpty();
+    assertThat(status.unreachableReaderCount()).isEqualTo(status.parallelism());
+    assertThat(status.waitCause()).contains("the broker is unreachable");
+    assertThat(status.restartCount()).isEqualTo(3);
+  }
+
+  @Test
   void followsLoadWithinHalfOfCluster() {
     cluster.isOverloaded = true;
     cluster.runFor(4 * ParallelismPolicy.GROWTH_DELAY_MILLIS);

@@ -39,16 +39,16 @@ final class SplitListing {
       splits.put(
           node,
           source.listSplits(Ints.toArray(scan.getColumnsList()), conditions).stream()
-              .map(SplitListing::pinSplit)
+              .map(split -> pinSplit(split, source.isDeterministic()))
               .toList());
     }
     return splits;
   }
 
-  private static PinnedSplit pinSplit(Split split) {
+  private static PinnedSplit pinSplit(Split split, boolean isDeterministic) {
     return PinnedSplit.newBuilder()
         .setSplit(
-            ScanSplit.newBuilder().setDescription(split.description()).setSplit(split.descriptor()))
+            ScanSplit.newBuilder().setDescription(split.description()).setSplit(split.descriptor()).setIsNondeterministic(!isDeterministic))
         .setRowCount(split.rowCount())
         .setByteCount(split.byteCount())
         .build();

@@ -1,5 +1,11 @@
 package dev.keelson.planner.script;
 
+import java.time.Instant;
+import java.util.OptionalLong;
+import java.time.LocalDateTime;
+import java.time.DateTimeException;
+import java.time.temporal.ChronoUnit;
+import java.time.ZoneOffset;
 import dev.keelson.columnar.Durations;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -21,6 +27,8 @@ public final class JobOptions {
   public static final String IDLE_TIMEOUT = "table.exec.source.idle-timeout";
   public static final String RELOAD_TABLES = "stream.resume.reload-tables";
   public static final String DEAD_LETTER_TABLE = "stream.dead-letter-table";
+  public static final String MAX_CLOCK_SKEW = "stream.watermark.max-clock-skew";
+public static final String WATERMARK_RESET = "stream.watermark.reset-to";
   private static final String SCAN_MAX_TASK_ROWS = "batch.scan.max-task-rows";
   private static final String SKEW_MIN_ROWS = "batch.skew.min-rows";
 
@@ -46,8 +54,8 @@ public final class JobOptions {
           Map.entry(CHECKPOINT_INTERVAL, POSITIVE_DURATION),
           Map.entry(PARALLELISM, requireInteger(1, KeyGroupRange.KEY_GROUP_COUNT)),
           Map.entry(STATE_RETENTION, POSITIVE_DURATION),
-          Map.entry(IDLE_TIMEOUT, POSITIVE_DURATION),
           Map.entry(RELOAD_TABLES, requireChoice("true", "false")),
+          Map.entry(IDLE_TIMEOUT, POSITIVE_DURATION), Map.entry(MAX_CLOCK_SKEW, POSITIVE_DURATION), Map.entry(WATERMARK_RESET, new Rule("a timestamp such as 2024-01-31 12:00:00", value -> parseTimestampMicros(value).isPresent())),
           Map.entry(DEAD_LETTER_TABLE, new Rule("the name of a table", value -> !value.isBlank())));
 
   private JobOptions() {}
@@ -74,6 +82,16 @@ public final class JobOptions {
         .setMaxScanTaskRowCount(Long.parseLong(options.getOrDefault(SCAN_MAX_TASK_ROWS, "0")))
         .setMinHotRowCount(Long.parseLong(options.getOrDefault(SKEW_MIN_ROWS, "250000")))
         .build();
+  }
+
+  /** Returns the microseconds since the Unix epoch, or nothing if {@code text} is no timestamp. */
+  public static OptionalLong parseTimestampMicros(String text) {
+    try {
+      Instant time = LocalDateTime.parse(text.replace(' ', 'T')).toInstant(ZoneOffset.UTC);
+      return OptionalLong.of(ChronoUnit.MICROS.between(Instant.EPOCH, time));
+    } catch (DateTimeException | ArithmeticException e) {
+      return OptionalLong.empty();
+    }
   }
 
   public static boolean isOption(String key) {

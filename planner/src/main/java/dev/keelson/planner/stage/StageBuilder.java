@@ -1,5 +1,6 @@
 package dev.keelson.planner.stage;
 
+import dev.keelson.protocol.plan.ScanSplit;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
@@ -174,7 +175,7 @@ final class StageBuilder {
             .addAllTasks(tasks.getTasks())
             .setEstimatedCost(CostModel.estimateSeconds(nodes, tasks.getTasks().size(), estimator))
             .setIsNondeterministic(
-                nodes.stream().anyMatch(node -> !Nodes.isDeterministic(node.getOperator())));
+                nodes.stream().anyMatch(node -> !Nodes.isDeterministic(node.getOperator())) || tasks.getTasks().stream().flatMap(task -> task.getSplitsList().stream()).anyMatch(ScanSplit::getIsNondeterministic));
     for (Output output : outputs) {
       LogicalNode write = output.write();
       int nodeIndex = nodeIndexes.getOrDefault(write, -1);

@@ -85,9 +85,10 @@ final class Sources {
    * @param keepsLateRecords whether late records go to a dead-letter table, with all their columns
    * @param idleTimeout when a table without records stops holding the effective watermark back;
    *     zero for never
-   */
+   * @param maxClockSkew how far a plausible event time may be ahead of a worker's clock
+ */
   Map<String, LogicalNode> createSourceNodes(
-      OptionalLong retentionMicros, boolean keepsLateRecords, Duration idleTimeout) {
+      OptionalLong retentionMicros, boolean keepsLateRecords, Duration idleTimeout, Duration maxClockSkew) {
     Map<String, LogicalNode> nodes = new LinkedHashMap<>();
     scansByTable.forEach(
         (name, scans) -> {
@@ -103,7 +104,7 @@ final class Sources {
 
             source
                 .setTimeColumn(columns.headSet(timeColumn).size())
-                .setIdleTimeoutMillis(idleTimeout.toMillis())
+                .setIdleTimeoutMillis(idleTimeout.toMillis()).setMaxClockSkewMillis(maxClockSkew.toMillis())
                 .setWatermarkDelayMicros(
                     table.getWatermarkDelayMicros() + retentionMicros.getAsLong());
           }

@@ -11,11 +11,14 @@ import java.util.OptionalLong;
 public interface StreamReader extends AutoCloseable {
   /**
    * Emits available rows, waiting at most about {@code timeout} for the first. An unreachable
-   * server yields no rows and does not block.
+   * server yields no rows and does not block. 
    *
    * @return the number of records consumed
    */
   int pollRecords(Duration timeout, BatchConsumer output);
+
+  /** Names the partition of a row of the batch that {@link #pollRecords} is emitting. */
+  String getPartitionName(int rowIndex);
 
   /** Locates a row of the batch that {@link #pollRecords} is emitting, if the source can tell. */
   default Optional<RecordLocation> locateRow(int rowIndex) {
@@ -23,16 +26,19 @@ public interface StreamReader extends AutoCloseable {
   }
 
   /**
-   * Returns, for each of this reader's partitions, the position after the emitted rows. An empty
-   * position, which one call returns, removes a partition from the checkpoints.
+   * Returns positions after the emitted rows. A key that the result omits keeps its position from
+ * the previous checkpoint, and an empty position removes its key.
    */
   Map<String, ByteString> getPositions();
 
   /**
-   * Returns the number of records that are known to be unread, if the source can tell. Zero lets
-   * event time advance, so an unreachable source returns nothing instead.
+   * Returns the status after the emitted rows, without blocking. A caller that has paused {@link
+   * #pollRecords} keeps the status current by calling this method repeatedly.
    */
-  OptionalLong getBacklog();
+  ReaderStatus pollStatus();
+
+  /** Makes {@link ReaderStatus#discoveryTimeMillis} advance soon. */
+  default void requestPartitionDiscovery() {}
 
   @Override
   void close();

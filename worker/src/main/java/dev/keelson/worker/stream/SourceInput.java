@@ -1,5 +1,9 @@
 package dev.keelson.worker.stream;
 
+import dev.keelson.execution.stream.WatermarkTracker;
+import dev.keelson.spi.read.ReaderStatus;
+import java.util.concurrent.TimeUnit;
+import dev.keelson.protocol.control.SourceStatus;
 import com.google.protobuf.ByteString;
 import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.execution.stream.SourceFilter;
@@ -32,12 +36,21 @@ final class SourceInput implements TaskInput {
 
   private static final Duration MAX_THROTTLE_DELAY = Duration.ofMillis(250);
 
-  private final SourceControl control;
+  private static final long STATUS_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
+
+private final SourceControl control;
   private final SourceFilter filter;
   private final StreamReader reader;
   private long checkpointId;
   private long recordCount;
-  private volatile long backlogRecordCount;
+  private long recordLimit; private boolean hasPolledRecords;
+  private long statusTimeNanos = System.nanoTime();
+
+  /** When the reader first reported the current outage. */
+  private OptionalLong outageStartNanos = OptionalLong.empty();
+
+  /** The only field that other threads read. */
+  private volatile SourceStatus sourceStatus = SourceStatus.getDefaultInstance();
 
   SourceInput(
       StreamDeployment deployment,
@@ -48,7 +61,8 @@ final class SourceInput implements TaskInput {
     this.control = control;
     this.filter = filter;
     this.checkpointId = deployment.getCheckpoint().getCheckpointId();
-    SourceNode source = filter.getSource();
+    this.recordLimit = deployment.getRecordLimit();
+SourceNode source = filter.getSource();
     if (deployment.getCheckpoint().hasEffectiveWatermarkMicros()) {
       filter.setEffectiveWatermark(deployment.getCheckpoint().getEffectiveWatermarkMicros());
     }
@@ -79,15 +93,27 @@ final class SourceInput implements TaskInput {
     Barrier barrier = control.getBarrier();
     if (barrier.getCheckpointId() > checkpointId) {
       checkpointId = barrier.getCheckpointId();
-      filter.handleBarrier(barrier);
+      recordLimit = barrier.getRecordLimit();
+updateStatus();
+filter.handleBarrier(barrier);
       return Optional.of(barrier);
     }
     long startNanos = System.nanoTime();
-    int polledCount = reader.pollRecords(POLL_TIMEOUT, filter);
+    if (startNanos - statusTimeNanos >= STATUS_INTERVAL_NANOS) {
+      updateStatus();
+    }
+    if (recordCount >= recordLimit) {
+      Thread.sleep(POLL_TIMEOUT);
+      return Optional.empty();
+    }
+    int polledCount =
+        reader.pollRecords(POLL_TIMEOUT, batch -> filter.addBatch(batch, reader::getPartitionName));
     recordCount += polledCount;
-    OptionalLong backlog = reader.getBacklog();
-    backlogRecordCount = backlog.orElse(0);
-    filter.recordPoll(polledCount, backlog);
+    if (polledCount == 0 && hasPolledRecords) {
+      // The reader may be at the end of its input only until the next poll.
+      updateStatus();
+    }
+    hasPolledRecords = polledCount > 0;
     if (polledCount > 0 && control.isThrottled()) {
       long delayNanos = THROTTLE_FACTOR * (System.nanoTime() - startNanos);
       Thread.sleep(Duration.ofNanos(Math.min(delayNanos, MAX_THROTTLE_DELAY.toNanos())));
@@ -95,8 +121,40 @@ final class SourceInput implements TaskInput {
     return Optional.empty();
   }
 
+  private void updateStatus() {
+    statusTimeNanos = System.nanoTime();
+    ReaderStatus readerStatus = reader.pollStatus();
+    if (filter.getSource().hasTimeColumn()) {
+      WatermarkTracker watermarks = filter.getWatermarkTracker();
+      watermarks.recordStatus(readerStatus);
+      if (watermarks.isAwaitingDiscovery()) {
+        reader.requestPartitionDiscovery();
+      }
+    }
+    SourceStatus.Builder status =
+        SourceStatus.newBuilder().setTableName(filter.getSource().getTable().getName());
+    readerStatus.backlogRecordCount().ifPresent(status::setBacklogRecordCount);
+    readerStatus.waitCause().or(filter::findWaitCause).ifPresent(status::setWaitCause);
+    if (readerStatus.backlogRecordCount().equals(OptionalLong.of(0))) {
+      status.setUnreadAgeMillis(0);
+    } else if (readerStatus.completeTimeMillis() != ReaderStatus.UNKNOWN_TIME) {
+      status.setUnreadAgeMillis(Math.max(0, System.currentTimeMillis() - readerStatus.completeTimeMillis()));
+    }
+    if (readerStatus.isReachable()) {
+      outageStartNanos = OptionalLong.empty();
+    } else {
+      long startNanos = outageStartNanos.orElse(statusTimeNanos);
+      outageStartNanos = OptionalLong.of(startNanos);
+      status.setUnreachableMillis(TimeUnit.NANOSECONDS.toMillis(statusTimeNanos - startNanos));
+    }
+    sourceStatus = status.build();
+  }
+
   @Override
   public void addToSnapshot(TaskSnapshot.Builder snapshot) {
+    if (sourceStatus.hasUnreadAgeMillis()) {
+      snapshot.setUnreadAgeMillis(sourceStatus.getUnreadAgeMillis());
+    }
     snapshot
         .setRecordCount(recordCount)
         .addSourcesBuilder()
@@ -108,7 +166,7 @@ final class SourceInput implements TaskInput {
 
   @Override
   public void addToStatus(StreamTaskStatus.Builder status) {
-    status.setBacklogRecordCount(backlogRecordCount);
+    status.setSource(sourceStatus);
   }
 
   @Override

@@ -1,5 +1,8 @@
 package dev.keelson.connectors.file.read;
 
+import dev.keelson.protocol.connector.FilePosition;
+import dev.keelson.spi.read.ReaderStatus;
+import dev.keelson.spi.read.ReaderStatus.PartitionState;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Column;
@@ -24,25 +27,41 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 
-/** Decodes the lines that a {@link DirectoryScanner} finds. A record's offset is its first byte. */
+/**
+ * Decodes the lines that a {@link DirectoryScanner} finds. A record's offset is its first byte. Files
+ * are not read in the order of their events, so the directory is one partition in event time, whose
+ * watermark advances only at the end of a scan.
+ */
 public final class DirectoryReader implements StreamReader {
-  private final String directoryUri;
+  private static final String PARTITION_NAME = "directory";
+
+/** A scan that is this late makes the backlog unknown. */
+private static final Duration STALL_TIMEOUT = Duration.ofSeconds(2);
+
+private final String directoryUri;
   private final List<Field> columns;
-  private final Map<String, ByteString> positions;
+  private final Map<String, ByteString> changedPositions = new HashMap<>();
   private final DirectoryScanner scanner;
   private final MalformedRecordHandler handler;
   private final JsonDecoder decoder;
+  
+  /** Whether the emitted rows are all those of the last scan. */
   private boolean hasFinishedScan;
+
+  private long completeTimeMillis = ReaderStatus.UNKNOWN_TIME;
+  private Optional<String> deferralCause = Optional.empty();
+  private long decodedByteCount;
+  private long decodedRecordCount;
 
   public DirectoryReader(
       String directoryUri,
       List<Field> columns,
-      Map<String, ByteString> positions,
+      
       DirectoryScanner scanner,
       MalformedRecordHandler handler) {
     this.directoryUri = directoryUri;
     this.columns = columns;
-    this.positions = new HashMap<>(positions);
+    
     this.scanner = scanner;
     this.handler = handler;
     this.decoder = new JsonDecoder(columns);
@@ -50,15 +69,31 @@ public final class DirectoryReader implements StreamReader {
 
   @Override
   public int pollRecords(Duration timeout, BatchConsumer output) {
-    try {
-      Optional<DirectoryScanner.Chunk> next = scanner.pollChunk(timeout);
-      next.ifPresent(chunk -> hasFinishedScan = chunk.equals(DirectoryScanner.END_OF_SCAN));
-      return next.filter(_ -> !hasFinishedScan).map(chunk -> decodeChunk(chunk, output)).orElse(0);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new KeelsonException(
-          ErrorCode.CANCELLED, "Interrupted while reading " + directoryUri, e);
+    switch (scanner.pollEvent(timeout).orElse(null)) {
+      case ScanEvent.Lines lines -> {
+        hasFinishedScan = false;
+        return decodeChunk(lines, output);
+      }
+      case ScanEvent.PositionChange(String key, ByteString position) -> changedPositions.put(key, position);
+      case ScanEvent.LostInput(String key, FilePosition position, String reason) -> {
+        handler.handleLostInput(directoryUri + "/" + position.getName(), position.getOffset(), reason);
+        changedPositions.put(key, ByteString.EMPTY);
+      }
+      case ScanEvent.ScanEnd end -> {
+        deferralCause = end.deferralCause();
+        hasFinishedScan = deferralCause.isEmpty();
+        if (hasFinishedScan) {
+          completeTimeMillis = end.startTimeMillis();
+        }
+      }
+      case null -> {}
     }
+    return 0;
+  }
+
+  @Override
+  public String getPartitionName(int rowIndex) {
+    return PARTITION_NAME;
   }
 
   @Override
@@ -68,14 +103,28 @@ public final class DirectoryReader implements StreamReader {
 
   @Override
   public Map<String, ByteString> getPositions() {
-    Map<String, ByteString> result = Map.copyOf(positions);
-    positions.values().removeIf(ByteString::isEmpty);
+    Map<String, ByteString> result = Map.copyOf(changedPositions); changedPositions.clear();
     return result;
   }
 
   @Override
-  public OptionalLong getBacklog() {
-    return hasFinishedScan && !scanner.isStalled() ? OptionalLong.of(0) : OptionalLong.empty();
+  public ReaderStatus pollStatus() {
+    Optional<String> outageCause = scanner.findOutageCause();
+    OptionalLong backlog = outageCause.isPresent() ? OptionalLong.empty() : estimateBacklog();
+    PartitionState state = PartitionState.BEHIND_UNORDERED;
+    if (hasFinishedScan) {
+      state = backlog.equals(OptionalLong.of(0)) ? PartitionState.CAUGHT_UP : PartitionState.BEHIND;
+    }
+    return new ReaderStatus(
+        Map.of(PARTITION_NAME, state), 1, Long.MAX_VALUE, completeTimeMillis, backlog, outageCause.isEmpty(), outageCause.or(() -> deferralCause));
+  }
+
+  private OptionalLong estimateBacklog() {
+    long unreadBytes = scanner.getUnreadBytes();
+    if (unreadBytes > 0 && decodedRecordCount > 0) {
+      return OptionalLong.of((long) Math.ceil((double) unreadBytes * decodedRecordCount / decodedByteCount));
+    }
+    return unreadBytes == 0 && hasFinishedScan && !scanner.isStalled(STALL_TIMEOUT) ? OptionalLong.of(0) : OptionalLong.empty();
   }
 
   @Override
@@ -83,17 +132,13 @@ public final class DirectoryReader implements StreamReader {
     scanner.close();
   }
 
-  private int decodeChunk(DirectoryScanner.Chunk chunk, BatchConsumer output) {
-    if (chunk.isDeletion()) {
-      positions.put(chunk.name(), ByteString.EMPTY);
-      return 0;
-    }
-    List<PartitionValue> partitionValues = PartitionPaths.parseDirectories(chunk.name());
+  private int decodeChunk(ScanEvent.Lines chunk, BatchConsumer output) { String name = chunk.position().getName();
+    List<PartitionValue> partitionValues = PartitionPaths.parseDirectories(name);
     BatchConsumer rows =
         partitionValues.isEmpty()
             ? output
             : batch -> output.addBatch(setPartitionColumns(batch, partitionValues));
-    String uri = directoryUri + "/" + chunk.name();
+    String uri = directoryUri + "/" + name;
     long chunkOffset = chunk.position().getOffset() - chunk.length();
     int recordCount = 0;
     for (int start = 0, end; start < chunk.length(); start = end + 1) {
@@ -104,7 +149,7 @@ public final class DirectoryReader implements StreamReader {
       }
     }
     decoder.getBatch().flushRows(rows);
-    positions.put(chunk.name(), chunk.position().toByteString());
+    decodedByteCount += chunk.length(); decodedRecordCount += recordCount; changedPositions.put(chunk.key(), chunk.position().toByteString());
     BufferPool.releaseBuffer(chunk.bytes());
     return recordCount;
   }

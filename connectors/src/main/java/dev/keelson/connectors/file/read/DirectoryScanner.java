@@ -1,33 +1,31 @@
 package dev.keelson.connectors.file.read;
 
-import com.google.protobuf.ByteString;
-import dev.keelson.columnar.BatchCodec;
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.KeelsonException;
-import dev.keelson.columnar.text.ByteSearch;
-import dev.keelson.connectors.Messages;
-import dev.keelson.connectors.file.metadata.DirectoryListing;
-import dev.keelson.connectors.file.metadata.MonitoredPath;
-import dev.keelson.formats.io.BufferPool;
-import dev.keelson.formats.json.JsonDecoder;
-import dev.keelson.formats.text.TextInput;
-import dev.keelson.protocol.connector.FilePosition;
-import dev.keelson.storage.ObjectMetadata;
-import java.nio.ByteBuffer;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
+import dev.keelson.protocol.connector.FilePosition;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
+import java.time.Duration;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
+import java.util.concurrent.BlockingQueue;
+import com.google.protobuf.ByteString;
+import java.nio.file.Files;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.HashMap;
+import dev.keelson.storage.ObjectMetadata;
+import dev.keelson.columnar.KeelsonException;
 import org.slf4j.LoggerFactory;
+import dev.keelson.formats.FileRange;
+import dev.keelson.formats.text.TextInput;
+import dev.keelson.columnar.ErrorCode;
+import java.util.Map;
+import java.util.List;
+import dev.keelson.formats.io.BufferPool;
+import dev.keelson.connectors.file.metadata.DirectoryListing;
+import org.slf4j.Logger;
+import dev.keelson.connectors.file.metadata.MonitoredPath;
+import dev.keelson.storage.ObjectUris;
+import dev.keelson.connectors.file.read.FileMatcher.UnreadFile;
+import java.time.InstantSource;
 
 /**
  * Lists a monitored directory and reads its new lines on a thread of its own, so that slow or
@@ -36,65 +34,62 @@ import org.slf4j.LoggerFactory;
 public final class DirectoryScanner implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryScanner.class);
   private static final int QUEUE_CAPACITY = 4;
-  private static final int FINGERPRINT_BYTES = 1024;
 
-  /** How long an incomplete last line may stay unchanged before it counts as malformed. */
-  private static final Duration INCOMPLETE_LINE_TIMEOUT = Duration.ofMinutes(1);
-
-  /** A file is forgotten once this many scans in a row have found other files, but not it. */
-  private static final int DELETION_SCAN_COUNT = 10;
-
-  /** A scan that is this late makes the backlog unknown. */
-  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(2);
-
-  /** Follows the chunks of every complete scan. */
-  static final Chunk END_OF_SCAN = new Chunk("", new byte[0], 0, FilePosition.getDefaultInstance());
+  /** Storage that gives no response for this long counts as unreachable. */
+  private static final Duration RESPONSE_TIMEOUT = Duration.ofMinutes(2);
 
   private final MonitoredPath directory;
-  private final Predicate<String> isAssigned;
-  private final BlockingQueue<Chunk> chunks = new ArrayBlockingQueue<>(QUEUE_CAPACITY);
+  private final InstantSource clock;
+  private final BlockingQueue<ScanEvent> events = new ArrayBlockingQueue<>(QUEUE_CAPACITY);
   private final Thread thread;
+
+  // Only the scanner's thread accesses these.
+  private final FilePositions positions;
+  private final FileMatcher matcher;
+
+  // Only the scanner's thread writes these.
+  private final AtomicLong unqueuedBytes = new AtomicLong();
   private volatile @Nullable RuntimeException failure;
-  private volatile long scanEndNanos = System.nanoTime();
+  private volatile @Nullable String outageCause;
+  private volatile long progressTimeNanos = System.nanoTime();
 
-  // Only the scanner's thread accesses these. The positions are those after the queued chunks.
-  private final Map<String, FilePosition> positions = new HashMap<>();
-  private final Map<String, Integer> missingScanCounts = new HashMap<>();
-  private final Map<ObjectMetadata, Long> incompleteSinceNanos = new HashMap<>();
-
-  /** Whole lines of a file, in {@code bytes[0..length)}, and the file's position after them. */
-  @SuppressWarnings("ArrayRecordComponent") // Chunks are never compared.
-  record Chunk(String name, byte[] bytes, int length, FilePosition position) {
-    static Chunk createDeletion(String name) {
-      return new Chunk(name, new byte[0], 0, FilePosition.getDefaultInstance());
-    }
-
-    boolean isDeletion() {
-      return !name.isEmpty() && position.equals(FilePosition.getDefaultInstance());
-    }
-  }
-
+  /** Starts a scanner. {@code checkpoint} has the positions of all readers. */
   public DirectoryScanner(
-      MonitoredPath directory,
-      Predicate<String> isAssigned,
-      Map<String, ByteString> startPositions) {
+      MonitoredPath directory, int readerIndex, int readerCount, Map<String, ByteString> checkpoint, InstantSource clock) {
     this.directory = directory;
-    this.isAssigned = isAssigned;
-    startPositions.forEach(
-        (name, position) ->
-            positions.put(name, Messages.parseMessage(FilePosition.parser(), position)));
+    this.clock = clock;
+    positions = new FilePositions(readerIndex, readerCount, checkpoint, this::queueEvent);
+    matcher = new FileMatcher(directory, positions, this::queueEvent, clock);
     thread = Thread.ofPlatform().daemon().name("directory-scanner").start(this::scanRepeatedly);
   }
 
-  Optional<Chunk> pollChunk(Duration timeout) throws InterruptedException {
-    if (failure != null && chunks.isEmpty()) {
+  Optional<ScanEvent> pollEvent(Duration timeout) {
+    if (failure != null && events.isEmpty()) {
       throw failure;
     }
-    return Optional.ofNullable(chunks.poll(timeout.toNanos(), TimeUnit.NANOSECONDS));
+    try {
+      return Optional.ofNullable(events.poll(timeout.toNanos(), TimeUnit.NANOSECONDS));
+    } catch (InterruptedException e) {
+      throw translateInterrupt(e);
+    }
   }
 
-  boolean isStalled() {
-    return System.nanoTime() - scanEndNanos > directory.interval().plus(STALL_TIMEOUT).toNanos();
+  /** Returns the text of the last listing that has not been polled; an estimate if it is compressed. */
+  long getUnreadBytes() {
+    return Math.max(0, unqueuedBytes.get())
+        + events.stream().mapToLong(event -> event instanceof ScanEvent.Lines lines ? lines.length() : 0).sum();
+  }
+
+  /** Returns whether the next event is overdue by more than {@code timeout}. */
+  boolean isStalled(Duration timeout) {
+    return System.nanoTime() - progressTimeNanos > directory.interval().plus(timeout).toNanos();
+  }
+
+  Optional<String> findOutageCause() {
+    if (outageCause == null && events.isEmpty() && isStalled(RESPONSE_TIMEOUT) && System.nanoTime() - matcher.getAccessTimeNanos() > RESPONSE_TIMEOUT.toNanos()) {
+      return Optional.of("%s has not responded for %d s".formatted(directory.uri(), RESPONSE_TIMEOUT.toSeconds()));
+    }
+    return Optional.ofNullable(outageCause);
   }
 
   @Override
@@ -107,13 +102,14 @@ public final class DirectoryScanner implements AutoCloseable {
       while (true) {
         try {
           scanDirectory();
-          scanEndNanos = System.nanoTime();
-          chunks.put(END_OF_SCAN);
         } catch (KeelsonException e) {
           if (e.getErrorCode() != ErrorCode.SERVICE_UNAVAILABLE) {
             throw e;
           }
-          LOGGER.warn("{}; retrying in {}", e.getMessage(), directory.interval());
+          if (outageCause == null) {
+            LOGGER.warn("{}; retrying every {}", e.getMessage(), directory.interval());
+          }
+          outageCause = e.getMessage();
         }
         Thread.sleep(directory.interval());
       }
@@ -126,85 +122,64 @@ public final class DirectoryScanner implements AutoCloseable {
     }
   }
 
-  private void scanDirectory() throws InterruptedException {
-    Map<String, ObjectMetadata> files = new TreeMap<>();
-    for (ObjectMetadata file : directory.store().listObjects(directory.uri())) {
-      String name = DirectoryListing.getRelativePath(directory.uri(), file);
-      if (DirectoryListing.isDataFile(directory.uri(), file)
-          && isAssigned.test(name)
-          && !name.endsWith(".tmp")) {
-        files.put(name, file);
+  private void scanDirectory() {
+    long startTimeMillis = clock.millis();
+    List<UnreadFile> unreadFiles = matcher.matchListing(listFiles());
+    long remainingBytes = unreadFiles.stream().mapToLong(this::estimateUnreadBytes).sum();
+    for (UnreadFile unread : unreadFiles) {
+      unqueuedBytes.set(remainingBytes);
+      remainingBytes -= estimateUnreadBytes(unread);
+      matcher.tryAccess(unread.metadata(), file -> readNewLines(unread, file));
+    }
+    unqueuedBytes.set(0);
+    queueEvent(new ScanEvent.ScanEnd(startTimeMillis, matcher.getDeferralCause()));
+  }
+
+  private Map<String, ObjectMetadata> listFiles() {
+    String uri = directory.uri();
+    Map<String, ObjectMetadata> files = new HashMap<>();
+    for (ObjectMetadata file : directory.store().listObjects(uri)) {
+      if (DirectoryListing.isDataFile(uri, file) && !file.uri().endsWith(".tmp")) {
+        files.put(DirectoryListing.getRelativePath(uri, file), file);
       }
     }
-    positions.forEach(
-        (name, position) -> {
-          if (position.getCompletedVersion().isEmpty() && !files.containsKey(name)) {
-            throw createChangedError(name, "deleted", position);
-          }
-        });
-    forgetDeletedFiles(files.keySet());
-    incompleteSinceNanos
-        .keySet()
-        .removeIf(
-            file ->
-                !file.equals(files.get(DirectoryListing.getRelativePath(directory.uri(), file))));
-    for (Map.Entry<String, ObjectMetadata> file : files.entrySet()) {
-      FilePosition position =
-          positions.getOrDefault(file.getKey(), FilePosition.getDefaultInstance());
-      if (!position.getCompletedVersion().equals(getVersion(file.getValue()))
-          && (file.getValue().length() > 0 || position.getOffset() > 0)) {
-        readNewLines(file.getKey(), file.getValue(), position);
-      }
+    if (files.isEmpty() && ObjectUris.isFileUri(uri) && !Files.isDirectory(ObjectUris.toPath(uri))) {
+      throw new KeelsonException(ErrorCode.SERVICE_UNAVAILABLE, "the directory %s does not exist".formatted(uri));
+    }
+    return files;
+  }
+
+  private long estimateUnreadBytes(UnreadFile file) {
+    long textBytes = directory.files().listRanges(file.metadata()).stream().mapToLong(FileRange::byteCount).sum();
+    return Math.max(0, textBytes - file.key().map(key -> positions.getPosition(key).getOffset()).orElse(0L));
+  }
+
+  private void readNewLines(UnreadFile unread, ObjectMetadata file) {
+    // The file may have been replaced while the earlier files of the listing were read.
+    FileHead head = FileHead.readHead(directory, file);
+    Optional<FilePosition> knownPosition = unread.key().map(positions::getPosition);
+    if (knownPosition.isPresent()
+        ? !matcher.continuesPosition(file, head, knownPosition.get())
+        : !matcher.claimNewFile(unread.name(), file, head)) {
+      matcher.deferFile(file);
+      return;
+    }
+    if (knownPosition.isEmpty() && matcher.deferIfCopy(file, head)) {
+      return;
+    }
+    FilePosition position =
+        knownPosition.orElseGet(() -> FilePosition.newBuilder().setName(unread.name()).setContentChecksum(0).build());
+    try (TextInput input = directory.files().openFile(file, position.getOffset(), Long.MAX_VALUE)) {
+      queueLines(
+          unread.key().orElseGet(FilePositions::createKey),
+          file,
+          input,
+          head.applyToPosition(position).clearCompletedVersion());
     }
   }
 
-  /**
-   * An empty listing proves nothing: an unmounted directory would be read again after its return.
-   */
-  private void forgetDeletedFiles(Set<String> listedNames) throws InterruptedException {
-    missingScanCounts.keySet().removeAll(listedNames);
-    for (String name : List.copyOf(positions.keySet())) {
-      if (!listedNames.isEmpty()
-          && !listedNames.contains(name)
-          && missingScanCounts.merge(name, 1, Integer::sum) == DELETION_SCAN_COUNT) {
-        missingScanCounts.remove(name);
-        positions.remove(name);
-        chunks.put(Chunk.createDeletion(name));
-      }
-    }
-  }
-
-  private void readNewLines(String name, ObjectMetadata file, FilePosition position)
-      throws InterruptedException {
-    try {
-      byte[] head = new byte[(int) Math.min(file.length(), FINGERPRINT_BYTES)];
-      directory.store().readRange(file, 0, ByteBuffer.wrap(head));
-      if (head.length < position.getHeadLength()
-          || BatchCodec.computeChecksum(head, 0, position.getHeadLength())
-              != position.getHeadChecksum()
-          || (directory.files().isSplittable(file) && file.length() < position.getOffset())) {
-        failure = createChangedError(name, "replaced or truncated", position);
-        throw failure;
-      }
-      FilePosition.Builder next =
-          FilePosition.newBuilder()
-              .setHeadLength(head.length)
-              .setHeadChecksum(BatchCodec.computeChecksum(head, 0, head.length));
-      try (TextInput input =
-          directory.files().openFile(file, position.getOffset(), Long.MAX_VALUE)) {
-        queueLines(name, file, input, next);
-      }
-    } catch (KeelsonException e) {
-      // A file that grows during a read is read again at the next scan.
-      if (e.getErrorCode() != ErrorCode.INPUT_CHANGED || failure != null) {
-        throw e;
-      }
-    }
-  }
-
-  private void queueLines(
-      String name, ObjectMetadata file, TextInput input, FilePosition.Builder position)
-      throws InterruptedException {
+  private void queueLines(String key, ObjectMetadata file, TextInput input, FilePosition.Builder position) {
+    String version = FilePositions.getVersion(file);
     try {
       input.skipByteOrderMark();
       while (input.findLineEnd() < input.getLimit()) {
@@ -212,67 +187,50 @@ public final class DirectoryScanner implements AutoCloseable {
         while (input.getBuffer()[end - 1] != '\n') {
           end--;
         }
-
-        queueChunk(
-            name,
-            input,
-            end,
-            end == input.getLimit() && input.isExhausted()
-                ? position.setCompletedVersion(getVersion(file))
-                : position);
+        if (end == input.getLimit() && input.isExhausted()) {
+          position.setCompletedVersion(version);
+        }
+        queueChunk(key, input, end, position);
       }
     } catch (KeelsonException e) {
-      // A compressed file that is still being written is corrupt until it is complete.
-      if (e.getErrorCode() != ErrorCode.MALFORMED_INPUT
-          || hasTimedOut(file)
-          || directory.files().isSplittable(file)) {
-        throw directory.files().addLocation(file, input.getPosition(), e);
-      }
-      return;
+      // Locating the error reads the file again, which is wasted on an unfinished compressed file.
+      throw directory.files().isSplittable(file) || matcher.hasTimedOut(file)
+          ? directory.files().addLocation(file, input.getPosition(), e)
+          : e;
     }
-    if (isCompleteRecord(input) || hasTimedOut(file)) {
-      queueChunk(name, input, input.getLimit(), position.setCompletedVersion(getVersion(file)));
+    if (position.getCompletedVersion().isEmpty()
+        && (FileHead.isCompleteRecord(input.getBuffer(), input.getOffset(), input.getLimit())
+            || matcher.hasTimedOut(file))) {
+      queueChunk(key, input, input.getLimit(), position.setCompletedVersion(version));
     }
   }
 
-  private void queueChunk(String name, TextInput input, int end, FilePosition.Builder position)
-      throws InterruptedException {
+  private void queueChunk(String key, TextInput input, int end, FilePosition.Builder position) {
     int length = end - input.getOffset();
     byte[] bytes = BufferPool.acquireBuffer(length);
     System.arraycopy(input.getBuffer(), input.getOffset(), bytes, 0, length);
     input.setOffset(end);
-    Chunk chunk = new Chunk(name, bytes, length, position.setOffset(input.getPosition()).build());
-    positions.put(name, chunk.position);
-    chunks.put(chunk);
-  }
-
-  /** A last line without a line feed is complete once it is a JSON object. */
-  private static boolean isCompleteRecord(TextInput input) {
-    try {
-      if (!ByteSearch.isBlank(input.getBuffer(), input.getOffset(), input.getLimit())) {
-        new JsonDecoder(List.of())
-            .decodeRecord(input.getBuffer(), input.getOffset(), input.getLimit());
-      }
-      return true;
-    } catch (KeelsonException e) {
-      return false;
+    if (position.hasContentChecksum()) {
+      position.setContentChecksum(ContentChecksums.extendChecksum(position.getContentChecksum(), bytes, length));
     }
+    FilePosition next = position.setOffset(input.getPosition()).build();
+    positions.putPosition(key, next);
+    queueEvent(new ScanEvent.Lines(key, bytes, length, next));
+    unqueuedBytes.addAndGet(-length);
   }
 
-  private boolean hasTimedOut(ObjectMetadata file) {
-    long nowNanos = System.nanoTime();
-    return nowNanos - incompleteSinceNanos.computeIfAbsent(file, _ -> nowNanos)
-        > INCOMPLETE_LINE_TIMEOUT.toNanos();
+  private void queueEvent(ScanEvent event) {
+    outageCause = null;
+    try {
+      events.put(event);
+    } catch (InterruptedException e) {
+      throw translateInterrupt(e);
+    }
+    progressTimeNanos = System.nanoTime();
   }
 
-  private static String getVersion(ObjectMetadata file) {
-    return file.length() + ":" + file.version();
-  }
-
-  private KeelsonException createChangedError(String name, String change, FilePosition position) {
-    return new KeelsonException(
-        ErrorCode.INPUT_CHANGED,
-        "%s/%s was %s after %d bytes of it were read; a monitored file may only grow"
-            .formatted(directory.uri(), name, change, position.getOffset()));
+  private KeelsonException translateInterrupt(InterruptedException cause) {
+    Thread.currentThread().interrupt();
+    return new KeelsonException(ErrorCode.CANCELLED, "Interrupted while reading " + directory.uri(), cause);
   }
 }

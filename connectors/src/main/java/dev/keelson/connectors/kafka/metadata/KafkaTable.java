@@ -173,24 +173,41 @@ public final class KafkaTable {
         .orElse(DEFAULT_MAX_REQUEST_BYTES);
   }
 
-  /** Throws if the topic's configuration could refuse a record after its commit is decided. */
-  public void verifyTopicConfiguration(Admin admin, boolean hasKeys) {
-    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-    Config configuration;
+  /** Returns whether log compaction is enabled, or may be because the configuration is hidden. */
+  public boolean mayBeCompacted() {
+    Admin admin = createAdmin();
     try {
-      configuration =
-          runRequest(
-              () ->
-                  requireNonNull(
-                      admin.describeConfigs(List.of(resource)).all().get().get(resource)));
+      return readConfiguration(admin).map(KafkaTable::isCompacted).orElse(true);
+    } finally {
+      admin.close(Duration.ZERO);
+    }
+  }
+
+  private static boolean isCompacted(Config configuration) {
+    ConfigEntry policy = configuration.get(TopicConfig.CLEANUP_POLICY_CONFIG);
+    return policy != null && policy.value().contains(TopicConfig.CLEANUP_POLICY_COMPACT);
+  }
+
+  /** Returns nothing without the DescribeConfigs permission, which reading and writing do not need. */
+  private Optional<Config> readConfiguration(Admin admin) {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    try {
+      return Optional.of(runRequest(() -> requireNonNull(admin.describeConfigs(List.of(resource)).all().get().get(resource))));
     } catch (KeelsonException e) {
       if (e.getErrorCode() == ErrorCode.ACCESS_DENIED) {
-        return; // Writing does not need the DescribeConfigs permission.
+        return Optional.empty();
       }
       throw e;
     }
-    ConfigEntry policy = configuration.get(TopicConfig.CLEANUP_POLICY_CONFIG);
-    if (!hasKeys && policy != null && policy.value().contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
+  }
+
+  /** Throws if the topic's configuration could refuse a record after its commit is decided. */
+  public void verifyTopicConfiguration(Admin admin, boolean hasKeys) {
+    Config configuration = readConfiguration(admin).orElse(null);
+    if (configuration == null) {
+      return;
+    }
+    if (!hasKeys && isCompacted(configuration)) {
       throw new KeelsonException(
           ErrorCode.INVALID_OPTION,
           this + " is compacted and refuses records without a key; declare a PRIMARY KEY");

@@ -1,5 +1,8 @@
 package dev.keelson.connectors.kafka.read;
 
+import org.apache.kafka.common.protocol.ApiKeys;
+import dev.keelson.spi.read.ReaderStatus;
+import org.apache.kafka.common.requests.MetadataResponse;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.ApiVersions;
@@ -26,8 +29,11 @@ final class BrokerClient implements AutoCloseable {
   private static final int MAX_IN_FLIGHT_REQUEST_COUNT = 2;
 
   private final Metrics metrics = new Metrics();
-  private final Metadata metadata;
+  private final ApiVersions apiVersions = new ApiVersions();
+private final Metadata metadata;
   private final NetworkClient client;
+private long metadataRequestTimeMillis = ReaderStatus.UNKNOWN_TIME;
+private long discoveryTimeMillis = ReaderStatus.UNKNOWN_TIME;
 
   BrokerClient(String topic, ConsumerConfig configuration) {
     LogContext logContext = new LogContext("[Topic " + topic + "] ");
@@ -40,8 +46,16 @@ final class BrokerClient implements AutoCloseable {
             new ClusterResourceListeners()) {
           @Override
           protected MetadataRequest.Builder newMetadataRequestBuilder() {
-            return MetadataRequest.Builder.forTopicNames(List.of(topic), false);
+            metadataRequestTimeMillis = System.currentTimeMillis();
+ return MetadataRequest.Builder.forTopicNames(List.of(topic), false);
           }
+
+ // The client has at most one metadata request in flight.
+ @Override
+ public synchronized void update(int requestVersion, MetadataResponse response, boolean isPartialUpdate, long nowMillis) {
+   super.update(requestVersion, response, isPartialUpdate, nowMillis);
+   discoveryTimeMillis = metadataRequestTimeMillis;
+ }
         };
     List<String> servers = configuration.getList(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG);
     ClientUtils.maybeBootstrapMetadataSynchronously(configuration, servers, metadata);
@@ -52,7 +66,7 @@ final class BrokerClient implements AutoCloseable {
             metrics,
             "keelson",
             logContext,
-            new ApiVersions(),
+            apiVersions,
             Time.SYSTEM,
             MAX_IN_FLIGHT_REQUEST_COUNT,
             metadata,
@@ -60,7 +74,10 @@ final class BrokerClient implements AutoCloseable {
             null);
   }
 
-  Metadata getMetadata() {
+  /** Returns when the current metadata was requested. */
+long getDiscoveryTimeMillis() { return discoveryTimeMillis; }
+
+Metadata getMetadata() {
     return metadata;
   }
 
@@ -69,6 +86,9 @@ final class BrokerClient implements AutoCloseable {
     NetworkClientUtils.maybeThrowAuthFailure(client, broker);
     return client.ready(broker, Time.SYSTEM.milliseconds());
   }
+
+  /** Requires a connection to {@code broker} that is ready. */
+  short getMaxFetchVersion(Node broker) { return apiVersions.get(broker.idString()).latestUsableVersion(ApiKeys.FETCH); }
 
   /** Calls {@code callback} exactly once, in {@link #pollNetwork}, also after a timeout. */
   void sendFetch(

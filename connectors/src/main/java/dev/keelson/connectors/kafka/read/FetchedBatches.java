@@ -1,5 +1,6 @@
 package dev.keelson.connectors.kafka.read;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.columnar.ByteReader;
@@ -39,7 +40,10 @@ final class FetchedBatches {
   private final Queue<AbortedTransaction> abortedTransactions =
       new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));
   private final Set<Long> abortedProducerIds = new HashSet<>();
-  private long nextOffset;
+  private final long minTimestampMillis;
+private long nextOffset;
+private int leaderEpoch = RecordBatch.NO_PARTITION_LEADER_EPOCH;
+private boolean hasOffsetGap;
 
   /**
    * Receives a record's value, {@code bytes[start..start + length)}; {@code length} is -1 for none.
@@ -56,6 +60,7 @@ final class FetchedBatches {
     buffer = records.buffer();
     // The iterator omits a last batch that the size limit has cut off.
     records.batches().forEach(batches::add);
+minTimestampMillis = batches.stream().mapToLong(RecordBatch::maxTimestamp).min().orElse(RecordBatch.NO_TIMESTAMP);
     if (data.abortedTransactions() != null) {
       abortedTransactions.addAll(data.abortedTransactions());
     }
@@ -70,6 +75,15 @@ final class FetchedBatches {
     return nextOffset;
   }
 
+  /** Returns the leader epoch of the last batch that has been read. */
+  Optional<Integer> getLeaderEpoch() { return Optional.of(leaderEpoch).filter(epoch -> epoch >= 0); }
+
+  /** Returns the earliest batch timestamp, which one producer with a fast clock cannot raise. */
+  long getMinTimestampMillis() { return minTimestampMillis; }
+
+  /** Returns whether an offset before {@link #getNextOffset} had no record. */
+  boolean hasOffsetGap() { return hasOffsetGap; }
+
   int getByteCount() {
     return buffer.remaining();
   }
@@ -83,6 +97,9 @@ final class FetchedBatches {
   void readBatch(BatchDecompressor decompressor, ValueConsumer output) {
     MutableRecordBatch batch = batches.remove();
     batch.ensureValid();
+    leaderEpoch = batch.partitionLeaderEpoch();
+    Integer recordCount = batch.countOrNull();
+    hasOffsetGap |= batch.baseOffset() > nextOffset || recordCount == null || recordCount < batch.nextOffset() - batch.baseOffset();
     if (isCommittedData(batch)) {
       if (!(batch instanceof DefaultRecordBatch current)) {
         readLegacyRecords(batch, output);

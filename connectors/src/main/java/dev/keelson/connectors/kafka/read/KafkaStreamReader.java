@@ -1,5 +1,6 @@
 package dev.keelson.connectors.kafka.read;
 
+import dev.keelson.spi.read.ReaderStatus;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ErrorCode;
@@ -39,33 +40,30 @@ public final class KafkaStreamReader implements StreamReader {
   public static Map<String, ByteString> encodePositions(
       Uuid topicId, Map<TopicPartition, Long> offsets) {
     Map<String, ByteString> positions = new HashMap<>();
-    offsets.forEach(
-        (partition, offset) ->
-            positions.put(
-                partition.toString(),
-                KafkaRange.newBuilder()
-                    .setPartition(partition.partition())
-                    .setStartOffset(offset)
-                    .setTopicId(topicId.toString())
-                    .build()
-                    .toByteString()));
-    return positions;
+    offsets.forEach((partition, offset) -> positions.put(partition.toString(), createPosition(topicId, partition, offset).build().toByteString()));
+ return positions; }
+
+  private static KafkaRange.Builder createPosition(Uuid topicId, TopicPartition partition, long offset) {
+    return KafkaRange.newBuilder().setPartition(partition.partition()).setStartOffset(offset).setTopicId(topicId.toString());
   }
 
   @Override
   public int pollRecords(Duration timeout, BatchConsumer output) {
-    for (int count = reader.getTopicPartitionCount();
-        knownPartitionCount < count;
-        knownPartitionCount++) {
-      TopicPartition partition = new TopicPartition(table.getTopic(), knownPartitionCount);
-      if (isAssigned.test(partition.partition())
-          && !reader.getNextOffsets().containsKey(partition)) {
-        // Offset 0, not the earliest one: records that retention has deleted must be an error.
-        reader.addPartition(partition, 0);
-      }
-    }
+    addNewPartitions();
     return reader.pollRecords(timeout, Long.MAX_VALUE, output);
   }
+
+  private void addNewPartitions() {
+    for (int count = reader.getTopicPartitionCount(); knownPartitionCount < count; knownPartitionCount++) {
+      if (isAssigned.test(knownPartitionCount) && !reader.getCursors().containsKey(knownPartitionCount)) {
+        // Offset 0, not the earliest one: records that retention has deleted are lost input.
+        reader.addPartition(KafkaRange.newBuilder().setPartition(knownPartitionCount).build());
+      }
+    }
+  }
+
+  @Override
+  public String getPartitionName(int rowIndex) { return reader.getPartitionName(rowIndex); }
 
   @Override
   public Optional<RecordLocation> locateRow(int rowIndex) {
@@ -74,13 +72,20 @@ public final class KafkaStreamReader implements StreamReader {
 
   @Override
   public Map<String, ByteString> getPositions() {
-    return encodePositions(reader.getTopicId(), reader.getNextOffsets());
+    Map<String, ByteString> positions = new HashMap<>();
+    for (PartitionCursor cursor : reader.getCursors().values()) {
+      KafkaRange.Builder position = createPosition(reader.getTopicId(), cursor.getPartition(), cursor.getNextOffset());
+      cursor.getLeaderEpoch().ifPresent(position::setLeaderEpoch);
+      positions.put(cursor.getName(), position.build().toByteString());
+    }
+    return positions;
   }
 
   @Override
-  public OptionalLong getBacklog() {
-    return reader.getBacklog();
-  }
+  public ReaderStatus pollStatus() { reader.pollResponses(); addNewPartitions(); return reader.getStatus(); }
+
+  @Override
+  public void requestPartitionDiscovery() { reader.requestMetadata(); }
 
   @Override
   public void close() {
@@ -98,7 +103,7 @@ public final class KafkaStreamReader implements StreamReader {
     }
     reader.requireTopic(position);
     if (isAssigned.test(partition.partition())) {
-      reader.addPartition(partition, position.getStartOffset());
+      reader.addPartition(position);
     }
   }
 }

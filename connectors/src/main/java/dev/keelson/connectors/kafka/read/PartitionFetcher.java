@@ -43,10 +43,12 @@ import org.jspecify.annotations.Nullable;
 final class PartitionFetcher implements AutoCloseable {
   private static final int IDLE_WAIT_MILLIS = 500;
   private static final long RETRY_BACKOFF_NANOS = Duration.ofMillis(100).toNanos();
-  private static final short LAST_VERSION_WITH_TOPIC_NAMES = 12;
+  private static final short FIRST_VERSION_WITH_LAST_FETCHED_EPOCH = 12;
+private static final short LAST_VERSION_WITH_TOPIC_NAMES = 12;
 
   private final KafkaTable table;
-  private final ConsumerConfig configuration;
+  private final LossHandler lossHandler;
+private final ConsumerConfig configuration;
   private final BrokerClient client;
   private final Map<Integer, PartitionState> partitions = new LinkedHashMap<>();
   private final Map<Node, BrokerState> brokers = new HashMap<>();
@@ -54,17 +56,24 @@ final class PartitionFetcher implements AutoCloseable {
   private final Deque<FetchedBatches> fetched = new ArrayDeque<>();
   private Uuid topicId = Uuid.ZERO_UUID;
 
+  /** Returns if a partition may continue without the records from its next offset; throws otherwise. */
+  @FunctionalInterface
+  interface LossHandler {
+    void handleLoss(PartitionCursor cursor, String reason);
+  }
+
   private static final class PartitionState {
+    final PartitionCursor cursor;
     final TopicPartition partition;
     long fetchOffset;
-    long stableOffset = -1;
-    long responseTimeNanos = System.nanoTime();
-    Optional<Integer> lastFetchedEpoch = Optional.empty();
+    Optional<Integer> lastFetchedEpoch;
     boolean isInFlight;
 
-    PartitionState(TopicPartition partition, long fetchOffset) {
-      this.partition = partition;
-      this.fetchOffset = fetchOffset;
+    PartitionState(PartitionCursor cursor) {
+      this.cursor = cursor;
+      this.partition = cursor.getPartition();
+      this.fetchOffset = cursor.getNextOffset();
+      this.lastFetchedEpoch = cursor.getLeaderEpoch();
     }
   }
 
@@ -74,21 +83,23 @@ final class PartitionFetcher implements AutoCloseable {
     long retryNanos = System.nanoTime();
     int requestCount;
     boolean isIdle;
+    long requestTimeMillis;
+
+    /** Whether the request only updates the end offsets, because the queue has no room for records. */
+    boolean isProbing;
   }
 
-  PartitionFetcher(KafkaTable table, Duration metadataMaxAge) {
+  PartitionFetcher(KafkaTable table, Duration metadataMaxAge, LossHandler lossHandler) { this.lossHandler = lossHandler;
     this.table = table;
     configuration = table.createFetchConfiguration(metadataMaxAge);
     client = table.runRequest(() -> new BrokerClient(table.getTopic(), configuration));
   }
 
-  void addPartition(TopicPartition partition, long offset) {
-    partitions.put(partition.partition(), new PartitionState(partition, offset));
-  }
+  void addPartition(PartitionCursor cursor) { partitions.put(cursor.getPartition().partition(), new PartitionState(cursor)); }
 
-  /** Makes the fetcher fail on another topic than that of {@code range}, if that names one. */
+  /** Makes the fetcher fail on another topic than that of {@code range}. */
   void requireTopic(KafkaRange range) {
-    if (!range.getTopicId().isEmpty() && topicId.equals(Uuid.ZERO_UUID)) {
+    if ( topicId.equals(Uuid.ZERO_UUID)) {
       topicId = Uuid.fromString(range.getTopicId());
     }
   }
@@ -102,20 +113,9 @@ final class PartitionFetcher implements AutoCloseable {
     return client.getMetadata().fetch().partitionsForTopic(table.getTopic()).size();
   }
 
-  /**
-   * Returns the offset before which all transactions have ended, or -1 before the first response.
-   */
-  long getStableOffset(TopicPartition partition) {
-    return requireNonNull(partitions.get(partition.partition())).stableOffset;
-  }
+  long getDiscoveryTimeMillis() { return client.getDiscoveryTimeMillis(); }
 
-  /**
-   * Returns whether a partition may have records beyond its stable offset, for lack of a response.
-   */
-  boolean hasSilentPartition() {
-    long limitNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(2L * IDLE_WAIT_MILLIS);
-    return partitions.values().stream().anyMatch(state -> state.responseTimeNanos - limitNanos < 0);
-  }
+  void requestMetadata() { client.getMetadata().requestUpdate(true); }
 
   /** Returns the queue of fetched batches, from which the caller removes what it has read. */
   Deque<FetchedBatches> pollBatches(Duration timeout) {
@@ -150,13 +150,10 @@ final class PartitionFetcher implements AutoCloseable {
   }
 
   /**
-   * Returns whether it sent a request. Fetched bytes beyond one response's worth pause requests.
+   * Returns whether it sent a request. Fetched bytes beyond one response's worth reduce the requests to occasional probes.
    */
   private boolean sendRequests() {
-    if (fetched.stream().mapToLong(FetchedBatches::getByteCount).sum()
-        >= configuration.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG)) {
-      return false;
-    }
+    boolean isFull = fetched.stream().mapToLong(FetchedBatches::getByteCount).sum() >= configuration.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG);
     Map<Node, List<PartitionState>> partitionsByLeader = new HashMap<>();
     for (PartitionState state : partitions.values()) {
       if (!state.isInFlight) {
@@ -175,7 +172,7 @@ final class PartitionFetcher implements AutoCloseable {
       BrokerState broker = brokers.computeIfAbsent(entry.getKey(), _ -> new BrokerState());
       if (broker.requestedPartitions.isEmpty()
           && System.nanoTime() - broker.retryNanos >= 0
-          && client.prepareConnection(entry.getKey())) {
+          && (!isFull || Math.abs(System.currentTimeMillis() - broker.requestTimeMillis) >= IDLE_WAIT_MILLIS) && client.prepareConnection(entry.getKey())) { broker.isProbing = isFull;
         sendRequest(entry.getKey(), broker, entry.getValue());
         hasSent = true;
       }
@@ -188,7 +185,8 @@ final class PartitionFetcher implements AutoCloseable {
     // A broker fills the response in request order, so a fixed order could starve a partition.
     Collections.rotate(states, broker.requestCount++);
     Map<TopicPartition, FetchRequest.PartitionData> offsets = new LinkedHashMap<>();
-    int maxPartitionBytes = configuration.getInt(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG);
+    boolean canDetectTruncation = client.getMaxFetchVersion(leader) >= FIRST_VERSION_WITH_LAST_FETCHED_EPOCH;
+int maxPartitionBytes = configuration.getInt(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG);
     for (PartitionState state : states) {
       Metadata.LeaderAndEpoch current = client.getMetadata().currentLeader(state.partition);
       offsets.put(
@@ -198,8 +196,7 @@ final class PartitionFetcher implements AutoCloseable {
               state.fetchOffset,
               FetchRequest.INVALID_LOG_START_OFFSET,
               maxPartitionBytes,
-              current.epoch,
-              state.lastFetchedEpoch));
+              current.epoch, canDetectTruncation ? state.lastFetchedEpoch : Optional.empty()));
       state.isInFlight = true;
     }
     // A busy partition is fetched in larger pieces; an idle one as soon as it has a record.
@@ -213,10 +210,10 @@ final class PartitionFetcher implements AutoCloseable {
             ? LAST_VERSION_WITH_TOPIC_NAMES
             : ApiKeys.FETCH.latestVersion();
     FetchRequest.Builder request =
-        FetchRequest.Builder.forConsumer(maxVersion, waitMillis, minBytes, offsets)
+        FetchRequest.Builder.forConsumer(maxVersion, broker.isProbing ? 0 : waitMillis, minBytes, offsets)
             .isolationLevel(IsolationLevel.READ_COMMITTED)
-            .setMaxBytes(configuration.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG));
-    broker.requestedPartitions = states;
+            .setMaxBytes(broker.isProbing ? 1 : configuration.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG));
+    broker.requestedPartitions = states; broker.requestTimeMillis = System.currentTimeMillis();
     client.sendFetch(
         leader,
         request,
@@ -252,7 +249,7 @@ final class PartitionFetcher implements AutoCloseable {
       for (FetchResponseData.FetchableTopicResponse topic : body.data().responses()) {
         for (FetchResponseData.PartitionData data : topic.partitions()) {
           needsRetry |=
-              !handlePartition(requireNonNull(partitions.get(data.partitionIndex())), data);
+              !handlePartition(broker, requireNonNull(partitions.get(data.partitionIndex())), data);
         }
       }
     }
@@ -264,16 +261,17 @@ final class PartitionFetcher implements AutoCloseable {
   }
 
   /** Returns false after an error that a retry with newer metadata can resolve. */
-  private boolean handlePartition(PartitionState state, FetchResponseData.PartitionData data) {
+  private boolean handlePartition(BrokerState broker, PartitionState state, FetchResponseData.PartitionData data) {
     Errors error = Errors.forCode(data.errorCode());
     if (error == Errors.OFFSET_OUT_OF_RANGE || FetchResponse.isDivergingEpoch(data)) {
-      throw createRangeError(state);
+      // The fetched records precede the loss, so they are emitted first.
+ if (state.cursor.getNextOffset() == state.fetchOffset) { skipLostRecords(state, data); }
+ return false;
     }
     if (!isSuccess(error)) {
       return false;
     }
-    state.stableOffset = data.lastStableOffset();
-    state.responseTimeNanos = System.nanoTime();
+    state.cursor.recordResponse(data, broker.requestTimeMillis); if (broker.isProbing) { return true; }
     FetchedBatches batches = new FetchedBatches(state.partition, state.fetchOffset, data);
     RecordBatch last = batches.getLastBatch();
     if (last != null) {
@@ -295,15 +293,24 @@ final class PartitionFetcher implements AutoCloseable {
     return error == Errors.NONE;
   }
 
-  private KeelsonException createRangeError(PartitionState state) {
-    return new KeelsonException(
-        ErrorCode.OFFSET_OUT_OF_RANGE,
-        "%s: partition %d cannot continue at offset %d; it has offsets %d to %d. Retention deleted unread records, or the log was truncated or recreated"
-            .formatted(
-                table,
-                state.partition.partition(),
-                state.fetchOffset,
-                OffsetSelector.selectEarliest().resolveOffsets(table).get(state.partition),
-                OffsetSelector.selectLatest().resolveOffsets(table).get(state.partition)));
+  private void skipLostRecords(PartitionState state, FetchResponseData.PartitionData data) {
+    long startOffset = OffsetSelector.selectEarliest().resolveOffsets(table).getOrDefault(state.partition, 0L);
+    long endOffset = OffsetSelector.selectLatest().resolveOffsets(table).getOrDefault(state.partition, 0L);
+    long truncationOffset = FetchResponse.isDivergingEpoch(data) ? data.divergingEpoch().endOffset() : endOffset;
+    long nextOffset = Math.max(startOffset, Math.min(state.fetchOffset, truncationOffset));
+    // A broker may also reject a valid offset whose leader epoch it has forgotten, after retention
+    // has deleted all earlier records.
+    if (state.fetchOffset != startOffset) {
+      lossHandler.handleLoss(
+          state.cursor,
+          "%s: partition %d cannot continue at offset %d; it has offsets %d to %d. %s"
+              .formatted(table, state.partition.partition(), state.fetchOffset, startOffset, endOffset,
+                  state.fetchOffset < startOffset
+                      ? "The unread offsets %d to %d were deleted".formatted(state.fetchOffset, startOffset - 1)
+                      : "The log was truncated to offset " + nextOffset));
+    }
+    state.cursor.skipToOffset(nextOffset);
+    state.fetchOffset = nextOffset;
+    state.lastFetchedEpoch = Optional.empty();
   }
 }

@@ -1,5 +1,12 @@
 package dev.keelson.connectors.kafka.read;
 
+import java.util.Optional;
+import java.util.TreeMap;
+import dev.keelson.spi.read.ReaderStatus;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.spi.read.DataLossPolicy;
+import static java.util.Objects.requireNonNull;
+import dev.keelson.spi.read.ReaderStatus.PartitionState;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.RowBatch;
@@ -24,35 +31,52 @@ public final class TopicReader implements AutoCloseable {
   /** Bounds the time of one poll to a few milliseconds. */
   private static final int MAX_POLL_RECORD_COUNT = 4 * RowBatch.TARGET_ROW_COUNT;
 
+  /** A partition without a response for this long may have unknown records. */
+  private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(3);
+
+  /** An open transaction that blocks a partition for less than this is not reported as a wait cause. */
+  private static final long MIN_REPORTED_TRANSACTION_MILLIS = 5000;
+
   private final KafkaTable table;
   private final PartitionFetcher fetcher;
   private final BatchDecompressor decompressor = new BatchDecompressor();
   private final JsonDecoder decoder;
   private final MalformedRecordHandler handler;
-  private final Map<TopicPartition, Long> nextOffsets = new HashMap<>();
+  private final Map<Integer, PartitionCursor> cursors = new TreeMap<>();  private boolean ignoresTombstones;
   private int polledRecordCount;
 
   public TopicReader(
       KafkaTable table,
       List<Field> columns,
       MalformedRecordHandler handler,
-      Duration discoveryInterval) {
+      Duration discoveryInterval, DataLossPolicy dataLossPolicy) {
     this.table = table;
     this.decoder = new JsonDecoder(columns);
     this.handler = handler;
-    this.fetcher = new PartitionFetcher(table, discoveryInterval);
+    this.fetcher = new PartitionFetcher(table, discoveryInterval, (cursor, reason) -> {
+ dataLossPolicy.checkCanSkip(ErrorCode.OFFSET_OUT_OF_RANGE, reason);
+ handler.handleLostInput(cursor.getName(), cursor.getNextOffset(), reason); });
   }
 
-  public Map<TopicPartition, Long> getNextOffsets() {
-    return Collections.unmodifiableMap(nextOffsets);
-  }
+  /** Makes a record without a value yield no row, instead of being malformed. */
+  void ignoreTombstones() { ignoresTombstones = true; }
+
+  /** Returns the cursors by partition index. */
+  Map<Integer, PartitionCursor> getCursors() { return Collections.unmodifiableMap(cursors); }
+
+  String getPartitionName(int rowIndex) { return decoder.getEventPartition(rowIndex); }
+
+  void requestMetadata() { fetcher.requestMetadata(); }
+
+  /** Handles the responses that have arrived, without emitting their records. */
+  void pollResponses() { var _ = fetcher.pollBatches(Duration.ZERO); }
 
   public int getTopicPartitionCount() {
     return fetcher.getTopicPartitionCount();
   }
 
-  /** Makes this reader fail on another topic than that of {@code range}, if that names one. */
-  public void requireTopic(KafkaRange range) {
+  /** Makes this reader fail on another topic than that of {@code range}. */
+  void requireTopic(KafkaRange range) {
     fetcher.requireTopic(range);
   }
 
@@ -60,37 +84,61 @@ public final class TopicReader implements AutoCloseable {
     return fetcher.getTopicId();
   }
 
-  public void addPartition(TopicPartition partition, long offset) {
-    nextOffsets.put(partition, offset);
-    fetcher.addPartition(partition, offset);
+  PartitionCursor addPartition(KafkaRange position) {
+    PartitionCursor cursor =
+        new PartitionCursor(
+            new TopicPartition(table.getTopic(), position.getPartition()),
+            position.getStartOffset(),
+            position.hasLeaderEpoch() ? Optional.of(position.getLeaderEpoch()) : Optional.empty());
+    cursors.put(position.getPartition(), cursor);
+    fetcher.addPartition(cursor);
+    return cursor;
   }
 
   public RecordLocation locateRow(int rowIndex) {
     return decoder.locateEvent(rowIndex);
   }
 
-  public OptionalLong getBacklog() {
+  public ReaderStatus getStatus() {
+    Map<String, PartitionState> states = new HashMap<>();
+    long completeTimeMillis = cursors.isEmpty() ? fetcher.getDiscoveryTimeMillis() : Long.MAX_VALUE;
     long backlog = 0;
-    for (Map.Entry<TopicPartition, Long> entry : nextOffsets.entrySet()) {
-      long stableOffset = fetcher.getStableOffset(entry.getKey());
-      if (stableOffset < 0) {
-        return OptionalLong.empty();
+    boolean isBacklogKnown = getTopicPartitionCount() > 0;
+    String outageCause = null;
+    String transactionCause = null;
+    for (PartitionCursor cursor : cursors.values()) {
+      OptionalLong partitionBacklog = cursor.getBacklog();
+      if (cursor.getTimeSinceResponse().compareTo(RESPONSE_TIMEOUT) > 0) {
+        partitionBacklog = OptionalLong.empty();
+        outageCause =
+            "partition %d of %s has been unreachable for %d s"
+                .formatted(cursor.getPartition().partition(), table, cursor.getTimeSinceResponse().toSeconds());
+      } else if (cursor.isBlockedByTransaction()
+          && cursor.getCompleteTimeMillis() < System.currentTimeMillis() - MIN_REPORTED_TRANSACTION_MILLIS) {
+        transactionCause =
+            "partition %d of %s has an open transaction at offset %d"
+                .formatted(cursor.getPartition().partition(), table, cursor.getStableOffset());
       }
-      backlog += Math.max(0, stableOffset - entry.getValue());
+      states.put(cursor.getName(), partitionBacklog.equals(OptionalLong.of(0)) ? PartitionState.CAUGHT_UP : PartitionState.BEHIND);
+      completeTimeMillis = Math.min(completeTimeMillis, cursor.getCompleteTimeMillis());
+      backlog += partitionBacklog.orElse(0);
+      isBacklogKnown &= partitionBacklog.isPresent();
     }
-    return backlog == 0 && fetcher.hasSilentPartition()
-        ? OptionalLong.empty()
-        : OptionalLong.of(backlog);
+    return new ReaderStatus(
+        states, getTopicPartitionCount(), fetcher.getDiscoveryTimeMillis(), completeTimeMillis,
+        isBacklogKnown ? OptionalLong.of(backlog) : OptionalLong.empty(),
+        outageCause == null,
+        Optional.ofNullable(outageCause == null ? transactionCause : outageCause));
   }
 
   /** Emits fetched records whose offsets are below {@code endOffset}, and returns their count. */
-  public int pollRecords(Duration timeout, long endOffset, BatchConsumer output) {
+  int pollRecords(Duration timeout, long endOffset, BatchConsumer output) {
     Deque<FetchedBatches> fetched = fetcher.pollBatches(timeout);
     polledRecordCount = 0;
     while (!fetched.isEmpty() && polledRecordCount < MAX_POLL_RECORD_COUNT) {
       FetchedBatches batches = fetched.element();
-      readBatches(batches, endOffset, output);
-      nextOffsets.put(batches.getPartition(), batches.getNextOffset());
+      PartitionCursor cursor = requireNonNull(cursors.get(batches.getPartition().partition()));
+ readBatches(cursor.getName(), batches, endOffset, output); cursor.recordRead(batches);
       if (batches.getLastBatch() == null) {
         fetched.remove();
       }
@@ -105,8 +153,7 @@ public final class TopicReader implements AutoCloseable {
     fetcher.close();
   }
 
-  private void readBatches(FetchedBatches batches, long endOffset, BatchConsumer output) {
-    String partition = batches.getPartition().toString();
+  private void readBatches(String partition, FetchedBatches batches, long endOffset, BatchConsumer output) {
     FetchedBatches.ValueConsumer consumer =
         (offset, bytes, start, length) -> {
           if (offset >= endOffset) {
@@ -114,7 +161,7 @@ public final class TopicReader implements AutoCloseable {
           }
           polledRecordCount++;
           if (length < 0) {
-            handler.handleRecord(partition, offset, new byte[0], "the record has no value");
+            if (!ignoresTombstones) { handler.handleRecord(partition, offset, new byte[0], "the record has no value"); }
           } else {
             decoder.decodeEvent(bytes, start, start + length, partition, offset, handler, output);
           }

@@ -99,7 +99,7 @@ function createStreamSections(job, samples, faultEntries) {
       Lag: formatSeconds(job.stream.lagMillis / 1000),
       Restarts: job.stream.restartCount,
       Parallelism: job.stream.parallelism,
-      Backlog: formatCount(job.stream.backlogEventCount),
+      Backlog: job.stream.backlogEventCount == null ? "unknown" : formatCount(job.stream.backlogEventCount),
       "Dead letters": formatCount(job.stream.deadLetterCount),
       State: formatBytes(job.stream.stateBytes),
       Duration: formatJobDuration(job),

@@ -1,0 +1,62 @@
+package dev.keelson.connectors.file.read;
+
+import dev.keelson.protocol.connector.FilePosition;
+import java.util.zip.CRC32C;
+import dev.keelson.storage.ObjectMetadata;
+import dev.keelson.formats.text.TextInput;
+import dev.keelson.formats.text.TextFiles;
+/** The CRC-32C of all text that has been read from a monitored file. */
+final class ContentChecksums {
+  private static final int REVERSED_POLYNOMIAL = 0x82F63B78;
+
+  /** How the text of a file relates to the text before a position. */
+  enum Comparison {
+    /** The file ends before the position, as an unfinished copy does. */
+    SHORTER,
+    EQUAL,
+    /** The file has the same text before the position, and more after it. */
+    EXTENDED,
+    DIFFERENT
+  }
+
+  private ContentChecksums() {}
+
+  /** Returns the checksum of the text with {@code checksum}, followed by {@code bytes[0..length)}. */
+  static int extendChecksum(int checksum, byte[] bytes, int length) {
+    // CRC32C cannot be initialized with a value. Running its register backward for 32 bits gives
+    // the four input bytes that bring a new instance to that value.
+    int register = ~checksum;
+    for (int bit = 0; bit < Integer.SIZE; bit++) {
+      register = register < 0 ? ((register ^ REVERSED_POLYNOMIAL) << 1) | 1 : register << 1;
+    }
+    CRC32C crc = new CRC32C();
+    for (int shift = 0; shift < Integer.SIZE; shift += Byte.SIZE) {
+      crc.update(~register >>> shift);
+    }
+    crc.update(bytes, 0, length);
+    return (int) crc.getValue();
+  }
+
+  static Comparison compareContent(TextFiles files, ObjectMetadata file, FilePosition position) {
+    if (files.isSplittable(file) && file.length() < position.getOffset()) {
+      return Comparison.SHORTER;
+    }
+    try (TextInput input = files.openFile(file, 0, position.getOffset())) {
+      input.skipByteOrderMark();
+      CRC32C crc = new CRC32C();
+      while (input.getPosition() < position.getOffset()) {
+        if (!input.hasBytes()) {
+          return Comparison.SHORTER;
+        }
+        int length =
+            (int) Math.min(input.getLimit() - input.getOffset(), position.getOffset() - input.getPosition());
+        crc.update(input.getBuffer(), input.getOffset(), length);
+        input.setOffset(input.getOffset() + length);
+      }
+      if (position.hasContentChecksum() && (int) crc.getValue() != position.getContentChecksum()) {
+        return Comparison.DIFFERENT;
+      }
+      return input.hasBytes() ? Comparison.EXTENDED : Comparison.EQUAL;
+    }
+  }
+}

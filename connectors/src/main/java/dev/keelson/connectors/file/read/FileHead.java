@@ -1,0 +1,102 @@
+package dev.keelson.connectors.file.read;
+
+import dev.keelson.protocol.connector.FilePosition;
+import java.util.List;
+import dev.keelson.columnar.text.ByteSearch;
+import dev.keelson.formats.io.BufferPool;
+import java.nio.ByteBuffer;
+import dev.keelson.storage.ObjectMetadata;
+import dev.keelson.columnar.BatchCodec;
+import dev.keelson.formats.json.JsonDecoder;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.file.metadata.MonitoredPath;
+import java.util.Arrays;
+import dev.keelson.formats.text.TextInput;
+import com.google.common.primitives.Bytes;
+/** The first bytes of a monitored file, which identify it under any name and compression. */
+final class FileHead {
+  static final int MAX_LENGTH = 1024;
+
+  private final byte[] storedBytes;
+  private final byte[] text;
+
+  private FileHead(byte[] storedBytes, byte[] text) {
+    this.storedBytes = storedBytes;
+    this.text = text;
+  }
+
+  static FileHead readHead(MonitoredPath directory, ObjectMetadata file) {
+    byte[] storedBytes = new byte[(int) Math.min(file.length(), MAX_LENGTH)];
+    if (storedBytes.length > 0) {
+      directory.store().readRange(file, 0, ByteBuffer.wrap(storedBytes));
+    }
+    if (storedBytes.length == 0 || directory.files().isSplittable(file)) {
+      return new FileHead(storedBytes, storedBytes);
+    }
+    try (TextInput input = directory.files().openFile(file, 0, MAX_LENGTH)) {
+      int length = input.hasBytes() ? Math.min(input.getLimit(), MAX_LENGTH) : 0;
+      return new FileHead(storedBytes, Arrays.copyOf(input.getBuffer(), length));
+    }
+  }
+
+  /** Returns whether a line without a line feed is blank or a JSON object. It needs padding. */
+  static boolean isCompleteRecord(byte[] paddedBytes, int start, int end) {
+    try {
+      if (!ByteSearch.isBlank(paddedBytes, start, end)) {
+        new JsonDecoder(List.of()).decodeRecord(paddedBytes, start, end);
+      }
+      return true;
+    } catch (KeelsonException e) {
+      return false;
+    }
+  }
+
+  /** Returns whether appending to the file cannot change {@link #getFirstLineChecksum}. */
+  boolean hasFirstLine() {
+    if (text.length == MAX_LENGTH || findFirstLineEnd() < text.length) {
+      return true;
+    }
+    int start = Bytes.indexOf(text, (byte) '{');
+    return start >= 0
+        && isCompleteRecord(Arrays.copyOf(text, text.length + BufferPool.PADDING_BYTES), start, text.length);
+  }
+
+  int getFirstLineChecksum() {
+    int end = findFirstLineEnd();
+    while (end > 0 && Character.isWhitespace(text[end - 1])) {
+      end--;
+    }
+    return BatchCodec.computeChecksum(text, 0, end);
+  }
+
+  boolean matchesPosition(FilePosition position) {
+    return position.hasFirstLineChecksum()
+ ? hasHead(text, position) && position.getFirstLineChecksum() == getFirstLineChecksum()
+ : hasHead(text, position) || hasHead(storedBytes, position);
+  }
+
+  /** Returns {@code position} with this head. */
+  FilePosition.Builder applyToPosition(FilePosition position) {
+    return position.toBuilder()
+        .setHeadLength(text.length)
+        .setHeadChecksum(BatchCodec.computeChecksum(text, 0, text.length))
+        .setFirstLineChecksum(getFirstLineChecksum());
+  }
+
+  private static boolean hasHead(byte[] bytes, FilePosition position) {
+    return bytes.length >= position.getHeadLength()
+        && BatchCodec.computeChecksum(bytes, 0, position.getHeadLength()) == position.getHeadChecksum();
+  }
+
+  /** Returns the end of the first line that is not blank. */
+  private int findFirstLineEnd() {
+    int end = 0;
+    while (end < text.length && Character.isWhitespace(text[end])) {
+      end++;
+    }
+    while (end < text.length && text[end] != '\n') {
+      end++;
+    }
+    return end;
+  }
+}

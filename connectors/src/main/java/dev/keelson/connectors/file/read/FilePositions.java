@@ -1,0 +1,145 @@
+package dev.keelson.connectors.file.read;
+
+import dev.keelson.protocol.connector.FilePosition;
+import java.time.Duration;
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import dev.keelson.storage.ObjectMetadata;
+import java.util.stream.Stream;
+import dev.keelson.connectors.Messages;
+import java.util.List;
+import java.util.Comparator;
+import java.util.function.Consumer;
+import java.util.Set;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import static java.util.Objects.requireNonNull;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+
+/**
+ * The positions of one reader's files after the queued events. A file belongs to the reader that its
+ * first line selects, so it keeps its reader under any name. Only the scanner's thread calls it.
+ *
+ * <p>A position without a first-line checksum is keyed by its file's name, and every reader holds it
+ * until it has seen the file. Only the owner then writes it, with the checksum.
+ */
+final class FilePositions {
+  /** All missing files are remembered for this long, in case they return. */
+  private static final Duration MIN_RETENTION = Duration.ofHours(1);
+
+  /** The most recently missing files of all readers together that are remembered for longer. */
+  private static final int RETAINED_MISSING_FILE_COUNT = 1024;
+
+  private final int readerIndex;
+  private final int readerCount;
+  private final Consumer<ScanEvent> events;
+  private final Map<String, FilePosition> positions = new HashMap<>();
+  private final SetMultimap<Integer, String> keysByFirstLine = LinkedHashMultimap.create();
+
+  /** By name, the version of each file that is known to belong to another reader. */
+  private final Map<String, String> foreignVersions = new HashMap<>();
+
+  FilePositions(
+      int readerIndex, int readerCount, Map<String, ByteString> checkpoint, Consumer<ScanEvent> events) {
+    this.readerIndex = readerIndex;
+    this.readerCount = readerCount;
+    this.events = events;
+    checkpoint.forEach(
+        (key, bytes) -> {
+          FilePosition position = Messages.parseMessage(FilePosition.parser(), bytes);
+          if (!position.hasFirstLineChecksum()) {
+            putPosition(key, position.toBuilder().setName(key).build());
+          } else if (isAssigned(position.getFirstLineChecksum())) {
+            putPosition(key, position);
+          }
+        });
+  }
+
+  static String getVersion(ObjectMetadata file) {
+    return file.length() + ":" + file.version();
+  }
+
+  /** Returns a key that no other file has, also in another reader. */
+  static String createKey() {
+    return "/" + Long.toHexString(ThreadLocalRandom.current().nextLong());
+  }
+
+  List<String> listKeys() {
+    return List.copyOf(positions.keySet());
+  }
+
+  FilePosition getPosition(String key) {
+    return requireNonNull(positions.get(key));
+  }
+
+  /** Returns the keys of the positions of files that began like {@code head}. */
+  List<String> findKeys(FileHead head) {
+    // A position without a first-line checksum is indexed under 0.
+    return Stream.of(head.getFirstLineChecksum(), 0)
+        .distinct()
+        .flatMap(checksum -> keysByFirstLine.get(checksum).stream())
+        .filter(key -> head.matchesPosition(getPosition(key)))
+        .toList();
+  }
+
+  boolean isKnownAsForeign(String name, ObjectMetadata file) {
+    return getVersion(file).equals(foreignVersions.get(name));
+  }
+
+  /** Returns whether the file belongs to this reader, and remembers it if it does not. */
+  boolean claimFile(String name, ObjectMetadata file, FileHead head) {
+    boolean isAssigned = isAssigned(head.getFirstLineChecksum());
+    if (!isAssigned) {
+      foreignVersions.put(name, getVersion(file));
+    }
+    return isAssigned;
+  }
+
+  /** Sets a position that the caller passes to the reader itself. */
+  void putPosition(String key, FilePosition position) {
+    positions.put(key, position);
+    keysByFirstLine.put(position.getFirstLineChecksum(), key);
+  }
+
+  void updatePosition(String key, FilePosition position) {
+    putPosition(key, position);
+    if (position.hasFirstLineChecksum()) {
+      events.accept(new ScanEvent.PositionChange(key, position.toByteString()));
+    }
+  }
+
+  /** Drops a position from this reader, and leaves it in the checkpoints. */
+  void releasePosition(String key) {
+    keysByFirstLine.remove(getPosition(key).getFirstLineChecksum(), key);
+    positions.remove(key);
+  }
+
+  void removePosition(String key) {
+    boolean isOwner = getPosition(key).hasFirstLineChecksum() || readerCount == 1;
+    releasePosition(key);
+    if (isOwner) {
+      events.accept(new ScanEvent.PositionChange(key, ByteString.EMPTY));
+    }
+  }
+
+  /** Bounds what is remembered of files that are not among {@code listedNames}. */
+  void expireMissingFiles(Set<String> listedNames, long nowMillis) {
+    if (listedNames.isEmpty()) {
+      // The directory may be unmounted, and would be read again after its return.
+      return;
+    }
+    foreignVersions.keySet().retainAll(listedNames);
+    positions.keySet().stream()
+        .filter(key -> getPosition(key).hasMissingSinceMillis())
+        .sorted(Comparator.comparingLong(key -> -getPosition(key).getMissingSinceMillis()))
+        .skip(RETAINED_MISSING_FILE_COUNT / readerCount)
+        .filter(key -> nowMillis - getPosition(key).getMissingSinceMillis() > MIN_RETENTION.toMillis())
+        .toList()
+        .forEach(this::removePosition);
+  }
+
+  private boolean isAssigned(int firstLineChecksum) {
+    return Math.floorMod(firstLineChecksum, readerCount) == readerIndex;
+  }
+}

@@ -1,0 +1,114 @@
+package dev.keelson.connectors.kafka.read;
+
+import java.util.OptionalLong;
+import org.apache.kafka.common.TopicPartition;
+import java.util.Optional;
+import java.time.Duration;
+import org.apache.kafka.common.message.FetchResponseData;
+import dev.keelson.spi.read.ReaderStatus;
+/** How far one partition has been emitted, and what its leader has said about its end. */
+final class PartitionCursor {
+  /** The partition's high watermark was at most {@code offset} at {@code timeMillis}. */
+  private record EndOffset(long offset, long timeMillis) {}
+
+  private final TopicPartition partition;
+  private final String name;
+  private long nextOffset;
+
+  /** The leader epoch of the batch before {@code nextOffset}, by which a broker detects truncation. */
+  private Optional<Integer> leaderEpoch;
+
+  private long stableOffset = -1;
+  private EndOffset latestEnd = new EndOffset(-1, ReaderStatus.UNKNOWN_TIME);
+
+  /** An earlier end. A busy partition reaches it, although it may never reach the latest one. */
+  private EndOffset targetEnd = latestEnd;
+
+  private long completeTimeMillis = ReaderStatus.UNKNOWN_TIME;
+  private long recordTimestampMillis = -1;
+  private long responseTimeNanos = System.nanoTime();
+  private boolean hasOffsetGap;
+
+  PartitionCursor(TopicPartition partition, long nextOffset, Optional<Integer> leaderEpoch) {
+    this.partition = partition;
+    this.name = partition.toString();
+    this.nextOffset = nextOffset;
+    this.leaderEpoch = leaderEpoch;
+  }
+
+  TopicPartition getPartition() {
+    return partition;
+  }
+
+  String getName() {
+    return name;
+  }
+
+  long getNextOffset() {
+    return nextOffset;
+  }
+
+  Optional<Integer> getLeaderEpoch() {
+    return leaderEpoch;
+  }
+
+  /** Returns the offset before which all transactions have ended, or -1 before the first response. */
+  long getStableOffset() {
+    return stableOffset;
+  }
+
+  /** Returns whether log compaction had removed any of the offsets that were passed. */
+boolean hasOffsetGap() { return hasOffsetGap; }
+
+  Duration getTimeSinceResponse() {
+    return Duration.ofNanos(System.nanoTime() - responseTimeNanos);
+  }
+
+  /** Returns the unread offsets at the last response, including those of open transactions. */
+  OptionalLong getBacklog() {
+    return latestEnd.offset() < 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(Math.max(0, latestEnd.offset() - nextOffset));
+  }
+
+  boolean isBlockedByTransaction() {
+    return nextOffset >= stableOffset && nextOffset < latestEnd.offset();
+  }
+
+  /** See {@link ReaderStatus#completeTimeMillis}. During a backlog it relies on record timestamps. */
+  long getCompleteTimeMillis() {
+    return nextOffset < stableOffset && recordTimestampMillis > 0
+        ? Math.max(completeTimeMillis, Math.min(recordTimestampMillis, targetEnd.timeMillis()))
+        : completeTimeMillis;
+  }
+
+  /** Records a response that the broker created no earlier than {@code timeMillis}. */
+  void recordResponse(FetchResponseData.PartitionData response, long timeMillis) {
+    responseTimeNanos = System.nanoTime();
+    stableOffset = response.lastStableOffset();
+    latestEnd = new EndOffset(response.highWatermark(), timeMillis);
+    advanceCompleteTime();
+  }
+
+  /** Moves past the batches that have been read from {@code batches}. */
+  void recordRead(FetchedBatches batches) {
+    nextOffset = batches.getNextOffset();
+    leaderEpoch = batches.getLeaderEpoch();
+    recordTimestampMillis = batches.getMinTimestampMillis();
+    hasOffsetGap |= batches.hasOffsetGap();
+    advanceCompleteTime();
+  }
+
+  void skipToOffset(long offset) {
+    nextOffset = offset;
+    leaderEpoch = Optional.empty();
+    targetEnd = new EndOffset(offset, completeTimeMillis);
+  }
+
+  private void advanceCompleteTime() {
+    if (nextOffset >= targetEnd.offset()) {
+      completeTimeMillis = (nextOffset >= latestEnd.offset() ? latestEnd : targetEnd).timeMillis();
+      targetEnd = latestEnd;
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package dev.keelson.connectors.kafka.read;
+
+import java.util.List;
+import dev.keelson.protocol.connector.KafkaRange;
+import dev.keelson.columnar.BatchConsumer;
+import java.time.Duration;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.connectors.kafka.metadata.KafkaTable;
+import dev.keelson.columnar.Field;
+import dev.keelson.spi.read.DataLossPolicy;
+/**
+ * Reads the splits of a bounded topic.
+ *
+ * <p>Log compaction removes a record once its key has a later one, which may lie beyond the end of
+ * the range. After a read that has met removed offsets, the range therefore has all keys only if it
+ * extends to the partition's current end.
+ */
+public record RangeReader(KafkaTable table, List<Field> columns) {
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Emits the rows of {@code range}, whose end may move only if {@code canExtend}. */
+  public void readRange(KafkaRange range, boolean canExtend, BatchConsumer output) {
+    KafkaRange remaining = range;
+    while (true) {
+      PartitionCursor cursor = readOffsets(remaining, output);
+      long endOffset = remaining.getEndOffset();
+      if (!range.getIsCompacted() || !cursor.hasOffsetGap() || cursor.getStableOffset() <= endOffset) {
+        return;
+      }
+      if (!canExtend) {
+        throw new KeelsonException(
+            ErrorCode.INPUT_CHANGED,
+            "%s: compaction has removed records of partition %d before the end offset %d, so keys may be missing; use 'scan.bounded.mode' = 'latest-offset'"
+                .formatted(table, range.getPartition(), endOffset));
+      }
+      remaining = range.toBuilder().setStartOffset(endOffset).setEndOffset(cursor.getStableOffset()).build();
+    }
+  }
+
+  private PartitionCursor readOffsets(KafkaRange range, BatchConsumer output) {
+    try (TopicReader reader =
+        new TopicReader(table, columns, this::rejectRecord, PROGRESS_TIMEOUT, DataLossPolicy.FAIL)) {
+      reader.ignoreTombstones();
+      reader.requireTopic(range);
+      PartitionCursor cursor = reader.addPartition(range);
+      readToOffset(reader, cursor, range.getEndOffset(), output);
+      return cursor;
+    }
+  }
+
+  private void readToOffset(TopicReader reader, PartitionCursor cursor, long endOffset, BatchConsumer output) {
+    long progressNanos = System.nanoTime();
+    while (cursor.getNextOffset() < endOffset) {
+      long offset = cursor.getNextOffset();
+      reader.pollRecords(POLL_TIMEOUT, endOffset, output);
+      if (cursor.getNextOffset() > offset) {
+        progressNanos = System.nanoTime();
+      } else if (System.nanoTime() - progressNanos > PROGRESS_TIMEOUT.toNanos()) {
+        throw new KeelsonException(
+            ErrorCode.SERVICE_UNAVAILABLE,
+            "%s: partition %d gave nothing at offset %d for %d s"
+                .formatted(table, cursor.getPartition().partition(), offset, PROGRESS_TIMEOUT.toSeconds()));
+      }
+    }
+  }
+
+  private void rejectRecord(String partition, long offset, byte[] record, String reason) {
+    throw new KeelsonException(
+        ErrorCode.MALFORMED_INPUT,
+        "Cannot read partition %s, offset %d of %s: %s".formatted(partition, offset, table, reason));
+  }
+}

@@ -1,0 +1,320 @@
+package dev.keelson.connectors.file.read;
+
+import dev.keelson.protocol.connector.FilePosition;
+import dev.keelson.columnar.DataType;
+import java.util.ArrayList;
+import dev.keelson.columnar.Field;
+import dev.keelson.spi.TableOptions;
+import java.nio.file.Path;
+import dev.keelson.formats.text.TextFiles;
+import java.time.Duration;
+import dev.keelson.spi.read.DataLossPolicy;
+import dev.keelson.storage.ObjectUris;
+import dev.keelson.spi.ConnectorContext;
+import java.nio.file.StandardOpenOption;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import java.io.ByteArrayOutputStream;
+import java.time.Instant;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Timeout;
+import java.util.Arrays;
+import java.util.Map;
+import com.google.protobuf.ByteString;
+import dev.keelson.columnar.BatchCodec;
+import dev.keelson.connectors.file.metadata.MonitoredPath;
+import dev.keelson.storage.ObjectStore;
+import java.util.concurrent.atomic.AtomicLong;
+import dev.keelson.protocol.plan.TableDefinition;
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import dev.keelson.storage.ObjectStores;
+import java.util.OptionalLong;
+import dev.keelson.spi.read.StreamReader;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.io.IOException;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Files;
+import java.util.HashMap;
+import org.junit.jupiter.api.io.TempDir;
+import com.google.common.reflect.Reflection;
+import java.lang.reflect.InvocationTargetException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.nio.file.attribute.FileTime;
+
+/** Changes the files of a monitored directory between and during the runs of several readers. */
+@Timeout(60)
+final class DirectoryReaderTest {
+  private static final List<Field> COLUMNS = List.of(new Field("id", DataType.BIGINT));
+
+  @TempDir private Path directory;
+  @TempDir private Path outsideDirectory;
+
+  private final ObjectStores store = new ObjectStores();
+  private final AtomicLong nowMillis = new AtomicLong(1_000_000);
+  private final List<StreamReader> readers = new ArrayList<>(); private final List<AtomicLong> listingCounts = new ArrayList<>();
+  private final Map<String, ByteString> checkpoint = new HashMap<>();
+  private final List<Long> ids = new ArrayList<>();
+  private final List<String> deadLetterReasons = new ArrayList<>();
+  private DataLossPolicy dataLossPolicy = DataLossPolicy.FAIL;
+  private long eventCount;
+
+  @AfterEach
+  void closeReaders() {
+    stopReaders();
+    store.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void readsEachLineOnceUnderRandomFileOperations(long seed) throws IOException {
+    Random random = new Random(seed);
+    List<Path> files = new ArrayList<>(List.of(appendEvents(directory.resolve("first.json"), 1)));
+    startReaders(3);
+    for (int step = 0; step < 60; step++) {
+      boolean isStopped = random.nextInt(4) == 0;
+      if (isStopped) {
+        stopReaders();
+      }
+      Path file = files.remove(random.nextInt(files.size()));
+      boolean isCompressed = file.toString().endsWith(".gz");
+      Path target = Files.createDirectories(directory.resolve("d" + random.nextInt(3))).resolve(step + (isCompressed ? ".json.gz" : ".json"));
+      int lineCount = random.nextBoolean() ? 1 : 500;
+      switch (random.nextInt(isCompressed ? 3 : 6)) {
+        case 0 -> files.add(Files.move(file, target));
+        case 1 -> {
+          Path outsideFile = Files.move(file, outsideDirectory.resolve("moved"));
+          waitForScans();
+          nowMillis.addAndGet(Duration.ofDays(2).toMillis());
+          waitForScans();
+          files.add(Files.move(outsideFile, random.nextBoolean() ? file : target));
+        }
+        case 2 -> {
+          files.add(Files.copy(file, target));
+          waitForScans();
+          Files.delete(file);
+        }
+        case 3 -> {
+          files.add(Files.write(Path.of(target + ".gz"), compressFile(file)));
+          waitForScans();
+          Files.delete(file);
+        }
+        case 4 -> {
+          files.add(Files.move(appendEvents(file, 1), target));
+          files.add(appendEvents(file, lineCount));
+        }
+        default -> files.add(appendEvents(file, lineCount));
+      }
+      if (step % 4 == 0) {
+        files.add(appendEvents(directory.resolve("new" + step + ".json"), lineCount));
+      }
+      if (isStopped) {
+        startReaders(1 + random.nextInt(4));
+      }
+      waitForScans();
+      assertEachEventReadOnce();
+    }
+  }
+
+  @Test
+  void readsEqualFileWhoseOriginalStays() throws IOException {
+    Path file = appendEvents(directory.resolve("a.json"), 1);
+    startReaders(1);
+    Files.copy(file, directory.resolve("b.json"));
+    waitForScans();
+    assertThat(readers.getFirst().pollStatus().waitCause().orElseThrow()).contains("b.json may be a copy of a.json");
+    assertThat(readers.getFirst().pollStatus().backlogRecordCount()).isNotEqualTo(OptionalLong.of(0));
+    nowMillis.addAndGet(11_000);
+    waitForScans();
+
+    assertThat(ids).containsExactly(0L, 0L);
+  }
+
+  @Test
+  void readsNewFilesThatResembleDeletedOnes() throws IOException {
+    Path shortFile = appendEvents(directory.resolve("a.json"), 1);
+    Path longFile = appendEvents(directory.resolve("b.json"), 500);
+    String longText = Files.readString(longFile);
+    Files.setLastModifiedTime(shortFile, FileTime.fromMillis(0));
+    startReaders(2);
+    Files.delete(shortFile);
+    Files.delete(longFile);
+    waitForScans();
+    nowMillis.addAndGet(1000);
+    Files.writeString(shortFile, "{\"id\":0}\n");
+    Files.move(Files.writeString(outsideDirectory.resolve("b"), longText.replace("400", "999")), longFile);
+    waitForScans();
+
+    assertThat(ids).hasSize(1002).containsOnlyOnce(400L, 999L);
+  }
+
+  @Test
+  void continuesPositionsThatAreKeyedByName() throws IOException {
+    for (String name : List.of("grown.json", "renamed.json", "unchanged.json.gz", "renamed.json.gz")) {
+      Path text = appendEvents(outsideDirectory.resolve(name), 200);
+      byte[] bytes = name.endsWith(".gz") ? compressFile(text) : Files.readAllBytes(text);
+      String uri = ObjectUris.toUri(Files.write(directory.resolve(name), bytes));
+      int headLength = Math.min(bytes.length, 1024);
+      checkpoint.put(
+          name,
+          FilePosition.newBuilder()
+              .setOffset(Files.size(text))
+              .setCompletedVersion(bytes.length + ":" + store.getMetadata(uri).orElseThrow().version())
+              .setHeadLength(headLength)
+              .setHeadChecksum(BatchCodec.computeChecksum(bytes, 0, headLength))
+              .build()
+              .toByteString());
+    }
+    appendEvents(directory.resolve("grown.json"), 1);
+    Files.move(directory.resolve("renamed.json"), directory.resolve("b.json"));
+    Files.move(directory.resolve("renamed.json.gz"), directory.resolve("c.json.gz"));
+    startReaders(3);
+    stopReaders();
+    Files.move(directory.resolve("grown.json"), directory.resolve("d.json"));
+    startReaders(2);
+
+    assertThat(ids).containsExactly(800L); assertThat(checkpoint).hasSize(4);
+  }
+
+  @Test
+  void skipsPartlyReadDeletedFileOnlyOnRequest() throws IOException {
+    Path file = Files.writeString(directory.resolve("a.json"), "{\"id\":7}\n{\"id\":");
+    startReaders(1);
+    Files.delete(file);
+    waitForScans();
+    nowMillis.addAndGet(61_000);
+    assertThatThrownBy(this::waitForScans).hasMessageContainingAll("a.json was deleted", "scan.on-data-loss");
+    stopReaders();
+    dataLossPolicy = DataLossPolicy.SKIP;
+    appendEvents(directory.resolve("b.json"), 1);
+    startReaders(1);
+
+    assertThat(ids).containsExactly(7L, 0L);
+    assertThat(deadLetterReasons).singleElement().asString().contains("a.json was deleted after 9 bytes");
+  }
+
+  @Test
+  void boundsPositionsOfDeletedFiles() throws IOException {
+    for (int index = 0; index < 1100; index++) {
+      appendEvents(directory.resolve(index + ".json"), 1);
+    }
+    startReaders(1);
+    for (int index = 1; index < 1100; index++) {
+      Files.delete(directory.resolve(index + ".json"));
+    }
+    waitForScans();
+    nowMillis.addAndGet(Duration.ofHours(2).toMillis());
+    waitForScans();
+    stopReaders();
+
+    assertThat(checkpoint).hasSize(1 + 1024);
+  }
+
+  @Test
+  void reportsBacklogAndMissingDirectory() throws IOException {
+    Path file = Files.writeString(directory.resolve("a.json"), "{\"id\":1}\n".repeat(1_000_000));
+    openReaders(1);
+    StreamReader reader = readers.getFirst();
+    assertThat(reader.pollStatus().backlogRecordCount()).isEmpty();
+    while (ids.isEmpty()) {
+      pollReader(reader);
+    }
+    assertThat(ids.size() + reader.pollStatus().backlogRecordCount().orElseThrow()).isBetween(800_000L, 1_300_000L);
+    waitForScans();
+    assertThat(reader.pollStatus().backlogRecordCount()).hasValue(0);
+
+    Files.delete(file);
+    Files.delete(directory);
+    while (reader.pollStatus().isReachable()) {
+      pollReader(reader);
+    }
+    assertThat(reader.pollStatus().backlogRecordCount()).isEmpty();
+    assertThat(reader.pollStatus().waitCause().orElseThrow()).contains("does not exist");
+  }
+
+  private void assertEachEventReadOnce() {
+    assertThat((long) ids.size()).isEqualTo(eventCount);
+    assertThat(ids.stream().distinct().count()).isEqualTo(eventCount);
+    assertThat(deadLetterReasons).isEmpty();
+  }
+
+  private Path appendEvents(Path file, int lineCount) throws IOException {
+    StringBuilder text = new StringBuilder();
+    for (int index = 0; index < lineCount; index++) {
+      text.append("{\"id\":").append(eventCount++).append("}\n");
+    }
+    return Files.writeString(file, text, UTF_8, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+  }
+
+  private static byte[] compressFile(Path file) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (GZIPOutputStream output = new GZIPOutputStream(bytes)) {
+      Files.copy(file, output);
+    }
+    return bytes.toByteArray();
+  }
+
+  private void startReaders(int readerCount) {
+    openReaders(readerCount);
+    waitForScans();
+  }
+
+  private void openReaders(int readerCount) {
+    TableOptions options = new TableOptions(TableDefinition.getDefaultInstance(), new ConnectorContext(store, "", Map.of()));
+    for (int index = 0; index < readerCount; index++) {
+      AtomicLong listingCount = new AtomicLong();
+      listingCounts.add(listingCount);
+      MonitoredPath path =
+          new MonitoredPath(countListings(listingCount), ObjectUris.toUri(directory), new TextFiles(store, options, 1 << 20), Duration.ofMillis(1), dataLossPolicy);
+      readers.add(
+          new DirectoryReader(
+              path.uri(),
+              COLUMNS,
+              new DirectoryScanner(path, index, readerCount, checkpoint, () -> Instant.ofEpochMilli(nowMillis.get())),
+              (_, _, _, reason) -> deadLetterReasons.add(reason)));
+    }
+  }
+
+  private ObjectStore countListings(AtomicLong listingCount) {
+    return Reflection.newProxy(
+        ObjectStore.class,
+        (_, method, arguments) -> {
+          if (method.getName().equals("listObjects")) {
+            listingCount.incrementAndGet();
+          }
+          try {
+            return method.invoke(store, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        });
+  }
+
+  private void stopReaders() {
+    for (StreamReader reader : readers) {
+      checkpoint.putAll(reader.getPositions());
+      reader.close();
+    }
+    checkpoint.values().removeIf(ByteString::isEmpty);
+    readers.clear();
+    listingCounts.clear();
+  }
+
+  /** Each scan queues an event, so eight listings exceed the queue by at least two whole scans. */
+  private void waitForScans() {
+    for (int index = 0; index < readers.size(); index++) {
+      long targetCount = listingCounts.get(index).get() + 8;
+      while (listingCounts.get(index).get() < targetCount) {
+        pollReader(readers.get(index));
+      }
+    }
+  }
+
+  private void pollReader(StreamReader reader) {
+    reader.pollRecords(
+        Duration.ofMillis(5),
+        batch -> Arrays.stream(batch.getLongColumn(0).getValues(), 0, batch.getRowCount()).forEach(ids::add));
+  }
+}

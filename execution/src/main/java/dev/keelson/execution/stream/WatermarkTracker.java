@@ -1,0 +1,212 @@
+package dev.keelson.execution.stream;
+
+import java.util.function.IntFunction;
+import dev.keelson.protocol.control.PartitionProgress;
+import java.util.TreeMap;
+import dev.keelson.protocol.control.EventTimeProgress;
+import java.util.Optional;
+import dev.keelson.spi.read.ReaderStatus;
+import java.util.concurrent.TimeUnit;
+import dev.keelson.protocol.plan.SourceNode;
+import dev.keelson.columnar.LongColumn;
+import java.util.Map;
+import dev.keelson.spi.read.ReaderStatus.PartitionState;
+import java.time.InstantSource;
+
+/**
+ * Tracks the watermark and the idleness of each partition of one reader. The leader combines the
+ * partitions of all readers. Only the source task's thread calls it.
+ *
+ * <p>journal/event-time.md lists the failure that each rule prevents.
+ */
+public final class WatermarkTracker {
+  private static final long NO_TIME = Long.MIN_VALUE;
+  private static final long DEFAULT_PARTITION_IDLE_TIMEOUT_MILLIS = 60_000;
+
+  /** An event that is further ahead of the clock never advances the watermark. */
+  private static final long MAX_DEFERRAL_MICROS = TimeUnit.DAYS.toMicros(1);
+
+  /** Event times that are deferred for less than this are not reported as a wait cause. */
+  private static final long MIN_REPORTED_LEAD_MICROS = TimeUnit.MINUTES.toMicros(1);
+
+  /** The time that producers have after an outage to reconnect and send their buffered events. */
+  private static final long RECOVERY_DELAY_MILLIS = 10_000;
+
+  private static final class Partition {
+    /** The latest event time that is not ahead of the clock. */
+    long maxTimeMicros = NO_TIME;
+
+    // The range of the event times that were ahead of the clock since the last event that was not.
+    long minDeferredMicros = Long.MAX_VALUE;
+    long maxDeferredMicros = NO_TIME;
+
+    /** The watermark at {@code sampleTimeMillis}, which a partition discovery has to confirm. */
+    long sampledWatermarkMicros = NO_TIME;
+
+    long watermarkMicros = NO_TIME;
+    long activeTimeMillis;
+
+    Partition(long activeTimeMillis) {
+      this.activeTimeMillis = activeTimeMillis;
+    }
+
+    void addEventTimes(LongColumn times, int start, int end, long clockMicros) {
+      for (int rowIndex = start; rowIndex < end; rowIndex++) {
+        if (times.isNull(rowIndex)) {
+          continue;
+        }
+        long timeMicros = times.getLong(rowIndex);
+        if (timeMicros <= clockMicros) {
+          maxTimeMicros = Math.max(maxTimeMicros, timeMicros);
+          // A plausible event shows that the future times before it came from a wrong clock.
+          minDeferredMicros = Long.MAX_VALUE;
+          maxDeferredMicros = NO_TIME;
+        } else {
+          minDeferredMicros = Math.min(minDeferredMicros, timeMicros);
+          if (timeMicros - clockMicros <= MAX_DEFERRAL_MICROS) {
+            maxDeferredMicros = Math.max(maxDeferredMicros, timeMicros);
+          }
+        }
+      }
+    }
+  }
+
+  private final SourceNode source;
+  private final InstantSource clock;
+  private final Map<String, Partition> partitions = new TreeMap<>();
+  private int tablePartitionCount;
+  private long sampleTimeMillis = NO_TIME;
+  private long completeTimeMillis = ReaderStatus.UNKNOWN_TIME;
+  private long recoveryTimeMillis = NO_TIME;
+
+  WatermarkTracker(SourceNode source, InstantSource clock) {
+    this.source = source;
+    this.clock = clock;
+  }
+
+  /** Returns the latest event time that is plausible now. */
+  long getClockMicros() {
+    return toEventTimeMicros(clock.millis());
+  }
+
+  /** Records event times, whose partitions {@code partitionNames} gives by row index. */
+  void addEventTimes(LongColumn times, IntFunction<String> partitionNames) {
+    long nowMillis = clock.millis();
+    for (int start = 0, end; start < times.getRowCount(); start = end) {
+      String name = partitionNames.apply(start);
+      end = start + 1;
+      while (end < times.getRowCount() && partitionNames.apply(end).equals(name)) {
+        end++;
+      }
+      Partition partition = getPartition(name);
+      partition.activeTimeMillis = nowMillis;
+      partition.addEventTimes(times, start, end, toEventTimeMicros(nowMillis));
+    }
+  }
+
+  /** Advances the watermarks as far as {@code status} allows. */
+  public void recordStatus(ReaderStatus status) {
+    long nowMillis = clock.millis();
+    tablePartitionCount = status.tablePartitionCount();
+    if (!status.isReachable()) {
+      recoveryTimeMillis = nowMillis + RECOVERY_DELAY_MILLIS;
+    }
+    completeTimeMillis =
+        nowMillis < recoveryTimeMillis ? ReaderStatus.UNKNOWN_TIME : status.completeTimeMillis();
+    status
+        .partitions()
+        .forEach(
+            (name, state) -> {
+              Partition partition = getPartition(name);
+              if (state != PartitionState.CAUGHT_UP) {
+                partition.activeTimeMillis = nowMillis;
+              }
+            });
+    if (!isAwaitingDiscovery()) {
+      sampleWatermarks(status, nowMillis);
+    }
+    if (isAwaitingDiscovery() && status.discoveryTimeMillis() >= sampleTimeMillis) {
+      partitions.values().forEach(partition -> partition.watermarkMicros = partition.sampledWatermarkMicros);
+      sampleTimeMillis = NO_TIME;
+    }
+  }
+
+  /**
+   * Returns whether a watermark can advance once the reader has looked for new partitions. An
+   * undiscovered partition may have events that are older than those already read.
+   */
+  public boolean isAwaitingDiscovery() {
+    return sampleTimeMillis != NO_TIME;
+  }
+
+  private void sampleWatermarks(ReaderStatus status, long nowMillis) {
+    long clockMicros = toEventTimeMicros(nowMillis);
+    partitions.forEach(
+        (name, partition) -> {
+          if (partition.minDeferredMicros <= clockMicros) {
+            partition.maxTimeMicros =
+                Math.max(partition.maxTimeMicros, Math.min(partition.maxDeferredMicros, clockMicros));
+          }
+          if (partition.maxTimeMicros == NO_TIME
+              || status.partitions().get(name) == PartitionState.BEHIND_UNORDERED) {
+            return;
+          }
+          long watermarkMicros = partition.maxTimeMicros - source.getWatermarkDelayMicros();
+          if (watermarkMicros > partition.sampledWatermarkMicros) {
+            partition.sampledWatermarkMicros = watermarkMicros;
+            sampleTimeMillis = nowMillis;
+          }
+        });
+  }
+
+  EventTimeProgress getProgress() {
+    long nowMillis = clock.millis();
+    boolean hasTableTimeout = source.getIdleTimeoutMillis() > 0;
+    long idleTimeoutMillis =
+        hasTableTimeout ? source.getIdleTimeoutMillis() : DEFAULT_PARTITION_IDLE_TIMEOUT_MILLIS;
+    EventTimeProgress.Builder progress =
+        EventTimeProgress.newBuilder()
+            .setSourceId(source.getSourceId())
+            .setTablePartitionCount(tablePartitionCount)
+            .setCanTableBeIdle(hasTableTimeout)
+            .setClockMicros(toEventTimeMicros(nowMillis));
+    if (completeTimeMillis != ReaderStatus.UNKNOWN_TIME) {
+      progress.setMaxWatermarkMicros(
+          toEventTimeMicros(completeTimeMillis) - source.getWatermarkDelayMicros());
+    }
+    partitions.forEach(
+        (name, partition) -> {
+          PartitionProgress.Builder entry =
+              progress
+                  .addPartitionsBuilder()
+                  .setName(name)
+                  .setIsIdle(nowMillis - partition.activeTimeMillis >= idleTimeoutMillis);
+          if (partition.watermarkMicros != NO_TIME) {
+            entry.setWatermarkMicros(partition.watermarkMicros);
+          }
+        });
+    return progress.build();
+  }
+
+  /** Names a partition whose latest events are all well ahead of the clock. */
+  Optional<String> findWaitCause() {
+    long clockMicros = getClockMicros();
+    for (Map.Entry<String, Partition> entry : partitions.entrySet()) {
+      long timeMicros = Math.max(entry.getValue().minDeferredMicros, entry.getValue().maxDeferredMicros);
+      if (timeMicros != Long.MAX_VALUE && timeMicros - clockMicros >= MIN_REPORTED_LEAD_MICROS) {
+        return Optional.of(
+            "the latest events of partition %s are %d s ahead of the worker's UTC clock and do not advance the watermark; if their times are right, set 'stream.watermark.max-clock-skew'"
+                .formatted(entry.getKey(), TimeUnit.MICROSECONDS.toSeconds(timeMicros - clockMicros)));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Partition getPartition(String name) {
+    return partitions.computeIfAbsent(name, _ -> new Partition(clock.millis()));
+  }
+
+  private long toEventTimeMicros(long timeMillis) {
+    return TimeUnit.MILLISECONDS.toMicros(timeMillis + source.getMaxClockSkewMillis());
+  }
+}

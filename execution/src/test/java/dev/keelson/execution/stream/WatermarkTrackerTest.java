@@ -1,0 +1,117 @@
+package dev.keelson.execution.stream;
+
+import java.util.Optional;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import dev.keelson.spi.read.ReaderStatus;
+import java.time.Instant;
+import java.util.OptionalLong;
+import java.util.Arrays;
+import dev.keelson.columnar.LongColumn;
+import dev.keelson.protocol.plan.SourceNode;
+import java.util.concurrent.TimeUnit;
+import dev.keelson.protocol.control.PartitionProgress;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.keelson.spi.read.ReaderStatus.PartitionState;
+
+/** All times are in seconds. The watermark delay is 2 s. */
+final class WatermarkTrackerTest {
+  private static final String PARTITION = "events-0";
+
+  private long nowSeconds = 1000;
+  private final WatermarkTracker tracker =
+      new WatermarkTracker(
+          SourceNode.newBuilder().setWatermarkDelayMicros(2_000_000).build(), () -> Instant.ofEpochSecond(nowSeconds));
+
+  @Test
+  void ignoresEventsOfOneProducerWithFastClock() {
+    addEvents(900, 1600, 901);
+    nowSeconds = 5000;
+    recordStatus(PartitionState.CAUGHT_UP);
+
+    assertThat(getWatermarkSeconds()).isEqualTo(899);
+    assertThat(tracker.findWaitCause()).isEmpty();
+  }
+
+  @Test
+  void neverFollowsEventFarInTheFuture() {
+    addEvents(900, 200_000);
+    nowSeconds = 300_000;
+    recordStatus(PartitionState.CAUGHT_UP);
+
+    assertThat(getWatermarkSeconds()).isEqualTo(898);
+  }
+
+  @Test
+  void followsClockWhileAllEventsAreAheadOfIt() {
+    addEvents(4600, 4700);
+    assertThat(tracker.findWaitCause().orElseThrow()).contains("3700 s ahead", "max-clock-skew");
+    nowSeconds = 4650;
+    recordStatus(PartitionState.CAUGHT_UP);
+
+    assertThat(getWatermarkSeconds()).isEqualTo(4648);
+  }
+
+  @Test
+  void countsIdleTimeOnlyWhileCaughtUp() {
+    recordStatus(PartitionState.CAUGHT_UP);
+    nowSeconds += 600;
+    assertThat(recordStatus(PartitionState.BEHIND).getIsIdle()).isFalse();
+    nowSeconds += 59;
+    assertThat(recordStatus(PartitionState.CAUGHT_UP).getIsIdle()).isFalse();
+    nowSeconds += 1;
+    assertThat(recordStatus(PartitionState.CAUGHT_UP).getIsIdle()).isTrue();
+    addEvents(900);
+    assertThat(recordStatus(PartitionState.CAUGHT_UP).getIsIdle()).isFalse();
+  }
+
+  @Test
+  void advancesDuringBacklogOnlyIfItIsOrdered() {
+    addEvents(900);
+    assertThat(recordStatus(PartitionState.BEHIND_UNORDERED).hasWatermarkMicros()).isFalse();
+    recordStatus(PartitionState.BEHIND);
+    assertThat(getWatermarkSeconds()).isEqualTo(898);
+  }
+
+  @Test
+  void advancesOnlyToEventsThatPrecedePartitionDiscovery() {
+    addEvents(900);
+    assertThat(recordStatus(PartitionState.CAUGHT_UP, 999, true).hasWatermarkMicros()).isFalse();
+    assertThat(tracker.isAwaitingDiscovery()).isTrue();
+    nowSeconds = 1005;
+    addEvents(905);
+    recordStatus(PartitionState.CAUGHT_UP, 1001, true);
+
+    assertThat(getWatermarkSeconds()).isEqualTo(898);
+  }
+
+  @Test
+  void waitsForProducersAfterOutage() {
+    recordStatus(PartitionState.BEHIND, nowSeconds, false);
+    nowSeconds += 9;
+    recordStatus(PartitionState.CAUGHT_UP);
+    assertThat(tracker.getProgress().hasMaxWatermarkMicros()).isFalse();
+    nowSeconds += 1;
+    recordStatus(PartitionState.CAUGHT_UP);
+    assertThat(tracker.getProgress().getMaxWatermarkMicros()).isEqualTo(1_008_000_000);
+  }
+
+  private void addEvents(long... timesSeconds) {
+    long[] micros = Arrays.stream(timesSeconds).map(TimeUnit.SECONDS::toMicros).toArray();
+    tracker.addEventTimes(new LongColumn(micros.length, micros, null), _ -> PARTITION);
+  }
+
+  private PartitionProgress recordStatus(PartitionState state) {
+    return recordStatus(state, nowSeconds, true);
+  }
+
+  private PartitionProgress recordStatus(PartitionState state, long discoverySeconds, boolean isReachable) {
+    tracker.recordStatus(
+        new ReaderStatus(Map.of(PARTITION, state), 1, discoverySeconds * 1000, nowSeconds * 1000, OptionalLong.empty(), isReachable, Optional.empty()));
+    return tracker.getProgress().getPartitions(0);
+  }
+
+  private long getWatermarkSeconds() {
+    return TimeUnit.MICROSECONDS.toSeconds(tracker.getProgress().getPartitions(0).getWatermarkMicros());
+  }
+}

@@ -1,0 +1,199 @@
+package dev.keelson.master.stream;
+
+import java.util.List;
+import dev.keelson.protocol.control.Barrier;
+import dev.keelson.protocol.control.StreamCheckpoint;
+import java.util.Optional;
+import dev.keelson.protocol.control.StreamDeployment;
+import dev.keelson.protocol.control.ExecutionId;
+import dev.keelson.protocol.control.TaskSnapshot;
+import dev.keelson.master.stream.StreamAction.DecideCheckpoint;
+
+/**
+ * The checkpoints of one stream job, of which one is in progress at a time.
+ *
+ * <pre>
+ * Idle       -> Collecting  startBarrier
+ * Collecting -> Deciding    completeCheckpoint: every task has reported its snapshot
+ * Collecting -> Idle        abortBarrier: the execution has ended
+ * Deciding   -> Idle        handleDecision: the checkpoint is in the log
+ * </pre>
+ *
+ * <p>The end of an execution does not end {@code Deciding}, because the log entry may still commit.
+ */
+final class CheckpointCoordinator {
+  private static final long MIN_SLOW_CHECKPOINT_MILLIS = 3000;
+
+  /** A checkpoint may overlap the publication of its predecessor, but of no earlier one. */
+  private static final int MAX_UNPUBLISHED_CHECKPOINT_COUNT = 2;
+
+  private sealed interface State {}
+
+  private record Idle() implements State {}
+
+  private record Collecting() implements State {}
+
+  private record Deciding(StreamCheckpoint checkpoint) implements State {}
+
+  private final long intervalMillis;
+  private final CheckpointAssembler assembler;
+  private final BarrierSchedule schedule;
+  private final CheckpointTracer tracer;
+  private final RecordLimitPolicy recordLimits;
+  private final ProgressTracker progress;
+
+  private State state = new Idle();
+  private StreamCheckpoint checkpoint;
+  private long publishedCheckpointId;
+
+  CheckpointCoordinator(StreamJobDefinition job, long nowMillis) {
+    intervalMillis = job.plan().getStream().getSettings().getCheckpointIntervalMillis();
+    assembler = new CheckpointAssembler(job);
+    schedule = new BarrierSchedule(intervalMillis, nowMillis);
+    tracer = new CheckpointTracer(job.jobId(), intervalMillis, nowMillis);
+    recordLimits = new RecordLimitPolicy(intervalMillis);
+    progress = new ProgressTracker(nowMillis);
+    checkpoint = Watermarks.applyReset(job);
+    publishedCheckpointId = job.publishedCheckpointId();
+  }
+
+  /** Returns the last decided checkpoint. */
+  StreamCheckpoint getCheckpoint() {
+    return checkpoint;
+  }
+
+  long getNextCheckpointId() {
+    return checkpoint.getCheckpointId() + 1;
+  }
+
+  long getPublishedCheckpointId() {
+    return publishedCheckpointId;
+  }
+
+  long getLastDurationMillis() {
+    return schedule.getLastDurationMillis();
+  }
+
+  ProgressTracker getProgress() {
+    return progress;
+  }
+
+  boolean isIdle() {
+    return state instanceof Idle;
+  }
+
+  boolean isDeciding() {
+    return state instanceof Deciding;
+  }
+
+  boolean isSinkBehind() {
+    return checkpoint.getCheckpointId() - publishedCheckpointId >= MAX_UNPUBLISHED_CHECKPOINT_COUNT;
+  }
+
+  boolean isBarrierDue(long nowMillis) {
+    return schedule.isBarrierDue(nowMillis);
+  }
+
+  /** Unlimited intake during a slow checkpoint would make the next checkpoint slower still. */
+  boolean isCheckpointSlow(long nowMillis) {
+    return (!isIdle() || isSinkBehind())
+        && schedule.getTimeSinceBarrierMillis(nowMillis)
+            > Math.max(MIN_SLOW_CHECKPOINT_MILLIS, 2 * intervalMillis);
+  }
+
+  /** Returns the part of a deployment that continues the last decided checkpoint. */
+  StreamDeployment.Builder createDeployment(ExecutionId id) {
+    // While no barrier can start, input would only put the workers at risk; see RestartPolicy.
+    return StreamDeployment.newBuilder()
+        .setCheckpoint(checkpoint.toBuilder().clearSinks())
+        .setRecordLimit(isSinkBehind() ? 0 : RecordLimitPolicy.getRecordLimit(checkpoint))
+        .setStateDirectory(assembler.getStateDirectory(id.getEpoch(), id.getSequenceNumber()));
+  }
+
+  void handleExecutionStart(long nowMillis) {
+    schedule.handleExecutionStart(nowMillis);
+  }
+
+  void startBarrier(long nowMillis) {
+    if (!isIdle()) {
+      throw new IllegalStateException("Checkpoint %d is in progress".formatted(getNextCheckpointId()));
+    }
+    state = new Collecting();
+    schedule.recordBarrier(getNextCheckpointId(), nowMillis);
+    tracer.recordBarrier(getNextCheckpointId(), nowMillis);
+    progress.recordBarrier(nowMillis);
+  }
+
+  /** Returns the barrier of the checkpoint in progress, which is the same under every leader. */
+  Barrier createBarrier() {
+    Barrier.Builder barrier =
+        Barrier.newBuilder()
+            .setCheckpointId(getNextCheckpointId())
+            .setRecordLimit(RecordLimitPolicy.getRecordLimit(checkpoint));
+    if (checkpoint.hasEffectiveWatermarkMicros()) {
+      barrier.setEffectiveWatermarkMicros(checkpoint.getEffectiveWatermarkMicros());
+    }
+    return barrier.build();
+  }
+
+  void abortBarrier() {
+    if (state instanceof Collecting) {
+      state = new Idle();
+    }
+  }
+
+  /** Returns the decision to log, once, when all tasks have reported their snapshots. */
+  Optional<DecideCheckpoint> completeCheckpoint(Execution execution, long nowMillis) {
+    return state instanceof Collecting
+        ? execution
+            .getSnapshots(getNextCheckpointId())
+            .map(snapshots -> startDecision(execution, snapshots, nowMillis))
+        : Optional.empty();
+  }
+
+  private DecideCheckpoint startDecision(Execution execution, List<TaskSnapshot> snapshots, long nowMillis) {
+    long recordLimit = recordLimits.recordCheckpoint(checkpoint, snapshots);
+    DecideCheckpoint decision =
+        assembler.assembleCheckpoint(checkpoint, publishedCheckpointId, execution, snapshots, recordLimit);
+    state = new Deciding(decision.checkpoint());
+    tracer.recordCompletion(execution, snapshots, nowMillis);
+    progress.recordCompletion(getNextCheckpointId(), snapshots, nowMillis);
+    return decision;
+  }
+
+  /** Returns whether the decision shows that the job makes progress. */
+  boolean handleDecision(long checkpointId, long nowMillis) {
+    if (!(state instanceof Deciding(StreamCheckpoint decided)) || decided.getCheckpointId() != checkpointId) {
+      return false;
+    }
+    // The first checkpoint of an execution may precede the record that makes it fail.
+    boolean hasProgressed =
+        decided.getRecordCount() > checkpoint.getRecordCount()
+            || decided.getExecution().equals(checkpoint.getExecution());
+    schedule.recordDecision(nowMillis);
+    tracer.recordDecision(checkpointId, nowMillis);
+    checkpoint = decided;
+    state = new Idle();
+    return hasProgressed;
+  }
+
+  void handlePublication(long checkpointId, long nowMillis) {
+    publishedCheckpointId = Math.max(publishedCheckpointId, checkpointId);
+    schedule.recordPublication(checkpointId, nowMillis);
+    tracer.recordPublication(checkpointId, nowMillis);
+    recordLimits.recordPublication(checkpointId, schedule.getPublicationDurationMillis());
+    progress.recordPublication(checkpointId);
+  }
+
+  void recordTick(long nowMillis) {
+    tracer.recordTick(nowMillis);
+  }
+
+  /** Names what a slow checkpoint waits for. */
+  String describeWait(Execution execution) {
+    return isIdle()
+        ? "waiting for the sinks to accept checkpoint " + (publishedCheckpointId + 1)
+        : "checkpoint %d is waiting for %s"
+            .formatted(getNextCheckpointId(), execution.describeSlowestTask(getNextCheckpointId()));
+  }
+}

@@ -1,0 +1,76 @@
+package dev.keelson.master.stream;
+
+import dev.keelson.protocol.control.StreamTaskStatus;
+import java.util.Set;
+import java.util.List;
+import java.util.HashSet;
+import java.util.stream.Collectors;
+import java.util.Optional;
+/**
+ * Decides when a job moves off workers that cannot reach a source. The leader cannot tell a broken
+ * network path from a server that is down, so the delay doubles with each move that does not help.
+ */
+final class ReaderRelocationPolicy {
+  /** The first delay if a reader on another worker reaches the same source. */
+  static final long ISOLATED_READER_DELAY_MILLIS = 10_000;
+
+  /** The first delay if no reader reaches the source. */
+  static final long OUTAGE_DELAY_MILLIS = 60_000;
+
+  private static final int MAX_DOUBLING_COUNT = 5;
+
+  /** After this time without an unreachable source, the earlier moves are forgotten. */
+  private static final long RESET_DELAY_MILLIS = 10 * 60_000;
+
+  private final Set<String> avoidedWorkerIds = new HashSet<>();
+  private int relocationCount;
+  private long lastFailureTimeMillis;
+
+  Set<String> getAvoidedWorkerIds() {
+    return avoidedWorkerIds;
+  }
+
+  /** Returns why a new execution should replace {@code execution} now, if one should. */
+  Optional<String> checkReaders(Execution execution, WorkerPool workers, long nowMillis) {
+    List<StreamTaskStatus> readers = execution.listSourceStatuses();
+    List<StreamTaskStatus> failingReaders =
+        readers.stream().filter(reader -> reader.getSource().hasUnreachableMillis()).toList();
+    if (failingReaders.isEmpty()) {
+      if (nowMillis - lastFailureTimeMillis >= RESET_DELAY_MILLIS) {
+        relocationCount = 0;
+        avoidedWorkerIds.clear();
+      }
+      return Optional.empty();
+    }
+    lastFailureTimeMillis = nowMillis;
+    Set<Integer> reachableStageIds =
+        readers.stream()
+            .filter(reader -> !reader.getSource().hasUnreachableMillis())
+            .map(reader -> reader.getTask().getStageId())
+            .collect(Collectors.toSet());
+    Optional<StreamTaskStatus> overdueReader =
+        failingReaders.stream().filter(reader -> isOverdue(reader, reachableStageIds)).findFirst();
+    Set<String> failingWorkerIds =
+        failingReaders.stream()
+            .map(reader -> execution.getWorkerId(reader.getTask()))
+            .collect(Collectors.toSet());
+    if (overdueReader.isEmpty() || !workers.hasUsableWorkerOutside(failingWorkerIds)) {
+      return Optional.empty();
+    }
+    avoidedWorkerIds.addAll(failingWorkerIds);
+    if (!workers.hasUsableWorkerOutside(avoidedWorkerIds)) {
+      avoidedWorkerIds.retainAll(failingWorkerIds);
+    }
+    relocationCount++;
+    return overdueReader.map(execution::describeSourceWait);
+  }
+
+  private boolean isOverdue(StreamTaskStatus reader, Set<Integer> reachableStageIds) {
+    long delayMillis =
+        reachableStageIds.contains(reader.getTask().getStageId())
+            ? ISOLATED_READER_DELAY_MILLIS
+            : OUTAGE_DELAY_MILLIS;
+    return reader.getSource().getUnreachableMillis()
+        >= delayMillis << Math.min(relocationCount, MAX_DOUBLING_COUNT);
+  }
+}
