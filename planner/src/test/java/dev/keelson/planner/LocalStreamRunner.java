@@ -1,7 +1,5 @@
 package dev.keelson.planner;
 
-import dev.keelson.spi.read.ReaderStatus;
-import dev.keelson.protocol.control.PartitionProgress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.columnar.BatchConsumer;
@@ -20,6 +18,7 @@ import dev.keelson.execution.stream.state.InlineLimits;
 import dev.keelson.execution.stream.state.KeyGroupRange;
 import dev.keelson.execution.stream.state.StateFiles;
 import dev.keelson.protocol.control.Barrier;
+import dev.keelson.protocol.control.PartitionProgress;
 import dev.keelson.protocol.control.StateFile;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.control.TaskSnapshot;
@@ -32,6 +31,7 @@ import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.Stage;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.TableSource;
+import dev.keelson.spi.read.ReaderStatus;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
 import java.nio.file.Path;
@@ -175,7 +175,8 @@ final class LocalStreamRunner implements AutoCloseable {
     if (!readers.isEmpty()) {
       SourceFilter reader = readers.get(random.nextInt(readers.size()));
       reader.addBatch(
-          rows.selectColumns(ColumnIndexes.toArray(reader.getSource().getColumnsList())), _ -> "partition");
+          rows.selectColumns(ColumnIndexes.toArray(reader.getSource().getColumnsList())),
+          _ -> "partition");
       deliverBatches(_ -> random.nextBoolean());
     }
   }
@@ -198,15 +199,23 @@ final class LocalStreamRunner implements AutoCloseable {
       TaskSnapshot.Builder snapshot = TaskSnapshot.newBuilder();
       task.source.ifPresent(
           reader -> {
-            reader.getWatermarkTracker().recordStatus(new ReaderStatus(Map.of(), 1, Long.MAX_VALUE, 0, OptionalLong.of(0), true, Optional.empty()));
+            reader
+                .getWatermarkTracker()
+                .recordStatus(
+                    new ReaderStatus(
+                        Map.of(),
+                        1,
+                        Long.MAX_VALUE,
+                        0,
+                        OptionalLong.of(0),
+                        true,
+                        Optional.empty()));
             reader.handleBarrier(barrier.build());
             reader.addToSnapshot(snapshot);
           });
       for (PartitionProgress partition : snapshot.getEventTime().getPartitionsList()) {
         next.setEffectiveWatermarkMicros(
-            Math.max(
-                next.getEffectiveWatermarkMicros(),
-                partition.getWatermarkMicros()));
+            Math.max(next.getEffectiveWatermarkMicros(), partition.getWatermarkMicros()));
       }
       deliverBatches(channel -> channel.consumer() == task);
       task.fragment.flushOutput(barrier.build());

@@ -55,17 +55,24 @@ public sealed interface TableSource {
       return OptionalLong.empty();
     }
 
-    /** Returns false if two reads of a split may give different rows, each of them a valid result. */
-default boolean isDeterministic() { return true; }
+    /**
+     * Returns false if two reads of a split may give different rows, each of them a valid result.
+     */
+    default boolean isDeterministic() {
+      return true;
+    }
 
-/** Opens a reader of {@code splits}, which accounts for its buffers in {@code memory}. */
+    /** Opens a reader of {@code splits}, which accounts for its buffers in {@code memory}. */
     default SplitReader openSplits(
         List<ByteString> splits, int[] columns, MemoryReservation memory) {
       Iterator<ByteString> remainingSplits = splits.iterator();
       return output -> readSplit(remainingSplits.next(), columns, output);
     }
 
-    /** Reads one split on a worker. If {@link #isDeterministic}, the split determines the rows, or the read fails. */
+    /**
+     * Reads one split on a worker. If {@link #isDeterministic}, the split determines the rows, or
+     * the read fails.
+     */
     void readSplit(ByteString split, int[] columns, BatchConsumer output);
   }
 

@@ -108,7 +108,9 @@ public final class KafkaServer implements AutoCloseable {
 
   /** After {@link #kill}, discards a partition's records, as a power loss before a flush does. */
   public void truncateLog(String topic, int partition) throws IOException {
-    Files.write(process.getDirectory().resolve("data/%s-%d/%020d.log".formatted(topic, partition, 0)), new byte[0]);
+    Files.write(
+        process.getDirectory().resolve("data/%s-%d/%020d.log".formatted(topic, partition, 0)),
+        new byte[0]);
   }
 
   /** Starts the broker after {@link #kill}, with the same port and data. */

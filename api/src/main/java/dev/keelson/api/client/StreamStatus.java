@@ -1,7 +1,7 @@
 package dev.keelson.api.client;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The progress of a stream job.
@@ -29,6 +29,7 @@ public record StreamStatus(
     int restartCount,
     List<String> workerIds,
     int parallelism,
-    @Nullable Long backlogEventCount, int unreachableReaderCount,
+    @Nullable Long backlogEventCount,
+    int unreachableReaderCount,
     long deadLetterCount,
     long stateBytes) {}

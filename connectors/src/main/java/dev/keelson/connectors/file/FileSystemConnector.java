@@ -1,6 +1,5 @@
 package dev.keelson.connectors.file;
 
-import dev.keelson.spi.read.DataLossPolicy;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.file.metadata.DirectoryListing;
@@ -19,6 +18,7 @@ import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
+import dev.keelson.spi.read.DataLossPolicy;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUris;
 import java.time.Duration;
@@ -39,7 +39,8 @@ public final class FileSystemConnector implements Connector {
     String uri = options.getPathUri();
     FileFormat format = createFormat(table, options, store);
     Optional<Duration> monitorInterval = options.findPositiveDuration("source.monitor-interval");
-DataLossPolicy dataLossPolicy = monitorInterval.isPresent() ? DataLossPolicy.parseOption(options) : DataLossPolicy.FAIL;
+    DataLossPolicy dataLossPolicy =
+        monitorInterval.isPresent() ? DataLossPolicy.parseOption(options) : DataLossPolicy.FAIL;
     options.rejectUnknownOptions();
     if (monitorInterval.isPresent()) {
       if (!(format instanceof JsonLinesFormat json)) {
@@ -50,7 +51,8 @@ DataLossPolicy dataLossPolicy = monitorInterval.isPresent() ? DataLossPolicy.par
           uri,
           json.getFiles(),
           TableColumns.getDeclaredColumns(table),
-          monitorInterval.get(), dataLossPolicy);
+          monitorInterval.get(),
+          dataLossPolicy);
     }
     return new FileTableSource(
         TypeCodec.decodeFields(table.getColumnsList()),

@@ -1,8 +1,5 @@
 package dev.keelson.connectors.file;
 
-import dev.keelson.spi.read.DataLossPolicy;
-import java.time.InstantSource;
-import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.Field;
 import dev.keelson.connectors.file.metadata.DirectoryListing;
@@ -11,21 +8,25 @@ import dev.keelson.connectors.file.read.DirectoryReader;
 import dev.keelson.connectors.file.read.DirectoryScanner;
 import dev.keelson.formats.text.TextFiles;
 import dev.keelson.spi.TableSource;
+import dev.keelson.spi.read.DataLossPolicy;
 import dev.keelson.spi.read.MalformedRecordHandler;
 import dev.keelson.spi.read.StreamReader;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUris;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 
-/**
- * A directory of JSON Lines files that appear or grow. Each file has its own position.
- */
+/** A directory of JSON Lines files that appear or grow. Each file has its own position. */
 record MonitoredDirectory(
-    ObjectStore store, String uri, TextFiles files, List<Field> columns, Duration interval, DataLossPolicy dataLossPolicy)
+    ObjectStore store,
+    String uri,
+    TextFiles files,
+    List<Field> columns,
+    Duration interval,
+    DataLossPolicy dataLossPolicy)
     implements TableSource.Unbounded {
   /** Every reader lists the whole directory, so more readers cost more than they gain. */
   private static final int MAX_READER_COUNT = 16;
@@ -62,11 +63,16 @@ record MonitoredDirectory(
       int readerCount,
       Map<String, ByteString> positions,
       MalformedRecordHandler handler) {
-    
+
     return new DirectoryReader(
         uri,
         Arrays.stream(columnIndexes).mapToObj(columns::get).toList(),
-        new DirectoryScanner(new MonitoredPath(store, uri, files, interval, dataLossPolicy), readerIndex, readerCount, positions, InstantSource.system()),
+        new DirectoryScanner(
+            new MonitoredPath(store, uri, files, interval, dataLossPolicy),
+            readerIndex,
+            readerCount,
+            positions,
+            InstantSource.system()),
         handler);
   }
 }

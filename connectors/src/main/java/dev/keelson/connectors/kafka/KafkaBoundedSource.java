@@ -1,23 +1,17 @@
 package dev.keelson.connectors.kafka;
 
-import dev.keelson.connectors.kafka.read.RangeReader;
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
-import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
-import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.Messages;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.metadata.OffsetSelector;
-import dev.keelson.connectors.kafka.read.TopicReader;
+import dev.keelson.connectors.kafka.read.RangeReader;
 import dev.keelson.protocol.connector.KafkaRange;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.spi.Split;
 import dev.keelson.spi.TableSource;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,16 +23,23 @@ import org.apache.kafka.common.Uuid;
 /** A fixed range of offsets in each partition of a topic. */
 final class KafkaBoundedSource implements TableSource.Bounded {
   private static final long SPLIT_OFFSET_COUNT = 1 << 20;
-  
 
   private final KafkaTable table;
   private final List<Field> columns;
-  private final boolean endsAtLatestOffset; private final Supplier<Boolean> isCompacted; private final Supplier<List<KafkaRange>> ranges;
+  private final boolean endsAtLatestOffset;
+  private final Supplier<Boolean> isCompacted;
+  private final Supplier<List<KafkaRange>> ranges;
 
   KafkaBoundedSource(
-      KafkaTable table, List<Field> columns, OffsetSelector start, OffsetSelector end, boolean endsAtLatestOffset) {
+      KafkaTable table,
+      List<Field> columns,
+      OffsetSelector start,
+      OffsetSelector end,
+      boolean endsAtLatestOffset) {
     this.table = table;
-    this.columns = columns; this.endsAtLatestOffset = endsAtLatestOffset; this.isCompacted = Suppliers.memoize(table::mayBeCompacted);
+    this.columns = columns;
+    this.endsAtLatestOffset = endsAtLatestOffset;
+    this.isCompacted = Suppliers.memoize(table::mayBeCompacted);
     this.ranges =
         Suppliers.memoize(
             () ->
@@ -66,7 +67,9 @@ final class KafkaBoundedSource implements TableSource.Bounded {
   }
 
   @Override
-  public boolean isDeterministic() { return !isCompacted.get(); }
+  public boolean isDeterministic() {
+    return !isCompacted.get();
+  }
 
   @Override
   public void readSplit(ByteString split, int[] columnIndexes, BatchConsumer output) {
@@ -77,8 +80,9 @@ final class KafkaBoundedSource implements TableSource.Bounded {
   private List<KafkaRange> divideOffsets(
       Uuid topicId, Map<TopicPartition, Long> startOffsets, Map<TopicPartition, Long> endOffsets) {
     List<KafkaRange> ranges = new ArrayList<>();
-// The task that meets a compacted offset must also be the one that reads the end of the partition.
-long splitOffsetCount = isCompacted.get() ? Long.MAX_VALUE / 2 : SPLIT_OFFSET_COUNT;
+    // The task that meets a compacted offset must also be the one that reads the end of the
+    // partition.
+    long splitOffsetCount = isCompacted.get() ? Long.MAX_VALUE / 2 : SPLIT_OFFSET_COUNT;
     endOffsets.forEach(
         (partition, end) -> {
           for (long start = startOffsets.getOrDefault(partition, 0L);
@@ -89,7 +93,8 @@ long splitOffsetCount = isCompacted.get() ? Long.MAX_VALUE / 2 : SPLIT_OFFSET_CO
                     .setPartition(partition.partition())
                     .setStartOffset(start)
                     .setTopicId(topicId.toString())
-                    .setEndOffset(Math.min(end, start + splitOffsetCount)).setIsCompacted(isCompacted.get())
+                    .setEndOffset(Math.min(end, start + splitOffsetCount))
+                    .setIsCompacted(isCompacted.get())
                     .build());
           }
         });

@@ -1,6 +1,5 @@
 package dev.keelson.connectors.kafka;
 
-import dev.keelson.spi.read.DataLossPolicy;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
@@ -15,6 +14,7 @@ import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
+import dev.keelson.spi.read.DataLossPolicy;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -83,8 +83,9 @@ public final class KafkaConnector implements Connector {
         options
             .findPositiveDuration("scan.topic-partition-discovery.interval")
             .orElse(DEFAULT_DISCOVERY_INTERVAL);
-    DataLossPolicy dataLossPolicy = boundedMode.equals("unbounded") ? DataLossPolicy.parseOption(options) : DataLossPolicy.FAIL;
-options.rejectUnknownOptions();
+    DataLossPolicy dataLossPolicy =
+        boundedMode.equals("unbounded") ? DataLossPolicy.parseOption(options) : DataLossPolicy.FAIL;
+    options.rejectUnknownOptions();
     return boundedMode.equals("unbounded")
         ? new KafkaStreamSource(table, columns, start, discoveryInterval, dataLossPolicy)
         : new KafkaBoundedSource(table, columns, start, end, boundedMode.equals("latest-offset"));

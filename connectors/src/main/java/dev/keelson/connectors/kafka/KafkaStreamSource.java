@@ -1,6 +1,5 @@
 package dev.keelson.connectors.kafka;
 
-import dev.keelson.spi.read.DataLossPolicy;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.Field;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
@@ -8,6 +7,7 @@ import dev.keelson.connectors.kafka.metadata.OffsetSelector;
 import dev.keelson.connectors.kafka.read.KafkaStreamReader;
 import dev.keelson.connectors.kafka.read.TopicReader;
 import dev.keelson.spi.TableSource;
+import dev.keelson.spi.read.DataLossPolicy;
 import dev.keelson.spi.read.MalformedRecordHandler;
 import dev.keelson.spi.read.StreamReader;
 import java.time.Duration;
@@ -17,7 +17,11 @@ import java.util.Map;
 
 /** A topic as an unbounded table. A partition is named {@code topic-index}. */
 record KafkaStreamSource(
-    KafkaTable table, List<Field> columns, OffsetSelector start, Duration discoveryInterval, DataLossPolicy dataLossPolicy)
+    KafkaTable table,
+    List<Field> columns,
+    OffsetSelector start,
+    Duration discoveryInterval,
+    DataLossPolicy dataLossPolicy)
     implements TableSource.Unbounded {
   @Override
   public List<Field> getColumns() {
@@ -46,7 +50,8 @@ record KafkaStreamSource(
             table,
             Arrays.stream(columnIndexes).mapToObj(columns::get).toList(),
             handler,
-            discoveryInterval, dataLossPolicy);
+            discoveryInterval,
+            dataLossPolicy);
     try {
       return new KafkaStreamReader(
           table, reader, index -> index % readerCount == readerIndex, positions);

@@ -178,8 +178,6 @@ class DirectoryTest {
     assertThat(malformedRecords).containsExactly("a.json@9: broken");
   }
 
-  
-
   @Test
   void failsWhenMonitoredFileIsReplaced() throws IOException {
     append("a.json", "{\"id\":1}\n");

@@ -1,7 +1,6 @@
 package dev.keelson.connectors.kafka;
 
 import static dev.keelson.connectors.TestTables.TOKEN;
-import dev.keelson.spi.read.ReaderStatus;
 import static dev.keelson.connectors.TestTables.assertFailure;
 import static dev.keelson.connectors.TestTables.createRow;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -23,6 +22,7 @@ import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.RejectedRow;
 import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.SinkCommitter;
+import dev.keelson.spi.read.ReaderStatus;
 import dev.keelson.spi.read.StreamReader;
 import dev.keelson.testservices.KafkaServer;
 import dev.keelson.testservices.LoopbackPorts;
@@ -252,7 +252,10 @@ class KafkaTest extends SinkContract {
     table = table.toBuilder().putOptions("scan.on-data-loss", "skip").build();
     Map<String, ByteString> positions = createSource().resolveStartPositions();
     sendTransaction(true, 1, "{\"id\":1}", "{\"id\":2}", "{\"id\":3}");
-    admin.deleteRecords(Map.of(new TopicPartition(topic, 1), RecordsToDelete.beforeOffset(2))).all().get();
+    admin
+        .deleteRecords(Map.of(new TopicPartition(topic, 1), RecordsToDelete.beforeOffset(2)))
+        .all()
+        .get();
     try (StreamReader reader = openReader(0, 1, positions)) {
       pollUntil(reader, 1);
     }
@@ -275,13 +278,16 @@ class KafkaTest extends SinkContract {
     sendKeyedRecords(10, 15);
 
     try (StreamReader reader = openReader(0, 1, positions)) {
-      assertFailure(ErrorCode.OFFSET_OUT_OF_RANGE, () -> pollUntil(reader, 4), "truncated to offset 0");
+      assertFailure(
+          ErrorCode.OFFSET_OUT_OF_RANGE, () -> pollUntil(reader, 4), "truncated to offset 0");
     }
     table = table.toBuilder().putOptions("scan.on-data-loss", "skip").build();
     try (StreamReader reader = openReader(0, 1, positions)) {
       pollUntil(reader, 8);
     }
-    assertThat(rows).extracting(List::getFirst).containsExactly(0L, 1L, 2L, 10L, 11L, 12L, 13L, 14L);
+    assertThat(rows)
+        .extracting(List::getFirst)
+        .containsExactly(0L, 1L, 2L, 10L, 11L, 12L, 13L, 14L);
     assertThat(malformedRecords).containsExactly(topic + "-0@3: ");
   }
 
@@ -296,7 +302,9 @@ class KafkaTest extends SinkContract {
       ReaderStatus status = reader.pollStatus();
 
       assertThat(status.backlogRecordCount()).hasValue(1);
-      assertThat(status.partitions()).containsEntry(topic + "-0", ReaderStatus.PartitionState.BEHIND).containsEntry(topic + "-1", ReaderStatus.PartitionState.CAUGHT_UP);
+      assertThat(status.partitions())
+          .containsEntry(topic + "-0", ReaderStatus.PartitionState.BEHIND)
+          .containsEntry(topic + "-1", ReaderStatus.PartitionState.CAUGHT_UP);
       assertThat(status.waitCause().orElseThrow()).contains("open transaction at offset 0");
       producer.abortTransaction();
     }
@@ -322,15 +330,31 @@ class KafkaTest extends SinkContract {
     sendTransaction(true, 0, "{\"id\":1}", null, "{\"id\":2}");
     readCommittedRows();
 
-    assertThat(tables.readRows(table.toBuilder().putOptions("scan.bounded.mode", "latest-offset").build()))
-        .extracting(List::getFirst).containsExactly(1L, 2L);
+    assertThat(
+            tables.readRows(
+                table.toBuilder().putOptions("scan.bounded.mode", "latest-offset").build()))
+        .extracting(List::getFirst)
+        .containsExactly(1L, 2L);
   }
 
   @Test
   void readsEveryKeyOfTopicThatIsCompactedAfterPlanning() throws InterruptedException {
     topic += "-compacted";
-    server.createTopic(new NewTopic(topic, 1, (short) 1).configs(Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0")));
-    table = table.toBuilder().putOptions("topic", topic).putOptions("scan.bounded.mode", "latest-offset").build();
+    server.createTopic(
+        new NewTopic(topic, 1, (short) 1)
+            .configs(
+                Map.of(
+                    "cleanup.policy",
+                    "compact",
+                    "segment.ms",
+                    "1",
+                    "min.cleanable.dirty.ratio",
+                    "0")));
+    table =
+        table.toBuilder()
+            .putOptions("topic", topic)
+            .putOptions("scan.bounded.mode", "latest-offset")
+            .build();
     sendKeyedRecords(0, 1000);
     TableSource.Bounded source = (TableSource.Bounded) tables.createSource(table);
     ByteString split = source.listSplits(new int[] {0}, List.of()).getFirst().descriptor();
@@ -340,12 +364,18 @@ class KafkaTest extends SinkContract {
       sendKeyedRecords(1000, 1001);
       Thread.sleep(100);
     }
-    source.readSplit(split, new int[] {0}, batch -> rows.addAll(ColumnValues.getRows(List.of(DataType.BIGINT), batch)));
+    source.readSplit(
+        split,
+        new int[] {0},
+        batch -> rows.addAll(ColumnValues.getRows(List.of(DataType.BIGINT), batch)));
 
     assertThat(rows.stream().map(row -> (Long) row.getFirst() % 1000).distinct()).hasSize(1000);
     assertThat(source.isDeterministic()).isFalse();
     TableDefinition fixedEnd =
-        table.toBuilder().putOptions("scan.bounded.mode", "specific-offsets").putOptions("scan.bounded.specific-offsets", "partition:0,offset:1000").build();
+        table.toBuilder()
+            .putOptions("scan.bounded.mode", "specific-offsets")
+            .putOptions("scan.bounded.specific-offsets", "partition:0,offset:1000")
+            .build();
     assertFailure(ErrorCode.INPUT_CHANGED, () -> tables.readRows(fixedEnd), "compaction");
   }
 
@@ -353,7 +383,10 @@ class KafkaTest extends SinkContract {
   @SuppressWarnings("FutureReturnValueIgnored")
   private void sendKeyedRecords(int startId, int endId) {
     try (KafkaProducer<String, String> producer =
-        new KafkaProducer<>(Map.of("bootstrap.servers", server.getBootstrapServers()), new StringSerializer(), new StringSerializer())) {
+        new KafkaProducer<>(
+            Map.of("bootstrap.servers", server.getBootstrapServers()),
+            new StringSerializer(),
+            new StringSerializer())) {
       for (int id = startId; id < endId; id++) {
         producer.send(new ProducerRecord<>(topic, 0, "key" + id % 1000, "{\"id\":" + id + "}"));
       }
@@ -449,7 +482,8 @@ class KafkaTest extends SinkContract {
       server.kill();
       assertThat(reader.pollRecords(Duration.ofMillis(200), _ -> {})).isZero();
       // A backlog of zero would let event time pass the unreachable partitions.
-      assertThat(reader.pollRecords(Duration.ofSeconds(3), _ -> {})).isZero(); assertThat(reader.pollStatus().waitCause().orElseThrow()).contains(topic, "unreachable");
+      assertThat(reader.pollRecords(Duration.ofSeconds(3), _ -> {})).isZero();
+      assertThat(reader.pollStatus().waitCause().orElseThrow()).contains(topic, "unreachable");
       assertThat(reader.pollStatus().backlogRecordCount()).isEmpty();
       server.restart();
       sendTransaction(true, 0, "{\"id\":2}");

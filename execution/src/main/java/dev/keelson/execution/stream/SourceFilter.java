@@ -1,9 +1,7 @@
 package dev.keelson.execution.stream;
 
-import java.time.InstantSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
@@ -14,17 +12,15 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatchBuilder;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.control.Barrier;
-import dev.keelson.protocol.control.EventTimeProgress;
 import dev.keelson.protocol.control.TaskSnapshot;
 import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.spi.read.MalformedRecordHandler;
 import dev.keelson.spi.read.RecordLocation;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.StringJoiner;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +52,7 @@ public final class SourceFilter implements MalformedRecordHandler {
   private final RowBatchBuilder deadLetters = RowBatchBuilder.forTypes(DEAD_LETTER_TYPES, 0);
 
   private final WatermarkTracker watermarks;
-private IntFunction<Optional<RecordLocation>> rowLocator = _ -> Optional.empty();
+  private IntFunction<Optional<RecordLocation>> rowLocator = _ -> Optional.empty();
   private long effectiveWatermarkMicros = NO_TIME;
   private long deadLetterCount;
 
@@ -66,7 +62,8 @@ private IntFunction<Optional<RecordLocation>> rowLocator = _ -> Optional.empty()
     this.columns =
         TypeCodec.decodeFields(
             source.getColumnsList().stream().map(source.getTable()::getColumns).toList());
-    this.fragment = fragment; this.watermarks = new WatermarkTracker(source, InstantSource.system());
+    this.fragment = fragment;
+    this.watermarks = new WatermarkTracker(source, InstantSource.system());
     this.sourceIndex = sourceIndex;
     this.deadLetterIndex = deadLetterIndex;
   }
@@ -154,7 +151,9 @@ private IntFunction<Optional<RecordLocation>> rowLocator = _ -> Optional.empty()
 
   private @Nullable String formatTime(long micros) {
     return ColumnValues.getText(
-        columns.get(source.getTimeColumn()).type(), new LongColumn(1, new long[] {micros}, null), 0);
+        columns.get(source.getTimeColumn()).type(),
+        new LongColumn(1, new long[] {micros}, null),
+        0);
   }
 
   private void rejectLateRow(RowBatch batch, int rowIndex) {
@@ -221,7 +220,6 @@ private IntFunction<Optional<RecordLocation>> rowLocator = _ -> Optional.empty()
     }
   }
 
-
   /**
    * Emits the dead letters, which belong before the barrier, and takes over its effective
    * watermark.
@@ -238,8 +236,8 @@ private IntFunction<Optional<RecordLocation>> rowLocator = _ -> Optional.empty()
     snapshot.setDeadLetterCount(deadLetterCount);
     if (source.hasTimeColumn()) {
       snapshot.setEventTime(watermarks.getProgress());
-}
-deadLetterCount = 0;
+    }
+    deadLetterCount = 0;
   }
 
   private void flushDeadLetters() {

@@ -1,17 +1,17 @@
 package dev.keelson.execution.stream;
 
-import java.util.function.IntFunction;
-import dev.keelson.protocol.control.PartitionProgress;
-import java.util.TreeMap;
-import dev.keelson.protocol.control.EventTimeProgress;
-import java.util.Optional;
-import dev.keelson.spi.read.ReaderStatus;
-import java.util.concurrent.TimeUnit;
-import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.columnar.LongColumn;
-import java.util.Map;
+import dev.keelson.protocol.control.EventTimeProgress;
+import dev.keelson.protocol.control.PartitionProgress;
+import dev.keelson.protocol.plan.SourceNode;
+import dev.keelson.spi.read.ReaderStatus;
 import dev.keelson.spi.read.ReaderStatus.PartitionState;
 import java.time.InstantSource;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 
 /**
  * Tracks the watermark and the idleness of each partition of one reader. The leader combines the
@@ -126,7 +126,9 @@ public final class WatermarkTracker {
       sampleWatermarks(status, nowMillis);
     }
     if (isAwaitingDiscovery() && status.discoveryTimeMillis() >= sampleTimeMillis) {
-      partitions.values().forEach(partition -> partition.watermarkMicros = partition.sampledWatermarkMicros);
+      partitions
+          .values()
+          .forEach(partition -> partition.watermarkMicros = partition.sampledWatermarkMicros);
       sampleTimeMillis = NO_TIME;
     }
   }
@@ -145,7 +147,8 @@ public final class WatermarkTracker {
         (name, partition) -> {
           if (partition.minDeferredMicros <= clockMicros) {
             partition.maxTimeMicros =
-                Math.max(partition.maxTimeMicros, Math.min(partition.maxDeferredMicros, clockMicros));
+                Math.max(
+                    partition.maxTimeMicros, Math.min(partition.maxDeferredMicros, clockMicros));
           }
           if (partition.maxTimeMicros == NO_TIME
               || status.partitions().get(name) == PartitionState.BEHIND_UNORDERED) {
@@ -192,11 +195,13 @@ public final class WatermarkTracker {
   Optional<String> findWaitCause() {
     long clockMicros = getClockMicros();
     for (Map.Entry<String, Partition> entry : partitions.entrySet()) {
-      long timeMicros = Math.max(entry.getValue().minDeferredMicros, entry.getValue().maxDeferredMicros);
+      long timeMicros =
+          Math.max(entry.getValue().minDeferredMicros, entry.getValue().maxDeferredMicros);
       if (timeMicros != Long.MAX_VALUE && timeMicros - clockMicros >= MIN_REPORTED_LEAD_MICROS) {
         return Optional.of(
             "the latest events of partition %s are %d s ahead of the worker's UTC clock and do not advance the watermark; if their times are right, set 'stream.watermark.max-clock-skew'"
-                .formatted(entry.getKey(), TimeUnit.MICROSECONDS.toSeconds(timeMicros - clockMicros)));
+                .formatted(
+                    entry.getKey(), TimeUnit.MICROSECONDS.toSeconds(timeMicros - clockMicros)));
       }
     }
     return Optional.empty();

@@ -1,18 +1,19 @@
 package dev.keelson.execution.stream;
 
-import java.util.Optional;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
-import dev.keelson.spi.read.ReaderStatus;
-import java.time.Instant;
-import java.util.OptionalLong;
-import java.util.Arrays;
-import dev.keelson.columnar.LongColumn;
-import dev.keelson.protocol.plan.SourceNode;
-import java.util.concurrent.TimeUnit;
-import dev.keelson.protocol.control.PartitionProgress;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.columnar.LongColumn;
+import dev.keelson.protocol.control.PartitionProgress;
+import dev.keelson.protocol.plan.SourceNode;
+import dev.keelson.spi.read.ReaderStatus;
 import dev.keelson.spi.read.ReaderStatus.PartitionState;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 
 /** All times are in seconds. The watermark delay is 2 s. */
 final class WatermarkTrackerTest {
@@ -21,7 +22,8 @@ final class WatermarkTrackerTest {
   private long nowSeconds = 1000;
   private final WatermarkTracker tracker =
       new WatermarkTracker(
-          SourceNode.newBuilder().setWatermarkDelayMicros(2_000_000).build(), () -> Instant.ofEpochSecond(nowSeconds));
+          SourceNode.newBuilder().setWatermarkDelayMicros(2_000_000).build(),
+          () -> Instant.ofEpochSecond(nowSeconds));
 
   @Test
   void ignoresEventsOfOneProducerWithFastClock() {
@@ -105,13 +107,22 @@ final class WatermarkTrackerTest {
     return recordStatus(state, nowSeconds, true);
   }
 
-  private PartitionProgress recordStatus(PartitionState state, long discoverySeconds, boolean isReachable) {
+  private PartitionProgress recordStatus(
+      PartitionState state, long discoverySeconds, boolean isReachable) {
     tracker.recordStatus(
-        new ReaderStatus(Map.of(PARTITION, state), 1, discoverySeconds * 1000, nowSeconds * 1000, OptionalLong.empty(), isReachable, Optional.empty()));
+        new ReaderStatus(
+            Map.of(PARTITION, state),
+            1,
+            discoverySeconds * 1000,
+            nowSeconds * 1000,
+            OptionalLong.empty(),
+            isReachable,
+            Optional.empty()));
     return tracker.getProgress().getPartitions(0);
   }
 
   private long getWatermarkSeconds() {
-    return TimeUnit.MICROSECONDS.toSeconds(tracker.getProgress().getPartitions(0).getWatermarkMicros());
+    return TimeUnit.MICROSECONDS.toSeconds(
+        tracker.getProgress().getPartitions(0).getWatermarkMicros());
   }
 }

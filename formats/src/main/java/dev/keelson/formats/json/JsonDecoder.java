@@ -142,9 +142,11 @@ public final class JsonDecoder {
   }
 
   /** Returns the partition of {@link #locateEvent}, without an allocation. */
-public String getEventPartition(int rowIndex) { return eventPartitions[rowIndex]; }
+  public String getEventPartition(int rowIndex) {
+    return eventPartitions[rowIndex];
+  }
 
-/** Locates a row that {@link #decodeEvent} has added to the batch that is being emitted. */
+  /** Locates a row that {@link #decodeEvent} has added to the batch that is being emitted. */
   public RecordLocation locateEvent(int rowIndex) {
     return new RecordLocation(eventPartitions[rowIndex], eventOffsets[rowIndex]);
   }

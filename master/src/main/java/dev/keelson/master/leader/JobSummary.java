@@ -61,7 +61,9 @@ record JobSummary(
   }
 
   StreamStatus getStreamOrEmpty() {
-    return stream != null ? stream : new StreamStatus(0, 0, 0, 0, 0, 0, 0, List.of(), 0, null, 0, 0, 0);
+    return stream != null
+        ? stream
+        : new StreamStatus(0, 0, 0, 0, 0, 0, 0, List.of(), 0, null, 0, 0, 0);
   }
 
   /** Returns the form that the log keeps once the job has ended. */

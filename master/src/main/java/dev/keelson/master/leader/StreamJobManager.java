@@ -175,7 +175,10 @@ final class StreamJobManager {
             status.restartCount(),
             status.workerIds(),
             status.parallelism(),
-            status.backlogRecordCount().isPresent() ? status.backlogRecordCount().getAsLong() : null, status.unreachableReaderCount(),
+            status.backlogRecordCount().isPresent()
+                ? status.backlogRecordCount().getAsLong()
+                : null,
+            status.unreachableReaderCount(),
             status.deadLetterCount(),
             status.stateBytes());
     return new JobSummary(

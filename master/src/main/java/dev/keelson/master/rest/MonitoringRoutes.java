@@ -1,6 +1,5 @@
 package dev.keelson.master.rest;
 
-import java.util.Objects;
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.NodeStatus;
@@ -13,6 +12,7 @@ import dev.keelson.protocol.http.Role;
 import dev.keelson.protocol.log.JobRecord;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -132,7 +132,11 @@ final class MonitoringRoutes {
             "Unread events; NaN if unknown",
             labels,
             Objects.<Number>requireNonNullElse(stream.backlogEventCount(), Double.NaN));
- page.addGauge("keelson_stream_unreachable_readers", "Source tasks that cannot reach their table", labels, stream.unreachableReaderCount());
+        page.addGauge(
+            "keelson_stream_unreachable_readers",
+            "Source tasks that cannot reach their table",
+            labels,
+            stream.unreachableReaderCount());
         page.addGauge(
             "keelson_stream_state_bytes",
             "Size of the last checkpoint's state",

@@ -126,7 +126,9 @@ final class BarrierSchedule {
     return lastDurationMillis;
   }
 
-  long getPublicationDurationMillis() { return publicationDurationMillis; }
+  long getPublicationDurationMillis() {
+    return publicationDurationMillis;
+  }
 
   private long getPeriodMillis() {
     if (earlyBarrierCount > 0) {

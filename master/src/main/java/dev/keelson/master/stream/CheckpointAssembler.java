@@ -46,7 +46,9 @@ public final class CheckpointAssembler {
       StreamCheckpoint previous,
       long publishedCheckpointId,
       Execution execution,
-      List<TaskSnapshot> snapshots, long recordLimit) { StreamCheckpoint.Builder builder = StreamCheckpoint.newBuilder().setRecordLimit(recordLimit);
+      List<TaskSnapshot> snapshots,
+      long recordLimit) {
+    StreamCheckpoint.Builder builder = StreamCheckpoint.newBuilder().setRecordLimit(recordLimit);
     Watermarks.advanceWatermarks(previous, snapshots, builder);
     Set<String> garbageFiles = new TreeSet<>();
     previous.getOperatorsList().stream()

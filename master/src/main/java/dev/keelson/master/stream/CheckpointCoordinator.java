@@ -1,13 +1,13 @@
 package dev.keelson.master.stream;
 
-import java.util.List;
-import dev.keelson.protocol.control.Barrier;
-import dev.keelson.protocol.control.StreamCheckpoint;
-import java.util.Optional;
-import dev.keelson.protocol.control.StreamDeployment;
-import dev.keelson.protocol.control.ExecutionId;
-import dev.keelson.protocol.control.TaskSnapshot;
 import dev.keelson.master.stream.StreamAction.DecideCheckpoint;
+import dev.keelson.protocol.control.Barrier;
+import dev.keelson.protocol.control.ExecutionId;
+import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.control.StreamDeployment;
+import dev.keelson.protocol.control.TaskSnapshot;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * The checkpoints of one stream job, of which one is in progress at a time.
@@ -116,7 +116,8 @@ final class CheckpointCoordinator {
 
   void startBarrier(long nowMillis) {
     if (!isIdle()) {
-      throw new IllegalStateException("Checkpoint %d is in progress".formatted(getNextCheckpointId()));
+      throw new IllegalStateException(
+          "Checkpoint %d is in progress".formatted(getNextCheckpointId()));
     }
     state = new Collecting();
     schedule.recordBarrier(getNextCheckpointId(), nowMillis);
@@ -151,10 +152,12 @@ final class CheckpointCoordinator {
         : Optional.empty();
   }
 
-  private DecideCheckpoint startDecision(Execution execution, List<TaskSnapshot> snapshots, long nowMillis) {
+  private DecideCheckpoint startDecision(
+      Execution execution, List<TaskSnapshot> snapshots, long nowMillis) {
     long recordLimit = recordLimits.recordCheckpoint(checkpoint, snapshots);
     DecideCheckpoint decision =
-        assembler.assembleCheckpoint(checkpoint, publishedCheckpointId, execution, snapshots, recordLimit);
+        assembler.assembleCheckpoint(
+            checkpoint, publishedCheckpointId, execution, snapshots, recordLimit);
     state = new Deciding(decision.checkpoint());
     tracer.recordCompletion(execution, snapshots, nowMillis);
     progress.recordCompletion(getNextCheckpointId(), snapshots, nowMillis);
@@ -163,7 +166,8 @@ final class CheckpointCoordinator {
 
   /** Returns whether the decision shows that the job makes progress. */
   boolean handleDecision(long checkpointId, long nowMillis) {
-    if (!(state instanceof Deciding(StreamCheckpoint decided)) || decided.getCheckpointId() != checkpointId) {
+    if (!(state instanceof Deciding(StreamCheckpoint decided))
+        || decided.getCheckpointId() != checkpointId) {
       return false;
     }
     // The first checkpoint of an execution may precede the record that makes it fail.

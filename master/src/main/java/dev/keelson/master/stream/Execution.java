@@ -1,11 +1,9 @@
 package dev.keelson.master.stream;
 
-import java.util.OptionalLong;
-import java.util.Comparator;
-import dev.keelson.protocol.control.SourceStatus;
 import dev.keelson.master.stream.StreamAction.SendCommand;
 import dev.keelson.protocol.StreamTopology;
 import dev.keelson.protocol.control.ExecutionId;
+import dev.keelson.protocol.control.SourceStatus;
 import dev.keelson.protocol.control.StreamCommand;
 import dev.keelson.protocol.control.StreamPlacement;
 import dev.keelson.protocol.control.StreamReport;
@@ -13,11 +11,13 @@ import dev.keelson.protocol.control.StreamTaskId;
 import dev.keelson.protocol.control.StreamTaskStatus;
 import dev.keelson.protocol.control.TaskSnapshot;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 
 /**
@@ -78,31 +78,52 @@ final class Execution {
   }
 
   /** Returns the backlog of the readers that know theirs. */
-long getKnownBacklogRecordCount() { return statuses.values().stream().mapToLong(status -> status.getSource().getBacklogRecordCount()).sum(); }
-
-/** Returns nothing unless every reader knows its backlog. */
-OptionalLong getBacklogRecordCount() { return isRunning() && listSourceStatuses().stream().allMatch(reader -> reader.getSource().hasBacklogRecordCount()) ? OptionalLong.of(getKnownBacklogRecordCount()) : OptionalLong.empty(); }
-
-  int getUnreachableReaderCount() {
-    return (int) statuses.values().stream().filter(status -> status.getSource().hasUnreachableMillis()).count();
+  long getKnownBacklogRecordCount() {
+    return statuses.values().stream()
+        .mapToLong(status -> status.getSource().getBacklogRecordCount())
+        .sum();
   }
 
-  /** Names a reader that waits, or else the one furthest behind if that exceeds {@code maxAgeMillis}. */
+  /** Returns nothing unless every reader knows its backlog. */
+  OptionalLong getBacklogRecordCount() {
+    return isRunning()
+            && listSourceStatuses().stream()
+                .allMatch(reader -> reader.getSource().hasBacklogRecordCount())
+        ? OptionalLong.of(getKnownBacklogRecordCount())
+        : OptionalLong.empty();
+  }
+
+  int getUnreachableReaderCount() {
+    return (int)
+        statuses.values().stream()
+            .filter(status -> status.getSource().hasUnreachableMillis())
+            .count();
+  }
+
+  /**
+   * Names a reader that waits, or else the one furthest behind if that exceeds {@code
+   * maxAgeMillis}.
+   */
   Optional<String> findSourceWaitCause(long maxAgeMillis) {
     List<StreamTaskStatus> readers = listSourceStatuses();
     return readers.stream()
         .filter(reader -> !reader.getSource().getWaitCause().isEmpty())
         .max(Comparator.comparingLong(reader -> reader.getSource().getUnreachableMillis()))
-        .or(() -> readers.stream()
+        .or(
+            () ->
+                readers.stream()
                     .filter(reader -> reader.getSource().getUnreadAgeMillis() > maxAgeMillis)
-                    .max(Comparator.comparingLong(reader -> reader.getSource().getUnreadAgeMillis())))
+                    .max(
+                        Comparator.comparingLong(
+                            reader -> reader.getSource().getUnreadAgeMillis())))
         .map(this::describeSourceWait);
   }
 
   String describeSourceWait(StreamTaskStatus reader) {
     SourceStatus source = reader.getSource();
     String subject =
-        "the reader of table %s on worker %s".formatted(source.getTableName(), getWorkerId(reader.getTask()));
+        "the reader of table %s on worker %s"
+            .formatted(source.getTableName(), getWorkerId(reader.getTask()));
     return source.getWaitCause().isEmpty()
         ? "%s is %d s behind its source".formatted(subject, source.getUnreadAgeMillis() / 1000)
         : "%s is waiting: %s".formatted(subject, source.getWaitCause());

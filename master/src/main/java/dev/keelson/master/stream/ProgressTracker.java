@@ -1,9 +1,10 @@
 package dev.keelson.master.stream;
 
-import java.util.TreeMap;
 import dev.keelson.protocol.control.TaskSnapshot;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.TreeMap;
+
 /** Derives a job's lag and input rate from its checkpoints. */
 final class ProgressTracker {
   /** Each unpublished checkpoint covers all events that were appended before its time. */

@@ -1,11 +1,12 @@
 package dev.keelson.master.stream;
 
 import dev.keelson.protocol.control.StreamTaskStatus;
-import java.util.Set;
-import java.util.List;
 import java.util.HashSet;
-import java.util.stream.Collectors;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
 /**
  * Decides when a job moves off workers that cannot reach a source. The leader cannot tell a broken
  * network path from a server that is down, so the delay doubles with each move that does not help.

@@ -1,18 +1,20 @@
 package dev.keelson.master.stream;
 
-import java.util.TreeMap;
+import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.control.TaskSnapshot;
 import java.util.List;
-import dev.keelson.protocol.control.StreamCheckpoint;
-import java.util.Map;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.TreeMap;
+
 /**
  * Limits the records that each source task reads between two barriers, so that the backlog of a
- * slow sink stays in the source. Without a limit, each commit would be larger than the previous one.
+ * slow sink stays in the source. Without a limit, each commit would be larger than the previous
+ * one.
  *
- * <p>The budget is in sink rows, so a query that aggregates many records into few rows is not slowed
- * by a sink whose commits have a high fixed cost.
+ * <p>The budget is in sink rows, so a query that aggregates many records into few rows is not
+ * slowed by a sink whose commits have a high fixed cost.
  */
 final class RecordLimitPolicy {
   static final long MIN_ROW_BUDGET = 250_000;
@@ -53,7 +55,8 @@ final class RecordLimitPolicy {
     published.clear();
     if (rowCount > 0) {
       rowBudget =
-          Math.max(MIN_ROW_BUDGET, rowCount * publicationBudgetMillis / Math.max(1, durationMillis));
+          Math.max(
+              MIN_ROW_BUDGET, rowCount * publicationBudgetMillis / Math.max(1, durationMillis));
     }
   }
 }

@@ -61,7 +61,9 @@ final class RestartPolicy {
                 .formatted(crashCount, workerId)));
   }
 
-  /** Records that an outage of a server, not a crash, has kept an execution from making progress. */
+  /**
+   * Records that an outage of a server, not a crash, has kept an execution from making progress.
+   */
   void recordOutage() {
     crashCount = 0;
   }

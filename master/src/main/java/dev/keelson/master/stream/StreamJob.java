@@ -1,6 +1,5 @@
 package dev.keelson.master.stream;
 
-import java.util.OptionalLong;
 import com.google.common.collect.Sets;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.master.stream.StreamAction.DecideCheckpoint;
@@ -8,20 +7,18 @@ import dev.keelson.master.stream.StreamAction.SendCommand;
 import dev.keelson.master.stream.WorkerPool.Health;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.StreamTopology;
-import dev.keelson.protocol.control.Barrier;
 import dev.keelson.protocol.control.ExecutionId;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.control.StreamCommand;
-import dev.keelson.protocol.control.StreamDeployment;
 import dev.keelson.protocol.control.StreamPlacement;
 import dev.keelson.protocol.control.StreamReport;
-import dev.keelson.protocol.control.TaskSnapshot;
 import dev.keelson.protocol.control.WorkerDescriptor;
 import dev.keelson.protocol.plan.Failure;
 import dev.keelson.protocol.plan.StreamSettings;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +52,11 @@ final class StreamJob {
   private static final long MIN_REPORTED_UNREAD_AGE_MILLIS = 5000;
 
   private enum State {
-    ADOPTING, WAITING, RESTORING, RUNNING, ENDED;
+    ADOPTING,
+    WAITING,
+    RESTORING,
+    RUNNING,
+    ENDED;
 
     boolean canTransitionTo(State next) {
       return switch (this) {
@@ -90,17 +91,15 @@ final class StreamJob {
 
   private long executionCount;
   private long startTimeMillis;
-  
+
   private boolean isThrottled;
 
   private long stopDeadlineMillis = Long.MAX_VALUE;
   private long finalCheckpointId = Long.MAX_VALUE;
   private @Nullable Failure failure;
-  
 
   private int restartCount;
   private @Nullable String lastRestartCause;
-  
 
   StreamJob(
       StreamJobDefinition definition,
@@ -113,7 +112,8 @@ final class StreamJob {
     this.epoch = epoch;
     this.workers = workers;
     this.actions = actions;
-    this.checkpoints = new CheckpointCoordinator(definition, nowMillis); this.parallelismPolicy =
+    this.checkpoints = new CheckpointCoordinator(definition, nowMillis);
+    this.parallelismPolicy =
         new ParallelismPolicy(settings, definition.checkpoint().getParallelism());
     this.state = definition.isRecovered() ? State.ADOPTING : State.WAITING;
     this.adoptionDeadlineMillis = nowMillis + ADOPTION_TIMEOUT_MILLIS;
@@ -185,7 +185,7 @@ final class StreamJob {
 
   private boolean continuesCheckpoint(StreamReport report) {
     StreamCheckpoint checkpoint = checkpoints.getCheckpoint();
-return report.getExecution().equals(checkpoint.getExecution())
+    return report.getExecution().equals(checkpoint.getExecution())
         || report.getRestoredCheckpointId() == checkpoint.getCheckpointId();
   }
 
@@ -196,11 +196,13 @@ return report.getExecution().equals(checkpoint.getExecution())
     execution.addReport(report);
     if (report.hasFailure()) {
       ErrorCode code = FailureCodec.getErrorCode(report.getFailure());
-if (code == ErrorCode.LOCAL_DISK_FAILURE) {
+      if (code == ErrorCode.LOCAL_DISK_FAILURE) {
         avoidedWorkerIds.add(workerId);
       } else if (!report.getUnreachableWorkerId().isEmpty()) {
         avoidedWorkerIds.add(report.getUnreachableWorkerId());
-      } else if (code == ErrorCode.SERVICE_UNAVAILABLE) { restartPolicy.recordOutage(); }
+      } else if (code == ErrorCode.SERVICE_UNAVAILABLE) {
+        restartPolicy.recordOutage();
+      }
       failure = restartPolicy.recordTaskFailure(report.getFailure(), nowMillis).orElse(null);
       restartExecution(
           "a task on worker %s failed: %s".formatted(workerId, report.getFailure().getMessage()),
@@ -237,7 +239,10 @@ if (code == ErrorCode.LOCAL_DISK_FAILURE) {
     if (execution != null) {
       broadcastCommand(execution, StreamCommand.newBuilder().setIsCancelled(true));
       workers.releaseSlots(execution.getPlacement());
-      execution = null; transitionTo(State.WAITING); } checkpoints.abortBarrier();
+      execution = null;
+      transitionTo(State.WAITING);
+    }
+    checkpoints.abortBarrier();
     isThrottled = false;
   }
 
@@ -259,7 +264,8 @@ if (code == ErrorCode.LOCAL_DISK_FAILURE) {
     if (failure != null) {
       actions.accept(new StreamAction.FailJob(definition.jobId(), failure));
       transitionTo(State.ENDED);
-    } else if (checkpoints.getPublishedCheckpointId() >= checkpoints.getCheckpoint().getCheckpointId()) {
+    } else if (checkpoints.getPublishedCheckpointId()
+        >= checkpoints.getCheckpoint().getCheckpointId()) {
       actions.accept(new StreamAction.StopJob(definition.jobId()));
       transitionTo(State.ENDED);
     }
@@ -278,16 +284,21 @@ if (code == ErrorCode.LOCAL_DISK_FAILURE) {
             .setSequenceNumber(++executionCount)
             .build();
     Execution started =
-        setExecution(id, workers.choosePlacement(slotCount, lastPlacement, Sets.union(avoidedWorkerIds, readerRelocationPolicy.getAvoidedWorkerIds())));
+        setExecution(
+            id,
+            workers.choosePlacement(
+                slotCount,
+                lastPlacement,
+                Sets.union(avoidedWorkerIds, readerRelocationPolicy.getAvoidedWorkerIds())));
     broadcastCommand(
         started,
         StreamCommand.newBuilder()
             .setDeployment(
-                checkpoints.createDeployment(id)
+                checkpoints
+                    .createDeployment(id)
                     .setSettings(definition.plan().getSettings())
                     .setPlan(definition.plan().getStream())
-                    .setPlacement(started.getPlacement())
-                    ));
+                    .setPlacement(started.getPlacement())));
   }
 
   private Execution setExecution(ExecutionId id, StreamPlacement placement) {
@@ -314,7 +325,9 @@ if (code == ErrorCode.LOCAL_DISK_FAILURE) {
       }
       if (health == Health.SUSPECT) {
         restartPolicy.recordRelocation(nowMillis);
-      } else if (state == State.RUNNING && !checkpoints.isSinkBehind() && (health == Health.DISCONNECTED || health == Health.RESTARTED)) {
+      } else if (state == State.RUNNING
+          && !checkpoints.isSinkBehind()
+          && (health == Health.DISCONNECTED || health == Health.RESTARTED)) {
         failure = restartPolicy.recordCrash(slot.getWorkerId()).orElse(null);
       }
       restartExecution("worker %s is %s".formatted(slot.getWorkerId(), health), nowMillis);
@@ -367,7 +380,8 @@ if (code == ErrorCode.LOCAL_DISK_FAILURE) {
 
   /** Runs right after a checkpoint, when a new execution repeats the least input. */
   private void checkPlacement(Execution current, long nowMillis) {
-    Optional<String> relocationCause = readerRelocationPolicy.checkReaders(current, workers, nowMillis);
+    Optional<String> relocationCause =
+        readerRelocationPolicy.checkReaders(current, workers, nowMillis);
     if (relocationCause.isPresent()) {
       restartExecution(relocationCause.get(), nowMillis);
     } else if (parallelismPolicy.sampleLoad(current, workers.getUsableSlotCount(), nowMillis)) {
@@ -389,17 +403,21 @@ if (code == ErrorCode.LOCAL_DISK_FAILURE) {
 
   StreamJobStatus getStatus(long nowMillis) {
     StreamCheckpoint checkpoint = checkpoints.getCheckpoint();
-return new StreamJobStatus(
+    return new StreamJobStatus(
         lastPlacement.getSlotsCount(),
         execution == null ? List.of() : execution.getWorkerIds(),
         checkpoint.getCheckpointId(),
-        checkpoints.getPublishedCheckpointId(), checkpoint.getRecordCount(),
+        checkpoints.getPublishedCheckpointId(),
+        checkpoint.getRecordCount(),
         checkpoint.getDeadLetterCount(),
-        execution == null ? 0 : checkpoints.getProgress().getRecordsPerSecond(), execution == null ? OptionalLong.empty() : execution.getBacklogRecordCount(), execution == null ? 0 : execution.getUnreachableReaderCount(),
+        execution == null ? 0 : checkpoints.getProgress().getRecordsPerSecond(),
+        execution == null ? OptionalLong.empty() : execution.getBacklogRecordCount(),
+        execution == null ? 0 : execution.getUnreachableReaderCount(),
         CheckpointAssembler.listStateFiles(checkpoint).values().stream()
             .mapToLong(Long::longValue)
             .sum(),
-        checkpoints.getLastDurationMillis(), checkpoints.getProgress().getLagMillis(nowMillis),
+        checkpoints.getLastDurationMillis(),
+        checkpoints.getProgress().getLagMillis(nowMillis),
         restartCount,
         isThrottled,
         describeWait().orElse(null),

@@ -1,7 +1,7 @@
 package dev.keelson.master.stream;
 
-import java.util.OptionalLong;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +23,8 @@ public record StreamJobStatus(
     long recordCount,
     long deadLetterCount,
     double recordsPerSecond,
-    OptionalLong backlogRecordCount, int unreachableReaderCount,
+    OptionalLong backlogRecordCount,
+    int unreachableReaderCount,
     long stateBytes,
     long checkpointDurationMillis,
     long lagMillis,

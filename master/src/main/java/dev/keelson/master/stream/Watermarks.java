@@ -1,14 +1,15 @@
 package dev.keelson.master.stream;
 
+import dev.keelson.protocol.control.EventTimeProgress;
 import dev.keelson.protocol.control.PartitionProgress;
+import dev.keelson.protocol.control.PartitionWatermarks;
+import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.control.TaskSnapshot;
 import dev.keelson.protocol.plan.StreamSettings;
 import java.util.ArrayList;
-import dev.keelson.protocol.control.EventTimeProgress;
 import java.util.List;
-import dev.keelson.protocol.control.StreamCheckpoint;
-import dev.keelson.protocol.control.PartitionWatermarks;
 import java.util.stream.Collectors;
+
 /**
  * Computes a job's effective watermark, which never decreases. A source's watermark is the minimum
  * over its active partitions, and the job's is the minimum over its active sources. Where all
@@ -31,7 +32,8 @@ final class Watermarks {
     StreamSettings settings = job.plan().getStream().getSettings();
     if (!settings.hasWatermarkResetMicros()
         || checkpoint.getExecution().getJobId().equals(job.jobId())
-        || checkpoint.getEffectiveWatermarkMicros() <= job.plan().getSettings().getSubmissionTimeMicros()) {
+        || checkpoint.getEffectiveWatermarkMicros()
+            <= job.plan().getSettings().getSubmissionTimeMicros()) {
       return checkpoint;
     }
     long resetMicros =
@@ -47,20 +49,27 @@ final class Watermarks {
   static void advanceWatermarks(
       StreamCheckpoint previous, List<TaskSnapshot> snapshots, StreamCheckpoint.Builder next) {
     List<EventTimeProgress> readers =
-        snapshots.stream().filter(TaskSnapshot::hasEventTime).map(TaskSnapshot::getEventTime).toList();
+        snapshots.stream()
+            .filter(TaskSnapshot::hasEventTime)
+            .map(TaskSnapshot::getEventTime)
+            .toList();
     List<Input> sources = new ArrayList<>();
     readers.stream()
         .collect(Collectors.groupingBy(EventTimeProgress::getSourceId))
-        .forEach((id, sourceReaders) -> sources.add(advanceSource(id, sourceReaders, previous, next)));
+        .forEach(
+            (id, sourceReaders) -> sources.add(advanceSource(id, sourceReaders, previous, next)));
     // An idle input limits the watermark too, because it was seen to be empty only up to some time.
     long limitMicros =
         readers.stream()
-            .mapToLong(reader -> reader.hasMaxWatermarkMicros() ? reader.getMaxWatermarkMicros() : UNKNOWN)
+            .mapToLong(
+                reader -> reader.hasMaxWatermarkMicros() ? reader.getMaxWatermarkMicros() : UNKNOWN)
             .min()
             .orElse(UNKNOWN);
     long effectiveWatermarkMicros =
         Math.max(
-            previous.hasEffectiveWatermarkMicros() ? previous.getEffectiveWatermarkMicros() : UNKNOWN,
+            previous.hasEffectiveWatermarkMicros()
+                ? previous.getEffectiveWatermarkMicros()
+                : UNKNOWN,
             Math.min(combineInputs(sources), limitMicros));
     if (effectiveWatermarkMicros != UNKNOWN) {
       next.setEffectiveWatermarkMicros(effectiveWatermarkMicros);
@@ -97,7 +106,8 @@ final class Watermarks {
       partitions.add(new Input(UNKNOWN, false));
     }
     long sourceMicros = Math.max(previousMicros, combineInputs(partitions));
-    next.putWatermarksBySource(sourceId, sourceMicros).putPartitionWatermarks(sourceId, watermarks.build());
+    next.putWatermarksBySource(sourceId, sourceMicros)
+        .putPartitionWatermarks(sourceId, watermarks.build());
     return new Input(
         sourceMicros,
         readers.getFirst().getCanTableBeIdle() && partitions.stream().allMatch(Input::isIdle));

@@ -94,7 +94,8 @@ final class WorkerPool {
   }
 
   boolean hasUsableWorkerOutside(Set<String> workerIds) {
-    return listUsableWorkers().stream().anyMatch(worker -> !workerIds.contains(worker.getWorkerId()));
+    return listUsableWorkers().stream()
+        .anyMatch(worker -> !workerIds.contains(worker.getWorkerId()));
   }
 
   Set<String> getReservedWorkerIds() {

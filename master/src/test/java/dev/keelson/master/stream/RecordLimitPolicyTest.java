@@ -1,12 +1,13 @@
 package dev.keelson.master.stream;
 
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.control.TaskSnapshot;
 import java.util.Collections;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import dev.keelson.protocol.control.StreamCheckpoint;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class RecordLimitPolicyTest {
   private static final int TASK_COUNT = 4;
@@ -35,9 +36,16 @@ final class RecordLimitPolicyTest {
 
   private void publishCheckpoint(long recordCount, long rowCount, long durationMillis) {
     TaskSnapshot snapshot =
-        TaskSnapshot.newBuilder().setRecordCount(recordCount / TASK_COUNT).setSinkRowCount(rowCount / TASK_COUNT).build();
+        TaskSnapshot.newBuilder()
+            .setRecordCount(recordCount / TASK_COUNT)
+            .setSinkRowCount(rowCount / TASK_COUNT)
+            .build();
     long limit = policy.recordCheckpoint(checkpoint, Collections.nCopies(TASK_COUNT, snapshot));
-    checkpoint = StreamCheckpoint.newBuilder().setCheckpointId(checkpoint.getCheckpointId() + 1).setRecordLimit(limit).build();
+    checkpoint =
+        StreamCheckpoint.newBuilder()
+            .setCheckpointId(checkpoint.getCheckpointId() + 1)
+            .setRecordLimit(limit)
+            .build();
     policy.recordPublication(checkpoint.getCheckpointId(), durationMillis);
   }
 }

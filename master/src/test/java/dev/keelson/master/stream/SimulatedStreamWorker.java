@@ -1,6 +1,5 @@
 package dev.keelson.master.stream;
 
-import dev.keelson.protocol.control.SourceStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -9,6 +8,7 @@ import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.StreamTopology;
 import dev.keelson.protocol.control.ExecutionId;
 import dev.keelson.protocol.control.SinkWrites;
+import dev.keelson.protocol.control.SourceStatus;
 import dev.keelson.protocol.control.StateFile;
 import dev.keelson.protocol.control.StreamCommand;
 import dev.keelson.protocol.control.StreamDeployment;
@@ -39,7 +39,8 @@ final class SimulatedStreamWorker {
     final Map<Integer, TaskSnapshot> snapshots = new TreeMap<>();
     final Map<String, ByteString> positions = new HashMap<>();
     final Map<Integer, List<StateFile>> files = new TreeMap<>();
-    final long startTimeMillis = cluster.getTimeMillis(); long barrierId;
+    final long startTimeMillis = cluster.getTimeMillis();
+    long barrierId;
     boolean isRestored;
     Failure failure;
 
@@ -74,14 +75,17 @@ final class SimulatedStreamWorker {
           partition += deployment.getPlacement().getSlotsCount()) {
         String name = String.valueOf(partition);
         String start = positions.getOrDefault(name, ByteString.copyFromUtf8("0")).toStringUtf8();
- long endOffset = cluster.getTimeMillis() < sourceOutageStartMillis ? cluster.getTimeMillis() : Long.parseLong(start);
- snapshot.setUnreadAgeMillis(cluster.getTimeMillis() - endOffset);
- ByteString end = ByteString.copyFromUtf8(String.valueOf(endOffset)); positions.put(name, end);
+        long endOffset =
+            cluster.getTimeMillis() < sourceOutageStartMillis
+                ? cluster.getTimeMillis()
+                : Long.parseLong(start);
+        snapshot.setUnreadAgeMillis(cluster.getTimeMillis() - endOffset);
+        ByteString end = ByteString.copyFromUtf8(String.valueOf(endOffset));
+        positions.put(name, end);
         source.putPositions(name, end);
         sink.addPendingWrites(
             ByteString.copyFromUtf8(name + " " + start + " " + end.toStringUtf8()));
-        snapshot.setRecordCount(
-            snapshot.getRecordCount() + endOffset - Long.parseLong(start));
+        snapshot.setRecordCount(snapshot.getRecordCount() + endOffset - Long.parseLong(start));
       }
       String uri = "%s/%d-%d".formatted(deployment.getStateDirectory(), taskIndex, barrierId);
       cluster.storedFiles.add(uri);
@@ -99,15 +103,21 @@ final class SimulatedStreamWorker {
     StreamReport.Builder createStatusReport() {
       StreamReport.Builder report = StreamReport.newBuilder().setExecution(id);
       for (int taskIndex : isRestored ? files.keySet() : Set.<Integer>of()) {
-        SourceStatus.Builder source = report
-            .addStatusesBuilder()
-            .setTask(StreamTopology.createTaskId(0, taskIndex))
-            .setBarrierCheckpointId(barrierId)
-            .setCpuUtilization(cluster.isOverloaded ? 1 : 0.1)
-            .getSourceBuilder().setBacklogRecordCount(cluster.isOverloaded ? cluster.getTimeMillis() : 0);
- if (cluster.getTimeMillis() >= sourceOutageStartMillis) {
-   source.clearBacklogRecordCount().setWaitCause("the broker is unreachable").setUnreachableMillis(cluster.getTimeMillis() - Math.max(startTimeMillis, sourceOutageStartMillis));
- }
+        SourceStatus.Builder source =
+            report
+                .addStatusesBuilder()
+                .setTask(StreamTopology.createTaskId(0, taskIndex))
+                .setBarrierCheckpointId(barrierId)
+                .setCpuUtilization(cluster.isOverloaded ? 1 : 0.1)
+                .getSourceBuilder()
+                .setBacklogRecordCount(cluster.isOverloaded ? cluster.getTimeMillis() : 0);
+        if (cluster.getTimeMillis() >= sourceOutageStartMillis) {
+          source
+              .clearBacklogRecordCount()
+              .setWaitCause("the broker is unreachable")
+              .setUnreachableMillis(
+                  cluster.getTimeMillis() - Math.max(startTimeMillis, sourceOutageStartMillis));
+        }
       }
       return failure == null ? report : report.setFailure(failure);
     }
@@ -116,7 +126,8 @@ final class SimulatedStreamWorker {
   final String workerId;
   long incarnation = 1;
   long snapshotDelayMillis = 20;
-  long pausedUntilMillis; long sourceOutageStartMillis = Long.MAX_VALUE;
+  long pausedUntilMillis;
+  long sourceOutageStartMillis = Long.MAX_VALUE;
   boolean isAlive = true;
   boolean isThrottled;
 

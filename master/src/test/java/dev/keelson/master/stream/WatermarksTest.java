@@ -1,16 +1,17 @@
 package dev.keelson.master.stream;
 
-import org.junit.jupiter.api.Test;
-import dev.keelson.protocol.plan.JobPlan;
-import dev.keelson.protocol.control.EventTimeProgress;
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.keelson.protocol.control.ExecutionId;
-import dev.keelson.protocol.control.TaskSnapshot;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.keelson.protocol.control.StreamCheckpoint;
-import java.util.stream.Stream;
-import dev.keelson.protocol.control.PartitionProgress;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.protocol.control.EventTimeProgress;
+import dev.keelson.protocol.control.ExecutionId;
+import dev.keelson.protocol.control.PartitionProgress;
+import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.control.TaskSnapshot;
+import dev.keelson.protocol.plan.JobPlan;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class WatermarksTest {
   private static final long CLOCK_MICROS = 1000;
@@ -19,53 +20,86 @@ final class WatermarksTest {
 
   @Test
   void followsSlowestActivePartitionAndIgnoresIdleOnes() {
-    assertThat(advanceWatermark(createReader("a0", 50L, false), createReader("a1", null, false))).isNull();
-    assertThat(advanceWatermark(createReader("a0", 50L, false), createReader("a1", 20L, false))).isEqualTo(20);
-    assertThat(advanceWatermark(createReader("a0", 60L, false), createReader("a1", 20L, true))).isEqualTo(60);
-    assertThat(advanceWatermark(createReader("a0", 70L, true), createReader("a1", 30L, false))).isEqualTo(60);
-    assertThat(advanceWatermark(createReader("a0", 70L, true), createReader("a1", 30L, true))).isEqualTo(70);
+    assertThat(advanceWatermark(createReader("a0", 50L, false), createReader("a1", null, false)))
+        .isNull();
+    assertThat(advanceWatermark(createReader("a0", 50L, false), createReader("a1", 20L, false)))
+        .isEqualTo(20);
+    assertThat(advanceWatermark(createReader("a0", 60L, false), createReader("a1", 20L, true)))
+        .isEqualTo(60);
+    assertThat(advanceWatermark(createReader("a0", 70L, true), createReader("a1", 30L, false)))
+        .isEqualTo(60);
+    assertThat(advanceWatermark(createReader("a0", 70L, true), createReader("a1", 30L, true)))
+        .isEqualTo(70);
   }
 
   @Test
   void waitsForEverySourceAndRemembersThemAcrossRestarts() {
-    assertThat(advanceWatermark(createReader("a0", 50L, true), createReader("b0", null, true))).isNull();
-    assertThat(advanceWatermark(createReader("a0", 50L, true), createReader("b0", 10L, true))).isEqualTo(10);
-    assertThat(advanceWatermark(createReader("a0", null, true), createReader("b0", 90L, false))).isEqualTo(50);
+    assertThat(advanceWatermark(createReader("a0", 50L, true), createReader("b0", null, true)))
+        .isNull();
+    assertThat(advanceWatermark(createReader("a0", 50L, true), createReader("b0", 10L, true)))
+        .isEqualTo(10);
+    assertThat(advanceWatermark(createReader("a0", null, true), createReader("b0", 90L, false)))
+        .isEqualTo(50);
   }
 
   @Test
   void remembersPartitionsAcrossRestarts() {
-    assertThat(advanceWatermark(createReader("a0", 50L, false), createReader("a1", 20L, false))).isEqualTo(20);
-    assertThat(advanceWatermark(createReader("a0", null, false), createReader("a1", 80L, false))).isEqualTo(50);
+    assertThat(advanceWatermark(createReader("a0", 50L, false), createReader("a1", 20L, false)))
+        .isEqualTo(20);
+    assertThat(advanceWatermark(createReader("a0", null, false), createReader("a1", 80L, false)))
+        .isEqualTo(50);
   }
 
   @Test
   void ignoresSourceThatHasTimedOut() {
-    assertThat(advanceWatermark(createReader("a0", 50L, false), createReader("b0", null, true).setCanTableBeIdle(true))).isEqualTo(50);
-    assertThat(advanceWatermark(createReader("a0", 90L, true), createReader("b0", 60L, false))).isEqualTo(60);
-    assertThat(advanceWatermark(createReader("a0", 90L, true).setCanTableBeIdle(true), createReader("b0", 60L, true).setCanTableBeIdle(true))).isEqualTo(90);
+    assertThat(
+            advanceWatermark(
+                createReader("a0", 50L, false),
+                createReader("b0", null, true).setCanTableBeIdle(true)))
+        .isEqualTo(50);
+    assertThat(advanceWatermark(createReader("a0", 90L, true), createReader("b0", 60L, false)))
+        .isEqualTo(60);
+    assertThat(
+            advanceWatermark(
+                createReader("a0", 90L, true).setCanTableBeIdle(true),
+                createReader("b0", 60L, true).setCanTableBeIdle(true)))
+        .isEqualTo(90);
   }
 
   @Test
   void waitsForPartitionThatItsReaderHasNotDiscovered() {
-    assertThat(advanceWatermark(createReader("a0", 50L, false).setTablePartitionCount(3), createReader("a1", 50L, true))).isNull();
+    assertThat(
+            advanceWatermark(
+                createReader("a0", 50L, false).setTablePartitionCount(3),
+                createReader("a1", 50L, true)))
+        .isNull();
   }
 
   @Test
   void staysBehindTimeAtWhichIdlePartitionWasLastSeenEmpty() {
-    assertThat(advanceWatermark(createReader("a0", 50L, false), createReader("a1", null, true).setMaxWatermarkMicros(30))).isEqualTo(30);
-    assertThat(advanceWatermark(createReader("a0", 60L, false), createReader("a1", null, true).clearMaxWatermarkMicros())).isEqualTo(30);
+    assertThat(
+            advanceWatermark(
+                createReader("a0", 50L, false),
+                createReader("a1", null, true).setMaxWatermarkMicros(30)))
+        .isEqualTo(30);
+    assertThat(
+            advanceWatermark(
+                createReader("a0", 60L, false),
+                createReader("a1", null, true).clearMaxWatermarkMicros()))
+        .isEqualTo(30);
   }
 
   @Test
   void discardsStoredSourceWatermarkInTheFuture() {
     checkpoint = StreamCheckpoint.newBuilder().putWatermarksBySource("a", 9000).build();
-    assertThat(advanceWatermark(createReader("a0", 20L, false), createReader("b0", 90L, false))).isEqualTo(20);
+    assertThat(advanceWatermark(createReader("a0", 20L, false), createReader("b0", 90L, false)))
+        .isEqualTo(20);
   }
 
   @ParameterizedTest
   @CsvSource({"9000,predecessor,700", "900,predecessor,900", "9000,job,9000"})
-  void resetsOnlyResumedWatermarkInTheFuture(long storedMicros, String writerJobId, long expectedMicros) {
+  void resetsOnlyResumedWatermarkInTheFuture(
+      long storedMicros, String writerJobId, long expectedMicros) {
     StreamCheckpoint stored =
         StreamCheckpoint.newBuilder()
             .setExecution(ExecutionId.newBuilder().setJobId(writerJobId))
@@ -75,7 +109,8 @@ final class WatermarksTest {
     JobPlan.Builder plan = JobPlan.newBuilder();
     plan.getSettingsBuilder().setSubmissionTimeMicros(CLOCK_MICROS);
     plan.getStreamBuilder().getSettingsBuilder().setWatermarkResetMicros(700);
-    checkpoint = Watermarks.applyReset(new StreamJobDefinition("job", plan.build(), "", stored, 0, false));
+    checkpoint =
+        Watermarks.applyReset(new StreamJobDefinition("job", plan.build(), "", stored, 0, false));
 
     assertThat(advanceWatermark(createReader("a0", null, false))).isEqualTo(expectedMicros);
   }
@@ -83,14 +118,22 @@ final class WatermarksTest {
   private Long advanceWatermark(EventTimeProgress.Builder... readers) {
     StreamCheckpoint.Builder next = StreamCheckpoint.newBuilder();
     Watermarks.advanceWatermarks(
-        checkpoint, Stream.of(readers).map(reader -> TaskSnapshot.newBuilder().setEventTime(reader).build()).toList(), next);
+        checkpoint,
+        Stream.of(readers)
+            .map(reader -> TaskSnapshot.newBuilder().setEventTime(reader).build())
+            .toList(),
+        next);
     checkpoint = next.build();
-    return checkpoint.hasEffectiveWatermarkMicros() ? checkpoint.getEffectiveWatermarkMicros() : null;
+    return checkpoint.hasEffectiveWatermarkMicros()
+        ? checkpoint.getEffectiveWatermarkMicros()
+        : null;
   }
 
   /** The first letter of {@code partitionName} is the source id. */
-  private static EventTimeProgress.Builder createReader(String partitionName, Long watermarkMicros, boolean isIdle) {
-    PartitionProgress.Builder partition = PartitionProgress.newBuilder().setName(partitionName).setIsIdle(isIdle);
+  private static EventTimeProgress.Builder createReader(
+      String partitionName, Long watermarkMicros, boolean isIdle) {
+    PartitionProgress.Builder partition =
+        PartitionProgress.newBuilder().setName(partitionName).setIsIdle(isIdle);
     if (watermarkMicros != null) {
       partition.setWatermarkMicros(watermarkMicros);
     }

@@ -48,7 +48,10 @@ final class SplitListing {
   private static PinnedSplit pinSplit(Split split, boolean isDeterministic) {
     return PinnedSplit.newBuilder()
         .setSplit(
-            ScanSplit.newBuilder().setDescription(split.description()).setSplit(split.descriptor()).setIsNondeterministic(!isDeterministic))
+            ScanSplit.newBuilder()
+                .setDescription(split.description())
+                .setSplit(split.descriptor())
+                .setIsNondeterministic(!isDeterministic))
         .setRowCount(split.rowCount())
         .setByteCount(split.byteCount())
         .build();

@@ -1,18 +1,18 @@
 package dev.keelson.planner.script;
 
-import java.time.Instant;
-import java.util.OptionalLong;
-import java.time.LocalDateTime;
-import java.time.DateTimeException;
-import java.time.temporal.ChronoUnit;
-import java.time.ZoneOffset;
 import dev.keelson.columnar.Durations;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.execution.stream.state.KeyGroupRange;
 import dev.keelson.protocol.planner.StageOptions;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 
@@ -28,7 +28,7 @@ public final class JobOptions {
   public static final String RELOAD_TABLES = "stream.resume.reload-tables";
   public static final String DEAD_LETTER_TABLE = "stream.dead-letter-table";
   public static final String MAX_CLOCK_SKEW = "stream.watermark.max-clock-skew";
-public static final String WATERMARK_RESET = "stream.watermark.reset-to";
+  public static final String WATERMARK_RESET = "stream.watermark.reset-to";
   private static final String SCAN_MAX_TASK_ROWS = "batch.scan.max-task-rows";
   private static final String SKEW_MIN_ROWS = "batch.skew.min-rows";
 
@@ -55,7 +55,13 @@ public static final String WATERMARK_RESET = "stream.watermark.reset-to";
           Map.entry(PARALLELISM, requireInteger(1, KeyGroupRange.KEY_GROUP_COUNT)),
           Map.entry(STATE_RETENTION, POSITIVE_DURATION),
           Map.entry(RELOAD_TABLES, requireChoice("true", "false")),
-          Map.entry(IDLE_TIMEOUT, POSITIVE_DURATION), Map.entry(MAX_CLOCK_SKEW, POSITIVE_DURATION), Map.entry(WATERMARK_RESET, new Rule("a timestamp such as 2024-01-31 12:00:00", value -> parseTimestampMicros(value).isPresent())),
+          Map.entry(IDLE_TIMEOUT, POSITIVE_DURATION),
+          Map.entry(MAX_CLOCK_SKEW, POSITIVE_DURATION),
+          Map.entry(
+              WATERMARK_RESET,
+              new Rule(
+                  "a timestamp such as 2024-01-31 12:00:00",
+                  value -> parseTimestampMicros(value).isPresent())),
           Map.entry(DEAD_LETTER_TABLE, new Rule("the name of a table", value -> !value.isBlank())));
 
   private JobOptions() {}

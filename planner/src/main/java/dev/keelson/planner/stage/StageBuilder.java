@@ -1,6 +1,5 @@
 package dev.keelson.planner.stage;
 
-import dev.keelson.protocol.plan.ScanSplit;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
@@ -11,6 +10,7 @@ import dev.keelson.protocol.plan.ExchangeId;
 import dev.keelson.protocol.plan.ExchangeWriteNode;
 import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.ScanSplit;
 import dev.keelson.protocol.plan.Stage;
 import dev.keelson.protocol.planner.ExchangeLayout;
 import java.util.ArrayList;
@@ -175,7 +175,10 @@ final class StageBuilder {
             .addAllTasks(tasks.getTasks())
             .setEstimatedCost(CostModel.estimateSeconds(nodes, tasks.getTasks().size(), estimator))
             .setIsNondeterministic(
-                nodes.stream().anyMatch(node -> !Nodes.isDeterministic(node.getOperator())) || tasks.getTasks().stream().flatMap(task -> task.getSplitsList().stream()).anyMatch(ScanSplit::getIsNondeterministic));
+                nodes.stream().anyMatch(node -> !Nodes.isDeterministic(node.getOperator()))
+                    || tasks.getTasks().stream()
+                        .flatMap(task -> task.getSplitsList().stream())
+                        .anyMatch(ScanSplit::getIsNondeterministic));
     for (Output output : outputs) {
       LogicalNode write = output.write();
       int nodeIndex = nodeIndexes.getOrDefault(write, -1);

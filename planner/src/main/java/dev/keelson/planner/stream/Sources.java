@@ -86,9 +86,12 @@ final class Sources {
    * @param idleTimeout when a table without records stops holding the effective watermark back;
    *     zero for never
    * @param maxClockSkew how far a plausible event time may be ahead of a worker's clock
- */
+   */
   Map<String, LogicalNode> createSourceNodes(
-      OptionalLong retentionMicros, boolean keepsLateRecords, Duration idleTimeout, Duration maxClockSkew) {
+      OptionalLong retentionMicros,
+      boolean keepsLateRecords,
+      Duration idleTimeout,
+      Duration maxClockSkew) {
     Map<String, LogicalNode> nodes = new LinkedHashMap<>();
     scansByTable.forEach(
         (name, scans) -> {
@@ -104,7 +107,8 @@ final class Sources {
 
             source
                 .setTimeColumn(columns.headSet(timeColumn).size())
-                .setIdleTimeoutMillis(idleTimeout.toMillis()).setMaxClockSkewMillis(maxClockSkew.toMillis())
+                .setIdleTimeoutMillis(idleTimeout.toMillis())
+                .setMaxClockSkewMillis(maxClockSkew.toMillis())
                 .setWatermarkDelayMicros(
                     table.getWatermarkDelayMicros() + retentionMicros.getAsLong());
           }

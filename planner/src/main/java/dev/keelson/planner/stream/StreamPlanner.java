@@ -87,8 +87,10 @@ public final class StreamPlanner {
         parseDuration(
             options.getOrDefault(JobOptions.CHECKPOINT_INTERVAL, DEFAULT_CHECKPOINT_INTERVAL));
     StreamSettings.Builder settings = StreamSettings.newBuilder();
-JobOptions.parseTimestampMicros(options.getOrDefault(JobOptions.WATERMARK_RESET, "")).ifPresent(settings::setWatermarkResetMicros);
-return stages.buildPlan(settings
+    JobOptions.parseTimestampMicros(options.getOrDefault(JobOptions.WATERMARK_RESET, ""))
+        .ifPresent(settings::setWatermarkResetMicros);
+    return stages.buildPlan(
+        settings
             .setCheckpointIntervalMillis(Math.max(1, interval.toMillis()))
             .setParallelism(Integer.parseInt(options.getOrDefault(JobOptions.PARALLELISM, "0")))
             .addAllRetainedTableNames(sinks.getRetainedTableNames())
@@ -100,7 +102,8 @@ return stages.buildPlan(settings
         sources.createSourceNodes(
             retentionMicros,
             deadLetterSink.isPresent(),
-            parseDuration(options.getOrDefault(JobOptions.IDLE_TIMEOUT, "0 s")), parseDuration(options.getOrDefault(JobOptions.MAX_CLOCK_SKEW, "0 s")));
+            parseDuration(options.getOrDefault(JobOptions.IDLE_TIMEOUT, "0 s")),
+            parseDuration(options.getOrDefault(JobOptions.MAX_CLOCK_SKEW, "0 s")));
     return new SinkPlanner(
         sources,
         new RelationPlanner(sources, sourceNodes, retentionMicros.isPresent(), aggregatesSessions));

@@ -1,8 +1,9 @@
 package dev.keelson.spi.read;
 
+import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.spi.TableOptions;
-import dev.keelson.columnar.ErrorCode;
+
 /** What a stream does when its source no longer has input that the job has not read. */
 public enum DataLossPolicy {
   FAIL,

@@ -1,14 +1,15 @@
 package dev.keelson.spi.read;
 
-import java.util.OptionalLong;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+
 /**
  * What a {@link StreamReader} knows about the input that it has not emitted. Times are milliseconds
  * since the Unix epoch on the worker's clock, or {@link #UNKNOWN_TIME}.
  *
- * @param partitions the reader's partitions, by the name that {@link
- *     StreamReader#getPartitionName} returns
+ * @param partitions the reader's partitions, by the name that {@link StreamReader#getPartitionName}
+ *     returns
  * @param tablePartitionCount the partition count of all readers together, at {@code
  *     discoveryTimeMillis}
  * @param discoveryTimeMillis the reader knows every partition that existed at this time

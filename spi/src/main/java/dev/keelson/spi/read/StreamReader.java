@@ -5,13 +5,12 @@ import dev.keelson.columnar.BatchConsumer;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 
 /** Reads some partitions of an unbounded table. One thread calls it. */
 public interface StreamReader extends AutoCloseable {
   /**
    * Emits available rows, waiting at most about {@code timeout} for the first. An unreachable
-   * server yields no rows and does not block. 
+   * server yields no rows and does not block.
    *
    * @return the number of records consumed
    */
@@ -27,7 +26,7 @@ public interface StreamReader extends AutoCloseable {
 
   /**
    * Returns positions after the emitted rows. A key that the result omits keeps its position from
- * the previous checkpoint, and an empty position removes its key.
+   * the previous checkpoint, and an empty position removes its key.
    */
   Map<String, ByteString> getPositions();
 

@@ -1,15 +1,13 @@
 package dev.keelson.worker.stream;
 
-import dev.keelson.execution.stream.WatermarkTracker;
-import dev.keelson.spi.read.ReaderStatus;
-import java.util.concurrent.TimeUnit;
-import dev.keelson.protocol.control.SourceStatus;
 import com.google.protobuf.ByteString;
 import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.execution.stream.SourceFilter;
 import dev.keelson.execution.stream.StreamFragment;
+import dev.keelson.execution.stream.WatermarkTracker;
 import dev.keelson.protocol.StreamTopology;
 import dev.keelson.protocol.control.Barrier;
+import dev.keelson.protocol.control.SourceStatus;
 import dev.keelson.protocol.control.StreamDeployment;
 import dev.keelson.protocol.control.StreamTaskId;
 import dev.keelson.protocol.control.StreamTaskStatus;
@@ -17,11 +15,13 @@ import dev.keelson.protocol.control.TaskSnapshot;
 import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.protocol.plan.SourcePositions;
 import dev.keelson.spi.TableSource;
+import dev.keelson.spi.read.ReaderStatus;
 import dev.keelson.spi.read.StreamReader;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
@@ -38,12 +38,13 @@ final class SourceInput implements TaskInput {
 
   private static final long STATUS_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
 
-private final SourceControl control;
+  private final SourceControl control;
   private final SourceFilter filter;
   private final StreamReader reader;
   private long checkpointId;
   private long recordCount;
-  private long recordLimit; private boolean hasPolledRecords;
+  private long recordLimit;
+  private boolean hasPolledRecords;
   private long statusTimeNanos = System.nanoTime();
 
   /** When the reader first reported the current outage. */
@@ -62,7 +63,7 @@ private final SourceControl control;
     this.filter = filter;
     this.checkpointId = deployment.getCheckpoint().getCheckpointId();
     this.recordLimit = deployment.getRecordLimit();
-SourceNode source = filter.getSource();
+    SourceNode source = filter.getSource();
     if (deployment.getCheckpoint().hasEffectiveWatermarkMicros()) {
       filter.setEffectiveWatermark(deployment.getCheckpoint().getEffectiveWatermarkMicros());
     }
@@ -94,8 +95,8 @@ SourceNode source = filter.getSource();
     if (barrier.getCheckpointId() > checkpointId) {
       checkpointId = barrier.getCheckpointId();
       recordLimit = barrier.getRecordLimit();
-updateStatus();
-filter.handleBarrier(barrier);
+      updateStatus();
+      filter.handleBarrier(barrier);
       return Optional.of(barrier);
     }
     long startNanos = System.nanoTime();
@@ -138,7 +139,8 @@ filter.handleBarrier(barrier);
     if (readerStatus.backlogRecordCount().equals(OptionalLong.of(0))) {
       status.setUnreadAgeMillis(0);
     } else if (readerStatus.completeTimeMillis() != ReaderStatus.UNKNOWN_TIME) {
-      status.setUnreadAgeMillis(Math.max(0, System.currentTimeMillis() - readerStatus.completeTimeMillis()));
+      status.setUnreadAgeMillis(
+          Math.max(0, System.currentTimeMillis() - readerStatus.completeTimeMillis()));
     }
     if (readerStatus.isReachable()) {
       outageStartNanos = OptionalLong.empty();

@@ -25,7 +25,7 @@ final class TaskOutputs implements OperatorFactory, AutoCloseable {
   private final ConnectorRegistry connectors;
   private final List<OutputChannel> channels = new ArrayList<>();
   private final List<Sink> sinks = new ArrayList<>();
-private long sinkRowCount;
+  private long sinkRowCount;
 
   TaskOutputs(
       ExecutionId execution,
@@ -58,14 +58,19 @@ private long sinkRowCount;
         connectors.createSink(sink.getSink()).createWriter(execution.getJobId(), writerName);
     writer.setMemoryReservation(specification.context().createReservation("Table writer"));
     sinks.add(new Sink(sink.getSinkIndex(), writer));
-    return (_, batch) -> { sinkRowCount += batch.getRowCount(); writer.addBatch(batch); };
+    return (_, batch) -> {
+      sinkRowCount += batch.getRowCount();
+      writer.addBatch(batch);
+    };
   }
 
   void forwardBarrier(Barrier barrier) {
     channels.forEach(channel -> channel.addBarrier(barrier));
   }
 
-  void prepareCommits(TaskSnapshot.Builder snapshot) { snapshot.setSinkRowCount(sinkRowCount); sinkRowCount = 0;
+  void prepareCommits(TaskSnapshot.Builder snapshot) {
+    snapshot.setSinkRowCount(sinkRowCount);
+    sinkRowCount = 0;
     for (Sink sink : sinks) {
       List<ByteString> writes = sink.writer().prepareCommit();
       snapshot.addSinksBuilder().setSinkIndex(sink.sinkIndex()).addAllPendingWrites(writes);

@@ -1,9 +1,14 @@
 package dev.keelson.connectors.file.metadata;
 
-import dev.keelson.spi.read.DataLossPolicy;
 import dev.keelson.formats.text.TextFiles;
+import dev.keelson.spi.read.DataLossPolicy;
 import dev.keelson.storage.ObjectStore;
 import java.time.Duration;
 
 /** The location of a monitored directory, and the interval between its listings. */
-public record MonitoredPath(ObjectStore store, String uri, TextFiles files, Duration interval, DataLossPolicy dataLossPolicy) {}
+public record MonitoredPath(
+    ObjectStore store,
+    String uri,
+    TextFiles files,
+    Duration interval,
+    DataLossPolicy dataLossPolicy) {}

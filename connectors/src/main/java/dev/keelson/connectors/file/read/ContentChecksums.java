@@ -1,10 +1,11 @@
 package dev.keelson.connectors.file.read;
 
-import dev.keelson.protocol.connector.FilePosition;
-import java.util.zip.CRC32C;
-import dev.keelson.storage.ObjectMetadata;
-import dev.keelson.formats.text.TextInput;
 import dev.keelson.formats.text.TextFiles;
+import dev.keelson.formats.text.TextInput;
+import dev.keelson.protocol.connector.FilePosition;
+import dev.keelson.storage.ObjectMetadata;
+import java.util.zip.CRC32C;
+
 /** The CRC-32C of all text that has been read from a monitored file. */
 final class ContentChecksums {
   private static final int REVERSED_POLYNOMIAL = 0x82F63B78;
@@ -21,7 +22,9 @@ final class ContentChecksums {
 
   private ContentChecksums() {}
 
-  /** Returns the checksum of the text with {@code checksum}, followed by {@code bytes[0..length)}. */
+  /**
+   * Returns the checksum of the text with {@code checksum}, followed by {@code bytes[0..length)}.
+   */
   static int extendChecksum(int checksum, byte[] bytes, int length) {
     // CRC32C cannot be initialized with a value. Running its register backward for 32 bits gives
     // the four input bytes that bring a new instance to that value.
@@ -49,7 +52,10 @@ final class ContentChecksums {
           return Comparison.SHORTER;
         }
         int length =
-            (int) Math.min(input.getLimit() - input.getOffset(), position.getOffset() - input.getPosition());
+            (int)
+                Math.min(
+                    input.getLimit() - input.getOffset(),
+                    position.getOffset() - input.getPosition());
         crc.update(input.getBuffer(), input.getOffset(), length);
         input.setOffset(input.getOffset() + length);
       }

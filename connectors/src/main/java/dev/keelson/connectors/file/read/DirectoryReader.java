@@ -1,22 +1,20 @@
 package dev.keelson.connectors.file.read;
 
-import dev.keelson.protocol.connector.FilePosition;
-import dev.keelson.spi.read.ReaderStatus;
-import dev.keelson.spi.read.ReaderStatus.PartitionState;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Column;
-import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
-import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.columnar.text.ByteSearch;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
 import dev.keelson.formats.io.BufferPool;
 import dev.keelson.formats.json.JsonDecoder;
+import dev.keelson.protocol.connector.FilePosition;
 import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.spi.read.MalformedRecordHandler;
+import dev.keelson.spi.read.ReaderStatus;
+import dev.keelson.spi.read.ReaderStatus.PartitionState;
 import dev.keelson.spi.read.RecordLocation;
 import dev.keelson.spi.read.StreamReader;
 import java.time.Duration;
@@ -28,23 +26,23 @@ import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
- * Decodes the lines that a {@link DirectoryScanner} finds. A record's offset is its first byte. Files
- * are not read in the order of their events, so the directory is one partition in event time, whose
- * watermark advances only at the end of a scan.
+ * Decodes the lines that a {@link DirectoryScanner} finds. A record's offset is its first byte.
+ * Files are not read in the order of their events, so the directory is one partition in event time,
+ * whose watermark advances only at the end of a scan.
  */
 public final class DirectoryReader implements StreamReader {
   private static final String PARTITION_NAME = "directory";
 
-/** A scan that is this late makes the backlog unknown. */
-private static final Duration STALL_TIMEOUT = Duration.ofSeconds(2);
+  /** A scan that is this late makes the backlog unknown. */
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(2);
 
-private final String directoryUri;
+  private final String directoryUri;
   private final List<Field> columns;
   private final Map<String, ByteString> changedPositions = new HashMap<>();
   private final DirectoryScanner scanner;
   private final MalformedRecordHandler handler;
   private final JsonDecoder decoder;
-  
+
   /** Whether the emitted rows are all those of the last scan. */
   private boolean hasFinishedScan;
 
@@ -56,12 +54,11 @@ private final String directoryUri;
   public DirectoryReader(
       String directoryUri,
       List<Field> columns,
-      
       DirectoryScanner scanner,
       MalformedRecordHandler handler) {
     this.directoryUri = directoryUri;
     this.columns = columns;
-    
+
     this.scanner = scanner;
     this.handler = handler;
     this.decoder = new JsonDecoder(columns);
@@ -74,9 +71,11 @@ private final String directoryUri;
         hasFinishedScan = false;
         return decodeChunk(lines, output);
       }
-      case ScanEvent.PositionChange(String key, ByteString position) -> changedPositions.put(key, position);
+      case ScanEvent.PositionChange(String key, ByteString position) ->
+          changedPositions.put(key, position);
       case ScanEvent.LostInput(String key, FilePosition position, String reason) -> {
-        handler.handleLostInput(directoryUri + "/" + position.getName(), position.getOffset(), reason);
+        handler.handleLostInput(
+            directoryUri + "/" + position.getName(), position.getOffset(), reason);
         changedPositions.put(key, ByteString.EMPTY);
       }
       case ScanEvent.ScanEnd end -> {
@@ -103,7 +102,8 @@ private final String directoryUri;
 
   @Override
   public Map<String, ByteString> getPositions() {
-    Map<String, ByteString> result = Map.copyOf(changedPositions); changedPositions.clear();
+    Map<String, ByteString> result = Map.copyOf(changedPositions);
+    changedPositions.clear();
     return result;
   }
 
@@ -116,15 +116,24 @@ private final String directoryUri;
       state = backlog.equals(OptionalLong.of(0)) ? PartitionState.CAUGHT_UP : PartitionState.BEHIND;
     }
     return new ReaderStatus(
-        Map.of(PARTITION_NAME, state), 1, Long.MAX_VALUE, completeTimeMillis, backlog, outageCause.isEmpty(), outageCause.or(() -> deferralCause));
+        Map.of(PARTITION_NAME, state),
+        1,
+        Long.MAX_VALUE,
+        completeTimeMillis,
+        backlog,
+        outageCause.isEmpty(),
+        outageCause.or(() -> deferralCause));
   }
 
   private OptionalLong estimateBacklog() {
     long unreadBytes = scanner.getUnreadBytes();
     if (unreadBytes > 0 && decodedRecordCount > 0) {
-      return OptionalLong.of((long) Math.ceil((double) unreadBytes * decodedRecordCount / decodedByteCount));
+      return OptionalLong.of(
+          (long) Math.ceil((double) unreadBytes * decodedRecordCount / decodedByteCount));
     }
-    return unreadBytes == 0 && hasFinishedScan && !scanner.isStalled(STALL_TIMEOUT) ? OptionalLong.of(0) : OptionalLong.empty();
+    return unreadBytes == 0 && hasFinishedScan && !scanner.isStalled(STALL_TIMEOUT)
+        ? OptionalLong.of(0)
+        : OptionalLong.empty();
   }
 
   @Override
@@ -132,7 +141,8 @@ private final String directoryUri;
     scanner.close();
   }
 
-  private int decodeChunk(ScanEvent.Lines chunk, BatchConsumer output) { String name = chunk.position().getName();
+  private int decodeChunk(ScanEvent.Lines chunk, BatchConsumer output) {
+    String name = chunk.position().getName();
     List<PartitionValue> partitionValues = PartitionPaths.parseDirectories(name);
     BatchConsumer rows =
         partitionValues.isEmpty()
@@ -149,7 +159,9 @@ private final String directoryUri;
       }
     }
     decoder.getBatch().flushRows(rows);
-    decodedByteCount += chunk.length(); decodedRecordCount += recordCount; changedPositions.put(chunk.key(), chunk.position().toByteString());
+    decodedByteCount += chunk.length();
+    decodedRecordCount += recordCount;
+    changedPositions.put(chunk.key(), chunk.position().toByteString());
     BufferPool.releaseBuffer(chunk.bytes());
     return recordCount;
   }

@@ -1,31 +1,31 @@
 package dev.keelson.connectors.file.read;
 
-import java.util.concurrent.ArrayBlockingQueue;
-import dev.keelson.protocol.connector.FilePosition;
-import java.util.concurrent.TimeUnit;
-import java.time.Duration;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.BlockingQueue;
 import com.google.protobuf.ByteString;
-import java.nio.file.Files;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.HashMap;
-import dev.keelson.storage.ObjectMetadata;
-import dev.keelson.columnar.KeelsonException;
-import org.slf4j.LoggerFactory;
-import dev.keelson.formats.FileRange;
-import dev.keelson.formats.text.TextInput;
 import dev.keelson.columnar.ErrorCode;
-import java.util.Map;
-import java.util.List;
-import dev.keelson.formats.io.BufferPool;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.file.metadata.DirectoryListing;
-import org.slf4j.Logger;
 import dev.keelson.connectors.file.metadata.MonitoredPath;
-import dev.keelson.storage.ObjectUris;
 import dev.keelson.connectors.file.read.FileMatcher.UnreadFile;
+import dev.keelson.formats.FileRange;
+import dev.keelson.formats.io.BufferPool;
+import dev.keelson.formats.text.TextInput;
+import dev.keelson.protocol.connector.FilePosition;
+import dev.keelson.storage.ObjectMetadata;
+import dev.keelson.storage.ObjectUris;
+import java.nio.file.Files;
+import java.time.Duration;
 import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Lists a monitored directory and reads its new lines on a thread of its own, so that slow or
@@ -55,7 +55,11 @@ public final class DirectoryScanner implements AutoCloseable {
 
   /** Starts a scanner. {@code checkpoint} has the positions of all readers. */
   public DirectoryScanner(
-      MonitoredPath directory, int readerIndex, int readerCount, Map<String, ByteString> checkpoint, InstantSource clock) {
+      MonitoredPath directory,
+      int readerIndex,
+      int readerCount,
+      Map<String, ByteString> checkpoint,
+      InstantSource clock) {
     this.directory = directory;
     this.clock = clock;
     positions = new FilePositions(readerIndex, readerCount, checkpoint, this::queueEvent);
@@ -74,10 +78,14 @@ public final class DirectoryScanner implements AutoCloseable {
     }
   }
 
-  /** Returns the text of the last listing that has not been polled; an estimate if it is compressed. */
+  /**
+   * Returns the text of the last listing that has not been polled; an estimate if it is compressed.
+   */
   long getUnreadBytes() {
     return Math.max(0, unqueuedBytes.get())
-        + events.stream().mapToLong(event -> event instanceof ScanEvent.Lines lines ? lines.length() : 0).sum();
+        + events.stream()
+            .mapToLong(event -> event instanceof ScanEvent.Lines lines ? lines.length() : 0)
+            .sum();
   }
 
   /** Returns whether the next event is overdue by more than {@code timeout}. */
@@ -86,8 +94,12 @@ public final class DirectoryScanner implements AutoCloseable {
   }
 
   Optional<String> findOutageCause() {
-    if (outageCause == null && events.isEmpty() && isStalled(RESPONSE_TIMEOUT) && System.nanoTime() - matcher.getAccessTimeNanos() > RESPONSE_TIMEOUT.toNanos()) {
-      return Optional.of("%s has not responded for %d s".formatted(directory.uri(), RESPONSE_TIMEOUT.toSeconds()));
+    if (outageCause == null
+        && events.isEmpty()
+        && isStalled(RESPONSE_TIMEOUT)
+        && System.nanoTime() - matcher.getAccessTimeNanos() > RESPONSE_TIMEOUT.toNanos()) {
+      return Optional.of(
+          "%s has not responded for %d s".formatted(directory.uri(), RESPONSE_TIMEOUT.toSeconds()));
     }
     return Optional.ofNullable(outageCause);
   }
@@ -143,15 +155,22 @@ public final class DirectoryScanner implements AutoCloseable {
         files.put(DirectoryListing.getRelativePath(uri, file), file);
       }
     }
-    if (files.isEmpty() && ObjectUris.isFileUri(uri) && !Files.isDirectory(ObjectUris.toPath(uri))) {
-      throw new KeelsonException(ErrorCode.SERVICE_UNAVAILABLE, "the directory %s does not exist".formatted(uri));
+    if (files.isEmpty()
+        && ObjectUris.isFileUri(uri)
+        && !Files.isDirectory(ObjectUris.toPath(uri))) {
+      throw new KeelsonException(
+          ErrorCode.SERVICE_UNAVAILABLE, "the directory %s does not exist".formatted(uri));
     }
     return files;
   }
 
   private long estimateUnreadBytes(UnreadFile file) {
-    long textBytes = directory.files().listRanges(file.metadata()).stream().mapToLong(FileRange::byteCount).sum();
-    return Math.max(0, textBytes - file.key().map(key -> positions.getPosition(key).getOffset()).orElse(0L));
+    long textBytes =
+        directory.files().listRanges(file.metadata()).stream()
+            .mapToLong(FileRange::byteCount)
+            .sum();
+    return Math.max(
+        0, textBytes - file.key().map(key -> positions.getPosition(key).getOffset()).orElse(0L));
   }
 
   private void readNewLines(UnreadFile unread, ObjectMetadata file) {
@@ -168,7 +187,8 @@ public final class DirectoryScanner implements AutoCloseable {
       return;
     }
     FilePosition position =
-        knownPosition.orElseGet(() -> FilePosition.newBuilder().setName(unread.name()).setContentChecksum(0).build());
+        knownPosition.orElseGet(
+            () -> FilePosition.newBuilder().setName(unread.name()).setContentChecksum(0).build());
     try (TextInput input = directory.files().openFile(file, position.getOffset(), Long.MAX_VALUE)) {
       queueLines(
           unread.key().orElseGet(FilePositions::createKey),
@@ -178,7 +198,8 @@ public final class DirectoryScanner implements AutoCloseable {
     }
   }
 
-  private void queueLines(String key, ObjectMetadata file, TextInput input, FilePosition.Builder position) {
+  private void queueLines(
+      String key, ObjectMetadata file, TextInput input, FilePosition.Builder position) {
     String version = FilePositions.getVersion(file);
     try {
       input.skipByteOrderMark();
@@ -211,7 +232,8 @@ public final class DirectoryScanner implements AutoCloseable {
     System.arraycopy(input.getBuffer(), input.getOffset(), bytes, 0, length);
     input.setOffset(end);
     if (position.hasContentChecksum()) {
-      position.setContentChecksum(ContentChecksums.extendChecksum(position.getContentChecksum(), bytes, length));
+      position.setContentChecksum(
+          ContentChecksums.extendChecksum(position.getContentChecksum(), bytes, length));
     }
     FilePosition next = position.setOffset(input.getPosition()).build();
     positions.putPosition(key, next);
@@ -231,6 +253,7 @@ public final class DirectoryScanner implements AutoCloseable {
 
   private KeelsonException translateInterrupt(InterruptedException cause) {
     Thread.currentThread().interrupt();
-    return new KeelsonException(ErrorCode.CANCELLED, "Interrupted while reading " + directory.uri(), cause);
+    return new KeelsonException(
+        ErrorCode.CANCELLED, "Interrupted while reading " + directory.uri(), cause);
   }
 }

@@ -1,18 +1,19 @@
 package dev.keelson.connectors.file.read;
 
-import dev.keelson.protocol.connector.FilePosition;
-import java.util.List;
-import dev.keelson.columnar.text.ByteSearch;
-import dev.keelson.formats.io.BufferPool;
-import java.nio.ByteBuffer;
-import dev.keelson.storage.ObjectMetadata;
-import dev.keelson.columnar.BatchCodec;
-import dev.keelson.formats.json.JsonDecoder;
-import dev.keelson.columnar.KeelsonException;
-import dev.keelson.connectors.file.metadata.MonitoredPath;
-import java.util.Arrays;
-import dev.keelson.formats.text.TextInput;
 import com.google.common.primitives.Bytes;
+import dev.keelson.columnar.BatchCodec;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.text.ByteSearch;
+import dev.keelson.connectors.file.metadata.MonitoredPath;
+import dev.keelson.formats.io.BufferPool;
+import dev.keelson.formats.json.JsonDecoder;
+import dev.keelson.formats.text.TextInput;
+import dev.keelson.protocol.connector.FilePosition;
+import dev.keelson.storage.ObjectMetadata;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+
 /** The first bytes of a monitored file, which identify it under any name and compression. */
 final class FileHead {
   static final int MAX_LENGTH = 1024;
@@ -58,7 +59,8 @@ final class FileHead {
     }
     int start = Bytes.indexOf(text, (byte) '{');
     return start >= 0
-        && isCompleteRecord(Arrays.copyOf(text, text.length + BufferPool.PADDING_BYTES), start, text.length);
+        && isCompleteRecord(
+            Arrays.copyOf(text, text.length + BufferPool.PADDING_BYTES), start, text.length);
   }
 
   int getFirstLineChecksum() {
@@ -71,8 +73,8 @@ final class FileHead {
 
   boolean matchesPosition(FilePosition position) {
     return position.hasFirstLineChecksum()
- ? hasHead(text, position) && position.getFirstLineChecksum() == getFirstLineChecksum()
- : hasHead(text, position) || hasHead(storedBytes, position);
+        ? hasHead(text, position) && position.getFirstLineChecksum() == getFirstLineChecksum()
+        : hasHead(text, position) || hasHead(storedBytes, position);
   }
 
   /** Returns {@code position} with this head. */
@@ -85,7 +87,8 @@ final class FileHead {
 
   private static boolean hasHead(byte[] bytes, FilePosition position) {
     return bytes.length >= position.getHeadLength()
-        && BatchCodec.computeChecksum(bytes, 0, position.getHeadLength()) == position.getHeadChecksum();
+        && BatchCodec.computeChecksum(bytes, 0, position.getHeadLength())
+            == position.getHeadChecksum();
   }
 
   /** Returns the end of the first line that is not blank. */

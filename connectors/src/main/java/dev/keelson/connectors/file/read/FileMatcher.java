@@ -1,25 +1,25 @@
 package dev.keelson.connectors.file.read;
 
-import dev.keelson.protocol.connector.FilePosition;
-import java.time.Duration;
-import java.util.Optional;
-import java.util.ArrayList;
-import java.util.TreeMap;
-import java.util.HashMap;
-import dev.keelson.storage.ObjectMetadata;
-import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.ErrorCode;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.Comparator;
-import java.util.HashSet;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.file.metadata.MonitoredPath;
-import dev.keelson.storage.ObjectUris;
-import java.util.function.Consumer;
-import java.util.Set;
-import java.util.Map;
 import dev.keelson.connectors.file.read.ContentChecksums.Comparison;
+import dev.keelson.protocol.connector.FilePosition;
+import dev.keelson.storage.ObjectMetadata;
+import dev.keelson.storage.ObjectUris;
+import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 
 /**
  * Decides which listed files continue a known position and which are new. Files are identified by
@@ -30,7 +30,9 @@ final class FileMatcher {
   /** How long an incomplete file may stay unchanged, or a partly read one missing. */
   private static final Duration INCOMPLETE_FILE_TIMEOUT = Duration.ofMinutes(1);
 
-  /** How long a short copy waits for its original's deletion. Short files are often equal by chance. */
+  /**
+   * How long a short copy waits for its original's deletion. Short files are often equal by chance.
+   */
   private static final Duration SHORT_COPY_TIMEOUT = Duration.ofSeconds(10);
 
   /** A file with unread text. It has no key if it matches no position. */
@@ -45,16 +47,19 @@ final class FileMatcher {
   private final Map<ObjectMetadata, Long> deferralTimesMillis = new HashMap<>();
 
   /** The positions whose names belonged to other files in the previous listing. */
-private final Set<String> replacedKeys = new HashSet<>();
+  private final Set<String> replacedKeys = new HashSet<>();
 
-private final Set<ObjectMetadata> suspectedCopies = new HashSet<>();
+  private final Set<ObjectMetadata> suspectedCopies = new HashSet<>();
   private Optional<String> deferralCause = Optional.empty();
 
-/** The only field that other threads read. */
-private volatile long accessTimeNanos = System.nanoTime();
+  /** The only field that other threads read. */
+  private volatile long accessTimeNanos = System.nanoTime();
 
   FileMatcher(
-      MonitoredPath directory, FilePositions positions, Consumer<ScanEvent> events, InstantSource clock) {
+      MonitoredPath directory,
+      FilePositions positions,
+      Consumer<ScanEvent> events,
+      InstantSource clock) {
     this.directory = directory;
     this.positions = positions;
     this.events = events;
@@ -67,9 +72,11 @@ private volatile long accessTimeNanos = System.nanoTime();
   }
 
   /** Returns when the latest access to a file began. */
-long getAccessTimeNanos() { return accessTimeNanos; }
+  long getAccessTimeNanos() {
+    return accessTimeNanos;
+  }
 
-/** Updates the positions to a new listing, and returns this reader's files with unread text. */
+  /** Updates the positions to a new listing, and returns this reader's files with unread text. */
   List<UnreadFile> matchListing(Map<String, ObjectMetadata> files) {
     deferralCause = Optional.empty();
     Set<ObjectMetadata> versions = new HashSet<>(files.values());
@@ -82,7 +89,9 @@ long getAccessTimeNanos() { return accessTimeNanos; }
     for (String key : positions.listKeys()) {
       FilePosition position = positions.getPosition(key);
       ObjectMetadata file = unmatchedFiles.get(position.getName());
-      if (file != null && !position.hasMissingSinceMillis() && matchByName(key, file, unreadFiles)) {
+      if (file != null
+          && !position.hasMissingSinceMillis()
+          && matchByName(key, file, unreadFiles)) {
         unmatchedFiles.remove(position.getName());
       } else {
         absentKeys.add(key);
@@ -93,17 +102,19 @@ long getAccessTimeNanos() { return accessTimeNanos; }
       String name = entry.getKey();
       if (entry.getValue().length() > 0 && !positions.isKnownAsForeign(name, entry.getValue())) {
         hasUnidentifiedFile |=
-            !tryAccess(entry.getValue(), file -> matchByContent(name, file, absentKeys, unreadFiles));
+            !tryAccess(
+                entry.getValue(), file -> matchByContent(name, file, absentKeys, unreadFiles));
       }
     }
     replacedKeys.retainAll(absentKeys);
-for (String key : absentKeys) {
+    for (String key : absentKeys) {
       FilePosition position = positions.getPosition(key);
       if (position.hasMissingSinceMillis() || !files.containsKey(position.getName())) {
         handleMissingFile(key, position);
       } else if (replacedKeys.add(key) || hasUnidentifiedFile) {
- // After a rotation, this listing may lack the old file's new name, or that file may be unfinished.
- deferFile(files.get(position.getName()));
+        // After a rotation, this listing may lack the old file's new name, or that file may be
+        // unfinished.
+        deferFile(files.get(position.getName()));
         unreadFiles.removeIf(file -> file.name().equals(position.getName()));
       } else {
         handleLostFile(key, "replaced or truncated");
@@ -111,7 +122,8 @@ for (String key : absentKeys) {
     }
     positions.expireMissingFiles(files.keySet(), clock.millis());
     unreadFiles.sort(
-        Comparator.comparing((UnreadFile file) -> file.key().isEmpty()).thenComparing(UnreadFile::name));
+        Comparator.comparing((UnreadFile file) -> file.key().isEmpty())
+            .thenComparing(UnreadFile::name));
     return unreadFiles;
   }
 
@@ -165,7 +177,8 @@ for (String key : absentKeys) {
   private void attachFile(
       String key, String name, ObjectMetadata file, FileHead head, List<UnreadFile> unreadFiles) {
     FilePosition position = positions.getPosition(key);
-    FilePosition attached = head.applyToPosition(position).setName(name).clearMissingSinceMillis().build();
+    FilePosition attached =
+        head.applyToPosition(position).setName(name).clearMissingSinceMillis().build();
     if (!attached.equals(position)) {
       positions.releasePosition(key);
       if (!positions.claimFile(name, file, head)) {
@@ -180,14 +193,16 @@ for (String key : absentKeys) {
 
   private boolean isMovedFile(String name, ObjectMetadata file, FilePosition position) {
     // A new file may equal a short one by chance, so that needs evidence besides its text. A move
-    // keeps the version of a local file, whereas the version of an S3 object only reflects its text.
+    // keeps the version of a local file, whereas the version of an S3 object only reflects its
+    // text.
     boolean hasEvidence =
         position.getOffset() >= FileHead.MAX_LENGTH
             || position.getCompletedVersion().isEmpty()
             || !position.hasMissingSinceMillis()
             || (position.getCompletedVersion().equals(FilePositions.getVersion(file))
                 && (ObjectUris.isFileUri(file.uri()) || name.equals(position.getName())))
-            || clock.millis() - position.getMissingSinceMillis() <= 2 * directory.interval().toMillis();
+            || clock.millis() - position.getMissingSinceMillis()
+                <= 2 * directory.interval().toMillis();
     if (!hasEvidence) {
       return false;
     }
@@ -208,7 +223,8 @@ for (String key : absentKeys) {
         if (hasTimedOut(file, isShort ? SHORT_COPY_TIMEOUT : INCOMPLETE_FILE_TIMEOUT)) {
           return false;
         }
-        deferralCause = Optional.of("%s may be a copy of %s".formatted(file.uri(), original.getName()));
+        deferralCause =
+            Optional.of("%s may be a copy of %s".formatted(file.uri(), original.getName()));
         return true;
       }
     }
@@ -234,16 +250,20 @@ for (String key : absentKeys) {
 
   private void handleMissingFile(String key, FilePosition position) {
     if (!position.hasMissingSinceMillis()) {
-      positions.updatePosition(key, position.toBuilder().setMissingSinceMillis(clock.millis()).build());
+      positions.updatePosition(
+          key, position.toBuilder().setMissingSinceMillis(clock.millis()).build());
     }
     if (!position.getCompletedVersion().isEmpty()) {
       return;
     }
-    if (clock.millis() - positions.getPosition(key).getMissingSinceMillis() > INCOMPLETE_FILE_TIMEOUT.toMillis()) {
+    if (clock.millis() - positions.getPosition(key).getMissingSinceMillis()
+        > INCOMPLETE_FILE_TIMEOUT.toMillis()) {
       handleLostFile(key, "deleted");
     } else {
       deferralCause =
-          Optional.of("the partly read file %s/%s is missing".formatted(directory.uri(), position.getName()));
+          Optional.of(
+              "the partly read file %s/%s is missing"
+                  .formatted(directory.uri(), position.getName()));
     }
   }
 
@@ -263,7 +283,7 @@ for (String key : absentKeys) {
    */
   boolean tryAccess(ObjectMetadata listedFile, Consumer<ObjectMetadata> access) {
     accessTimeNanos = System.nanoTime();
-// A local file that is being appended to is unlikely to have the listed version any more.
+    // A local file that is being appended to is unlikely to have the listed version any more.
     ObjectMetadata file =
         ObjectUris.isFileUri(listedFile.uri())
             ? directory.store().getMetadata(listedFile.uri()).orElse(listedFile)
@@ -277,7 +297,8 @@ for (String key : absentKeys) {
       if (isUnfinished && hasTimedOut(file)) {
         throw new KeelsonException(
             ErrorCode.MALFORMED_INPUT,
-            "%s has been unreadable for %d s: %s".formatted(file.uri(), INCOMPLETE_FILE_TIMEOUT.toSeconds(), e.getMessage()),
+            "%s has been unreadable for %d s: %s"
+                .formatted(file.uri(), INCOMPLETE_FILE_TIMEOUT.toSeconds(), e.getMessage()),
             e);
       }
       if (!isUnfinished && e.getErrorCode() != ErrorCode.INPUT_CHANGED) {
@@ -299,6 +320,7 @@ for (String key : absentKeys) {
 
   private boolean hasTimedOut(ObjectMetadata file, Duration timeout) {
     long nowMillis = clock.millis();
-    return nowMillis - deferralTimesMillis.computeIfAbsent(file, _ -> nowMillis) > timeout.toMillis();
+    return nowMillis - deferralTimesMillis.computeIfAbsent(file, _ -> nowMillis)
+        > timeout.toMillis();
   }
 }

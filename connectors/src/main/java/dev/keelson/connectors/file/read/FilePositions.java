@@ -1,28 +1,30 @@
 package dev.keelson.connectors.file.read;
 
-import dev.keelson.protocol.connector.FilePosition;
-import java.time.Duration;
-import com.google.protobuf.ByteString;
-import java.util.HashMap;
-import dev.keelson.storage.ObjectMetadata;
-import java.util.stream.Stream;
-import dev.keelson.connectors.Messages;
-import java.util.List;
-import java.util.Comparator;
-import java.util.function.Consumer;
-import java.util.Set;
-import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.protobuf.ByteString;
+import dev.keelson.connectors.Messages;
+import dev.keelson.protocol.connector.FilePosition;
+import dev.keelson.storage.ObjectMetadata;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
- * The positions of one reader's files after the queued events. A file belongs to the reader that its
- * first line selects, so it keeps its reader under any name. Only the scanner's thread calls it.
+ * The positions of one reader's files after the queued events. A file belongs to the reader that
+ * its first line selects, so it keeps its reader under any name. Only the scanner's thread calls
+ * it.
  *
- * <p>A position without a first-line checksum is keyed by its file's name, and every reader holds it
- * until it has seen the file. Only the owner then writes it, with the checksum.
+ * <p>A position without a first-line checksum is keyed by its file's name, and every reader holds
+ * it until it has seen the file. Only the owner then writes it, with the checksum.
  */
 final class FilePositions {
   /** All missing files are remembered for this long, in case they return. */
@@ -41,7 +43,10 @@ final class FilePositions {
   private final Map<String, String> foreignVersions = new HashMap<>();
 
   FilePositions(
-      int readerIndex, int readerCount, Map<String, ByteString> checkpoint, Consumer<ScanEvent> events) {
+      int readerIndex,
+      int readerCount,
+      Map<String, ByteString> checkpoint,
+      Consumer<ScanEvent> events) {
     this.readerIndex = readerIndex;
     this.readerCount = readerCount;
     this.events = events;
@@ -134,7 +139,8 @@ final class FilePositions {
         .filter(key -> getPosition(key).hasMissingSinceMillis())
         .sorted(Comparator.comparingLong(key -> -getPosition(key).getMissingSinceMillis()))
         .skip(RETAINED_MISSING_FILE_COUNT / readerCount)
-        .filter(key -> nowMillis - getPosition(key).getMissingSinceMillis() > MIN_RETENTION.toMillis())
+        .filter(
+            key -> nowMillis - getPosition(key).getMissingSinceMillis() > MIN_RETENTION.toMillis())
         .toList()
         .forEach(this::removePosition);
   }

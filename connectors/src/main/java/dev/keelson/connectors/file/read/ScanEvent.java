@@ -1,8 +1,9 @@
 package dev.keelson.connectors.file.read;
 
+import com.google.protobuf.ByteString;
 import dev.keelson.protocol.connector.FilePosition;
 import java.util.Optional;
-import com.google.protobuf.ByteString;
+
 /** What a {@link DirectoryScanner} passes to its reader. A key names a position in checkpoints. */
 sealed interface ScanEvent {
   /** Whole lines of a file, in {@code bytes[0..length)}, and the file's position after them. */

@@ -188,11 +188,17 @@ public final class KafkaTable {
     return policy != null && policy.value().contains(TopicConfig.CLEANUP_POLICY_COMPACT);
   }
 
-  /** Returns nothing without the DescribeConfigs permission, which reading and writing do not need. */
+  /**
+   * Returns nothing without the DescribeConfigs permission, which reading and writing do not need.
+   */
   private Optional<Config> readConfiguration(Admin admin) {
     ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
     try {
-      return Optional.of(runRequest(() -> requireNonNull(admin.describeConfigs(List.of(resource)).all().get().get(resource))));
+      return Optional.of(
+          runRequest(
+              () ->
+                  requireNonNull(
+                      admin.describeConfigs(List.of(resource)).all().get().get(resource))));
     } catch (KeelsonException e) {
       if (e.getErrorCode() == ErrorCode.ACCESS_DENIED) {
         return Optional.empty();

@@ -1,8 +1,6 @@
 package dev.keelson.connectors.kafka.read;
 
-import org.apache.kafka.common.protocol.ApiKeys;
 import dev.keelson.spi.read.ReaderStatus;
-import org.apache.kafka.common.requests.MetadataResponse;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.ApiVersions;
@@ -15,8 +13,10 @@ import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.internals.ClusterResourceListeners;
 import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 
@@ -30,10 +30,10 @@ final class BrokerClient implements AutoCloseable {
 
   private final Metrics metrics = new Metrics();
   private final ApiVersions apiVersions = new ApiVersions();
-private final Metadata metadata;
+  private final Metadata metadata;
   private final NetworkClient client;
-private long metadataRequestTimeMillis = ReaderStatus.UNKNOWN_TIME;
-private long discoveryTimeMillis = ReaderStatus.UNKNOWN_TIME;
+  private long metadataRequestTimeMillis = ReaderStatus.UNKNOWN_TIME;
+  private long discoveryTimeMillis = ReaderStatus.UNKNOWN_TIME;
 
   BrokerClient(String topic, ConsumerConfig configuration) {
     LogContext logContext = new LogContext("[Topic " + topic + "] ");
@@ -47,15 +47,19 @@ private long discoveryTimeMillis = ReaderStatus.UNKNOWN_TIME;
           @Override
           protected MetadataRequest.Builder newMetadataRequestBuilder() {
             metadataRequestTimeMillis = System.currentTimeMillis();
- return MetadataRequest.Builder.forTopicNames(List.of(topic), false);
+            return MetadataRequest.Builder.forTopicNames(List.of(topic), false);
           }
 
- // The client has at most one metadata request in flight.
- @Override
- public synchronized void update(int requestVersion, MetadataResponse response, boolean isPartialUpdate, long nowMillis) {
-   super.update(requestVersion, response, isPartialUpdate, nowMillis);
-   discoveryTimeMillis = metadataRequestTimeMillis;
- }
+          // The client has at most one metadata request in flight.
+          @Override
+          public synchronized void update(
+              int requestVersion,
+              MetadataResponse response,
+              boolean isPartialUpdate,
+              long nowMillis) {
+            super.update(requestVersion, response, isPartialUpdate, nowMillis);
+            discoveryTimeMillis = metadataRequestTimeMillis;
+          }
         };
     List<String> servers = configuration.getList(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG);
     ClientUtils.maybeBootstrapMetadataSynchronously(configuration, servers, metadata);
@@ -75,9 +79,11 @@ private long discoveryTimeMillis = ReaderStatus.UNKNOWN_TIME;
   }
 
   /** Returns when the current metadata was requested. */
-long getDiscoveryTimeMillis() { return discoveryTimeMillis; }
+  long getDiscoveryTimeMillis() {
+    return discoveryTimeMillis;
+  }
 
-Metadata getMetadata() {
+  Metadata getMetadata() {
     return metadata;
   }
 
@@ -88,7 +94,9 @@ Metadata getMetadata() {
   }
 
   /** Requires a connection to {@code broker} that is ready. */
-  short getMaxFetchVersion(Node broker) { return apiVersions.get(broker.idString()).latestUsableVersion(ApiKeys.FETCH); }
+  short getMaxFetchVersion(Node broker) {
+    return apiVersions.get(broker.idString()).latestUsableVersion(ApiKeys.FETCH);
+  }
 
   /** Calls {@code callback} exactly once, in {@link #pollNetwork}, also after a timeout. */
   void sendFetch(

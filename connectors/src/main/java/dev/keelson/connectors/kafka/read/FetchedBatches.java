@@ -1,6 +1,5 @@
 package dev.keelson.connectors.kafka.read;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.columnar.ByteReader;
@@ -12,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
@@ -41,9 +41,9 @@ final class FetchedBatches {
       new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));
   private final Set<Long> abortedProducerIds = new HashSet<>();
   private final long minTimestampMillis;
-private long nextOffset;
-private int leaderEpoch = RecordBatch.NO_PARTITION_LEADER_EPOCH;
-private boolean hasOffsetGap;
+  private long nextOffset;
+  private int leaderEpoch = RecordBatch.NO_PARTITION_LEADER_EPOCH;
+  private boolean hasOffsetGap;
 
   /**
    * Receives a record's value, {@code bytes[start..start + length)}; {@code length} is -1 for none.
@@ -60,7 +60,11 @@ private boolean hasOffsetGap;
     buffer = records.buffer();
     // The iterator omits a last batch that the size limit has cut off.
     records.batches().forEach(batches::add);
-minTimestampMillis = batches.stream().mapToLong(RecordBatch::maxTimestamp).min().orElse(RecordBatch.NO_TIMESTAMP);
+    minTimestampMillis =
+        batches.stream()
+            .mapToLong(RecordBatch::maxTimestamp)
+            .min()
+            .orElse(RecordBatch.NO_TIMESTAMP);
     if (data.abortedTransactions() != null) {
       abortedTransactions.addAll(data.abortedTransactions());
     }
@@ -76,13 +80,19 @@ minTimestampMillis = batches.stream().mapToLong(RecordBatch::maxTimestamp).min()
   }
 
   /** Returns the leader epoch of the last batch that has been read. */
-  Optional<Integer> getLeaderEpoch() { return Optional.of(leaderEpoch).filter(epoch -> epoch >= 0); }
+  Optional<Integer> getLeaderEpoch() {
+    return Optional.of(leaderEpoch).filter(epoch -> epoch >= 0);
+  }
 
   /** Returns the earliest batch timestamp, which one producer with a fast clock cannot raise. */
-  long getMinTimestampMillis() { return minTimestampMillis; }
+  long getMinTimestampMillis() {
+    return minTimestampMillis;
+  }
 
   /** Returns whether an offset before {@link #getNextOffset} had no record. */
-  boolean hasOffsetGap() { return hasOffsetGap; }
+  boolean hasOffsetGap() {
+    return hasOffsetGap;
+  }
 
   int getByteCount() {
     return buffer.remaining();
@@ -99,7 +109,10 @@ minTimestampMillis = batches.stream().mapToLong(RecordBatch::maxTimestamp).min()
     batch.ensureValid();
     leaderEpoch = batch.partitionLeaderEpoch();
     Integer recordCount = batch.countOrNull();
-    hasOffsetGap |= batch.baseOffset() > nextOffset || recordCount == null || recordCount < batch.nextOffset() - batch.baseOffset();
+    hasOffsetGap |=
+        batch.baseOffset() > nextOffset
+            || recordCount == null
+            || recordCount < batch.nextOffset() - batch.baseOffset();
     if (isCommittedData(batch)) {
       if (!(batch instanceof DefaultRecordBatch current)) {
         readLegacyRecords(batch, output);

@@ -1,6 +1,5 @@
 package dev.keelson.connectors.kafka.read;
 
-import dev.keelson.spi.read.ReaderStatus;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ErrorCode;
@@ -8,13 +7,13 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.Messages;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.protocol.connector.KafkaRange;
+import dev.keelson.spi.read.ReaderStatus;
 import dev.keelson.spi.read.RecordLocation;
 import dev.keelson.spi.read.StreamReader;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.IntPredicate;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -40,11 +39,20 @@ public final class KafkaStreamReader implements StreamReader {
   public static Map<String, ByteString> encodePositions(
       Uuid topicId, Map<TopicPartition, Long> offsets) {
     Map<String, ByteString> positions = new HashMap<>();
-    offsets.forEach((partition, offset) -> positions.put(partition.toString(), createPosition(topicId, partition, offset).build().toByteString()));
- return positions; }
+    offsets.forEach(
+        (partition, offset) ->
+            positions.put(
+                partition.toString(),
+                createPosition(topicId, partition, offset).build().toByteString()));
+    return positions;
+  }
 
-  private static KafkaRange.Builder createPosition(Uuid topicId, TopicPartition partition, long offset) {
-    return KafkaRange.newBuilder().setPartition(partition.partition()).setStartOffset(offset).setTopicId(topicId.toString());
+  private static KafkaRange.Builder createPosition(
+      Uuid topicId, TopicPartition partition, long offset) {
+    return KafkaRange.newBuilder()
+        .setPartition(partition.partition())
+        .setStartOffset(offset)
+        .setTopicId(topicId.toString());
   }
 
   @Override
@@ -54,8 +62,11 @@ public final class KafkaStreamReader implements StreamReader {
   }
 
   private void addNewPartitions() {
-    for (int count = reader.getTopicPartitionCount(); knownPartitionCount < count; knownPartitionCount++) {
-      if (isAssigned.test(knownPartitionCount) && !reader.getCursors().containsKey(knownPartitionCount)) {
+    for (int count = reader.getTopicPartitionCount();
+        knownPartitionCount < count;
+        knownPartitionCount++) {
+      if (isAssigned.test(knownPartitionCount)
+          && !reader.getCursors().containsKey(knownPartitionCount)) {
         // Offset 0, not the earliest one: records that retention has deleted are lost input.
         reader.addPartition(KafkaRange.newBuilder().setPartition(knownPartitionCount).build());
       }
@@ -63,7 +74,9 @@ public final class KafkaStreamReader implements StreamReader {
   }
 
   @Override
-  public String getPartitionName(int rowIndex) { return reader.getPartitionName(rowIndex); }
+  public String getPartitionName(int rowIndex) {
+    return reader.getPartitionName(rowIndex);
+  }
 
   @Override
   public Optional<RecordLocation> locateRow(int rowIndex) {
@@ -74,7 +87,8 @@ public final class KafkaStreamReader implements StreamReader {
   public Map<String, ByteString> getPositions() {
     Map<String, ByteString> positions = new HashMap<>();
     for (PartitionCursor cursor : reader.getCursors().values()) {
-      KafkaRange.Builder position = createPosition(reader.getTopicId(), cursor.getPartition(), cursor.getNextOffset());
+      KafkaRange.Builder position =
+          createPosition(reader.getTopicId(), cursor.getPartition(), cursor.getNextOffset());
       cursor.getLeaderEpoch().ifPresent(position::setLeaderEpoch);
       positions.put(cursor.getName(), position.build().toByteString());
     }
@@ -82,10 +96,16 @@ public final class KafkaStreamReader implements StreamReader {
   }
 
   @Override
-  public ReaderStatus pollStatus() { reader.pollResponses(); addNewPartitions(); return reader.getStatus(); }
+  public ReaderStatus pollStatus() {
+    reader.pollResponses();
+    addNewPartitions();
+    return reader.getStatus();
+  }
 
   @Override
-  public void requestPartitionDiscovery() { reader.requestMetadata(); }
+  public void requestPartitionDiscovery() {
+    reader.requestMetadata();
+  }
 
   @Override
   public void close() {

@@ -1,11 +1,12 @@
 package dev.keelson.connectors.kafka.read;
 
+import dev.keelson.spi.read.ReaderStatus;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.apache.kafka.common.TopicPartition;
-import java.util.Optional;
-import java.time.Duration;
 import org.apache.kafka.common.message.FetchResponseData;
-import dev.keelson.spi.read.ReaderStatus;
+
 /** How far one partition has been emitted, and what its leader has said about its end. */
 final class PartitionCursor {
   /** The partition's high watermark was at most {@code offset} at {@code timeMillis}. */
@@ -15,7 +16,9 @@ final class PartitionCursor {
   private final String name;
   private long nextOffset;
 
-  /** The leader epoch of the batch before {@code nextOffset}, by which a broker detects truncation. */
+  /**
+   * The leader epoch of the batch before {@code nextOffset}, by which a broker detects truncation.
+   */
   private Optional<Integer> leaderEpoch;
 
   private long stableOffset = -1;
@@ -52,13 +55,17 @@ final class PartitionCursor {
     return leaderEpoch;
   }
 
-  /** Returns the offset before which all transactions have ended, or -1 before the first response. */
+  /**
+   * Returns the offset before which all transactions have ended, or -1 before the first response.
+   */
   long getStableOffset() {
     return stableOffset;
   }
 
   /** Returns whether log compaction had removed any of the offsets that were passed. */
-boolean hasOffsetGap() { return hasOffsetGap; }
+  boolean hasOffsetGap() {
+    return hasOffsetGap;
+  }
 
   Duration getTimeSinceResponse() {
     return Duration.ofNanos(System.nanoTime() - responseTimeNanos);
@@ -75,7 +82,9 @@ boolean hasOffsetGap() { return hasOffsetGap; }
     return nextOffset >= stableOffset && nextOffset < latestEnd.offset();
   }
 
-  /** See {@link ReaderStatus#completeTimeMillis}. During a backlog it relies on record timestamps. */
+  /**
+   * See {@link ReaderStatus#completeTimeMillis}. During a backlog it relies on record timestamps.
+   */
   long getCompleteTimeMillis() {
     return nextOffset < stableOffset && recordTimestampMillis > 0
         ? Math.max(completeTimeMillis, Math.min(recordTimestampMillis, targetEnd.timeMillis()))

@@ -44,11 +44,11 @@ final class PartitionFetcher implements AutoCloseable {
   private static final int IDLE_WAIT_MILLIS = 500;
   private static final long RETRY_BACKOFF_NANOS = Duration.ofMillis(100).toNanos();
   private static final short FIRST_VERSION_WITH_LAST_FETCHED_EPOCH = 12;
-private static final short LAST_VERSION_WITH_TOPIC_NAMES = 12;
+  private static final short LAST_VERSION_WITH_TOPIC_NAMES = 12;
 
   private final KafkaTable table;
   private final LossHandler lossHandler;
-private final ConsumerConfig configuration;
+  private final ConsumerConfig configuration;
   private final BrokerClient client;
   private final Map<Integer, PartitionState> partitions = new LinkedHashMap<>();
   private final Map<Node, BrokerState> brokers = new HashMap<>();
@@ -56,7 +56,9 @@ private final ConsumerConfig configuration;
   private final Deque<FetchedBatches> fetched = new ArrayDeque<>();
   private Uuid topicId = Uuid.ZERO_UUID;
 
-  /** Returns if a partition may continue without the records from its next offset; throws otherwise. */
+  /**
+   * Returns if a partition may continue without the records from its next offset; throws otherwise.
+   */
   @FunctionalInterface
   interface LossHandler {
     void handleLoss(PartitionCursor cursor, String reason);
@@ -85,21 +87,26 @@ private final ConsumerConfig configuration;
     boolean isIdle;
     long requestTimeMillis;
 
-    /** Whether the request only updates the end offsets, because the queue has no room for records. */
+    /**
+     * Whether the request only updates the end offsets, because the queue has no room for records.
+     */
     boolean isProbing;
   }
 
-  PartitionFetcher(KafkaTable table, Duration metadataMaxAge, LossHandler lossHandler) { this.lossHandler = lossHandler;
+  PartitionFetcher(KafkaTable table, Duration metadataMaxAge, LossHandler lossHandler) {
+    this.lossHandler = lossHandler;
     this.table = table;
     configuration = table.createFetchConfiguration(metadataMaxAge);
     client = table.runRequest(() -> new BrokerClient(table.getTopic(), configuration));
   }
 
-  void addPartition(PartitionCursor cursor) { partitions.put(cursor.getPartition().partition(), new PartitionState(cursor)); }
+  void addPartition(PartitionCursor cursor) {
+    partitions.put(cursor.getPartition().partition(), new PartitionState(cursor));
+  }
 
   /** Makes the fetcher fail on another topic than that of {@code range}. */
   void requireTopic(KafkaRange range) {
-    if ( topicId.equals(Uuid.ZERO_UUID)) {
+    if (topicId.equals(Uuid.ZERO_UUID)) {
       topicId = Uuid.fromString(range.getTopicId());
     }
   }
@@ -113,9 +120,13 @@ private final ConsumerConfig configuration;
     return client.getMetadata().fetch().partitionsForTopic(table.getTopic()).size();
   }
 
-  long getDiscoveryTimeMillis() { return client.getDiscoveryTimeMillis(); }
+  long getDiscoveryTimeMillis() {
+    return client.getDiscoveryTimeMillis();
+  }
 
-  void requestMetadata() { client.getMetadata().requestUpdate(true); }
+  void requestMetadata() {
+    client.getMetadata().requestUpdate(true);
+  }
 
   /** Returns the queue of fetched batches, from which the caller removes what it has read. */
   Deque<FetchedBatches> pollBatches(Duration timeout) {
@@ -150,10 +161,13 @@ private final ConsumerConfig configuration;
   }
 
   /**
-   * Returns whether it sent a request. Fetched bytes beyond one response's worth reduce the requests to occasional probes.
+   * Returns whether it sent a request. Fetched bytes beyond one response's worth reduce the
+   * requests to occasional probes.
    */
   private boolean sendRequests() {
-    boolean isFull = fetched.stream().mapToLong(FetchedBatches::getByteCount).sum() >= configuration.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG);
+    boolean isFull =
+        fetched.stream().mapToLong(FetchedBatches::getByteCount).sum()
+            >= configuration.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG);
     Map<Node, List<PartitionState>> partitionsByLeader = new HashMap<>();
     for (PartitionState state : partitions.values()) {
       if (!state.isInFlight) {
@@ -172,7 +186,11 @@ private final ConsumerConfig configuration;
       BrokerState broker = brokers.computeIfAbsent(entry.getKey(), _ -> new BrokerState());
       if (broker.requestedPartitions.isEmpty()
           && System.nanoTime() - broker.retryNanos >= 0
-          && (!isFull || Math.abs(System.currentTimeMillis() - broker.requestTimeMillis) >= IDLE_WAIT_MILLIS) && client.prepareConnection(entry.getKey())) { broker.isProbing = isFull;
+          && (!isFull
+              || Math.abs(System.currentTimeMillis() - broker.requestTimeMillis)
+                  >= IDLE_WAIT_MILLIS)
+          && client.prepareConnection(entry.getKey())) {
+        broker.isProbing = isFull;
         sendRequest(entry.getKey(), broker, entry.getValue());
         hasSent = true;
       }
@@ -185,8 +203,9 @@ private final ConsumerConfig configuration;
     // A broker fills the response in request order, so a fixed order could starve a partition.
     Collections.rotate(states, broker.requestCount++);
     Map<TopicPartition, FetchRequest.PartitionData> offsets = new LinkedHashMap<>();
-    boolean canDetectTruncation = client.getMaxFetchVersion(leader) >= FIRST_VERSION_WITH_LAST_FETCHED_EPOCH;
-int maxPartitionBytes = configuration.getInt(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG);
+    boolean canDetectTruncation =
+        client.getMaxFetchVersion(leader) >= FIRST_VERSION_WITH_LAST_FETCHED_EPOCH;
+    int maxPartitionBytes = configuration.getInt(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG);
     for (PartitionState state : states) {
       Metadata.LeaderAndEpoch current = client.getMetadata().currentLeader(state.partition);
       offsets.put(
@@ -196,7 +215,8 @@ int maxPartitionBytes = configuration.getInt(ConsumerConfig.MAX_PARTITION_FETCH_
               state.fetchOffset,
               FetchRequest.INVALID_LOG_START_OFFSET,
               maxPartitionBytes,
-              current.epoch, canDetectTruncation ? state.lastFetchedEpoch : Optional.empty()));
+              current.epoch,
+              canDetectTruncation ? state.lastFetchedEpoch : Optional.empty()));
       state.isInFlight = true;
     }
     // A busy partition is fetched in larger pieces; an idle one as soon as it has a record.
@@ -210,10 +230,13 @@ int maxPartitionBytes = configuration.getInt(ConsumerConfig.MAX_PARTITION_FETCH_
             ? LAST_VERSION_WITH_TOPIC_NAMES
             : ApiKeys.FETCH.latestVersion();
     FetchRequest.Builder request =
-        FetchRequest.Builder.forConsumer(maxVersion, broker.isProbing ? 0 : waitMillis, minBytes, offsets)
+        FetchRequest.Builder.forConsumer(
+                maxVersion, broker.isProbing ? 0 : waitMillis, minBytes, offsets)
             .isolationLevel(IsolationLevel.READ_COMMITTED)
-            .setMaxBytes(broker.isProbing ? 1 : configuration.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG));
-    broker.requestedPartitions = states; broker.requestTimeMillis = System.currentTimeMillis();
+            .setMaxBytes(
+                broker.isProbing ? 1 : configuration.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG));
+    broker.requestedPartitions = states;
+    broker.requestTimeMillis = System.currentTimeMillis();
     client.sendFetch(
         leader,
         request,
@@ -261,17 +284,23 @@ int maxPartitionBytes = configuration.getInt(ConsumerConfig.MAX_PARTITION_FETCH_
   }
 
   /** Returns false after an error that a retry with newer metadata can resolve. */
-  private boolean handlePartition(BrokerState broker, PartitionState state, FetchResponseData.PartitionData data) {
+  private boolean handlePartition(
+      BrokerState broker, PartitionState state, FetchResponseData.PartitionData data) {
     Errors error = Errors.forCode(data.errorCode());
     if (error == Errors.OFFSET_OUT_OF_RANGE || FetchResponse.isDivergingEpoch(data)) {
       // The fetched records precede the loss, so they are emitted first.
- if (state.cursor.getNextOffset() == state.fetchOffset) { skipLostRecords(state, data); }
- return false;
+      if (state.cursor.getNextOffset() == state.fetchOffset) {
+        skipLostRecords(state, data);
+      }
+      return false;
     }
     if (!isSuccess(error)) {
       return false;
     }
-    state.cursor.recordResponse(data, broker.requestTimeMillis); if (broker.isProbing) { return true; }
+    state.cursor.recordResponse(data, broker.requestTimeMillis);
+    if (broker.isProbing) {
+      return true;
+    }
     FetchedBatches batches = new FetchedBatches(state.partition, state.fetchOffset, data);
     RecordBatch last = batches.getLastBatch();
     if (last != null) {
@@ -294,9 +323,12 @@ int maxPartitionBytes = configuration.getInt(ConsumerConfig.MAX_PARTITION_FETCH_
   }
 
   private void skipLostRecords(PartitionState state, FetchResponseData.PartitionData data) {
-    long startOffset = OffsetSelector.selectEarliest().resolveOffsets(table).getOrDefault(state.partition, 0L);
-    long endOffset = OffsetSelector.selectLatest().resolveOffsets(table).getOrDefault(state.partition, 0L);
-    long truncationOffset = FetchResponse.isDivergingEpoch(data) ? data.divergingEpoch().endOffset() : endOffset;
+    long startOffset =
+        OffsetSelector.selectEarliest().resolveOffsets(table).getOrDefault(state.partition, 0L);
+    long endOffset =
+        OffsetSelector.selectLatest().resolveOffsets(table).getOrDefault(state.partition, 0L);
+    long truncationOffset =
+        FetchResponse.isDivergingEpoch(data) ? data.divergingEpoch().endOffset() : endOffset;
     long nextOffset = Math.max(startOffset, Math.min(state.fetchOffset, truncationOffset));
     // A broker may also reject a valid offset whose leader epoch it has forgotten, after retention
     // has deleted all earlier records.
@@ -304,9 +336,15 @@ int maxPartitionBytes = configuration.getInt(ConsumerConfig.MAX_PARTITION_FETCH_
       lossHandler.handleLoss(
           state.cursor,
           "%s: partition %d cannot continue at offset %d; it has offsets %d to %d. %s"
-              .formatted(table, state.partition.partition(), state.fetchOffset, startOffset, endOffset,
+              .formatted(
+                  table,
+                  state.partition.partition(),
+                  state.fetchOffset,
+                  startOffset,
+                  endOffset,
                   state.fetchOffset < startOffset
-                      ? "The unread offsets %d to %d were deleted".formatted(state.fetchOffset, startOffset - 1)
+                      ? "The unread offsets %d to %d were deleted"
+                          .formatted(state.fetchOffset, startOffset - 1)
                       : "The log was truncated to offset " + nextOffset));
     }
     state.cursor.skipToOffset(nextOffset);

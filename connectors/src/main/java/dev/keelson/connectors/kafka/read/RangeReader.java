@@ -1,14 +1,15 @@
 package dev.keelson.connectors.kafka.read;
 
-import java.util.List;
-import dev.keelson.protocol.connector.KafkaRange;
 import dev.keelson.columnar.BatchConsumer;
-import java.time.Duration;
-import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.ErrorCode;
-import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.kafka.metadata.KafkaTable;
+import dev.keelson.protocol.connector.KafkaRange;
 import dev.keelson.spi.read.DataLossPolicy;
+import java.time.Duration;
+import java.util.List;
+
 /**
  * Reads the splits of a bounded topic.
  *
@@ -26,7 +27,9 @@ public record RangeReader(KafkaTable table, List<Field> columns) {
     while (true) {
       PartitionCursor cursor = readOffsets(remaining, output);
       long endOffset = remaining.getEndOffset();
-      if (!range.getIsCompacted() || !cursor.hasOffsetGap() || cursor.getStableOffset() <= endOffset) {
+      if (!range.getIsCompacted()
+          || !cursor.hasOffsetGap()
+          || cursor.getStableOffset() <= endOffset) {
         return;
       }
       if (!canExtend) {
@@ -35,13 +38,18 @@ public record RangeReader(KafkaTable table, List<Field> columns) {
             "%s: compaction has removed records of partition %d before the end offset %d, so keys may be missing; use 'scan.bounded.mode' = 'latest-offset'"
                 .formatted(table, range.getPartition(), endOffset));
       }
-      remaining = range.toBuilder().setStartOffset(endOffset).setEndOffset(cursor.getStableOffset()).build();
+      remaining =
+          range.toBuilder()
+              .setStartOffset(endOffset)
+              .setEndOffset(cursor.getStableOffset())
+              .build();
     }
   }
 
   private PartitionCursor readOffsets(KafkaRange range, BatchConsumer output) {
     try (TopicReader reader =
-        new TopicReader(table, columns, this::rejectRecord, PROGRESS_TIMEOUT, DataLossPolicy.FAIL)) {
+        new TopicReader(
+            table, columns, this::rejectRecord, PROGRESS_TIMEOUT, DataLossPolicy.FAIL)) {
       reader.ignoreTombstones();
       reader.requireTopic(range);
       PartitionCursor cursor = reader.addPartition(range);
@@ -50,7 +58,8 @@ public record RangeReader(KafkaTable table, List<Field> columns) {
     }
   }
 
-  private void readToOffset(TopicReader reader, PartitionCursor cursor, long endOffset, BatchConsumer output) {
+  private void readToOffset(
+      TopicReader reader, PartitionCursor cursor, long endOffset, BatchConsumer output) {
     long progressNanos = System.nanoTime();
     while (cursor.getNextOffset() < endOffset) {
       long offset = cursor.getNextOffset();
@@ -61,7 +70,11 @@ public record RangeReader(KafkaTable table, List<Field> columns) {
         throw new KeelsonException(
             ErrorCode.SERVICE_UNAVAILABLE,
             "%s: partition %d gave nothing at offset %d for %d s"
-                .formatted(table, cursor.getPartition().partition(), offset, PROGRESS_TIMEOUT.toSeconds()));
+                .formatted(
+                    table,
+                    cursor.getPartition().partition(),
+                    offset,
+                    PROGRESS_TIMEOUT.toSeconds()));
       }
     }
   }
@@ -69,6 +82,7 @@ public record RangeReader(KafkaTable table, List<Field> columns) {
   private void rejectRecord(String partition, long offset, byte[] record, String reason) {
     throw new KeelsonException(
         ErrorCode.MALFORMED_INPUT,
-        "Cannot read partition %s, offset %d of %s: %s".formatted(partition, offset, table, reason));
+        "Cannot read partition %s, offset %d of %s: %s"
+            .formatted(partition, offset, table, reason));
   }
 }

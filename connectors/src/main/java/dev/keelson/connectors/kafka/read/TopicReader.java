@@ -1,19 +1,18 @@
 package dev.keelson.connectors.kafka.read;
 
-import java.util.Optional;
-import java.util.TreeMap;
-import dev.keelson.spi.read.ReaderStatus;
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.spi.read.DataLossPolicy;
 import static java.util.Objects.requireNonNull;
-import dev.keelson.spi.read.ReaderStatus.PartitionState;
+
 import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.formats.json.JsonDecoder;
 import dev.keelson.protocol.connector.KafkaRange;
+import dev.keelson.spi.read.DataLossPolicy;
 import dev.keelson.spi.read.MalformedRecordHandler;
+import dev.keelson.spi.read.ReaderStatus;
+import dev.keelson.spi.read.ReaderStatus.PartitionState;
 import dev.keelson.spi.read.RecordLocation;
 import java.time.Duration;
 import java.util.Collections;
@@ -21,7 +20,9 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -34,7 +35,9 @@ public final class TopicReader implements AutoCloseable {
   /** A partition without a response for this long may have unknown records. */
   private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(3);
 
-  /** An open transaction that blocks a partition for less than this is not reported as a wait cause. */
+  /**
+   * An open transaction that blocks a partition for less than this is not reported as a wait cause.
+   */
   private static final long MIN_REPORTED_TRANSACTION_MILLIS = 5000;
 
   private final KafkaTable table;
@@ -42,34 +45,51 @@ public final class TopicReader implements AutoCloseable {
   private final BatchDecompressor decompressor = new BatchDecompressor();
   private final JsonDecoder decoder;
   private final MalformedRecordHandler handler;
-  private final Map<Integer, PartitionCursor> cursors = new TreeMap<>();  private boolean ignoresTombstones;
+  private final Map<Integer, PartitionCursor> cursors = new TreeMap<>();
+  private boolean ignoresTombstones;
   private int polledRecordCount;
 
   public TopicReader(
       KafkaTable table,
       List<Field> columns,
       MalformedRecordHandler handler,
-      Duration discoveryInterval, DataLossPolicy dataLossPolicy) {
+      Duration discoveryInterval,
+      DataLossPolicy dataLossPolicy) {
     this.table = table;
     this.decoder = new JsonDecoder(columns);
     this.handler = handler;
-    this.fetcher = new PartitionFetcher(table, discoveryInterval, (cursor, reason) -> {
- dataLossPolicy.checkCanSkip(ErrorCode.OFFSET_OUT_OF_RANGE, reason);
- handler.handleLostInput(cursor.getName(), cursor.getNextOffset(), reason); });
+    this.fetcher =
+        new PartitionFetcher(
+            table,
+            discoveryInterval,
+            (cursor, reason) -> {
+              dataLossPolicy.checkCanSkip(ErrorCode.OFFSET_OUT_OF_RANGE, reason);
+              handler.handleLostInput(cursor.getName(), cursor.getNextOffset(), reason);
+            });
   }
 
   /** Makes a record without a value yield no row, instead of being malformed. */
-  void ignoreTombstones() { ignoresTombstones = true; }
+  void ignoreTombstones() {
+    ignoresTombstones = true;
+  }
 
   /** Returns the cursors by partition index. */
-  Map<Integer, PartitionCursor> getCursors() { return Collections.unmodifiableMap(cursors); }
+  Map<Integer, PartitionCursor> getCursors() {
+    return Collections.unmodifiableMap(cursors);
+  }
 
-  String getPartitionName(int rowIndex) { return decoder.getEventPartition(rowIndex); }
+  String getPartitionName(int rowIndex) {
+    return decoder.getEventPartition(rowIndex);
+  }
 
-  void requestMetadata() { fetcher.requestMetadata(); }
+  void requestMetadata() {
+    fetcher.requestMetadata();
+  }
 
   /** Handles the responses that have arrived, without emitting their records. */
-  void pollResponses() { var _ = fetcher.pollBatches(Duration.ZERO); }
+  void pollResponses() {
+    var _ = fetcher.pollBatches(Duration.ZERO);
+  }
 
   public int getTopicPartitionCount() {
     return fetcher.getTopicPartitionCount();
@@ -112,20 +132,31 @@ public final class TopicReader implements AutoCloseable {
         partitionBacklog = OptionalLong.empty();
         outageCause =
             "partition %d of %s has been unreachable for %d s"
-                .formatted(cursor.getPartition().partition(), table, cursor.getTimeSinceResponse().toSeconds());
+                .formatted(
+                    cursor.getPartition().partition(),
+                    table,
+                    cursor.getTimeSinceResponse().toSeconds());
       } else if (cursor.isBlockedByTransaction()
-          && cursor.getCompleteTimeMillis() < System.currentTimeMillis() - MIN_REPORTED_TRANSACTION_MILLIS) {
+          && cursor.getCompleteTimeMillis()
+              < System.currentTimeMillis() - MIN_REPORTED_TRANSACTION_MILLIS) {
         transactionCause =
             "partition %d of %s has an open transaction at offset %d"
                 .formatted(cursor.getPartition().partition(), table, cursor.getStableOffset());
       }
-      states.put(cursor.getName(), partitionBacklog.equals(OptionalLong.of(0)) ? PartitionState.CAUGHT_UP : PartitionState.BEHIND);
+      states.put(
+          cursor.getName(),
+          partitionBacklog.equals(OptionalLong.of(0))
+              ? PartitionState.CAUGHT_UP
+              : PartitionState.BEHIND);
       completeTimeMillis = Math.min(completeTimeMillis, cursor.getCompleteTimeMillis());
       backlog += partitionBacklog.orElse(0);
       isBacklogKnown &= partitionBacklog.isPresent();
     }
     return new ReaderStatus(
-        states, getTopicPartitionCount(), fetcher.getDiscoveryTimeMillis(), completeTimeMillis,
+        states,
+        getTopicPartitionCount(),
+        fetcher.getDiscoveryTimeMillis(),
+        completeTimeMillis,
         isBacklogKnown ? OptionalLong.of(backlog) : OptionalLong.empty(),
         outageCause == null,
         Optional.ofNullable(outageCause == null ? transactionCause : outageCause));
@@ -138,7 +169,8 @@ public final class TopicReader implements AutoCloseable {
     while (!fetched.isEmpty() && polledRecordCount < MAX_POLL_RECORD_COUNT) {
       FetchedBatches batches = fetched.element();
       PartitionCursor cursor = requireNonNull(cursors.get(batches.getPartition().partition()));
- readBatches(cursor.getName(), batches, endOffset, output); cursor.recordRead(batches);
+      readBatches(cursor.getName(), batches, endOffset, output);
+      cursor.recordRead(batches);
       if (batches.getLastBatch() == null) {
         fetched.remove();
       }
@@ -153,7 +185,8 @@ public final class TopicReader implements AutoCloseable {
     fetcher.close();
   }
 
-  private void readBatches(String partition, FetchedBatches batches, long endOffset, BatchConsumer output) {
+  private void readBatches(
+      String partition, FetchedBatches batches, long endOffset, BatchConsumer output) {
     FetchedBatches.ValueConsumer consumer =
         (offset, bytes, start, length) -> {
           if (offset >= endOffset) {
@@ -161,7 +194,9 @@ public final class TopicReader implements AutoCloseable {
           }
           polledRecordCount++;
           if (length < 0) {
-            if (!ignoresTombstones) { handler.handleRecord(partition, offset, new byte[0], "the record has no value"); }
+            if (!ignoresTombstones) {
+              handler.handleRecord(partition, offset, new byte[0], "the record has no value");
+            }
           } else {
             decoder.decodeEvent(bytes, start, start + length, partition, offset, handler, output);
           }

@@ -1,48 +1,49 @@
 package dev.keelson.connectors.file.read;
 
-import dev.keelson.protocol.connector.FilePosition;
-import dev.keelson.columnar.DataType;
-import java.util.ArrayList;
-import dev.keelson.columnar.Field;
-import dev.keelson.spi.TableOptions;
-import java.nio.file.Path;
-import dev.keelson.formats.text.TextFiles;
-import java.time.Duration;
-import dev.keelson.spi.read.DataLossPolicy;
-import dev.keelson.storage.ObjectUris;
-import dev.keelson.spi.ConnectorContext;
-import java.nio.file.StandardOpenOption;
-import java.util.Random;
-import org.junit.jupiter.api.AfterEach;
-import java.io.ByteArrayOutputStream;
-import java.time.Instant;
-import java.util.zip.GZIPOutputStream;
-import org.junit.jupiter.api.Timeout;
-import java.util.Arrays;
-import java.util.Map;
-import com.google.protobuf.ByteString;
-import dev.keelson.columnar.BatchCodec;
-import dev.keelson.connectors.file.metadata.MonitoredPath;
-import dev.keelson.storage.ObjectStore;
-import java.util.concurrent.atomic.AtomicLong;
-import dev.keelson.protocol.plan.TableDefinition;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import dev.keelson.storage.ObjectStores;
-import java.util.OptionalLong;
-import dev.keelson.spi.read.StreamReader;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.io.IOException;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Files;
-import java.util.HashMap;
-import org.junit.jupiter.api.io.TempDir;
-import com.google.common.reflect.Reflection;
-import java.lang.reflect.InvocationTargetException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import com.google.protobuf.ByteString;
+import dev.keelson.columnar.BatchCodec;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.Field;
+import dev.keelson.connectors.file.metadata.MonitoredPath;
+import dev.keelson.formats.text.TextFiles;
+import dev.keelson.protocol.connector.FilePosition;
+import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.TableOptions;
+import dev.keelson.spi.read.DataLossPolicy;
+import dev.keelson.spi.read.StreamReader;
+import dev.keelson.storage.ObjectStore;
+import dev.keelson.storage.ObjectStores;
+import dev.keelson.storage.ObjectUris;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes the files of a monitored directory between and during the runs of several readers. */
 @Timeout(60)
@@ -54,7 +55,8 @@ final class DirectoryReaderTest {
 
   private final ObjectStores store = new ObjectStores();
   private final AtomicLong nowMillis = new AtomicLong(1_000_000);
-  private final List<StreamReader> readers = new ArrayList<>(); private final List<AtomicLong> listingCounts = new ArrayList<>();
+  private final List<StreamReader> readers = new ArrayList<>();
+  private final List<AtomicLong> listingCounts = new ArrayList<>();
   private final Map<String, ByteString> checkpoint = new HashMap<>();
   private final List<Long> ids = new ArrayList<>();
   private final List<String> deadLetterReasons = new ArrayList<>();
@@ -80,7 +82,9 @@ final class DirectoryReaderTest {
       }
       Path file = files.remove(random.nextInt(files.size()));
       boolean isCompressed = file.toString().endsWith(".gz");
-      Path target = Files.createDirectories(directory.resolve("d" + random.nextInt(3))).resolve(step + (isCompressed ? ".json.gz" : ".json"));
+      Path target =
+          Files.createDirectories(directory.resolve("d" + random.nextInt(3)))
+              .resolve(step + (isCompressed ? ".json.gz" : ".json"));
       int lineCount = random.nextBoolean() ? 1 : 500;
       switch (random.nextInt(isCompressed ? 3 : 6)) {
         case 0 -> files.add(Files.move(file, target));
@@ -124,8 +128,10 @@ final class DirectoryReaderTest {
     startReaders(1);
     Files.copy(file, directory.resolve("b.json"));
     waitForScans();
-    assertThat(readers.getFirst().pollStatus().waitCause().orElseThrow()).contains("b.json may be a copy of a.json");
-    assertThat(readers.getFirst().pollStatus().backlogRecordCount()).isNotEqualTo(OptionalLong.of(0));
+    assertThat(readers.getFirst().pollStatus().waitCause().orElseThrow())
+        .contains("b.json may be a copy of a.json");
+    assertThat(readers.getFirst().pollStatus().backlogRecordCount())
+        .isNotEqualTo(OptionalLong.of(0));
     nowMillis.addAndGet(11_000);
     waitForScans();
 
@@ -144,7 +150,8 @@ final class DirectoryReaderTest {
     waitForScans();
     nowMillis.addAndGet(1000);
     Files.writeString(shortFile, "{\"id\":0}\n");
-    Files.move(Files.writeString(outsideDirectory.resolve("b"), longText.replace("400", "999")), longFile);
+    Files.move(
+        Files.writeString(outsideDirectory.resolve("b"), longText.replace("400", "999")), longFile);
     waitForScans();
 
     assertThat(ids).hasSize(1002).containsOnlyOnce(400L, 999L);
@@ -152,7 +159,8 @@ final class DirectoryReaderTest {
 
   @Test
   void continuesPositionsThatAreKeyedByName() throws IOException {
-    for (String name : List.of("grown.json", "renamed.json", "unchanged.json.gz", "renamed.json.gz")) {
+    for (String name :
+        List.of("grown.json", "renamed.json", "unchanged.json.gz", "renamed.json.gz")) {
       Path text = appendEvents(outsideDirectory.resolve(name), 200);
       byte[] bytes = name.endsWith(".gz") ? compressFile(text) : Files.readAllBytes(text);
       String uri = ObjectUris.toUri(Files.write(directory.resolve(name), bytes));
@@ -161,7 +169,8 @@ final class DirectoryReaderTest {
           name,
           FilePosition.newBuilder()
               .setOffset(Files.size(text))
-              .setCompletedVersion(bytes.length + ":" + store.getMetadata(uri).orElseThrow().version())
+              .setCompletedVersion(
+                  bytes.length + ":" + store.getMetadata(uri).orElseThrow().version())
               .setHeadLength(headLength)
               .setHeadChecksum(BatchCodec.computeChecksum(bytes, 0, headLength))
               .build()
@@ -175,7 +184,8 @@ final class DirectoryReaderTest {
     Files.move(directory.resolve("grown.json"), directory.resolve("d.json"));
     startReaders(2);
 
-    assertThat(ids).containsExactly(800L); assertThat(checkpoint).hasSize(4);
+    assertThat(ids).containsExactly(800L);
+    assertThat(checkpoint).hasSize(4);
   }
 
   @Test
@@ -185,14 +195,18 @@ final class DirectoryReaderTest {
     Files.delete(file);
     waitForScans();
     nowMillis.addAndGet(61_000);
-    assertThatThrownBy(this::waitForScans).hasMessageContainingAll("a.json was deleted", "scan.on-data-loss");
+    assertThatThrownBy(this::waitForScans)
+        .hasMessageContainingAll("a.json was deleted", "scan.on-data-loss");
     stopReaders();
     dataLossPolicy = DataLossPolicy.SKIP;
     appendEvents(directory.resolve("b.json"), 1);
     startReaders(1);
 
     assertThat(ids).containsExactly(7L, 0L);
-    assertThat(deadLetterReasons).singleElement().asString().contains("a.json was deleted after 9 bytes");
+    assertThat(deadLetterReasons)
+        .singleElement()
+        .asString()
+        .contains("a.json was deleted after 9 bytes");
   }
 
   @Test
@@ -221,7 +235,8 @@ final class DirectoryReaderTest {
     while (ids.isEmpty()) {
       pollReader(reader);
     }
-    assertThat(ids.size() + reader.pollStatus().backlogRecordCount().orElseThrow()).isBetween(800_000L, 1_300_000L);
+    assertThat(ids.size() + reader.pollStatus().backlogRecordCount().orElseThrow())
+        .isBetween(800_000L, 1_300_000L);
     waitForScans();
     assertThat(reader.pollStatus().backlogRecordCount()).hasValue(0);
 
@@ -245,7 +260,8 @@ final class DirectoryReaderTest {
     for (int index = 0; index < lineCount; index++) {
       text.append("{\"id\":").append(eventCount++).append("}\n");
     }
-    return Files.writeString(file, text, UTF_8, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    return Files.writeString(
+        file, text, UTF_8, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
   }
 
   private static byte[] compressFile(Path file) throws IOException {
@@ -262,17 +278,29 @@ final class DirectoryReaderTest {
   }
 
   private void openReaders(int readerCount) {
-    TableOptions options = new TableOptions(TableDefinition.getDefaultInstance(), new ConnectorContext(store, "", Map.of()));
+    TableOptions options =
+        new TableOptions(
+            TableDefinition.getDefaultInstance(), new ConnectorContext(store, "", Map.of()));
     for (int index = 0; index < readerCount; index++) {
       AtomicLong listingCount = new AtomicLong();
       listingCounts.add(listingCount);
       MonitoredPath path =
-          new MonitoredPath(countListings(listingCount), ObjectUris.toUri(directory), new TextFiles(store, options, 1 << 20), Duration.ofMillis(1), dataLossPolicy);
+          new MonitoredPath(
+              countListings(listingCount),
+              ObjectUris.toUri(directory),
+              new TextFiles(store, options, 1 << 20),
+              Duration.ofMillis(1),
+              dataLossPolicy);
       readers.add(
           new DirectoryReader(
               path.uri(),
               COLUMNS,
-              new DirectoryScanner(path, index, readerCount, checkpoint, () -> Instant.ofEpochMilli(nowMillis.get())),
+              new DirectoryScanner(
+                  path,
+                  index,
+                  readerCount,
+                  checkpoint,
+                  () -> Instant.ofEpochMilli(nowMillis.get())),
               (_, _, _, reason) -> deadLetterReasons.add(reason)));
     }
   }
@@ -315,6 +343,8 @@ final class DirectoryReaderTest {
   private void pollReader(StreamReader reader) {
     reader.pollRecords(
         Duration.ofMillis(5),
-        batch -> Arrays.stream(batch.getLongColumn(0).getValues(), 0, batch.getRowCount()).forEach(ids::add));
+        batch ->
+            Arrays.stream(batch.getLongColumn(0).getValues(), 0, batch.getRowCount())
+                .forEach(ids::add));
   }
 }

@@ -1,0 +1,215 @@
+package dev.keelson.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.api.client.JobState;
+import dev.keelson.api.client.JobStatus;
+import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.cli.cluster.ClusterSettings;
+import dev.keelson.cli.node.MemorySize;
+import dev.keelson.systemtests.harness.ProxyNetwork;
+import dev.keelson.testservices.PostgresServer;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.Statement;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Checks what stream jobs on real processes do and report when their Kafka input is irregular. */
+@Timeout(value = 3, unit = TimeUnit.MINUTES)
+final class StreamSourceTest extends ServiceClusterFixture {
+  private String jobId;
+
+  StreamSourceTest() {
+    super(
+        ClusterSettings.create(1, 2).withWorkerSize(2, MemorySize.parse("768m")),
+        ProxyNetwork.Scope.NO_LINKS);
+  }
+
+  @Test
+  void keepsWindowsOpenForTransactionAndIgnoresFutureEvent() throws Exception {
+    kafka.createTopic("timed", 2);
+    String sink = defineDelta("counts", "(second_of_minute BIGINT, event_count BIGINT)");
+    try (KafkaProducer<String, String> producer = createProducer(Map.of());
+        KafkaProducer<String, String> transaction =
+            createProducer(Map.of("transactional.id", "timed"))) {
+      transaction.initTransactions();
+      transaction.beginTransaction();
+      for (String time :
+          List.of("2021-01-04 10:00:00", "2099-01-01 00:00:00", "2021-01-04 10:00:10")) {
+        sendTimedEvent(transaction, 0, time);
+        sendTimedEvent(producer, 1, time);
+      }
+      submitJob(
+          defineTopic("timed", "t TIMESTAMP(3), WATERMARK FOR t AS t - INTERVAL '1' SECOND", "")
+              + sink
+              + """
+              SET 'table.exec.source.idle-timeout' = '200 ms';
+              INSERT INTO counts SELECT EXTRACT(SECOND FROM window_start), COUNT(*)
+              FROM TABLE(TUMBLE(TABLE timed, DESCRIPTOR(t), INTERVAL '1' SECOND)) GROUP BY window_start
+              """);
+      JobStatus job =
+          waitForStatus(
+              status ->
+                  status.stream().checkpointId() > 30 && hasWaitCause(status, "open transaction"));
+      assertThat(job.stream().backlogEventCount()).isEqualTo(3);
+      assertThat(job.stream().lagMillis()).isGreaterThan(1000);
+
+      transaction.commitTransaction();
+      waitForEvents(6);
+      sendTimedEvent(producer, 1, "2021-01-04 10:00:20");
+    }
+
+    waitForStatus(_ -> cluster.getRunner().runQuery(sink + "SELECT * FROM counts").size() == 2);
+    assertThat(cluster.getRunner().runQuery(sink + "SELECT * FROM counts ORDER BY 1"))
+        .hasToString("[[0, 2], [10, 2]]");
+  }
+
+  @Test
+  void leavesBacklogInSourceWhileSinkIsBlocked() throws Exception {
+    int eventCount = 1_500_000;
+    kafka.createTopic("bulk", 1);
+    sendIds("bulk", 0, 1);
+    submitJob(
+        defineTopic("bulk", "id BIGINT", "")
+            + """
+            CREATE TABLE copies (id BIGINT) WITH ('connector' = 'jdbc', 'url' = '%s', 'table-name' = 'copies',
+              'username' = '%s', 'password' = '%s');
+            INSERT INTO copies SELECT id FROM bulk
+            """
+                .formatted(
+                    postgres.getJdbcUrl(), PostgresServer.USERNAME, PostgresServer.PASSWORD));
+    waitForEvents(1);
+    try (Connection connection = postgres.openConnection();
+        Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      statement.execute("LOCK TABLE copies IN EXCLUSIVE MODE");
+      sendIds("bulk", 1, eventCount);
+      // Two decided checkpoints and the open one have about 250,000 rows each at most.
+      waitForStatus(
+          status ->
+              hasWaitCause(status, "sinks")
+                  && Objects.requireNonNullElse(status.stream().backlogEventCount(), 0L) > 600_000);
+      connection.commit();
+
+      waitForEvents(eventCount);
+      try (ResultSet result = statement.executeQuery("SELECT COUNT(*) FROM copies")) {
+        result.next();
+        assertThat(result.getLong(1)).isEqualTo(eventCount);
+      }
+    }
+  }
+
+  @Test
+  void continuesIntoSameSinkAfterSkippingDeletedOffsets() throws Exception {
+    kafka.createTopic("expiring", 1);
+    String tables = defineDelta("ids", "(id BIGINT)") + defineDelta("losses", "");
+    String insert =
+        "SET 'stream.dead-letter-table' = 'losses'; INSERT INTO ids SELECT id FROM expiring";
+    String script = defineTopic("expiring", "id BIGINT", "%s") + tables + insert;
+    sendIds("expiring", 0, 2);
+    submitJob(script.formatted(""));
+    waitForEvents(2);
+    client.stopJob(jobId);
+    assertThat(client.waitForJob(jobId, _ -> {}).state()).isEqualTo(JobState.STOPPED);
+    sendIds("expiring", 2, 6);
+    try (Admin admin = kafka.createAdmin()) {
+      admin
+          .deleteRecords(Map.of(new TopicPartition("expiring", 0), RecordsToDelete.beforeOffset(5)))
+          .all()
+          .get();
+    }
+
+    jobId = client.submitJob(createRequest(script.formatted("")).withResumeJobId(jobId));
+    assertThat(client.waitForJob(jobId, _ -> {}).error().message())
+        .contains("offsets 2 to 4 were deleted", "'scan.on-data-loss' = 'skip'");
+    jobId =
+        client.submitJob(
+            createRequest(script.formatted(", 'scan.on-data-loss' = 'skip'"))
+                .withResumeJobId(jobId));
+    waitForEvents(3);
+
+    assertThat(cluster.getRunner().runQuery(tables + "SELECT id FROM ids ORDER BY 1"))
+        .hasToString("[[0], [1], [5]]");
+    assertThat(
+            cluster
+                .getRunner()
+                .runQuery(tables + "SELECT source_partition, source_offset, reason FROM losses"))
+        .singleElement()
+        .asString()
+        .contains("expiring-0, 2, ", "offsets 2 to 4 were deleted");
+  }
+
+  private void submitJob(String script) {
+    jobId = client.submitJob(createRequest(script));
+  }
+
+  private static SubmitJobRequest createRequest(String script) {
+    return SubmitJobRequest.forScript(script)
+        .withOptions(Map.of("execution.checkpointing.interval", "200 ms"));
+  }
+
+  /** Waits until the sinks show {@code eventCount} events. Two checkpoints may be unpublished. */
+  private void waitForEvents(long eventCount) throws InterruptedException {
+    long checkpointId =
+        waitForStatus(status -> status.stream().eventCount() == eventCount).stream().checkpointId();
+    waitForStatus(status -> status.stream().checkpointId() >= checkpointId + 2);
+  }
+
+  private JobStatus waitForStatus(Predicate<JobStatus> condition) throws InterruptedException {
+    while (true) {
+      JobStatus status = client.getJob(jobId);
+      assertThat(status.error()).isNull();
+      if (condition.test(status)) {
+        return status;
+      }
+      Thread.sleep(50);
+    }
+  }
+
+  private static boolean hasWaitCause(JobStatus status, String text) {
+    return status.waitCauses().stream().anyMatch(cause -> cause.contains(text));
+  }
+
+  private String defineTopic(String name, String columns, String options) {
+    return "CREATE TABLE %s (%s) WITH ('connector' = 'kafka', 'format' = 'json', 'topic' = '%s', 'properties.bootstrap.servers' = '%s'%s);"
+        .formatted(name, columns, name, kafka.getBootstrapServers(), options);
+  }
+
+  private String defineDelta(String name, String columns) {
+    return "CREATE TABLE %s %s WITH ('connector' = 'delta', 'path' = '%s');"
+        .formatted(name, columns, directory.resolve(name));
+  }
+
+  private static void sendTimedEvent(
+      KafkaProducer<String, String> producer, int partition, String time) throws Exception {
+    producer.send(new ProducerRecord<>("timed", partition, null, "{\"t\":\"" + time + "\"}")).get();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void sendIds(String topic, int startId, int endId) {
+    try (KafkaProducer<String, String> producer = createProducer(Map.of())) {
+      for (int id = startId; id < endId; id++) {
+        producer.send(new ProducerRecord<>(topic, "{\"id\":" + id + "}"));
+      }
+    }
+  }
+
+  private KafkaProducer<String, String> createProducer(Map<String, Object> properties) {
+    Map<String, Object> configuration = new HashMap<>(properties);
+    configuration.put("bootstrap.servers", kafka.getBootstrapServers());
+    return new KafkaProducer<>(configuration, new StringSerializer(), new StringSerializer());
+  }
+}
