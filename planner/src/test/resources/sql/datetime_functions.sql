@@ -5,7 +5,7 @@ SELECT id, DATE_TRUNC('hour', order_time), DATE_TRUNC('week', order_time), DATE_
 SELECT id, order_time + INTERVAL '1' MONTH * id, order_time - INTERVAL '90' MINUTE, CAST(order_date - INTERVAL '1' YEAR AS DATE), order_time + quantity * INTERVAL '2' DAY FROM orders;
 SELECT id, order_date + 30, order_date - id, order_date - DATE '2026-12-25' FROM orders;
 SELECT id, EXTRACT(HOUR FROM order_time - TIMESTAMP '2027-01-01 00:00:00'), order_time - TIMESTAMP '2027-01-01 00:00:00' > INTERVAL '3' DAY FROM orders;
-SELECT id, LAST_DAY(order_date), DAYNAME(order_date), MONTHNAME(order_time), MAKE_DATE(2000 + id, id % 12 + 1, 28), MAKE_TIMESTAMP(2027, 2, 3, id % 24, 5, 6.25) FROM orders;
+SELECT id, LAST_DAY(order_date), LEFT(DAYNAME(order_date), 3), LEFT(MONTHNAME(order_time), 3), MAKE_DATE(2000 + id, id % 12 + 1, 28), MAKE_TIMESTAMP(2027, 2, 3, id % 24, 5, 6.25) FROM orders;
 SELECT id, CAST(order_time AS VARCHAR), CAST(CAST(order_time AS VARCHAR) AS TIMESTAMP), CAST(CAST(order_date AS VARCHAR) AS DATE), CAST(CAST(order_time AS TIME) AS VARCHAR), CAST(order_date AS TIMESTAMP) FROM orders;
 SELECT id, order_time + INTERVAL 3 DAY, order_time - INTERVAL '36 hours', order_time + INTERVAL '1000' DAY, order_time + INTERVAL '2 weeks', order_time + INTERVAL '3600' SECOND FROM orders;
 -- Timestamps before 1970 are negative.

@@ -6,6 +6,7 @@ import java.util.Arrays;
 public final class ByteWriter {
   static final int MAX_VARINT_BYTES = 10;
   private static final int MAX_SIZE = Integer.MAX_VALUE - 16;
+  private static final int MAX_IDLE_CAPACITY = 1 << 20;
 
   private byte[] bytes;
   private int size;
@@ -26,6 +27,14 @@ public final class ByteWriter {
   /** Truncates the content, or extends it over bytes that were stored after {@link #reserve}. */
   public void setSize(int newSize) {
     size = newSize;
+  }
+
+  /** Discards the content, and the backing array if an unusually large value made it grow. */
+  public void clearAndShrink() {
+    size = 0;
+    if (bytes.length > MAX_IDLE_CAPACITY) {
+      bytes = new byte[0];
+    }
   }
 
   public byte[] toByteArray() {

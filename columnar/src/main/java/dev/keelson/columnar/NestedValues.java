@@ -40,6 +40,12 @@ public final class NestedValues {
     }
   }
 
+  /** Writes {@code value} as a component with the LONG layout. */
+  public static void writeLongComponent(long value, ByteWriter output) {
+    output.writeByte(1);
+    output.writeLong(value);
+  }
+
   /** Writes {@code data[offset..offset + length)} as a component with the BYTES layout. */
   public static void writeBytesComponent(byte[] data, int offset, int length, ByteWriter output) {
     output.writeByte(1);

@@ -20,6 +20,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,9 @@ public final class ValueText {
           .appendOffset("+HH:mm", "Z")
           .toFormatter(Locale.ROOT)
           .withResolverStyle(ResolverStyle.STRICT);
+
+  /** A month, day, hour, minute or second without its leading zero. */
+  private static final Pattern SINGLE_DIGIT_FIELD = Pattern.compile("(?<![\\d.])\\d(?!\\d)");
 
   private ValueText() {}
 
@@ -66,7 +70,12 @@ public final class ValueText {
    * @throws KeelsonException with {@code INVALID_CAST} if {@code text} is not of {@code type}
    */
   public static Object parseValue(DataType type, String text) {
-    String stripped = text.strip();
+    String stripped =
+        switch (type.kind()) {
+          case DATE, TIME, TIMESTAMP, TIMESTAMP_TZ ->
+              SINGLE_DIGIT_FIELD.matcher(text.strip()).replaceAll("0$0");
+          default -> text.strip();
+        };
     try {
       return switch (type.kind()) {
         case VARCHAR -> text;

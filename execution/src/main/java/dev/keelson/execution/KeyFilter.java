@@ -7,6 +7,7 @@ import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ScanNode;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -33,17 +34,18 @@ public record KeyFilter(int column, List<Expression> values, boolean isRange) {
             .build();
     return isRange
         ? createCall(
-            "and",
+            BuiltInScalar.AND,
             List.of(
-                createCall("greater_or_equal", List.of(key, values.getFirst())),
-                createCall("less_or_equal", List.of(key, values.getLast()))))
-        : createCall("in", Stream.concat(Stream.of(key), values.stream()).toList());
+                createCall(BuiltInScalar.GREATER_OR_EQUAL, List.of(key, values.getFirst())),
+                createCall(BuiltInScalar.LESS_OR_EQUAL, List.of(key, values.getLast()))))
+        : createCall(BuiltInScalar.IN, Stream.concat(Stream.of(key), values.stream()).toList());
   }
 
-  private static Expression createCall(String name, List<Expression> arguments) {
+  private static Expression createCall(BuiltInScalar function, List<Expression> arguments) {
     return Expression.newBuilder()
         .setType(TypeCodec.encodeType(DataType.BOOLEAN))
-        .setCall(Call.newBuilder().setFunctionName(name).addAllArguments(arguments))
+        .setCall(
+            Call.newBuilder().setFunctionName(function.getPlanName()).addAllArguments(arguments))
         .build();
   }
 
@@ -68,7 +70,7 @@ public record KeyFilter(int column, List<Expression> values, boolean isRange) {
   /** A cast between integer types keeps the stored value. */
   private static int findSourceColumn(Expression value) {
     Call call = value.getCall();
-    if (call.getFunctionName().equals("cast")
+    if (BuiltInScalar.getFunction(call) == BuiltInScalar.CAST
         && isInteger(value)
         && isInteger(call.getArguments(0))) {
       return findSourceColumn(call.getArguments(0));

@@ -23,7 +23,9 @@ final class DuckDbOracle implements AutoCloseable {
   private static final int FILES_PER_TABLE = 3;
   private static final Pattern OUTERMOST_ORDER_BY = Pattern.compile("ORDER BY\\s[^()]*$");
 
-  /** DuckDB averages and divides decimals as doubles; Keelson rounds them to six digits. */
+  /**
+   * Applies only if a value is floating-point, as DuckDB's quotients and averages of decimals are.
+   */
   private static final double TOLERANCE = 1e-6;
 
   private final Connection connection;
@@ -116,6 +118,7 @@ final class DuckDbOracle implements AutoCloseable {
     return switch (value) {
       case null -> null;
       case Double number when !Double.isFinite(number) -> number.toString();
+      case Double number -> number;
       case Float number -> normalize(number.doubleValue());
       case Number number -> new BigDecimal(number.toString());
       case Timestamp time -> time.toLocalDateTime().toString();
@@ -138,13 +141,15 @@ final class DuckDbOracle implements AutoCloseable {
 
   private static int compareValues(Object left, Object right) {
     if (left instanceof BigDecimal leftNumber && right instanceof BigDecimal rightNumber) {
-      boolean isExact = leftNumber.scale() == 0 && rightNumber.scale() == 0;
-      double difference = leftNumber.subtract(rightNumber).abs().doubleValue();
-      double tolerance = Math.max(TOLERANCE, leftNumber.abs().doubleValue() * 1e-13);
-      return !isExact && difference <= tolerance ? 0 : leftNumber.compareTo(rightNumber);
+      return leftNumber.compareTo(rightNumber);
     }
-    if (left instanceof BigDecimal || right instanceof BigDecimal) {
-      return left instanceof BigDecimal ? -1 : 1;
+    if (left instanceof Number leftNumber && right instanceof Number rightNumber) {
+      double difference = leftNumber.doubleValue() - rightNumber.doubleValue();
+      double tolerance = Math.max(TOLERANCE, Math.abs(leftNumber.doubleValue()) * 1e-13);
+      return Math.abs(difference) <= tolerance ? 0 : (int) Math.signum(difference);
+    }
+    if (left instanceof Number || right instanceof Number) {
+      return left instanceof Number ? -1 : 1;
     }
     return left.toString().compareTo(right.toString());
   }

@@ -43,7 +43,7 @@ class ScriptPlannerTest {
           SELECT /* é */ missing FROM numbers         | INVALID_SQL    | 16 | 'missing' not found
           SELECT 1; SELECT * FROM nowhere             | INVALID_SQL    | 25 | 'nowhere' not found
           SELECT id, COUNT(*) FROM numbers            | INVALID_SQL    | 8  | not being grouped
-          SELECT 1, COLLECT(id) FROM numbers          | UNSUPPORTED    | 11 | function collect
+          SELECT 1, COLLECT(id) FROM numbers          | INVALID_SQL    | 11 | COLLECT
           WITH RECURSIVE t AS (SELECT 1 UNION SELECT 1, 2 FROM t) TABLE t | INVALID_SQL | 16 | second part
           SELECT 'abc                                 | SYNTAX_ERROR   | 8  | never closed
           SELECT 1 /* abc                             | SYNTAX_ERROR   | 10 | no closing
@@ -205,7 +205,7 @@ class ScriptPlannerTest {
                 + "CREATE TABLE t (name STRING, amount DECIMAL(5, 1) NOT NULL COMMENT 'c')"
                 + DELTA
                 + "; INSERT INTO t (amount) SELECT id FROM numbers WHERE id = 3;"
-                + "INSERT INTO t VALUES ('a', 1.25)",
+                + "INSERT INTO t VALUES ('a', 1.30)",
             directory);
 
     assertThat(job.plan().getSinksList())

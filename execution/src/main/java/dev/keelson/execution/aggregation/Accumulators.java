@@ -6,6 +6,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
+import dev.keelson.spi.function.BuiltInAggregate;
 
 /**
  * Creates the accumulators of built-in aggregate functions. They use a call's name and types; the
@@ -17,38 +18,39 @@ public final class Accumulators {
   /** Throws {@code UNSUPPORTED} for a call that has no intermediate state. */
   public static Accumulator createAccumulator(AggregateCall call) {
     AggregateFunctions.checkHasState(call);
-    return switch (call.getFunctionName()) {
-      case "sum" -> createSum(call);
-      case "max", "bool_or" -> createExtremum(getArgumentType(call), true);
-      case "min", "bool_and", "any_value" -> createExtremum(getArgumentType(call), false);
-      case "bit_and", "bit_or", "bit_xor" -> new BitwiseAccumulator(call.getFunctionName());
+    return switch (BuiltInAggregate.getFunction(call)) {
+      case SUM -> createSum(call);
+      case MAX, BOOL_OR -> createExtremum(getArgumentType(call), true);
+      case MIN, BOOL_AND, ANY_VALUE -> createExtremum(getArgumentType(call), false);
+      case BIT_AND, BIT_OR, BIT_XOR -> new BitwiseAccumulator(BuiltInAggregate.getFunction(call));
       default -> createRetractable(call);
     };
   }
 
   public static boolean isRetractable(AggregateCall call) {
-    String name = call.getFunctionName();
+    BuiltInAggregate function = BuiltInAggregate.getFunction(call);
     return call.getClassName().isEmpty()
         && (AggregateFunctions.isCount(call)
-            || name.equals("sum")
-            || name.equals("avg")
-            || Statistic.findStatistic(name).isPresent());
+            || function == BuiltInAggregate.SUM
+            || function == BuiltInAggregate.AVG
+            || Statistic.findStatistic(function).isPresent());
   }
 
   /** The state of a retractable {@code sum} has the types of that of {@code avg}. */
   public static RetractableAccumulator createRetractable(AggregateCall call) {
     AggregateFunctions.checkHasState(call);
-    String name = call.getFunctionName();
+    BuiltInAggregate function = BuiltInAggregate.getFunction(call);
     if (!isRetractable(call)) {
       throw new KeelsonException(
-          ErrorCode.UNSUPPORTED, "The aggregate function %s cannot retract rows".formatted(name));
+          ErrorCode.UNSUPPORTED,
+          "The aggregate function %s cannot retract rows".formatted(function));
     }
-    return switch (name) {
-      case "count", "count_if" -> new CountAccumulator(name.equals("count_if"));
-      case "sum", "avg" -> new CountedSumAccumulator(createSum(call), name.equals("avg"));
+    return switch (function) {
+      case COUNT, COUNT_IF -> new CountAccumulator(function == BuiltInAggregate.COUNT_IF);
+      case SUM, AVG -> new CountedSumAccumulator(createSum(call), function == BuiltInAggregate.AVG);
       default ->
           new MomentAccumulator(
-              Statistic.findStatistic(name).orElseThrow(),
+              Statistic.findStatistic(function).orElseThrow(),
               TypeCodec.decodeTypes(call.getArgumentTypesList()));
     };
   }

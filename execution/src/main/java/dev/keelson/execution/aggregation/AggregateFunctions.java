@@ -7,11 +7,12 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
+import dev.keelson.spi.function.BuiltInAggregate;
+import dev.keelson.spi.function.FunctionProperty;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * The built-in aggregate functions: their signatures and the columns of their intermediate states.
@@ -25,61 +26,37 @@ public final class AggregateFunctions {
   private static final List<DataType> DOUBLE_SUM_TYPES =
       List.of(DataType.DOUBLE, DataType.DOUBLE, DataType.VARBINARY);
 
-  private static final Set<String> ORDERED_FUNCTIONS =
-      Set.of(
-          "string_agg",
-          "array_agg",
-          "median",
-          "percentile_cont",
-          "percentile_disc",
-          "mode",
-          "max_by",
-          "min_by");
-
-  private static final Set<String> IDEMPOTENT_FUNCTIONS =
-      Set.of(
-          "min",
-          "max",
-          "any_value",
-          "bool_and",
-          "bool_or",
-          "bit_and",
-          "bit_or",
-          "max_by",
-          "min_by");
-
   private AggregateFunctions() {}
 
   /** Returns {@code call} without DISTINCT, if repeated rows do not change its result. */
   public static AggregateCall removeRedundantDistinct(AggregateCall call) {
     return call.getIsDistinct()
-            && call.getClassName().isEmpty()
-            && IDEMPOTENT_FUNCTIONS.contains(call.getFunctionName())
+            && BuiltInAggregate.getFunction(call).hasProperty(FunctionProperty.IDEMPOTENT)
         ? call.toBuilder().clearIsDistinct().build()
         : call;
   }
 
-  /** Returns whether a built-in function has this lower-case name and these argument types. */
-  public static boolean isSupported(String functionName, List<DataType> argumentTypes) {
+  /** Returns whether {@code function} accepts these argument types. */
+  public static boolean isSupported(BuiltInAggregate function, List<DataType> argumentTypes) {
     boolean isUnary = argumentTypes.size() == 1;
     boolean isBinary = argumentTypes.size() == 2;
     boolean areNumeric = argumentTypes.stream().allMatch(AggregateFunctions::isNumeric);
-    return switch (functionName) {
-      case "count" -> true;
-      case "sum", "avg" -> isUnary && isSummable(argumentTypes.getFirst());
-      case "min", "max", "mode" -> isUnary && argumentTypes.getFirst().fields().isEmpty();
-      case "any_value", "array_agg" -> isUnary;
-      case "string_agg" ->
+    return switch (function) {
+      case COUNT -> true;
+      case SUM, AVG -> isUnary && isSummable(argumentTypes.getFirst());
+      case MIN, MAX, MODE -> isUnary && argumentTypes.getFirst().fields().isEmpty();
+      case ANY_VALUE, ARRAY_AGG -> isUnary;
+      case STRING_AGG ->
           (isUnary || isBinary) && argumentTypes.stream().allMatch(DataType.VARCHAR::equals);
-      case "bool_and", "bool_or", "count_if" -> argumentTypes.equals(List.of(DataType.BOOLEAN));
-      case "bit_and", "bit_or", "bit_xor" -> isUnary && isInteger(argumentTypes.getFirst());
-      case "median" -> isUnary && areNumeric;
-      case "percentile_cont" -> isBinary && areNumeric;
-      case "percentile_disc", "max_by", "min_by" ->
+      case BOOL_AND, BOOL_OR, COUNT_IF -> argumentTypes.equals(List.of(DataType.BOOLEAN));
+      case BIT_AND, BIT_OR, BIT_XOR -> isUnary && isInteger(argumentTypes.getFirst());
+      case MEDIAN -> isUnary && areNumeric;
+      case PERCENTILE_CONT -> isBinary && areNumeric;
+      case PERCENTILE_DISC, MAX_BY, MIN_BY ->
           isBinary && argumentTypes.getLast().fields().isEmpty();
       default ->
           areNumeric
-              && Statistic.findStatistic(functionName)
+              && Statistic.findStatistic(function)
                   .filter(statistic -> statistic.getArgumentCount() == argumentTypes.size())
                   .isPresent();
     };
@@ -87,7 +64,8 @@ public final class AggregateFunctions {
 
   /** Returns whether the result of {@code call} for no rows is 0 and not NULL. */
   public static boolean isCount(AggregateCall call) {
-    return call.getFunctionName().equals("count") || call.getFunctionName().equals("count_if");
+    return BuiltInAggregate.getFunction(call) == BuiltInAggregate.COUNT
+        || BuiltInAggregate.getFunction(call) == BuiltInAggregate.COUNT_IF;
   }
 
   /** Returns whether {@code call} can run as a PARTIAL and a FINAL step. */
@@ -97,7 +75,8 @@ public final class AggregateFunctions {
 
   /** Returns whether {@code call} consumes a group's rows in order and has no mergeable state. */
   static boolean needsAllRows(AggregateCall call) {
-    return !call.getClassName().isEmpty() || ORDERED_FUNCTIONS.contains(call.getFunctionName());
+    return !call.getClassName().isEmpty()
+        || BuiltInAggregate.getFunction(call).hasProperty(FunctionProperty.ORDERED);
   }
 
   /**
@@ -107,17 +86,17 @@ public final class AggregateFunctions {
   public static List<DataType> getIntermediateTypes(AggregateCall call) {
     checkHasState(call);
     List<DataType> argumentTypes = TypeCodec.decodeTypes(call.getArgumentTypesList());
-    Optional<Statistic> statistic = Statistic.findStatistic(call.getFunctionName());
+    Optional<Statistic> statistic = Statistic.findStatistic(BuiltInAggregate.getFunction(call));
     if (statistic.isPresent()) {
       List<DataType> types = new ArrayList<>();
       Collections.nCopies(statistic.get().getSumCount(), DOUBLE_SUM_TYPES).forEach(types::addAll);
       types.add(DataType.BIGINT);
       return List.copyOf(types);
     }
-    return switch (call.getFunctionName()) {
-      case "count", "count_if" -> List.of(DataType.BIGINT);
-      case "sum" -> getSumTypes(argumentTypes.getFirst());
-      case "avg" -> {
+    return switch (BuiltInAggregate.getFunction(call)) {
+      case COUNT, COUNT_IF -> List.of(DataType.BIGINT);
+      case SUM -> getSumTypes(argumentTypes.getFirst());
+      case AVG -> {
         List<DataType> types = new ArrayList<>(getSumTypes(argumentTypes.getFirst()));
         types.add(DataType.BIGINT);
         yield List.copyOf(types);
@@ -129,7 +108,7 @@ public final class AggregateFunctions {
   /** Throws {@code UNSUPPORTED} unless {@code call} has an {@link Accumulator}. */
   static void checkHasState(AggregateCall call) {
     List<DataType> argumentTypes = TypeCodec.decodeTypes(call.getArgumentTypesList());
-    if (needsAllRows(call) || !isSupported(call.getFunctionName(), argumentTypes)) {
+    if (needsAllRows(call) || !isSupported(BuiltInAggregate.getFunction(call), argumentTypes)) {
       throw new KeelsonException(
           ErrorCode.UNSUPPORTED,
           "The aggregate function %s with arguments %s is not supported here"

@@ -4,6 +4,7 @@ import dev.keelson.columnar.Column;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.hash.ArrayGrowth;
+import dev.keelson.spi.function.BuiltInAggregate;
 
 /** {@code bit_or}, {@code bit_xor}, and {@code bit_and} as the OR of the complements. */
 final class BitwiseAccumulator implements SingleValueAccumulator {
@@ -12,9 +13,9 @@ final class BitwiseAccumulator implements SingleValueAccumulator {
   private final ValueFlags valueFlags = new ValueFlags();
   private long[] bits = new long[0];
 
-  BitwiseAccumulator(String functionName) {
-    this.isExclusive = functionName.equals("bit_xor");
-    this.complementMask = functionName.equals("bit_and") ? -1 : 0;
+  BitwiseAccumulator(BuiltInAggregate function) {
+    this.isExclusive = function == BuiltInAggregate.BIT_XOR;
+    this.complementMask = function == BuiltInAggregate.BIT_AND ? -1 : 0;
   }
 
   @Override

@@ -8,6 +8,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.NestedValues;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.spi.function.BuiltInAggregate;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -25,7 +26,7 @@ final class ConcatenatingAggregator implements RowAggregator {
    */
   private static final int CHUNK_BYTES = 256 << 10;
 
-  private final String functionName;
+  private final BuiltInAggregate function;
   private final boolean isArray;
   private final ByteWriter result = new ByteWriter(64);
 
@@ -34,9 +35,9 @@ final class ConcatenatingAggregator implements RowAggregator {
   private int chunkedBytes;
   private boolean hasValue;
 
-  ConcatenatingAggregator(String functionName) {
-    this.functionName = functionName;
-    this.isArray = functionName.equals("array_agg");
+  ConcatenatingAggregator(BuiltInAggregate function) {
+    this.function = function;
+    this.isArray = function == BuiltInAggregate.ARRAY_AGG;
   }
 
   @Override
@@ -58,7 +59,7 @@ final class ConcatenatingAggregator implements RowAggregator {
       throw new KeelsonException(
           ErrorCode.LIMIT_EXCEEDED,
           "The result of %s exceeds the limit of %d bytes"
-              .formatted(functionName, MAX_RESULT_BYTES));
+              .formatted(function.getPlanName(), MAX_RESULT_BYTES));
     }
     if (result.getSize() >= CHUNK_BYTES) {
       finishChunk();

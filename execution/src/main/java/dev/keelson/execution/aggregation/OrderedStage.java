@@ -14,6 +14,7 @@ import dev.keelson.execution.sort.SortOrder;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.SortKey;
+import dev.keelson.spi.function.BuiltInAggregate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -72,25 +73,25 @@ public final class OrderedStage implements CallStage {
     if (!call.getClassName().isEmpty()) {
       return new UserAggregator(call, context.getUserClassLoader());
     }
-    String name = call.getFunctionName();
+    BuiltInAggregate function = BuiltInAggregate.getFunction(call);
     List<DataType> argumentTypes = TypeCodec.decodeTypes(call.getArgumentTypesList());
-    return switch (name) {
-      case "string_agg", "array_agg" -> new ConcatenatingAggregator(name);
-      case "mode", "max_by", "min_by" ->
-          new SelectingAggregator(name.equals("mode"), argumentTypes);
+    return switch (function) {
+      case STRING_AGG, ARRAY_AGG -> new ConcatenatingAggregator(function);
+      case MODE, MAX_BY, MIN_BY ->
+          new SelectingAggregator(function == BuiltInAggregate.MODE, argumentTypes);
       default -> new PercentileAggregator(new Percentile(call), context);
     };
   }
 
   /** Returns the call's order, unless its function defines one. */
   public static List<SortKey> getOrder(AggregateCall call) {
-    String name = call.getClassName().isEmpty() ? call.getFunctionName() : "";
-    return switch (name) {
-      case "median", "mode", "max_by", "min_by" ->
+    BuiltInAggregate function = BuiltInAggregate.getFunction(call);
+    return switch (function) {
+      case MEDIAN, MODE, MAX_BY, MIN_BY ->
           List.of(
               SortKey.newBuilder()
                   .setColumnIndex(call.getArgumentColumnsList().getLast())
-                  .setIsDescending(name.equals("max_by"))
+                  .setIsDescending(function == BuiltInAggregate.MAX_BY)
                   .build());
       default -> call.getOrderList();
     };
@@ -114,7 +115,7 @@ public final class OrderedStage implements CallStage {
   /** Returns the call that keeps the one result per group of {@code call}. */
   static AggregateCall createResultCall(AggregateCall call) {
     return AggregateCall.newBuilder()
-        .setFunctionName("any_value")
+        .setFunctionName(BuiltInAggregate.ANY_VALUE.getPlanName())
         .addArgumentTypes(call.getResultType())
         .setResultType(call.getResultType())
         .build();

@@ -9,6 +9,7 @@ import dev.keelson.columnar.LongColumnBuilder;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
+import dev.keelson.spi.function.BuiltInAggregate;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
@@ -23,7 +24,7 @@ public final class Percentile {
   private final List<DataType> argumentTypes;
 
   public Percentile(AggregateCall call) {
-    this.isDiscrete = call.getFunctionName().equals("percentile_disc");
+    this.isDiscrete = BuiltInAggregate.getFunction(call) == BuiltInAggregate.PERCENTILE_DISC;
     this.argumentTypes = TypeCodec.decodeTypes(call.getArgumentTypesList());
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.execution.aggregation;
 
+import dev.keelson.spi.function.BuiltInAggregate;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.Optional;
@@ -33,9 +34,9 @@ enum Statistic {
     this.argumentCount = argumentCount;
   }
 
-  static Optional<Statistic> findStatistic(String functionName) {
+  static Optional<Statistic> findStatistic(BuiltInAggregate function) {
     for (Statistic statistic : values()) {
-      if (statistic.name().equalsIgnoreCase(functionName)) {
+      if (statistic.name().equals(function.name())) {
         return Optional.of(statistic);
       }
     }

@@ -5,6 +5,7 @@ import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.expression.function.ExpressionMemory;
 import dev.keelson.execution.expression.function.Kernel;
 import dev.keelson.execution.memory.BatchSizes;
 import java.time.DateTimeException;
@@ -24,6 +25,9 @@ final class CallEvaluator extends Evaluator {
   private final Kernel kernel;
   private final Evaluator[] operands;
 
+  /** Null for a kernel that allocates a fixed size per row. */
+  private final @Nullable ExpressionMemory memory;
+
   /** The index of the only operand that is not constant, or -1. */
   private final int variableIndex;
 
@@ -35,7 +39,12 @@ final class CallEvaluator extends Evaluator {
   private @Nullable Column entryResults;
 
   CallEvaluator(
-      String functionName, Kernel kernel, List<Evaluator> operands, boolean isDeterministic) {
+      String functionName,
+      Kernel kernel,
+      List<Evaluator> operands,
+      boolean isDeterministic,
+      @Nullable ExpressionMemory memory) {
+    this.memory = memory;
     this.functionName = functionName;
     this.kernel = kernel;
     this.operands = operands.toArray(Evaluator[]::new);
@@ -90,7 +99,9 @@ final class CallEvaluator extends Evaluator {
 
   private Column applyKernel(Column[] arguments, int rowCount) {
     try {
-      return kernel.computeColumn(arguments, rowCount);
+      return memory == null
+          ? kernel.computeColumn(arguments, rowCount)
+          : memory.applyKernel(kernel, arguments, rowCount);
     } catch (ArithmeticException e) {
       throw new KeelsonException(
           ErrorCode.NUMERIC_OVERFLOW,

@@ -6,13 +6,16 @@ import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.expression.function.CallSignature;
+import dev.keelson.execution.expression.function.ExpressionMemory;
 import dev.keelson.execution.expression.function.FunctionLibrary;
 import dev.keelson.execution.expression.function.Kernel;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.Call;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.Literal;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class ExpressionCompiler {
 
   private final ClassLoader userClassLoader;
+  private final ExpressionMemory memory;
   private final Map<Expression, Evaluator> sharedEvaluators = new HashMap<>();
 
   private boolean hasBytesCall;
@@ -37,18 +41,29 @@ public final class ExpressionCompiler {
   /** The number of nondeterministic calls compiled so far. */
   private int nondeterministicCallCount;
 
+  /** Creates a compiler for use outside a task. It leaves a large constant unfolded. */
   public ExpressionCompiler(ClassLoader userClassLoader) {
     this.userClassLoader = userClassLoader;
+    this.memory = ExpressionMemory.createUnreserved();
+  }
+
+  public ExpressionCompiler(OperatorContext context) {
+    this.userClassLoader = context.getUserClassLoader();
+    this.memory = new ExpressionMemory(() -> context.createReservation("expression"));
+  }
+
+  ExpressionMemory getMemory() {
+    return memory;
   }
 
   public Filter compileFilter(Expression condition) {
     List<Evaluator> conjuncts = new ArrayList<>();
     addConjuncts(condition, conjuncts);
-    return new Filter(conjuncts);
+    return new Filter(conjuncts, memory);
   }
 
   public Projection compileProjection(List<Expression> expressions) {
-    return new Projection(compileExpressions(expressions));
+    return new Projection(compileExpressions(expressions), memory);
   }
 
   /** Returns the value of {@code expression} if it is constant and does not fail. */
@@ -65,7 +80,7 @@ public final class ExpressionCompiler {
 
   private void addConjuncts(Expression condition, List<Evaluator> conjuncts) {
     Call call = condition.getCall();
-    if (call.getFunctionName().equals("and") && call.getArgumentsCount() > 0) {
+    if (BuiltInScalar.getFunction(call) == BuiltInScalar.AND && call.getArgumentsCount() > 0) {
       call.getArgumentsList().forEach(argument -> addConjuncts(argument, conjuncts));
     } else {
       conjuncts.add(compileExpression(condition));
@@ -106,26 +121,28 @@ public final class ExpressionCompiler {
     for (Expression argument : call.getArgumentsList()) {
       types.add(TypeCodec.decodeType(argument.getType()));
     }
-    String name = call.getFunctionName();
+    BuiltInScalar function = BuiltInScalar.getFunction(call);
     hasBytesCall |=
-        type.getLayout() == ColumnLayout.BYTES && !name.equals("case") && !name.equals("coalesce");
+        type.getLayout() == ColumnLayout.BYTES
+            && function != BuiltInScalar.CASE
+            && function != BuiltInScalar.COALESCE;
     if (!FunctionLibrary.isDeterministic(call)) {
       nondeterministicCallCount++;
-      CallSignature signature = createSignature(name, type, operands, types);
+      CallSignature signature = createSignature(function, type, operands, types);
       Kernel kernel =
           call.getClassName().isEmpty()
               ? FunctionLibrary.bindFunction(signature)
-              : FunctionLibrary.bindUserFunction(signature, call.getClassName(), userClassLoader);
-      return new CallEvaluator(name, kernel, operands, false);
+              : FunctionLibrary.bindUserFunction(call, signature, userClassLoader);
+      return new CallEvaluator(call.getFunctionName(), kernel, operands, false, memory);
     }
     Evaluator evaluator =
-        switch (name) {
-          case "and", "or" -> compileLogical(name.equals("and"), operands);
-          case "case" -> new CaseEvaluator(type, operands);
-          case "coalesce" -> compileCoalesce(type, operands);
-          case "true_or_failing" -> new TolerantEvaluator(operands.getFirst());
-          case "in" -> compileIn(operands, types);
-          default -> bindCall(name, type, operands, types);
+        switch (function) {
+          case AND, OR -> compileLogical(function == BuiltInScalar.AND, operands);
+          case CASE -> new CaseEvaluator(type, operands);
+          case COALESCE -> compileCoalesce(type, operands);
+          case TRUE_OR_FAILING -> new TolerantEvaluator(operands.getFirst());
+          case IN -> compileIn(operands, types);
+          default -> bindCall(function, type, operands, types);
         };
     return areConstant(operands) ? foldConstant(evaluator) : evaluator;
   }
@@ -144,15 +161,15 @@ public final class ExpressionCompiler {
     return result;
   }
 
-  private static Evaluator compileIn(List<Evaluator> operands, List<DataType> types) {
+  private Evaluator compileIn(List<Evaluator> operands, List<DataType> types) {
     if (areConstant(operands.subList(1, operands.size()))) {
-      return bindCall("in", DataType.BOOLEAN, operands, types);
+      return bindCall(BuiltInScalar.IN, DataType.BOOLEAN, operands, types);
     }
     List<Evaluator> comparisons = new ArrayList<>();
     for (int index = 1; index < operands.size(); index++) {
       comparisons.add(
           bindCall(
-              "equal",
+              BuiltInScalar.EQUAL,
               DataType.BOOLEAN,
               List.of(operands.getFirst(), operands.get(index)),
               List.of(types.getFirst(), types.get(index))));
@@ -160,21 +177,25 @@ public final class ExpressionCompiler {
     return new LogicalEvaluator(false, comparisons);
   }
 
-  private static Evaluator bindCall(
-      String name, DataType type, List<Evaluator> operands, List<DataType> types) {
-    Kernel kernel = FunctionLibrary.bindFunction(createSignature(name, type, operands, types));
+  private Evaluator bindCall(
+      BuiltInScalar function, DataType type, List<Evaluator> operands, List<DataType> types) {
+    Kernel kernel = FunctionLibrary.bindFunction(createSignature(function, type, operands, types));
+    boolean hasBytes =
+        type.getLayout() == ColumnLayout.BYTES
+            || (!types.isEmpty() && !types.getFirst().fields().isEmpty());
     return kernel.equals(Kernel.IDENTITY)
         ? operands.getFirst()
-        : new CallEvaluator(name, kernel, operands, true);
+        : new CallEvaluator(
+            function.getPlanName(), kernel, operands, true, hasBytes ? memory : null);
   }
 
   private static CallSignature createSignature(
-      String name, DataType type, List<Evaluator> operands, List<DataType> types) {
+      BuiltInScalar function, DataType type, List<Evaluator> operands, List<DataType> types) {
     List<@Nullable Column> constants = new ArrayList<>();
     for (Evaluator operand : operands) {
       constants.add(operand instanceof Evaluator.Constant constant ? constant.getValue() : null);
     }
-    return new CallSignature(name, type, types, constants);
+    return new CallSignature(function, type, types, constants);
   }
 
   private static boolean areConstant(List<Evaluator> operands) {
@@ -186,10 +207,13 @@ public final class ExpressionCompiler {
     return true;
   }
 
-  private static Evaluator foldConstant(Evaluator evaluator) {
+  private Evaluator foldConstant(Evaluator evaluator) {
     try {
-      return new Evaluator.Constant(new Scope(new RowBatch(1)).evaluate(evaluator));
+      Column value = new Scope(new RowBatch(1)).evaluate(evaluator);
+      memory.retainResults();
+      return new Evaluator.Constant(value);
     } catch (KeelsonException _) {
+      memory.releaseResults();
       return evaluator;
     }
   }

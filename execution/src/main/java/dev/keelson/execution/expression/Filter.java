@@ -1,13 +1,16 @@
 package dev.keelson.execution.expression;
 
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.expression.function.ExpressionMemory;
 import java.util.List;
 
 /** A compiled condition. Not thread-safe. */
 public final class Filter {
   private final List<Evaluator> conjuncts;
+  private final ExpressionMemory memory;
 
-  Filter(List<Evaluator> conjuncts) {
+  Filter(List<Evaluator> conjuncts, ExpressionMemory memory) {
+    this.memory = memory;
     this.conjuncts = conjuncts;
   }
 
@@ -17,7 +20,9 @@ public final class Filter {
    * @param selectedRowIndexes has at least one element per row of {@code batch}
    */
   public int selectRows(RowBatch batch, int[] selectedRowIndexes) {
-    return selectRows(new Scope(batch), selectedRowIndexes);
+    int selectedCount = selectRows(new Scope(batch), selectedRowIndexes);
+    memory.releaseResults();
+    return selectedCount;
   }
 
   int selectRows(Scope scope, int[] selectedRowIndexes) {

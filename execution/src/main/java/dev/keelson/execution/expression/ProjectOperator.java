@@ -4,6 +4,7 @@ import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorContext;
+import dev.keelson.execution.expression.function.ExpressionMemory;
 import dev.keelson.execution.memory.PieceSizer;
 import dev.keelson.protocol.plan.ProjectNode;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ public final class ProjectOperator implements Operator {
   private final @Nullable Filter filter;
   private final Projection projection;
   private final BatchConsumer output;
+  private final ExpressionMemory memory;
   private final boolean hasBytesCall;
   private int[] selectedRowIndexes = {};
 
@@ -21,10 +23,11 @@ public final class ProjectOperator implements Operator {
   private final PieceSizer pieceSizer = new PieceSizer();
 
   public ProjectOperator(ProjectNode node, OperatorContext context, BatchConsumer output) {
-    ExpressionCompiler compiler = new ExpressionCompiler(context.getUserClassLoader());
+    ExpressionCompiler compiler = new ExpressionCompiler(context);
     this.filter = node.hasCondition() ? compiler.compileFilter(node.getCondition()) : null;
     this.projection = compiler.compileProjection(node.getProjectionsList());
     this.output = output;
+    this.memory = compiler.getMemory();
     this.hasBytesCall = compiler.hasBytesCall();
   }
 
@@ -32,12 +35,14 @@ public final class ProjectOperator implements Operator {
   public void addBatch(int inputIndex, RowBatch batch) {
     if (!hasBytesCall) {
       projectScope(new Scope(batch), batch.getRowCount());
+      memory.releaseResults();
       return;
     }
     for (int offset = 0; offset < batch.getRowCount(); ) {
       int count = Math.min(pieceSizer.getRowCount(), batch.getRowCount() - offset);
       Scope scope = new Scope(batch.slice(offset, count));
       projectScope(scope, count);
+      memory.releaseResults();
       offset += count;
       pieceSizer.recordPiece(count, scope.getComputedBytes());
     }

@@ -2,19 +2,24 @@ package dev.keelson.execution.expression;
 
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.expression.function.ExpressionMemory;
 import java.util.List;
 
 /** A compiled list of expressions. Not thread-safe. */
 public final class Projection {
   private final List<Evaluator> evaluators;
+  private final ExpressionMemory memory;
 
-  Projection(List<Evaluator> evaluators) {
+  Projection(List<Evaluator> evaluators, ExpressionMemory memory) {
+    this.memory = memory;
     this.evaluators = evaluators;
   }
 
   /** Returns one column per expression. */
   public RowBatch projectRows(RowBatch batch) {
-    return projectRows(new Scope(batch));
+    RowBatch result = projectRows(new Scope(batch));
+    memory.releaseResults();
+    return result;
   }
 
   RowBatch projectRows(Scope scope) {

@@ -55,8 +55,7 @@ public final class JoinOperator implements Operator {
     residualFilter =
         schema.residualCondition == null
             ? null
-            : new ExpressionCompiler(context.getUserClassLoader())
-                .compileFilter(schema.residualCondition);
+            : new ExpressionCompiler(context).compileFilter(schema.residualCondition);
     reservation = context.createReservation("Join");
     buildBuffer = new BuildBuffer(schema, reservation);
     if (node.getIsBuildShared()) {

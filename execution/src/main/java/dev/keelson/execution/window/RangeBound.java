@@ -12,6 +12,7 @@ import dev.keelson.protocol.plan.Call;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.FrameBound;
 import dev.keelson.protocol.plan.SortKey;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.List;
 
 /**
@@ -43,13 +44,18 @@ final class RangeBound implements FrameLocator.Bound {
     DataType wideType = getWideType(sourceType, offsetType);
     Expression column =
         Expression.newBuilder().setType(TypeCodec.encodeType(sourceType)).setColumnIndex(0).build();
-    Expression wideKey = createCall("cast", wideType, column);
+    Expression wideKey = createCall(BuiltInScalar.CAST, wideType, column);
     boolean isAdded = (bound.getKind() == FrameBound.Kind.FOLLOWING) != key.getIsDescending();
     ExpressionCompiler compiler = new ExpressionCompiler(RangeBound.class.getClassLoader());
     Projection keyProjection = compiler.compileProjection(List.of(wideKey));
     this.boundProjection =
         compiler.compileProjection(
-            List.of(createCall(isAdded ? "add" : "subtract", wideType, wideKey, offset)));
+            List.of(
+                createCall(
+                    isAdded ? BuiltInScalar.ADD : BuiltInScalar.SUBTRACT,
+                    wideType,
+                    wideKey,
+                    offset)));
     this.order =
         new SortOrder(List.of(key.toBuilder().setColumnIndex(0).build()), List.of(wideType));
     this.keyColumn = new int[] {key.getColumnIndex()};
@@ -71,11 +77,13 @@ final class RangeBound implements FrameLocator.Bound {
   }
 
   private static Expression createCall(
-      String functionName, DataType type, Expression... arguments) {
+      BuiltInScalar function, DataType type, Expression... arguments) {
     return Expression.newBuilder()
         .setType(TypeCodec.encodeType(type))
         .setCall(
-            Call.newBuilder().setFunctionName(functionName).addAllArguments(List.of(arguments)))
+            Call.newBuilder()
+                .setFunctionName(function.getPlanName())
+                .addAllArguments(List.of(arguments)))
         .build();
   }
 

@@ -11,6 +11,7 @@ import dev.keelson.execution.aggregation.Percentile;
 import dev.keelson.execution.aggregation.RetractableAccumulator;
 import dev.keelson.execution.sort.SortedRows;
 import dev.keelson.protocol.plan.AggregateCall;
+import dev.keelson.spi.function.BuiltInAggregate;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -21,9 +22,13 @@ import java.util.function.BiConsumer;
  * arguments of all rows once, and counts the {@link ValueRanks} of the rows in the frame.
  */
 final class RankedAggregate implements MovingAggregate {
-  private static final Set<String> PERCENTILES =
-      Set.of("median", "percentile_cont", "percentile_disc");
-  private static final Set<String> SELECTIONS = Set.of("mode", "max_by", "min_by");
+  private static final Set<BuiltInAggregate> PERCENTILES =
+      Set.of(
+          BuiltInAggregate.MEDIAN,
+          BuiltInAggregate.PERCENTILE_CONT,
+          BuiltInAggregate.PERCENTILE_DISC);
+  private static final Set<BuiltInAggregate> SELECTIONS =
+      Set.of(BuiltInAggregate.MODE, BuiltInAggregate.MAX_BY, BuiltInAggregate.MIN_BY);
   private static final int[] FIRST_GROUP = {0};
 
   /** Derives a function's result from the counts. */
@@ -54,10 +59,10 @@ final class RankedAggregate implements MovingAggregate {
     if (call.getIsDistinct()) {
       counts = new RankCounts(rankCount, RankCounts.Summary.NONE);
       function = new DistinctFunction(call);
-    } else if (call.getFunctionName().equals("mode")) {
+    } else if (BuiltInAggregate.getFunction(call) == BuiltInAggregate.MODE) {
       counts = new RankCounts(rankCount, RankCounts.Summary.MAXIMUM);
       function = results -> appendFirstArgument(counts.findMostFrequentRank(), results);
-    } else if (PERCENTILES.contains(call.getFunctionName())) {
+    } else if (PERCENTILES.contains(BuiltInAggregate.getFunction(call))) {
       counts = new RankCounts(rankCount, RankCounts.Summary.SUM);
       Percentile percentile = new Percentile(call);
       function = results -> appendPercentile(percentile, results);
@@ -83,11 +88,11 @@ final class RankedAggregate implements MovingAggregate {
   }
 
   private static boolean isSupported(AggregateCall call) {
-    String name = call.getFunctionName();
+    BuiltInAggregate function = BuiltInAggregate.getFunction(call);
     return call.getIsDistinct()
         ? Accumulators.isRetractable(call)
         : call.getClassName().isEmpty()
-            && (PERCENTILES.contains(name) || SELECTIONS.contains(name));
+            && (PERCENTILES.contains(function) || SELECTIONS.contains(function));
   }
 
   @Override

@@ -4,13 +4,11 @@ import dev.keelson.columnar.Column;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.execution.sort.RowSet;
 import dev.keelson.protocol.plan.AggregateCall;
+import dev.keelson.spi.function.BuiltInAggregate;
 import java.util.Arrays;
-import java.util.Set;
 
 /** The functions of a row's position in its partition. */
 final class RankingFunction implements WindowFunction {
-  static final Set<String> NAMES =
-      Set.of("row_number", "rank", "dense_rank", "percent_rank", "cume_dist", "ntile");
 
   private final AggregateCall call;
   private final WindowRows window;
@@ -25,13 +23,13 @@ final class RankingFunction implements WindowFunction {
     int[] starts = chunk.getPartitionStarts();
     int offset = chunk.getOffset();
     long[] values = new long[chunk.getRowCount()];
-    switch (call.getFunctionName()) {
-      case "row_number" -> Arrays.setAll(values, index -> offset + index - starts[index] + 1L);
-      case "rank" -> {
+    switch (BuiltInAggregate.getFunction(call)) {
+      case ROW_NUMBER -> Arrays.setAll(values, index -> offset + index - starts[index] + 1L);
+      case RANK -> {
         int[] peerStarts = chunk.getPeerStarts();
         Arrays.setAll(values, index -> peerStarts[index] - starts[index] + 1L);
       }
-      case "dense_rank" -> {
+      case DENSE_RANK -> {
         RowSet peers = window.getPeerStarts();
         Arrays.setAll(
             values,
@@ -39,8 +37,8 @@ final class RankingFunction implements WindowFunction {
                 peers.countMembersBefore(offset + index + 1)
                     - peers.countMembersBefore(starts[index]));
       }
-      case "percent_rank" -> computeFractions(chunk, chunk.getPeerStarts(), 1, values);
-      case "cume_dist" -> computeFractions(chunk, chunk.getPeerEnds(), 0, values);
+      case PERCENT_RANK -> computeFractions(chunk, chunk.getPeerStarts(), 1, values);
+      case CUME_DIST -> computeFractions(chunk, chunk.getPeerEnds(), 0, values);
       default -> {
         return computeTiles(chunk, values);
       }
@@ -65,7 +63,8 @@ final class RankingFunction implements WindowFunction {
     int[] ends = chunk.getPartitionEnds();
     for (int index = 0; index < values.length; index++) {
       if (!tileCounts.isNull(index)) {
-        long tileCount = ValueFunction.checkPositive(tileCounts.getLong(index), "ntile");
+        long tileCount =
+            ValueFunction.checkPositive(tileCounts.getLong(index), BuiltInAggregate.NTILE);
         long position = (long) chunk.getOffset() + index - starts[index];
         long smallSize = (ends[index] - starts[index]) / tileCount;
         // The first tiles have one row more than the others.

@@ -4,6 +4,7 @@ import dev.keelson.columnar.Column;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.execution.ColumnIndexes;
 import dev.keelson.protocol.plan.WindowCall;
+import dev.keelson.spi.function.BuiltInAggregate;
 import java.util.Set;
 
 /**
@@ -13,9 +14,8 @@ import java.util.Set;
  * argument and no gap, each row is an interval that ends there.
  */
 public final class SessionFunction implements WindowFunction {
-  public static final String START_NAME = "session_start";
-  public static final String END_NAME = "session_end";
-  public static final Set<String> NAMES = Set.of(START_NAME, END_NAME);
+  public static final Set<BuiltInAggregate> FUNCTIONS =
+      Set.of(BuiltInAggregate.SESSION_START, BuiltInAggregate.SESSION_END);
 
   private final boolean isStart;
   private final long gapMicros;
@@ -25,7 +25,7 @@ public final class SessionFunction implements WindowFunction {
   private long resultMicros;
 
   SessionFunction(WindowCall call, WindowRows window) {
-    isStart = call.getFunction().getFunctionName().equals(START_NAME);
+    isStart = BuiltInAggregate.getFunction(call.getFunction()) == BuiltInAggregate.SESSION_START;
     gapMicros = call.getFrameEnd().getOffset().getLiteral().getLongValue();
     times =
         new RowCursor(

@@ -14,6 +14,7 @@ import dev.keelson.execution.hash.GroupTable;
 import dev.keelson.execution.sort.SortedRows;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
+import dev.keelson.spi.function.BuiltInAggregate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -59,9 +60,9 @@ final class SlidingAggregate implements WindowFunction {
         new RowCursor(rows, arguments.getColumnIndexes(), arguments::selectArguments);
     this.leavingRows =
         new RowCursor(rows, arguments.getColumnIndexes(), arguments::selectArguments);
-    boolean isMaximum = call.getFunctionName().equals("max");
+    boolean isMaximum = BuiltInAggregate.getFunction(call) == BuiltInAggregate.MAX;
     this.extrema =
-        isMaximum || call.getFunctionName().equals("min")
+        isMaximum || BuiltInAggregate.getFunction(call) == BuiltInAggregate.MIN
             ? new ExtremumQueue(
                 isMaximum, TypeCodec.decodeType(call.getArgumentTypes(0)), frames.hasFixedStart())
             : null;
@@ -75,10 +76,10 @@ final class SlidingAggregate implements WindowFunction {
         call.getArgumentTypesCount() == 0
             ? DataType.BIGINT
             : TypeCodec.decodeType(call.getArgumentTypes(0));
-    return switch (call.getFunctionName()) {
-      case "count" -> true;
-      case "sum", "avg" -> type.getLayout() == ColumnLayout.LONG && !type.isFloatingPoint();
-      case "min", "max" -> type.getLayout() == ColumnLayout.LONG;
+    return switch (BuiltInAggregate.getFunction(call)) {
+      case COUNT -> true;
+      case SUM, AVG -> type.getLayout() == ColumnLayout.LONG && !type.isFloatingPoint();
+      case MIN, MAX -> type.getLayout() == ColumnLayout.LONG;
       default -> false;
     };
   }
@@ -112,10 +113,10 @@ final class SlidingAggregate implements WindowFunction {
     Column counts = new LongColumn(rowCount, valueCounts, null);
     Column results = new LongColumn(rowCount, values, nulls);
     Column wraps = new LongColumn(rowCount, wrapCounts, null);
-    return switch (call.getFunctionName()) {
-      case "count" -> counts;
-      case "sum" -> finishStates(new RowBatch(rowCount, results, wraps));
-      case "avg" -> finishStates(new RowBatch(rowCount, results, wraps, counts));
+    return switch (BuiltInAggregate.getFunction(call)) {
+      case COUNT -> counts;
+      case SUM -> finishStates(new RowBatch(rowCount, results, wraps));
+      case AVG -> finishStates(new RowBatch(rowCount, results, wraps, counts));
       default -> results;
     };
   }

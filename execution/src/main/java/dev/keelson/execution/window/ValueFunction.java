@@ -9,12 +9,11 @@ import dev.keelson.execution.sort.RowSet;
 import dev.keelson.execution.sort.SortedRows;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.WindowCall;
-import java.util.Set;
+import dev.keelson.spi.function.BuiltInAggregate;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that return another row's value: LAG, LEAD, FIRST_VALUE, LAST_VALUE, NTH_VALUE. */
 final class ValueFunction implements WindowFunction {
-  static final Set<String> NAMES = Set.of("lag", "lead", "first_value", "last_value", "nth_value");
 
   private static final int NO_ROW = -1;
 
@@ -37,20 +36,21 @@ final class ValueFunction implements WindowFunction {
             : null;
   }
 
-  static long checkPositive(long value, String functionName) {
+  static long checkPositive(long value, BuiltInAggregate function) {
     if (value < 1) {
       throw new KeelsonException(
           ErrorCode.INVALID_ARGUMENT,
-          "The argument of %s is %d; expected at least 1".formatted(functionName, value));
+          "The argument of %s is %d; expected at least 1".formatted(function, value));
     }
     return value;
   }
 
   @Override
   public Column computeChunk(Chunk chunk) {
-    String name = call.getFunctionName();
+    BuiltInAggregate function = BuiltInAggregate.getFunction(call);
     LongColumn distances = (LongColumn) findArgument(chunk, 1);
-    int direction = name.equals("lag") ? -1 : name.equals("lead") ? 1 : 0;
+    int direction =
+        function == BuiltInAggregate.LAG ? -1 : function == BuiltInAggregate.LEAD ? 1 : 0;
     if (direction != 0
         && distances == null
         && countedRows == null
@@ -61,7 +61,8 @@ final class ValueFunction implements WindowFunction {
     if (direction != 0) {
       findDistantRows(chunk, distances, direction, targets);
     } else {
-      findFrameRows(frames.locateFrames(chunk), distances, name.equals("last_value"), targets);
+      findFrameRows(
+          frames.locateFrames(chunk), distances, function == BuiltInAggregate.LAST_VALUE, targets);
     }
     int[] readRows = new int[targets.length];
     for (int index = 0; index < targets.length; index++) {
@@ -155,7 +156,10 @@ final class ValueFunction implements WindowFunction {
       if (ordinals != null && ordinals.isNull(index)) {
         targets[index] = NO_ROW;
       } else {
-        long ordinal = ordinals == null ? 1 : checkPositive(ordinals.getLong(index), "nth_value");
+        long ordinal =
+            ordinals == null
+                ? 1
+                : checkPositive(ordinals.getLong(index), BuiltInAggregate.NTH_VALUE);
         targets[index] =
             findNthRow(located.starts()[index], located.ends()[index], isLast ? -1 : ordinal);
       }

@@ -20,6 +20,8 @@ import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.WindowCall;
 import dev.keelson.protocol.plan.WindowNode;
+import dev.keelson.spi.function.BuiltInAggregate;
+import dev.keelson.spi.function.FunctionProperty;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -64,10 +66,10 @@ public final class WindowOperator implements Operator {
     this.sorter = new PartitionSorter("Window", inputTypes, partitionColumns, order, context);
   }
 
-  /** Returns whether the lower-case {@code functionName} is a window function and no aggregate. */
-  public static boolean isWindowFunction(String functionName) {
-    return RankingFunction.NAMES.contains(functionName)
-        || ValueFunction.NAMES.contains(functionName);
+  /** Returns whether {@code function} is a window function and no aggregate. */
+  public static boolean isWindowFunction(BuiltInAggregate function) {
+    return function.hasProperty(FunctionProperty.RANKING)
+        || function.hasProperty(FunctionProperty.NAVIGATION);
   }
 
   @Override
@@ -109,14 +111,14 @@ public final class WindowOperator implements Operator {
 
   private WindowFunction createFunction(WindowCall call, WindowRows window) {
     AggregateCall function = AggregateFunctions.removeRedundantDistinct(call.getFunction());
-    if (RankingFunction.NAMES.contains(function.getFunctionName())) {
+    if (BuiltInAggregate.getFunction(function).hasProperty(FunctionProperty.RANKING)) {
       return new RankingFunction(function, window);
     }
-    if (SessionFunction.NAMES.contains(function.getFunctionName())) {
+    if (SessionFunction.FUNCTIONS.contains(BuiltInAggregate.getFunction(function))) {
       return new SessionFunction(call, window);
     }
     FrameLocator frames = new FrameLocator(call, node.getOrderList(), types, window);
-    if (ValueFunction.NAMES.contains(function.getFunctionName())) {
+    if (BuiltInAggregate.getFunction(function).hasProperty(FunctionProperty.NAVIGATION)) {
       return new ValueFunction(call, frames, window);
     }
     boolean hasExclusion = frames.hasExclusion();

@@ -15,6 +15,8 @@ import dev.keelson.protocol.plan.Literal;
 import dev.keelson.protocol.plan.SortKey;
 import dev.keelson.protocol.plan.WindowCall;
 import dev.keelson.protocol.plan.WindowNode;
+import dev.keelson.spi.function.BuiltInAggregate;
+import dev.keelson.spi.function.FunctionProperty;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -186,8 +188,10 @@ class WindowOperatorTest {
                 TYPES,
                 arguments.stream().map(COLUMNS::indexOf).toArray(Integer[]::new))
             .setIsDistinct(isDistinct);
-    boolean isAggregate = !WindowOperator.isWindowFunction(name);
-    boolean ignoresNulls = ValueFunction.NAMES.contains(name) && random.nextBoolean();
+    boolean isAggregate = !WindowOperator.isWindowFunction(BuiltInAggregate.getBySqlName(name));
+    boolean ignoresNulls =
+        BuiltInAggregate.getBySqlName(name).hasProperty(FunctionProperty.NAVIGATION)
+            && random.nextBoolean();
     // DuckDB 1.5 returned a wrong MIN(DISTINCT) under EXCLUDE, so it computes the equal MIN.
     String sql =
         "%s(%s%s%s)"

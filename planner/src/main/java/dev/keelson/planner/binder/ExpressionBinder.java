@@ -2,6 +2,7 @@ package dev.keelson.planner.binder;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.parser.SyntaxNodes;
+import dev.keelson.planner.expression.CastTargets;
 import dev.keelson.planner.expression.FunctionAliases;
 import dev.keelson.planner.relational.Operation;
 import dev.keelson.planner.relational.RexNodes;
@@ -78,7 +79,8 @@ final class ExpressionBinder {
    */
   SqlNode bindLeaves(SqlNode node) {
     return switch (node) {
-      case BoundValue _, SqlIntervalQualifier _, SqlDataTypeSpec _ -> node;
+      case BoundValue _, SqlIntervalQualifier _ -> node;
+      case SqlDataTypeSpec type -> CastTargets.requireSupported(type);
       case SqlIdentifier name -> bindName(name);
       case SqlLiteral literal -> bindLiteral(literal);
       case SqlNodeList list -> new SqlNodeList(bindOperands(list), list.getParserPosition());

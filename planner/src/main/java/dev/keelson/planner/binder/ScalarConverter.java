@@ -2,6 +2,7 @@ package dev.keelson.planner.binder;
 
 import dev.keelson.columnar.DataType;
 import dev.keelson.planner.expression.Convertlets;
+import dev.keelson.planner.expression.ExactRexBuilder;
 import dev.keelson.planner.expression.ImplicitCasts;
 import dev.keelson.planner.expression.TypeMapping;
 import dev.keelson.planner.script.TypeAliases;
@@ -17,7 +18,6 @@ import org.apache.calcite.plan.hep.HepProgram;
 import org.apache.calcite.prepare.CalciteCatalogReader;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeField;
-import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlCallBinding;
@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * resolves no column and sees no subquery.
  */
 final class ScalarConverter {
-  static final RexBuilder BUILDER = new RexBuilder(TypeMapping.TYPE_FACTORY);
+  static final ExactRexBuilder BUILDER = new ExactRexBuilder();
   static final RelDataType BOOLEAN = TypeMapping.toCalciteType(DataType.BOOLEAN);
 
   private static final SqlConformance CONFORMANCE =
@@ -138,7 +138,7 @@ final class ScalarConverter {
   static RexNode castValue(RexNode value, RelDataType type) {
     return toNullable(value.getType()).equals(type)
         ? value
-        : BUILDER.makeAbstractCast(type, value, false);
+        : BUILDER.createImplicitCast(SqlParserPos.ZERO, type, value);
   }
 
   static RexNode selectField(RexNode row, SqlIdentifier name) {
@@ -218,9 +218,7 @@ final class ScalarConverter {
         distinctTypes.size() == 1
             ? distinctTypes.getFirst()
             : TypeMapping.TYPE_FACTORY.leastRestrictive(distinctTypes);
-    if (type == null) {
-      type = validator.getTypeCoercion().getWiderTypeFor(distinctTypes, true);
-    }
+
     if (type == null) {
       throw new BindException(
           position,

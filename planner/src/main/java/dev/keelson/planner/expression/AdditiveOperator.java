@@ -43,34 +43,34 @@ final class AdditiveOperator extends SqlBinaryOperator {
   @Override
   public RelDataType inferReturnType(SqlOperatorBinding binding) {
     DataType type = findDateTimeResult(binding);
-    // Calcite keeps the datetime operand's precision, although an interval can add microseconds.
-    return type == null
-        ? TypeMapping.widenFractionalSeconds(super.inferReturnType(binding))
-        : TypeMapping.toCalciteType(type);
+    return type == null ? super.inferReturnType(binding) : TypeMapping.toCalciteType(type);
   }
 
   private @Nullable DataType findDateTimeResult(SqlOperatorBinding binding) {
     RelDataType left = binding.getOperandType(0);
     RelDataType right = binding.getOperandType(1);
     if (getKind() == SqlKind.PLUS) {
-      return isDate(left)
-          ? findDateShiftResult(right)
-          : isDate(right) ? findDateShiftResult(left) : null;
+      return SqlTypeUtil.isDatetime(left)
+          ? findShiftResult(left, right)
+          : findShiftResult(right, left);
     }
-    if (SqlTypeUtil.isDatetime(left) && SqlTypeUtil.isDatetime(right)) {
+    if (SqlTypeUtil.isDatetime(left)
+        && SqlTypeUtil.isDatetime(right)
+        && (left.getSqlTypeName() == SqlTypeName.TIME)
+            == (right.getSqlTypeName() == SqlTypeName.TIME)) {
       return isDate(left) && isDate(right) ? DataType.INTEGER : DataType.INTERVAL_DAY;
     }
-    return isDate(left) ? findDateShiftResult(right) : null;
+    return findShiftResult(left, right);
   }
 
-  private static @Nullable DataType findDateShiftResult(RelDataType shift) {
+  private static @Nullable DataType findShiftResult(RelDataType base, RelDataType shift) {
     SqlIntervalQualifier interval = shift.getIntervalQualifier();
-    if (interval != null) {
-      return interval.isYearMonth() || shift.getSqlTypeName() == SqlTypeName.INTERVAL_DAY
-          ? null
-          : DataType.TIMESTAMP;
+    if (interval == null || !SqlTypeUtil.isDatetime(base)) {
+      return isDate(base) && SqlTypeUtil.isIntType(shift) ? DataType.DATE : null;
     }
-    return SqlTypeUtil.isIntType(shift) ? DataType.DATE : null;
+    boolean isWholeDays =
+        interval.isYearMonth() || shift.getSqlTypeName() == SqlTypeName.INTERVAL_DAY;
+    return isDate(base) && !isWholeDays ? DataType.TIMESTAMP : TypeMapping.toDataType(base);
   }
 
   private static boolean isDate(RelDataType type) {

@@ -2,16 +2,21 @@ package dev.keelson.planner.expression;
 
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.TypeDescriptor;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
-/** Casts operands to the types that the kernels expect. */
+/** The rules of implicit conversion. A converted value equals the original, or the job fails. */
 public final class Coercions {
   private static final List<TypeKind> INTEGER_KINDS =
       List.of(TypeKind.TINYINT, TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT);
@@ -20,6 +25,11 @@ public final class Coercions {
   /** In the order in which one converts to the next implicitly. */
   private static final List<TypeKind> DATETIME_KINDS =
       List.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMP_TZ);
+
+  /** Every decimal with this many digits is the shortest text of the nearest DOUBLE. */
+  private static final int DOUBLE_DIGIT_COUNT = 15;
+
+  private static final int REAL_DIGIT_COUNT = 6;
 
   private Coercions() {}
 
@@ -35,6 +45,10 @@ public final class Coercions {
     return isInteger(type) || type.isFloatingPoint() || type.kind() == TypeKind.DECIMAL;
   }
 
+  static boolean hasDate(DataType type) {
+    return DATETIME_KINDS.contains(type.kind());
+  }
+
   /** Returns whether INSERT casts {@code source} to {@code target} implicitly. */
   public static boolean isAssignable(DataType source, DataType target) {
     return source.kind() == target.kind()
@@ -47,7 +61,8 @@ public final class Coercions {
   public static Expression toOrderKey(Expression key) {
     return key.getType().getFieldsCount() == 0
         ? key
-        : Expressions.createCall("order_key", TypeCodec.encodeType(DataType.VARBINARY), key);
+        : Expressions.createCall(
+            BuiltInScalar.ORDER_KEY, TypeCodec.encodeType(DataType.VARBINARY), key);
   }
 
   /** Like {@link #toOrderKey}, and {@link #fromReversibleKey} restores the value. */
@@ -55,30 +70,79 @@ public final class Coercions {
     Expression key = toOrderKey(value);
     return key.equals(value)
         ? value
-        : Expressions.createCall("attach_value", key.getType(), key, value);
+        : Expressions.createCall(BuiltInScalar.ATTACH_VALUE, key.getType(), key, value);
   }
 
   public static Expression fromReversibleKey(Expression key, TypeDescriptor valueType) {
     return valueType.getFieldsCount() == 0
         ? key
-        : Expressions.createCall("detach_value", valueType, key);
+        : Expressions.createCall(BuiltInScalar.DETACH_VALUE, valueType, key);
   }
 
-  public static List<Expression> castAll(List<Expression> operands, TypeDescriptor type) {
-    return operands.stream().map(operand -> Expressions.createCast(operand, type)).toList();
+  /** Returns {@code value} as {@code type}. It fails for a value that the type cannot represent. */
+  public static Expression castImplicitly(Expression value, TypeDescriptor type) {
+    return isLossless(value, TypeCodec.decodeType(type))
+        ? Expressions.createCast(value, type)
+        : Expressions.createCall(BuiltInScalar.EXACT_CAST, type, value);
   }
 
-  /** Casts the operands of a comparison to the narrowest type that holds all of them. */
-  public static List<Expression> castToCommonType(List<Expression> operands) {
+  static List<Expression> castAll(List<Expression> operands, TypeDescriptor type) {
+    return operands.stream().map(operand -> castImplicitly(operand, type)).toList();
+  }
+
+  /** Returns whether CAST keeps {@code value} whenever it does not fail. */
+  static boolean isLossless(Expression value, DataType target) {
+    return Expressions.isNull(value) || isLossless(getType(castIntegerToDecimal(value)), target);
+  }
+
+  private static boolean isLossless(DataType source, DataType target) {
+    if (source.equals(target)) {
+      return true;
+    }
+    if (source.kind() == TypeKind.VARCHAR) {
+      return target.kind() != TypeKind.DECIMAL
+          && target.kind() != TypeKind.DATE
+          && target.kind() != TypeKind.TIMESTAMP;
+    }
+    if (source.isFloatingPoint()) {
+      return !isNumeric(target) || target.kind() == TypeKind.DOUBLE;
+    }
+    return switch (target.kind()) {
+      case DOUBLE -> toDecimalType(source).precision() <= DOUBLE_DIGIT_COUNT;
+      case REAL -> toDecimalType(source).precision() <= REAL_DIGIT_COUNT;
+      case TINYINT, SMALLINT, INTEGER, BIGINT, DECIMAL -> source.scale() <= target.scale();
+      case BOOLEAN, DATE, TIME -> false;
+      default ->
+          IntStream.range(0, Math.min(source.fields().size(), target.fields().size()))
+              .allMatch(
+                  index ->
+                      isLossless(
+                          source.fields().get(index).type(), target.fields().get(index).type()));
+    };
+  }
+
+  static List<Expression> castToCommonType(List<Expression> operands) {
+    return castAll(operands, TypeCodec.encodeType(getCommonType(operands)));
+  }
+
+  /** Throws {@code INVALID_SQL} if the operands have no common type. */
+  static DataType getCommonType(List<Expression> operands) {
     boolean hasDecimal =
         operands.stream().anyMatch(operand -> getType(operand).kind() == TypeKind.DECIMAL);
-    DataType commonType =
-        operands.stream()
-            .filter(operand -> !Expressions.isNull(operand))
-            .map(operand -> getType(hasDecimal ? castIntegerToDecimal(operand) : operand))
-            .reduce(Coercions::findCommonType)
-            .orElse(DataType.INTEGER);
-    return castAll(operands, TypeCodec.encodeType(commonType));
+    return operands.stream()
+        .filter(operand -> !Expressions.isNull(operand))
+        .map(operand -> getType(hasDecimal ? castIntegerToDecimal(operand) : operand))
+        .reduce(Coercions::getCommonType)
+        .orElse(DataType.INTEGER);
+  }
+
+  private static DataType getCommonType(DataType left, DataType right) {
+    return findCommonType(left, right)
+        .orElseThrow(
+            () ->
+                new KeelsonException(
+                    ErrorCode.INVALID_SQL,
+                    "Types %s and %s cannot be compared".formatted(left, right)));
   }
 
   /** Casts an integer to a DECIMAL that holds it: a literal to one with no more digits than it. */
@@ -101,31 +165,48 @@ public final class Coercions {
         : type;
   }
 
-  private static DataType findCommonType(DataType left, DataType right) {
+  /** Returns the type to which values of both types convert implicitly. */
+  static Optional<DataType> findCommonType(DataType left, DataType right) {
     if (left.equals(right)) {
-      return left;
+      return Optional.of(left);
     }
     for (List<TypeKind> kinds : List.of(INTEGER_KINDS, DATETIME_KINDS)) {
       if (kinds.contains(left.kind()) && kinds.contains(right.kind())) {
-        return kinds.indexOf(left.kind()) > kinds.indexOf(right.kind()) ? left : right;
+        return Optional.of(kinds.indexOf(left.kind()) > kinds.indexOf(right.kind()) ? left : right);
       }
     }
     if (isNumeric(left) && isNumeric(right)) {
-      return left.isFloatingPoint() || right.isFloatingPoint()
-          ? DataType.DOUBLE
-          : findCommonDecimalType(toDecimalType(left), toDecimalType(right), 0);
+      return Optional.of(
+          left.isFloatingPoint() || right.isFloatingPoint()
+              ? DataType.DOUBLE
+              : findCommonDecimalType(toDecimalType(left), toDecimalType(right), 0));
     }
-    if (left.kind() == right.kind() || right.kind() == TypeKind.VARCHAR) {
-      return left;
+    if (left.kind() != right.kind() || left.fields().size() != right.fields().size()) {
+      return Optional.empty();
     }
-    if (left.kind() == TypeKind.VARCHAR) {
-      return right;
+    List<Field> fields = new ArrayList<>();
+    for (Field field : left.fields()) {
+      Optional<DataType> type =
+          findComponentType(field.type(), right.fields().get(fields.size()).type());
+      if (type.isEmpty()) {
+        return type;
+      }
+      fields.add(new Field(field.name(), type.get()));
     }
-    throw new KeelsonException(
-        ErrorCode.INVALID_SQL, "Types %s and %s cannot be compared".formatted(left, right));
+    return Optional.of(new DataType(left.kind(), 0, 0, fields));
   }
 
-  /** Returns the DECIMAL that holds both types, with {@code carryDigitCount} digits to spare. */
+  /** A component that is text or an untyped NULL takes the type of the other. */
+  private static Optional<DataType> findComponentType(DataType left, DataType right) {
+    return findCommonType(
+        left.kind() == TypeKind.VARCHAR ? right : left,
+        right.kind() == TypeKind.VARCHAR ? left : right);
+  }
+
+  /**
+   * Returns the DECIMAL that holds both types, with {@code carryDigitCount} digits to spare. Beyond
+   * 38 digits it gives up integer digits, so a value overflows and is never rounded.
+   */
   static DataType findCommonDecimalType(DataType left, DataType right, int carryDigitCount) {
     int scale = Math.max(left.scale(), right.scale());
     int integerDigitCount =

@@ -1,5 +1,8 @@
 package dev.keelson.planner.expression;
 
+import dev.keelson.columnar.DataType;
+import dev.keelson.spi.function.BuiltInScalar;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -11,7 +14,9 @@ import org.apache.calcite.sql.SqlIntervalQualifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlOperator;
+import org.apache.calcite.sql.SqlSpecialOperator;
 import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.fun.SqlOverlapsOperator;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.fun.SqlSumAggFunction;
 import org.apache.calcite.sql2rel.SqlRexContext;
@@ -29,6 +34,9 @@ public final class Convertlets implements SqlRexConvertletTable {
   private static final SqlOperator WINDOW_SUM =
       new SqlSumAggFunction(TypeMapping.TYPE_FACTORY.createUnknownType());
 
+  private static final SqlOperator OVERLAPS =
+      new SqlSpecialOperator(BuiltInScalar.OVERLAPS.name(), SqlKind.OTHER_FUNCTION);
+
   @Override
   public @Nullable SqlRexConvertlet get(SqlCall call) {
     SqlOperator operator = call.getOperator();
@@ -38,11 +46,15 @@ public final class Convertlets implements SqlRexConvertletTable {
     if (operator instanceof AdditiveOperator additive) {
       return (context, sum) -> convertCall(context, sum, additive.getStandardOperator());
     }
+    if (operator instanceof SqlOverlapsOperator) {
+      return Convertlets::convertPeriods;
+    }
     boolean isKept =
         switch (call.getKind()) {
           case COALESCE, NULLIF, NVL, LEAST, LEAST_PG, GREATEST, GREATEST_PG -> true;
           case IS_DISTINCT_FROM, IS_NOT_DISTINCT_FROM, TIMESTAMP_ADD, TIMESTAMP_DIFF, MOD -> true;
-          default -> operator.isAggregator() || operator.equals(SqlStdOperatorTable.SQRT);
+          case ARRAY_VALUE_CONSTRUCTOR, MAP_VALUE_CONSTRUCTOR -> true;
+          default -> operator.isAggregator() || operator instanceof LibraryFunction;
         };
     if (isKept && !operator.equals(SqlStdOperatorTable.COUNT)) {
       return (context, keptCall) -> convertCall(context, keptCall, operator);
@@ -59,6 +71,28 @@ public final class Convertlets implements SqlRexConvertletTable {
     return context
         .getRexBuilder()
         .makeCall(call.getParserPosition(), getType(context, call), operator, operands);
+  }
+
+  /** The operands of the result are the two ends, or the start and the length, of each period. */
+  private static RexNode convertPeriods(SqlRexContext context, SqlCall call) {
+    List<RexNode> operands = new ArrayList<>();
+    for (SqlNode period : call.getOperandList()) {
+      if (call.getKind() != SqlKind.OVERLAPS || period.getKind() != SqlKind.ROW) {
+        throw Signatures.createError(
+            call.getParserPosition(),
+            "The only predicate on periods is (start, end) OVERLAPS (start, end)");
+      }
+      ((SqlCall) period)
+          .getOperandList()
+          .forEach(end -> operands.add(context.convertExpression(end)));
+    }
+    return context
+        .getRexBuilder()
+        .makeCall(
+            call.getParserPosition(),
+            TypeMapping.toCalciteType(DataType.BOOLEAN),
+            OVERLAPS,
+            operands);
   }
 
   private static RexNode convertOperand(SqlRexContext context, SqlNode operand) {

@@ -1,8 +1,12 @@
 package dev.keelson.planner.expression;
 
 import dev.keelson.columnar.DataType;
+import dev.keelson.spi.function.BuiltInAggregate;
+import dev.keelson.spi.function.FunctionDeclaration;
+import dev.keelson.spi.function.FunctionProperty;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.apache.calcite.sql.SqlAggFunction;
 import org.apache.calcite.sql.SqlBasicCall;
 import org.apache.calcite.sql.SqlCall;
@@ -11,14 +15,13 @@ import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.type.OperandTypes;
-import org.apache.calcite.sql.type.ReturnTypes;
 import org.apache.calcite.sql.type.SqlOperandTypeChecker;
 import org.apache.calcite.sql.type.SqlReturnTypeInference;
 import org.apache.calcite.sql.util.SqlBasicVisitor;
 import org.apache.calcite.util.Optionality;
 import org.jspecify.annotations.Nullable;
 
-/** The aggregate functions that Calcite lacks, or whose result type differs from PostgreSQL's. */
+/** The Calcite operators of the aggregate functions whose signatures the registry declares. */
 public final class LibraryAggregates {
   private static final SqlReturnTypeInference DOUBLE =
       _ -> TypeMapping.toCalciteType(DataType.DOUBLE);
@@ -51,21 +54,23 @@ public final class LibraryAggregates {
   }
 
   static List<SqlOperator> createFunctions() {
-    List<SqlOperator> functions = new ArrayList<>();
-    for (String name :
-        List.of("CORR", "COVAR_POP", "COVAR_SAMP", "REGR_SLOPE", "REGR_INTERCEPT", "REGR_R2")) {
-      functions.add(new Aggregate(name, DOUBLE, OperandTypes.NUMERIC_NUMERIC, Optionality.IGNORED));
+    List<SqlOperator> operators = new ArrayList<>(List.of(PERCENTILE_CONT));
+    for (BuiltInAggregate function : BuiltInAggregate.values()) {
+      FunctionDeclaration declaration = function.getDeclaration();
+      if (declaration.getSyntax() == FunctionDeclaration.Syntax.CALL) {
+        for (String name : function.getSqlNames()) {
+          operators.add(
+              new Aggregate(
+                  name.toUpperCase(Locale.ROOT),
+                  Signatures.createInference(declaration),
+                  Signatures.createCountChecker(declaration),
+                  function.hasProperty(FunctionProperty.ORDERED)
+                      ? Optionality.FORBIDDEN
+                      : Optionality.IGNORED));
+        }
+      }
     }
-    for (String name : List.of("MAX_BY", "MIN_BY", "ARG_MAX", "ARG_MIN")) {
-      functions.add(
-          new Aggregate(
-              name, ReturnTypes.ARG0_FORCE_NULLABLE, OperandTypes.ANY_ANY, Optionality.FORBIDDEN));
-    }
-    functions.add(
-        new Aggregate("COUNT_IF", ReturnTypes.BIGINT, OperandTypes.BOOLEAN, Optionality.IGNORED));
-    functions.add(new Aggregate("MEDIAN", DOUBLE, OperandTypes.NUMERIC, Optionality.FORBIDDEN));
-    functions.add(PERCENTILE_CONT);
-    return functions;
+    return operators;
   }
 
   private static final class Aggregate extends SqlAggFunction {

@@ -6,6 +6,7 @@ import dev.keelson.planner.logical.Expressions;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.Literal;
 import dev.keelson.protocol.plan.TypeDescriptor;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -17,93 +18,105 @@ import java.util.stream.Stream;
  * Casts the operands of the functions of ARRAY, MAP, ROW and JSON values as their kernels expect.
  */
 final class NestedCalls {
-  private static final Set<String> JSON_RESULT_NAMES = Set.of("json_query", "to_json");
+  private static final Set<BuiltInScalar> JSON_RESULTS =
+      Set.of(BuiltInScalar.JSON_QUERY, BuiltInScalar.TO_JSON);
 
   private NestedCalls() {}
 
-  /** Returns the call, with its operands unchanged if {@code name} is no such function. */
-  static Expression translateCall(String name, TypeDescriptor type, List<Expression> arguments) {
-    return switch (name) {
-      case "array", "map", "row" ->
-          Expressions.createCall(name, type, castComponents(type, arguments));
-      case "named_struct" ->
+  /** Returns the call, with its operands unchanged if {@code function} is no such function. */
+  static Expression translateCall(
+      BuiltInScalar function, TypeDescriptor type, List<Expression> arguments) {
+    return switch (function) {
+      case ARRAY, MAP, ROW ->
+          Expressions.createCall(function, type, castComponents(type, arguments));
+      case NAMED_STRUCT ->
           translateCall(
-              "row",
+              BuiltInScalar.ROW,
               type,
               IntStream.range(0, arguments.size() / 2)
                   .mapToObj(index -> arguments.get(2 * index + 1))
                   .toList());
-      case "array_intersect", "array_except" ->
-          Expressions.createCall(name, type, Coercions.castAll(arguments, type));
-      case "arrays_overlap" -> translateOverlap(Coercions.castToCommonType(arguments));
-      case "array_remove" ->
+      case ARRAY_CONCAT, ARRAY_INTERSECT, ARRAY_EXCEPT ->
+          Expressions.createCall(function, type, Coercions.castAll(arguments, type));
+      case ARRAYS_OVERLAP -> translateOverlap(Coercions.castToCommonType(arguments));
+      case ARRAY_REMOVE ->
           Expressions.createCall(
-              name,
+              function,
               type,
-              arguments.getFirst(),
-              Expressions.createCast(arguments.getLast(), type.getFields(0).getType()));
-      case "concat_ws" ->
+              Coercions.castImplicitly(arguments.getFirst(), type),
+              Coercions.castImplicitly(arguments.getLast(), type.getFields(0).getType()));
+      case CONCAT_WS ->
           Expressions.createCall(
-              name,
+              function,
               type,
               arguments.stream().map(value -> joinElements(value, arguments.getFirst())).toList());
-      case "item", "element_at" -> translateItem(type, arguments);
-      case "array_contains", "array_position", "map_contains_key" ->
-          translateSearch(name, type, arguments);
-      case "array_append", "array_prepend" -> {
-        boolean isAppend = name.equals("array_append");
-        Expression element = translateCall("array", type, List.of(arguments.get(isAppend ? 1 : 0)));
-        yield Expressions.createCall(
-            "array_concat",
+      case ITEM -> translateItem(type, arguments);
+      case ELEMENT_AT ->
+          Coercions.getType(arguments.getFirst()).kind() == TypeKind.ARRAY
+              ? Expressions.createCall(BuiltInScalar.ITEM, type, arguments)
+              : translateItem(type, arguments);
+      case ARRAY_CONTAINS, ARRAY_POSITION, MAP_CONTAINS_KEY ->
+          translateSearch(function, type, arguments);
+      case ARRAY_APPEND, ARRAY_PREPEND -> {
+        boolean isAppend = function == BuiltInScalar.ARRAY_APPEND;
+        Expression element =
+            translateCall(BuiltInScalar.ARRAY, type, List.of(arguments.get(isAppend ? 1 : 0)));
+        yield translateCall(
+            BuiltInScalar.ARRAY_CONCAT,
             type,
             isAppend ? List.of(arguments.get(0), element) : List.of(element, arguments.get(1)));
       }
-      case "json_value" ->
+      case JSON_VALUE ->
           Expressions.createCast(
-              Expressions.createCall(name, Expressions.VARCHAR, arguments), type);
-      case "json_query" -> Expressions.createCall(name, type, dropDefaultBehaviors(arguments));
-      case "json_array", "json_object" ->
-          translateJsonConstructor(name.equals("json_object"), arguments);
-      default -> Expressions.createCall(name, type, arguments);
+              Expressions.createCall(function, Expressions.VARCHAR, arguments), type);
+      case JSON_QUERY -> Expressions.createCall(function, type, dropDefaultBehaviors(arguments));
+      case JSON_ARRAY, JSON_OBJECT ->
+          translateJsonConstructor(function == BuiltInScalar.JSON_OBJECT, arguments);
+      default -> Expressions.createCall(function, type, arguments);
     };
   }
 
   private static Expression translateOverlap(List<Expression> arrays) {
     return hasValues(
-        Expressions.createCall("array_intersect", arrays.getFirst().getType(), arrays));
+        Expressions.createCall(BuiltInScalar.ARRAY_INTERSECT, arrays.getFirst().getType(), arrays));
   }
 
   private static Expression hasValues(Expression array) {
-    Expression values = Expressions.createCall("array_compact", array.getType(), array);
+    Expression values = Expressions.createCall(BuiltInScalar.ARRAY_COMPACT, array.getType(), array);
     return Expressions.compareWithInteger(
-        "greater", Expressions.createCall("cardinality", Expressions.INTEGER, values), 0);
+        BuiltInScalar.GREATER,
+        Expressions.createCall(BuiltInScalar.CARDINALITY, Expressions.INTEGER, values),
+        0);
   }
 
   /** CONCAT_WS takes the elements of an array as arguments. */
   private static Expression joinElements(Expression value, Expression separator) {
     return Coercions.getType(value).kind() == TypeKind.ARRAY
         ? createText(
-            "case",
+            BuiltInScalar.CASE,
             hasValues(value),
-            createText("array_join", value, separator),
+            createText(BuiltInScalar.ARRAY_JOIN, value, separator),
             Expressions.createNull(Expressions.VARCHAR))
         : value;
   }
 
   /** Returns the fields of a row constructor or of a cast of one, and otherwise none. */
   static List<Expression> listConstructorFields(Expression value) {
-    if (Expressions.isCall(value, "cast") && Coercions.getType(value).kind() == TypeKind.ROW) {
+    if (Expressions.isCall(value, BuiltInScalar.CAST)
+        && Coercions.getType(value).kind() == TypeKind.ROW) {
       return castComponents(
           value.getType(), listConstructorFields(value.getCall().getArguments(0)));
     }
-    return Expressions.isCall(value, "row") ? Expressions.getArguments(value) : List.of();
+    return Expressions.isCall(value, BuiltInScalar.ROW)
+        ? Expressions.getArguments(value)
+        : List.of();
   }
 
   private static List<Expression> castComponents(TypeDescriptor type, List<Expression> arguments) {
     List<Expression> components = new ArrayList<>();
     for (Expression argument : arguments) {
       components.add(
-          Expressions.createCast(
+          Coercions.castImplicitly(
               argument, type.getFields(components.size() % type.getFieldsCount()).getType()));
     }
     return components;
@@ -114,8 +127,9 @@ final class NestedCalls {
     Literal key = arguments.getLast().getLiteral();
     if (containerType.kind() != TypeKind.ROW) {
       return containerType.kind() == TypeKind.MAP
-          ? translateSearch("item", type, arguments)
-          : Expressions.createCall("item", type, arguments);
+          ? translateSearch(BuiltInScalar.ITEM, type, arguments)
+          : Expressions.createCall(
+              BuiltInScalar.ITEM, type, arguments.getFirst(), clampSubscript(arguments.getLast()));
     }
     List<String> names =
         containerType.fields().stream()
@@ -126,25 +140,39 @@ final class NestedCalls {
             ? key.getLongValue() - 1
             : names.indexOf(key.getBytesValue().toStringUtf8().toLowerCase(Locale.ROOT));
     return Expressions.createCall(
-        "field",
+        BuiltInScalar.FIELD,
         type,
         arguments.getFirst(),
         Expressions.createLiteral(fieldIndex, Expressions.INTEGER));
   }
 
+  /** The kernel counts a negative index from the end, but a negative subscript gives NULL. */
+  private static Expression clampSubscript(Expression index) {
+    return index.getLiteral().getLongValue() > 0 || !Coercions.isInteger(Coercions.getType(index))
+        ? index
+        : Expressions.createCall(
+            BuiltInScalar.GREATEST,
+            index.getType(),
+            index,
+            Expressions.createLiteral(0, index.getType()));
+  }
+
   /** Casts the elements or keys, and the value that is searched for, to one type. */
   private static Expression translateSearch(
-      String name, TypeDescriptor type, List<Expression> arguments) {
+      BuiltInScalar function, TypeDescriptor type, List<Expression> arguments) {
     Expression container = arguments.getFirst();
     if (arguments.size() != 2 || container.getType().getFieldsCount() == 0) {
-      return Expressions.createCall(name, type, arguments);
+      return Expressions.createCall(function, type, arguments);
     }
     Expression anyKey = Expressions.createColumn(0, container.getType().getFields(0).getType());
-    Expression value = Coercions.castToCommonType(List.of(anyKey, arguments.getLast())).getLast();
+    Expression value =
+        Coercions.castToCommonType(
+                List.of(anyKey, Comparisons.parseText(arguments.getLast(), anyKey)))
+            .getLast();
     TypeDescriptor.Builder containerType = container.getType().toBuilder();
     containerType.getFieldsBuilder(0).setType(value.getType());
     return Expressions.createCall(
-        name, type, Expressions.createCast(container, containerType.build()), value);
+        function, type, Coercions.castImplicitly(container, containerType.build()), value);
   }
 
   /** Keeps any other wrapper, ON EMPTY or ON ERROR clause, which the kernel then refuses. */
@@ -163,14 +191,14 @@ final class NestedCalls {
     for (int index = isObject ? 2 : 1; index < arguments.size(); index += isObject ? 2 : 1) {
       Expression value = toJson(arguments.get(index));
       if (keepsNulls) {
-        value = createText("coalesce", value, Expressions.createString("null"));
+        value = createText(BuiltInScalar.COALESCE, value, Expressions.createString("null"));
       }
       members.add(
           isObject
               ? createText(
-                  "||",
+                  BuiltInScalar.CONCATENATE,
                   createText(
-                      "to_json",
+                      BuiltInScalar.TO_JSON,
                       Expressions.createCast(arguments.get(index - 1), Expressions.VARCHAR)),
                   Expressions.createString(":"),
                   value)
@@ -178,21 +206,21 @@ final class NestedCalls {
     }
     Expression text =
         createText(
-            "||",
+            BuiltInScalar.CONCATENATE,
             Expressions.createString(isObject ? "{" : "["),
-            Expressions.createCall("concat_ws", Expressions.VARCHAR, members),
+            Expressions.createCall(BuiltInScalar.CONCAT_WS, Expressions.VARCHAR, members),
             Expressions.createString(isObject ? "}" : "]"));
     // Marks the text as JSON for an enclosing constructor.
-    return createText("json_query", text, Expressions.createString("$"));
+    return createText(BuiltInScalar.JSON_QUERY, text, Expressions.createString("$"));
   }
 
   private static Expression toJson(Expression value) {
-    return JSON_RESULT_NAMES.contains(value.getCall().getFunctionName())
+    return JSON_RESULTS.contains(BuiltInScalar.getFunction(value.getCall()))
         ? value
-        : createText("to_json", value);
+        : createText(BuiltInScalar.TO_JSON, value);
   }
 
-  private static Expression createText(String name, Expression... arguments) {
-    return Expressions.createCall(name, Expressions.VARCHAR, arguments);
+  private static Expression createText(BuiltInScalar function, Expression... arguments) {
+    return Expressions.createCall(function, Expressions.VARCHAR, arguments);
   }
 }

@@ -1,6 +1,10 @@
 package dev.keelson.planner.expression;
 
 import dev.keelson.columnar.DataType;
+import dev.keelson.spi.function.BuiltInAggregate;
+import dev.keelson.spi.function.BuiltInScalar;
+import dev.keelson.spi.function.FunctionDeclaration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.apache.calcite.rel.type.RelDataType;
@@ -13,16 +17,13 @@ import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlOperatorBinding;
 import org.apache.calcite.sql.SqlOperatorTable;
-import org.apache.calcite.sql.fun.SqlBasicAggFunction;
+import org.apache.calcite.sql.SqlTableFunction;
 import org.apache.calcite.sql.fun.SqlLibraryOperators;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.type.OperandTypes;
-import org.apache.calcite.sql.type.ReturnTypes;
-import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.apache.calcite.sql.util.SqlOperatorTables;
-import org.jspecify.annotations.Nullable;
 
-/** The functions that the validator knows. The kernels decide which of them are supported. */
+/** The operators that the validator knows. Of Calcite's functions, it knows the registered ones. */
 public final class OperatorTable {
   private static final List<SqlOperator> LIBRARY_OPERATORS =
       List.of(
@@ -45,60 +46,49 @@ public final class OperatorTable {
 
   private static final SqlOperatorTable BUILT_IN_OPERATORS =
       new OverridingOperatorTable(
+          SqlOperatorTables.of(createOperators()),
           SqlOperatorTables.chain(
-              SqlOperatorTables.of(
-                  new AdditiveOperator(SqlStdOperatorTable.PLUS),
-                  new AdditiveOperator(SqlStdOperatorTable.MINUS),
-                  new SqlBinaryOperator(
-                      "%",
-                      SqlKind.MOD,
-                      SqlStdOperatorTable.PERCENT_REMAINDER.getLeftPrec(),
-                      true,
-                      OperatorTable::inferRemainderType,
-                      null,
-                      OperandTypes.NUMERIC_NUMERIC),
-                  new SqlFunction(
-                      "MOD",
-                      SqlKind.MOD,
-                      OperatorTable::inferRemainderType,
-                      null,
-                      OperandTypes.NUMERIC_NUMERIC,
-                      SqlFunctionCategory.NUMERIC),
-                  new SqlFunction(
-                      "TIMESTAMPDIFF",
-                      SqlKind.TIMESTAMP_DIFF,
-                      OperatorTable::inferDifferenceType,
-                      null,
-                      SqlStdOperatorTable.TIMESTAMP_DIFF.getOperandTypeChecker(),
-                      SqlFunctionCategory.TIMEDATE),
-                  new SqlFunction(
-                      "SIGN",
-                      SqlKind.OTHER_FUNCTION,
-                      OperatorTable::inferSignType,
-                      null,
-                      SqlStdOperatorTable.SIGN.getOperandTypeChecker(),
-                      SqlFunctionCategory.NUMERIC),
-                  LibraryFunctions.createRound(),
-                  createVariance("STDDEV"),
-                  createVariance("STDDEV_POP"),
-                  createVariance("STDDEV_SAMP"),
-                  createVariance("VARIANCE"),
-                  createVariance("VAR_POP"),
-                  createVariance("VAR_SAMP")),
-              SqlOperatorTables.of(LibraryAggregates.createFunctions())),
-          SqlOperatorTables.chain(
-              SqlStdOperatorTable.instance(),
-              SqlOperatorTables.of(LIBRARY_OPERATORS),
-              SqlOperatorTables.of(LibraryFunctions.createFunctions())));
+              SqlStdOperatorTable.instance(), SqlOperatorTables.of(LIBRARY_OPERATORS)),
+          OperatorTable::isRegistered);
 
   private OperatorTable() {}
 
-  /** Calcite's remainder casts a DOUBLE to a DECIMAL, which has 15 fractional digits. */
-  private static @Nullable RelDataType inferRemainderType(SqlOperatorBinding binding) {
-    boolean isApproximate =
-        binding.collectOperandTypes().stream().anyMatch(SqlTypeUtil::isApproximateNumeric);
-    return (isApproximate ? ReturnTypes.DOUBLE_NULLABLE : ReturnTypes.NULLABLE_MOD)
-        .inferReturnType(binding);
+  private static List<SqlOperator> createOperators() {
+    List<SqlOperator> operators = new ArrayList<>(LibraryAggregates.createFunctions());
+    operators.addAll(CommonTypeOperators.createOperators());
+    operators.add(new AdditiveOperator(SqlStdOperatorTable.PLUS));
+    operators.add(new AdditiveOperator(SqlStdOperatorTable.MINUS));
+    operators.add(
+        new SqlBinaryOperator(
+            "%",
+            SqlKind.MOD,
+            SqlStdOperatorTable.PERCENT_REMAINDER.getLeftPrec(),
+            true,
+            Signatures.createInference(BuiltInScalar.MOD.getDeclaration()),
+            null,
+            OperandTypes.NUMERIC_NUMERIC));
+    operators.add(
+        new SqlFunction(
+            "TIMESTAMPDIFF",
+            SqlKind.TIMESTAMP_DIFF,
+            OperatorTable::inferDifferenceType,
+            null,
+            SqlStdOperatorTable.TIMESTAMP_DIFF.getOperandTypeChecker(),
+            SqlFunctionCategory.TIMEDATE));
+    for (BuiltInScalar function : BuiltInScalar.values()) {
+      if (function.getDeclaration().getSyntax() == FunctionDeclaration.Syntax.CALL) {
+        function.getSqlNames().forEach(name -> operators.add(new LibraryFunction(name, function)));
+      }
+    }
+    return operators;
+  }
+
+  /** The translators refuse an unregistered operator that is no function, and a table function. */
+  private static boolean isRegistered(SqlOperator operator) {
+    return !(operator instanceof SqlFunction)
+        || operator instanceof SqlTableFunction
+        || BuiltInScalar.getBySqlName(operator.getName()) != BuiltInScalar.NONE
+        || BuiltInAggregate.getBySqlName(operator.getName()) != BuiltInAggregate.NONE;
   }
 
   /**
@@ -110,21 +100,6 @@ public final class OperatorTable {
             && call.operand(0) instanceof SqlIntervalQualifier unit
             && Convertlets.getUnitName(unit).matches("(MILLI|MICRO|NANO)SECONDS?");
     return TypeMapping.toCalciteType(isSubsecond ? DataType.BIGINT : DataType.INTEGER);
-  }
-
-  /** Calcite's SIGN keeps its argument's type, but a DECIMAL(p, p) cannot hold 1. */
-  private static RelDataType inferSignType(SqlOperatorBinding binding) {
-    RelDataType type = binding.getOperandType(0);
-    return SqlTypeUtil.isDecimal(type) && type.getPrecision() <= type.getScale()
-        ? TypeMapping.toCalciteType(DataType.ofDecimal(1, 0))
-        : type;
-  }
-
-  /** Calcite gives these the type of AVG, which is a DECIMAL for a DECIMAL argument. */
-  private static SqlOperator createVariance(String name) {
-    return SqlBasicAggFunction.create(
-            name, SqlKind.OTHER_FUNCTION, ReturnTypes.DOUBLE_FORCE_NULLABLE, OperandTypes.NUMERIC)
-        .withFunctionType(SqlFunctionCategory.NUMERIC);
   }
 
   public static boolean isBuiltIn(String name) {

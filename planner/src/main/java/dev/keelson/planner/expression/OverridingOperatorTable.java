@@ -1,6 +1,7 @@
 package dev.keelson.planner.expression;
 
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlFunctionCategory;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -10,8 +11,12 @@ import org.apache.calcite.sql.SqlSyntax;
 import org.apache.calcite.sql.validate.SqlNameMatcher;
 import org.jspecify.annotations.Nullable;
 
-/** Resolves a name in {@code fallback} only if {@code overrides} has no operator for it. */
-record OverridingOperatorTable(SqlOperatorTable overrides, SqlOperatorTable fallback)
+/**
+ * Resolves a name in {@code fallback} only if {@code overrides} has no operator for it. {@code
+ * isVisible} selects the operators of {@code fallback}.
+ */
+record OverridingOperatorTable(
+    SqlOperatorTable overrides, SqlOperatorTable fallback, Predicate<SqlOperator> isVisible)
     implements SqlOperatorTable {
   @Override
   public void lookupOperatorOverloads(
@@ -24,12 +29,15 @@ record OverridingOperatorTable(SqlOperatorTable overrides, SqlOperatorTable fall
     overrides.lookupOperatorOverloads(name, category, syntax, result, matcher);
     if (result.size() == previousCount) {
       fallback.lookupOperatorOverloads(name, category, syntax, result, matcher);
+      result.subList(previousCount, result.size()).removeIf(isVisible.negate());
     }
   }
 
   @Override
   public List<SqlOperator> getOperatorList() {
-    return Stream.concat(overrides.getOperatorList().stream(), fallback.getOperatorList().stream())
+    return Stream.concat(
+            overrides.getOperatorList().stream(),
+            fallback.getOperatorList().stream().filter(isVisible))
         .toList();
   }
 }

@@ -8,6 +8,7 @@ import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.relational.RexNodes;
 import dev.keelson.planner.script.QueryText;
 import dev.keelson.protocol.plan.Expression;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -29,6 +30,11 @@ public final class RexTranslator {
     /** Resolves an input reference, an outer reference, a subquery or a window call. */
     Expression resolveReference(RexNode reference);
   }
+
+  private static final int MAX_REPEATED_BYTES = 1 << 20;
+
+  /** An allowance for the cast of each argument. */
+  private static final int MAX_CAST_BYTES = 256;
 
   private record TranslatedCall(Expression expression, SqlParserPos position) {}
 
@@ -78,6 +84,22 @@ public final class RexTranslator {
     }
   }
 
+  /** Some translations repeat an argument, which is exponential if such calls are nested. */
+  private static Expression checkGrowth(Expression call, List<Expression> arguments) {
+    long repeatedBytes =
+        call.getSerializedSize()
+            - arguments.stream()
+                .mapToLong(argument -> argument.getSerializedSize() + MAX_CAST_BYTES)
+                .sum();
+    if (repeatedBytes > MAX_REPEATED_BYTES) {
+      throw new KeelsonException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "A nested call repeats %d bytes of its arguments in the plan; expected at most %d"
+              .formatted(repeatedBytes, MAX_REPEATED_BYTES));
+    }
+    return call;
+  }
+
   private Expression validateExpression(Expression expression) {
     if (expression.hasCall()) {
       new ExpressionCompiler(userClassLoader).compileProjection(List.of(expression));
@@ -92,7 +114,7 @@ public final class RexTranslator {
       case RexCall call when RexNodes.findOperation(call) != null -> scope.resolveReference(node);
       case RexFieldAccess access ->
           Expressions.createCall(
-              "field",
+              BuiltInScalar.FIELD,
               TypeMapping.toDescriptor(access.getType()),
               translateNode(access.getReferenceExpr(), scope, calls),
               Expressions.createLiteral(access.getField().getIndex(), Expressions.INTEGER));
@@ -103,10 +125,20 @@ public final class RexTranslator {
               calls);
       case RexCall call -> {
         List<Expression> arguments = new ArrayList<>();
-        call.getOperands().forEach(operand -> arguments.add(translateNode(operand, scope, calls)));
+        for (RexNode operand : call.getOperands()) {
+          // A comparison needs no common type, to which a conversion could fail.
+          boolean skipsCast =
+              Comparisons.isComparison(call.getKind()) && ExactRexBuilder.isImplicitCast(operand);
+          arguments.add(
+              translateNode(
+                  skipsCast ? ((RexCall) operand).getOperands().getFirst() : operand,
+                  scope,
+                  calls));
+        }
         Expression expression =
             reportErrors(
-                call.getParserPosition(), () -> callTranslator.translateCall(call, arguments));
+                call.getParserPosition(),
+                () -> checkGrowth(callTranslator.translateCall(call, arguments), arguments));
         calls.add(new TranslatedCall(expression, call.getParserPosition()));
         yield expression;
       }

@@ -5,6 +5,7 @@ import dev.keelson.execution.expression.ExpressionCompiler;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Predicates;
 import dev.keelson.protocol.plan.Expression;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,6 +13,9 @@ import java.util.Map;
 
 /** Folds constants with the kernels themselves, and normalizes disjunctions. */
 final class Simplifier {
+  /** A call whose value is this much larger than the call stays in the plan; each task folds it. */
+  private static final int MAX_FOLDING_GROWTH_BYTES = 1 << 10;
+
   private Simplifier() {}
 
   static Expression simplifyExpression(Expression original) {
@@ -22,8 +26,9 @@ final class Simplifier {
     if (Expressions.getArguments(expression).stream().allMatch(Expression::hasLiteral)) {
       return Expressions.isDeterministic(expression) ? foldConstant(expression) : expression;
     }
-    return Expressions.isCall(expression, "or") && Expressions.isDeterministic(expression)
-        ? factorDisjunction(Expressions.splitOperands(expression, "or"))
+    return Expressions.isCall(expression, BuiltInScalar.OR)
+            && Expressions.isDeterministic(expression)
+        ? factorDisjunction(Expressions.splitOperands(expression, BuiltInScalar.OR))
         : expression;
   }
 
@@ -33,6 +38,10 @@ final class Simplifier {
       return new ExpressionCompiler(Simplifier.class.getClassLoader())
           .evaluateConstant(expression)
           .map(value -> Expressions.createLiteral(value, expression.getType()))
+          .filter(
+              literal ->
+                  literal.getSerializedSize()
+                      <= expression.getSerializedSize() + MAX_FOLDING_GROWTH_BYTES)
           .orElse(expression);
     } catch (KeelsonException _) {
       // Validation reports an unsupported call, with its position.
@@ -64,7 +73,8 @@ final class Simplifier {
     Map<Term, List<Expression>> terms = new LinkedHashMap<>();
     for (Expression disjunct : disjuncts) {
       List<Expression> arguments = Expressions.getArguments(disjunct);
-      if ((Expressions.isCall(disjunct, "equal") || Expressions.isCall(disjunct, "in"))
+      if ((Expressions.isCall(disjunct, BuiltInScalar.EQUAL)
+              || Expressions.isCall(disjunct, BuiltInScalar.IN))
           && arguments.stream().skip(1).allMatch(Expression::hasLiteral)) {
         terms
             .computeIfAbsent(
@@ -81,7 +91,9 @@ final class Simplifier {
             merged.add(
                 term.isOperand()
                     ? Expressions.createCall(
-                        arguments.size() == 2 ? "equal" : "in", Expressions.BOOLEAN, arguments)
+                        arguments.size() == 2 ? BuiltInScalar.EQUAL : BuiltInScalar.IN,
+                        Expressions.BOOLEAN,
+                        arguments)
                     : term.expression()));
     return Expressions.combineDisjuncts(merged);
   }

@@ -21,6 +21,9 @@ final class SqlTypeSystem extends RelDataTypeSystemImpl {
     if (typeName == SqlTypeName.DECIMAL) {
       return MAX_PRECISION;
     }
+    if (SqlTypeName.STRING_TYPES.contains(typeName)) {
+      return Integer.MAX_VALUE;
+    }
     return hasFractionalSeconds(typeName) ? MICROSECOND_PRECISION : super.getMaxPrecision(typeName);
   }
 

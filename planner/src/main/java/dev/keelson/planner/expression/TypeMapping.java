@@ -7,8 +7,6 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.TypeDescriptor;
-import java.nio.charset.Charset;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import org.apache.calcite.avatica.util.TimeUnit;
@@ -16,26 +14,12 @@ import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.sql.SqlIntervalQualifier;
 import org.apache.calcite.sql.parser.SqlParserPos;
-import org.apache.calcite.sql.type.SqlTypeFactoryImpl;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between Calcite's types and the engine's. */
 public final class TypeMapping {
-  public static final RelDataTypeFactory TYPE_FACTORY =
-      new SqlTypeFactoryImpl(new SqlTypeSystem()) {
-        @Override
-        public Charset getDefaultCharset() {
-          return StandardCharsets.UTF_8;
-        }
-
-        // UNNEST of several arrays pads the shorter ones, so no element is known not to be NULL.
-        @Override
-        public RelDataType createArrayType(RelDataType elementType, long maxCardinality) {
-          return super.createArrayType(
-              createTypeWithNullability(elementType, true), maxCardinality);
-        }
-      };
+  public static final RelDataTypeFactory TYPE_FACTORY = new SqlTypeFactory();
 
   private TypeMapping() {}
 

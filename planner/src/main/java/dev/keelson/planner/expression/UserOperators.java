@@ -5,7 +5,6 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.execution.expression.function.UserFunction;
-import dev.keelson.planner.logical.Expressions;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.Call;
 import dev.keelson.protocol.plan.Expression;
@@ -69,7 +68,7 @@ public final class UserOperators {
               .setClassName(function.getClassName());
       for (DataType parameterType : function.getParameterTypes()) {
         Expression argument = arguments.get(call.getArgumentsCount());
-        call.addArguments(Expressions.createCast(argument, TypeCodec.encodeType(parameterType)));
+        call.addArguments(Coercions.castImplicitly(argument, TypeCodec.encodeType(parameterType)));
       }
       return Expression.newBuilder()
           .setType(TypeCodec.encodeType(function.getResultType()))

@@ -229,7 +229,7 @@ public final class JobCompiler {
     JobPlan.Builder job =
         JobPlan.newBuilder().setSettings(settings).addAllResults(outputs.getResults());
     outputs.applyPrimaryKeys();
-    outputs.applyNotNullConstraints();
+    outputs.applyColumnConstraints();
     boolean isStream =
         plan.listNodes().stream()
             .anyMatch(node -> scanSources.get(node) instanceof TableSource.Unbounded);

@@ -22,6 +22,7 @@ import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.SinkNode;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -163,7 +164,7 @@ final class JobOutputs {
           "Column %s of %s has type %s, but the query gives %s"
               .formatted(column.name(), name.value(), column.type(), type));
     }
-    return Expressions.createCast(value, TypeCodec.encodeType(column.type()));
+    return Coercions.castImplicitly(value, TypeCodec.encodeType(column.type()));
   }
 
   private static int findColumn(Token position, List<String> names, String name) {
@@ -208,18 +209,29 @@ final class JobOutputs {
     }
   }
 
-  /** In an optimized plan, makes a NULL for a NOT NULL column fail the job. */
-  void applyNotNullConstraints() {
+  /**
+   * In an optimized plan, makes a value that violates NOT NULL or a declared length fail the job.
+   */
+  void applyColumnConstraints() {
     for (Sink sink : sinks.values()) {
       TableDefinition table = sink.getDefinition().getTable();
       LogicalNode rows = sink.node().getInput(0);
       List<Expression> checks = new ArrayList<>();
       for (int index = 0; index < table.getColumnsCount(); index++) {
         String name = table.getColumns(index).getName();
+        if (table.containsMaxLengths(name)) {
+          checks.add(
+              Expressions.createCall(
+                  BuiltInScalar.REQUIRE_MAX_LENGTH,
+                  Expressions.BOOLEAN,
+                  rows.getColumn(index),
+                  Expressions.createLiteral(table.getMaxLengthsOrThrow(name), Expressions.INTEGER),
+                  Expressions.createString(table.getName() + "." + name)));
+        }
         if (table.getNotNullColumnsList().contains(name)) {
           checks.add(
               Expressions.createCall(
-                  "require_not_null",
+                  BuiltInScalar.REQUIRE_NOT_NULL,
                   Expressions.BOOLEAN,
                   rows.getColumn(index),
                   Expressions.createString(table.getName() + "." + name)));

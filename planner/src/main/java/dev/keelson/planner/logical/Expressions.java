@@ -10,6 +10,7 @@ import dev.keelson.protocol.plan.Call;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.Literal;
 import dev.keelson.protocol.plan.TypeDescriptor;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -50,20 +51,23 @@ public final class Expressions {
     return createLiteral(Literal.getDefaultInstance(), type);
   }
 
-  public static Expression createCall(String name, TypeDescriptor type, Expression... arguments) {
-    return createCall(name, type, List.of(arguments));
+  public static Expression createCall(
+      BuiltInScalar function, TypeDescriptor type, Expression... arguments) {
+    return createCall(function, type, List.of(arguments));
   }
 
   public static Expression createCall(
-      String name, TypeDescriptor type, List<Expression> arguments) {
+      BuiltInScalar function, TypeDescriptor type, List<Expression> arguments) {
     return Expression.newBuilder()
         .setType(type)
-        .setCall(Call.newBuilder().setFunctionName(name).addAllArguments(arguments))
+        .setCall(
+            Call.newBuilder().setFunctionName(function.getPlanName()).addAllArguments(arguments))
         .build();
   }
 
-  public static Expression compareWithInteger(String functionName, Expression operand, long value) {
-    return createCall(functionName, BOOLEAN, operand, createLiteral(value, operand.getType()));
+  public static Expression compareWithInteger(
+      BuiltInScalar function, Expression operand, long value) {
+    return createCall(function, BOOLEAN, operand, createLiteral(value, operand.getType()));
   }
 
   /** Returns {@code value} as {@code type}, without a cast if it needs none. */
@@ -71,7 +75,7 @@ public final class Expressions {
     if (value.getType().equals(type)) {
       return value;
     }
-    return isNull(value) ? createNull(type) : createCall("cast", type, value);
+    return isNull(value) ? createNull(type) : createCall(BuiltInScalar.CAST, type, value);
   }
 
   public static TypeKind getTypeKind(TypeDescriptor type) {
@@ -87,9 +91,8 @@ public final class Expressions {
         && expression.getLiteral().getValueCase() == Literal.ValueCase.VALUE_NOT_SET;
   }
 
-  public static boolean isCall(Expression expression, String functionName) {
-    return expression.getCall().getFunctionName().equals(functionName)
-        && expression.getCall().getClassName().isEmpty();
+  public static boolean isCall(Expression expression, BuiltInScalar function) {
+    return BuiltInScalar.getFunction(expression.getCall()) == function;
   }
 
   /** Returns the arguments of a call, and an empty list for any other expression. */
@@ -107,32 +110,35 @@ public final class Expressions {
 
   /** Returns the operands of nested ANDs in order, without those that are the literal TRUE. */
   public static List<Expression> splitConjuncts(Expression condition) {
-    return splitOperands(condition, "and").stream().filter(term -> !term.equals(TRUE)).toList();
+    return splitOperands(condition, BuiltInScalar.AND).stream()
+        .filter(term -> !term.equals(TRUE))
+        .toList();
   }
 
-  /** Returns the operands of nested calls of the associative function {@code functionName}. */
-  public static List<Expression> splitOperands(Expression expression, String functionName) {
-    if (!isCall(expression, functionName)) {
+  /** Returns the operands of nested calls of the associative function {@code function}. */
+  public static List<Expression> splitOperands(Expression expression, BuiltInScalar function) {
+    if (!isCall(expression, function)) {
       return List.of(expression);
     }
     List<Expression> operands = new ArrayList<>();
-    getArguments(expression).forEach(term -> operands.addAll(splitOperands(term, functionName)));
+    getArguments(expression).forEach(term -> operands.addAll(splitOperands(term, function)));
     return operands;
   }
 
   public static Expression combineConjuncts(List<Expression> conjuncts) {
-    return combineTerms("and", conjuncts, TRUE);
+    return combineTerms(BuiltInScalar.AND, conjuncts, TRUE);
   }
 
   public static Expression combineDisjuncts(List<Expression> disjuncts) {
-    return combineTerms("or", disjuncts, FALSE);
+    return combineTerms(BuiltInScalar.OR, disjuncts, FALSE);
   }
 
-  private static Expression combineTerms(String name, List<Expression> terms, Expression identity) {
+  private static Expression combineTerms(
+      BuiltInScalar function, List<Expression> terms, Expression identity) {
     return switch (terms.size()) {
       case 0 -> identity;
       case 1 -> terms.getFirst();
-      default -> createCall(name, BOOLEAN, terms);
+      default -> createCall(function, BOOLEAN, terms);
     };
   }
 

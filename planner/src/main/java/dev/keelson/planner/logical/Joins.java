@@ -4,6 +4,7 @@ import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.TypeDescriptor;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -73,7 +74,8 @@ public final class Joins {
       conjuncts.add(
           matchesNulls(join, keyIndex)
               ? createNullSafeEquality(probeKey, buildKey)
-              : Expressions.createCall("equal", Expressions.BOOLEAN, probeKey, buildKey));
+              : Expressions.createCall(
+                  BuiltInScalar.EQUAL, Expressions.BOOLEAN, probeKey, buildKey));
     }
     if (join.hasResidualCondition()) {
       conjuncts.addAll(Expressions.splitConjuncts(join.getResidualCondition()));
@@ -83,9 +85,9 @@ public final class Joins {
 
   public static Expression createNullSafeEquality(Expression left, Expression right) {
     return Expressions.createCall(
-        "not",
+        BuiltInScalar.NOT,
         Expressions.BOOLEAN,
-        Expressions.createCall("is_distinct_from", Expressions.BOOLEAN, left, right));
+        Expressions.createCall(BuiltInScalar.IS_DISTINCT_FROM, Expressions.BOOLEAN, left, right));
   }
 
   public static List<Expression> createNullSafeEqualities(

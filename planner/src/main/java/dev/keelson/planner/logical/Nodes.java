@@ -11,6 +11,7 @@ import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.protocol.plan.UnionNode;
 import dev.keelson.protocol.plan.ValuesNode;
 import dev.keelson.protocol.plan.WindowNode;
+import dev.keelson.spi.function.BuiltInAggregate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -75,9 +76,9 @@ public final class Nodes {
   }
 
   public static AggregateCall createAggregateCall(
-      String functionName, TypeDescriptor resultType, List<Expression> argumentColumns) {
+      BuiltInAggregate function, TypeDescriptor resultType, List<Expression> argumentColumns) {
     return AggregateCall.newBuilder()
-        .setFunctionName(functionName)
+        .setFunctionName(function.getPlanName())
         .setResultType(resultType)
         .addAllArgumentColumns(argumentColumns.stream().map(Expression::getColumnIndex).toList())
         .addAllArgumentTypes(Expressions.getTypes(argumentColumns))

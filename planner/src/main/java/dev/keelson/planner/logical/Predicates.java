@@ -2,33 +2,17 @@ package dev.keelson.planner.logical;
 
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.TypeDescriptor;
+import dev.keelson.spi.function.BuiltInScalar;
+import dev.keelson.spi.function.FunctionProperty;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 
 /** Classifies conditions. */
 public final class Predicates {
-  private static final Set<String> COMPARISONS =
-      Set.of("equal", "not_equal", "less", "less_or_equal", "greater", "greater_or_equal");
-  private static final Set<String> LOGICAL_FUNCTIONS =
-      Set.of("and", "or", "not", "in", "is_null", "is_not_null", "is_distinct_from");
-
-  private static final String TOLERANT_FUNCTION = "true_or_failing";
-
-  /** The functions that are undefined for some ordinary values. */
-  private static final Set<String> PARTIAL_FUNCTIONS =
-      Set.of(
-          """
-          ln log log2 log10 log1p sqrt power pow asin acos chr to_date to_timestamp make_date \
-          make_timestamp from_hex unhex from_base64 url_decode"""
-              .split(" ", 0));
-
-  private static final Set<String> DIVISIONS = Set.of("divide", "modulo", "div");
-
   private Predicates() {}
 
   public static boolean isComparison(Expression expression) {
-    return COMPARISONS.stream().anyMatch(name -> Expressions.isCall(expression, name));
+    return BuiltInScalar.getFunction(expression.getCall()).hasProperty(FunctionProperty.COMPARISON);
   }
 
   /**
@@ -56,9 +40,8 @@ public final class Predicates {
   public static boolean isInfallible(Expression condition) {
     return !condition.hasCall()
         || isTolerant(condition)
-        || (Expressions.isCall(condition, "cast") && isWidening(condition))
-        || ((isComparison(condition)
-                || LOGICAL_FUNCTIONS.stream().anyMatch(name -> Expressions.isCall(condition, name)))
+        || (Expressions.isCall(condition, BuiltInScalar.CAST) && isWidening(condition))
+        || (BuiltInScalar.getFunction(condition.getCall()).hasProperty(FunctionProperty.INFALLIBLE)
             && Expressions.getArguments(condition).stream().allMatch(Predicates::isInfallible));
   }
 
@@ -73,11 +56,11 @@ public final class Predicates {
    * {@code expression}. An overflow in arithmetic does not count.
    */
   public static boolean needsGuard(Expression expression) {
-    String name = expression.getCall().getFunctionName();
+    BuiltInScalar function = BuiltInScalar.getFunction(expression.getCall());
     List<Expression> arguments = Expressions.getArguments(expression);
-    return PARTIAL_FUNCTIONS.contains(name)
-        || (DIVISIONS.contains(name) && !arguments.getLast().hasLiteral())
-        || (name.equals("cast")
+    return function.hasProperty(FunctionProperty.PARTIAL)
+        || (function.hasProperty(FunctionProperty.DIVISION) && !arguments.getLast().hasLiteral())
+        || (function == BuiltInScalar.CAST
             && canCastFail(arguments.getFirst().getType(), expression.getType()))
         || (!isTolerant(expression) && arguments.stream().anyMatch(Predicates::needsGuard));
   }
@@ -102,10 +85,10 @@ public final class Predicates {
    * Returns a condition that cannot fail, and that is true wherever {@code condition} is or fails.
    */
   public static Expression tolerateFailure(Expression condition) {
-    return Expressions.createCall(TOLERANT_FUNCTION, Expressions.BOOLEAN, condition);
+    return Expressions.createCall(BuiltInScalar.TRUE_OR_FAILING, Expressions.BOOLEAN, condition);
   }
 
   static boolean isTolerant(Expression condition) {
-    return Expressions.isCall(condition, TOLERANT_FUNCTION);
+    return Expressions.isCall(condition, BuiltInScalar.TRUE_OR_FAILING);
   }
 }

@@ -7,6 +7,7 @@ import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.SortNode;
 import dev.keelson.protocol.plan.TypeDescriptor;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,17 +79,17 @@ public final class RowEstimator {
     if (Predicates.isTolerant(condition)) {
       return estimateSelectivity(arguments.getFirst());
     }
-    return switch (condition.getCall().getFunctionName()) {
-      case "and" ->
+    return switch (BuiltInScalar.getFunction(condition.getCall())) {
+      case AND ->
           arguments.stream()
               .mapToDouble(RowEstimator::estimateSelectivity)
               .reduce(1, (a, b) -> a * b);
-      case "or" ->
+      case OR ->
           Math.min(1, arguments.stream().mapToDouble(RowEstimator::estimateSelectivity).sum());
-      case "not" -> Math.max(EQUALITY_SELECTIVITY, 1 - estimateSelectivity(arguments.getFirst()));
-      case "equal", "like", "is_null" -> EQUALITY_SELECTIVITY;
-      case "in" -> Math.min(DEFAULT_SELECTIVITY, EQUALITY_SELECTIVITY * (arguments.size() - 1));
-      case "not_equal", "is_not_null", "is_distinct_from" -> 1 - EQUALITY_SELECTIVITY;
+      case NOT -> Math.max(EQUALITY_SELECTIVITY, 1 - estimateSelectivity(arguments.getFirst()));
+      case EQUAL, LIKE, IS_NULL -> EQUALITY_SELECTIVITY;
+      case IN -> Math.min(DEFAULT_SELECTIVITY, EQUALITY_SELECTIVITY * (arguments.size() - 1));
+      case NOT_EQUAL, IS_NOT_NULL, IS_DISTINCT_FROM -> 1 - EQUALITY_SELECTIVITY;
       default -> DEFAULT_SELECTIVITY;
     };
   }

@@ -5,6 +5,7 @@ import dev.keelson.columnar.TypeKind;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.TypeDescriptor;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.List;
 
 /** An expression in the form {@code operand + micros}: a timestamp and a constant interval. */
@@ -14,8 +15,8 @@ public record TimeShift(Expression operand, long micros) {
   /** Separates the constant intervals from {@code expression}; there may be none. */
   public static TimeShift parseShift(Expression expression) {
     List<Expression> arguments = Expressions.getArguments(expression);
-    boolean isSum = Expressions.isCall(expression, "add");
-    if ((isSum || Expressions.isCall(expression, "subtract"))
+    boolean isSum = Expressions.isCall(expression, BuiltInScalar.ADD);
+    if ((isSum || Expressions.isCall(expression, BuiltInScalar.SUBTRACT))
         && isTimestamp(arguments.getFirst())
         && isConstantInterval(arguments.getLast())) {
       TimeShift inner = parseShift(arguments.getFirst());
@@ -39,7 +40,7 @@ public record TimeShift(Expression operand, long micros) {
    */
   public static Expression roundDown(Expression time, long stepMicros, long originMicros) {
     return Expressions.createCall(
-        "date_bin",
+        BuiltInScalar.DATE_BIN,
         time.getType(),
         Expressions.createLiteral(stepMicros, INTERVAL),
         time,
@@ -50,6 +51,9 @@ public record TimeShift(Expression operand, long micros) {
     return micros == 0
         ? operand
         : Expressions.createCall(
-            "add", operand.getType(), operand, Expressions.createLiteral(micros, INTERVAL));
+            BuiltInScalar.ADD,
+            operand.getType(),
+            operand,
+            Expressions.createLiteral(micros, INTERVAL));
   }
 }

@@ -13,6 +13,7 @@ import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.protocol.plan.SortKey;
 import dev.keelson.protocol.plan.WindowCall;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -56,7 +57,7 @@ final class ColumnMasking {
         outputs.set(
             column,
             Expressions.createCall(
-                "case",
+                BuiltInScalar.CASE,
                 value.getType(),
                 maskColumn,
                 value,

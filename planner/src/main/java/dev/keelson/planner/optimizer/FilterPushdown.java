@@ -12,11 +12,12 @@ import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.protocol.plan.TopRankNode;
 import dev.keelson.protocol.plan.WindowNode;
+import dev.keelson.spi.function.BuiltInAggregate;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -29,7 +30,8 @@ final class FilterPushdown {
   /** Substitution through a chain of views can grow an expression exponentially. */
   private static final int MAX_CONJUNCT_BYTES = 1 << 16;
 
-  private static final Set<String> RANK_FUNCTIONS = Set.of("row_number", "rank", "dense_rank");
+  private static final Set<BuiltInAggregate> RANK_FUNCTIONS =
+      Set.of(BuiltInAggregate.ROW_NUMBER, BuiltInAggregate.RANK, BuiltInAggregate.DENSE_RANK);
 
   /** The consumer at {@code edge} needs only the rows that satisfy deterministic conjuncts. */
   private record Request(Edge edge, Set<Expression> conjuncts) {}
@@ -158,7 +160,7 @@ final class FilterPushdown {
 
   private static List<Expression> convertToTopRank(LogicalNode node, List<Expression> conjuncts) {
     WindowNode window = node.getOperator().getWindow();
-    String function = window.getCalls(0).getFunction().getFunctionName();
+    BuiltInAggregate function = BuiltInAggregate.getFunction(window.getCalls(0).getFunction());
     if (window.getCallsCount() > 1 || !RANK_FUNCTIONS.contains(function)) {
       return conjuncts;
     }
@@ -170,10 +172,11 @@ final class FilterPushdown {
             TopRankNode.newBuilder()
                 .addAllPartitionColumns(window.getPartitionColumnsList())
                 .addAllOrder(window.getOrderList())
-                .setFunction(TopRankNode.Function.valueOf(function.toUpperCase(Locale.ROOT)))
+                .setFunction(TopRankNode.Function.valueOf(function.name()))
                 .setLimit(limit.getAsLong());
         node.setOperator(node.getOperator().toBuilder().setTopRank(topRank));
-        boolean isImplied = limit.getAsLong() == 1 || !Expressions.isCall(conjunct, "equal");
+        boolean isImplied =
+            limit.getAsLong() == 1 || !Expressions.isCall(conjunct, BuiltInScalar.EQUAL);
         return conjuncts.stream().filter(term -> !isImplied || !term.equals(conjunct)).toList();
       }
     }
@@ -189,12 +192,14 @@ final class FilterPushdown {
       return OptionalLong.empty();
     }
     long bound = arguments.get(1 - rankIndex).getLiteral().getLongValue();
-    String comparison = rankIndex == 0 ? "less" : "greater";
+    BuiltInScalar comparison = rankIndex == 0 ? BuiltInScalar.LESS : BuiltInScalar.GREATER;
     if (Expressions.isCall(conjunct, comparison)) {
       return OptionalLong.of(Math.max(bound, 1) - 1);
     }
-    return Expressions.isCall(conjunct, "equal")
-            || Expressions.isCall(conjunct, comparison + "_or_equal")
+    return Expressions.isCall(conjunct, BuiltInScalar.EQUAL)
+            || Expressions.isCall(
+                conjunct,
+                rankIndex == 0 ? BuiltInScalar.LESS_OR_EQUAL : BuiltInScalar.GREATER_OR_EQUAL)
         ? OptionalLong.of(bound)
         : OptionalLong.empty();
   }

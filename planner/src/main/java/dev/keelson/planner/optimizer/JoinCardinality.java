@@ -5,6 +5,7 @@ import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.RowEstimator;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.OptionalLong;
 
 /** Estimates the rows and distinct values of the inputs of joins. */
@@ -40,7 +41,7 @@ final class JoinCardinality {
           case PROJECT -> {
             Expression value = operator.getProject().getProjections(column);
             Expression source =
-                Expressions.isCall(value, "cast")
+                Expressions.isCall(value, BuiltInScalar.CAST)
                     ? Expressions.getArguments(value).getFirst()
                     : value;
             yield source.hasColumnIndex()

@@ -6,6 +6,7 @@ import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Predicates;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
@@ -14,8 +15,16 @@ import java.util.Set;
 
 /** Divides a join's condition and the filter on its output among its inputs and itself. */
 final class JoinConjuncts {
-  private static final Set<String> NULL_PROPAGATING_FUNCTIONS =
-      Set.of("add", "subtract", "multiply", "divide", "negate", "cast", "not", "like");
+  private static final Set<BuiltInScalar> NULL_PROPAGATING_FUNCTIONS =
+      Set.of(
+          BuiltInScalar.ADD,
+          BuiltInScalar.SUBTRACT,
+          BuiltInScalar.MULTIPLY,
+          BuiltInScalar.DIVIDE,
+          BuiltInScalar.NEGATE,
+          BuiltInScalar.CAST,
+          BuiltInScalar.NOT,
+          BuiltInScalar.LIKE);
 
   private final JoinNode join;
   private final int probeColumnCount;
@@ -101,7 +110,8 @@ final class JoinConjuncts {
 
   private boolean rejectsNulls(Expression conjunct, int inputIndex) {
     boolean testsFirstArgument =
-        Expressions.isCall(conjunct, "is_not_null") || Expressions.isCall(conjunct, "in");
+        Expressions.isCall(conjunct, BuiltInScalar.IS_NOT_NULL)
+            || Expressions.isCall(conjunct, BuiltInScalar.IN);
     return propagatesNull(
         testsFirstArgument ? Expressions.getArguments(conjunct).getFirst() : conjunct, inputIndex);
   }
@@ -111,8 +121,8 @@ final class JoinConjuncts {
     if (expression.hasColumnIndex()) {
       return readsOnly(expression, inputIndex);
     }
-    String name = expression.getCall().getFunctionName();
-    return (Predicates.isComparison(expression) || NULL_PROPAGATING_FUNCTIONS.contains(name))
+    BuiltInScalar function = BuiltInScalar.getFunction(expression.getCall());
+    return (Predicates.isComparison(expression) || NULL_PROPAGATING_FUNCTIONS.contains(function))
         && Expressions.getArguments(expression).stream()
             .anyMatch(argument -> propagatesNull(argument, inputIndex));
   }
@@ -141,7 +151,8 @@ final class JoinConjuncts {
         if (!needsGuard) {
           condition.remove(conjunct);
         }
-      } else if (Expressions.isCall(conjunct, "or") && !readsOnly(conjunct, 1 - inputIndex)) {
+      } else if (Expressions.isCall(conjunct, BuiltInScalar.OR)
+          && !readsOnly(conjunct, 1 - inputIndex)) {
         pushImpliedDisjunction(conjunct, inputIndex);
       }
     }
@@ -150,7 +161,7 @@ final class JoinConjuncts {
   /** From {@code (a1 AND b1) OR (a2 AND b2)} follows {@code a1 OR a2}. */
   private void pushImpliedDisjunction(Expression disjunction, int inputIndex) {
     List<Expression> disjuncts = new ArrayList<>();
-    for (Expression disjunct : Expressions.splitOperands(disjunction, "or")) {
+    for (Expression disjunct : Expressions.splitOperands(disjunction, BuiltInScalar.OR)) {
       disjuncts.add(
           Expressions.combineConjuncts(
               Expressions.splitConjuncts(disjunct).stream()
@@ -166,7 +177,7 @@ final class JoinConjuncts {
   private void copyAcrossEqualities(int inputIndex) {
     for (Expression equality : condition) {
       List<Expression> operands = Expressions.getArguments(equality);
-      if (!Expressions.isCall(equality, "equal")
+      if (!Expressions.isCall(equality, BuiltInScalar.EQUAL)
           || !operands.stream().allMatch(Expression::hasColumnIndex)) {
         continue;
       }
@@ -186,7 +197,7 @@ final class JoinConjuncts {
   /** Returns whether {@code conjunct} compares a column with literals, which cannot fail. */
   private static boolean isSimpleComparison(Expression conjunct) {
     List<Expression> arguments = Expressions.getArguments(conjunct);
-    return (Predicates.isComparison(conjunct) || Expressions.isCall(conjunct, "in"))
+    return (Predicates.isComparison(conjunct) || Expressions.isCall(conjunct, BuiltInScalar.IN))
         && arguments.getFirst().hasColumnIndex()
         && arguments.stream().skip(1).allMatch(Expression::hasLiteral);
   }

@@ -6,6 +6,7 @@ import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -17,10 +18,11 @@ final class JoinKeys {
   /** Two deterministic expressions that a conjunct requires to be equal. */
   record Equality(Expression left, Expression right, boolean matchesNulls) {
     static Optional<Equality> parseConjunct(Expression conjunct) {
-      boolean isNegated = Expressions.isCall(conjunct, "not");
+      boolean isNegated = Expressions.isCall(conjunct, BuiltInScalar.NOT);
       Expression call = isNegated ? Expressions.getArguments(conjunct).getFirst() : conjunct;
       List<Expression> operands = Expressions.getArguments(call);
-      return Expressions.isCall(call, isNegated ? "is_distinct_from" : "equal")
+      return Expressions.isCall(
+                  call, isNegated ? BuiltInScalar.IS_DISTINCT_FROM : BuiltInScalar.EQUAL)
               && Expressions.isDeterministic(call)
           ? Optional.of(new Equality(operands.getFirst(), operands.getLast(), isNegated))
           : Optional.empty();

@@ -9,11 +9,12 @@ import dev.keelson.planner.logical.Nodes;
 import dev.keelson.protocol.plan.Call;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.ProjectNode;
+import dev.keelson.spi.function.BuiltInScalar;
+import dev.keelson.spi.function.FunctionProperty;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Keeps a plan within the stack of the recursive planner code, and its expressions within the
@@ -25,9 +26,6 @@ final class NestingLimits {
 
   private static final int MAX_EXPRESSION_DEPTH = 40;
   private static final int MAX_PLAN_DEPTH = 1000;
-
-  /** These evaluate only their first argument on every row. */
-  private static final Set<String> CONDITIONAL_FUNCTIONS = Set.of("case", "coalesce", "and", "or");
 
   private LogicalNode input;
 
@@ -79,7 +77,9 @@ final class NestingLimits {
     }
     Call.Builder call = expression.getCall().toBuilder();
     int extractableCount =
-        CONDITIONAL_FUNCTIONS.contains(call.getFunctionName()) ? 1 : call.getArgumentsCount();
+        BuiltInScalar.getFunction(expression.getCall()).hasProperty(FunctionProperty.CONDITIONAL)
+            ? 1
+            : call.getArgumentsCount();
     for (int index = 0; index < extractableCount; index++) {
       call.setArguments(index, extractDeepCalls(call.getArguments(index)));
     }

@@ -5,6 +5,7 @@ import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.ProjectNode;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +20,16 @@ final class RangeSelectivity {
   /** The statistics assume evenly spread values, and too few rows is the costlier error. */
   private static final double MIN_SELECTIVITY = 0.01;
 
-  private static final Map<String, Boolean> IS_UPPER_BOUND =
-      Map.of("less", true, "less_or_equal", true, "greater", false, "greater_or_equal", false);
+  private static final Map<BuiltInScalar, Boolean> IS_UPPER_BOUND =
+      Map.of(
+          BuiltInScalar.LESS,
+          true,
+          BuiltInScalar.LESS_OR_EQUAL,
+          true,
+          BuiltInScalar.GREATER,
+          false,
+          BuiltInScalar.GREATER_OR_EQUAL,
+          false);
 
   private RangeSelectivity() {}
 
@@ -48,7 +57,7 @@ final class RangeSelectivity {
 
   private static boolean isBound(Expression conjunct) {
     List<Expression> operands = Expressions.getArguments(conjunct);
-    return IS_UPPER_BOUND.containsKey(conjunct.getCall().getFunctionName())
+    return IS_UPPER_BOUND.containsKey(BuiltInScalar.getFunction(conjunct.getCall()))
         && operands.getFirst().hasColumnIndex()
         && operands.getLast().getLiteral().hasLongValue();
   }
@@ -56,7 +65,8 @@ final class RangeSelectivity {
   private static LongStream streamValues(List<Expression> bounds, boolean isUpper) {
     return bounds.stream()
         .map(Expression::getCall)
-        .filter(call -> Objects.equals(IS_UPPER_BOUND.get(call.getFunctionName()), isUpper))
+        .filter(
+            call -> Objects.equals(IS_UPPER_BOUND.get(BuiltInScalar.getFunction(call)), isUpper))
         .mapToLong(call -> call.getArguments(1).getLiteral().getLongValue());
   }
 

@@ -9,6 +9,8 @@ import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.TypeDescriptor;
+import dev.keelson.spi.function.BuiltInAggregate;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -33,11 +35,12 @@ final class SelectionAggregates {
     for (int index = 0; index < calls.size(); index++) {
       AggregateCall call = calls.get(index);
       if (isSelection(call)) {
-        String name = call.getFunctionName();
+        boolean isMaximum = BuiltInAggregate.getFunction(call) == BuiltInAggregate.MAX_BY;
         calls.set(
             index,
             call.toBuilder()
-                .setFunctionName(name.replace("_by", ""))
+                .setFunctionName(
+                    (isMaximum ? BuiltInAggregate.MAX : BuiltInAggregate.MIN).getPlanName())
                 .clearIsDistinct()
                 .clearArgumentColumns()
                 .addArgumentColumns(inputs.size())
@@ -47,14 +50,14 @@ final class SelectionAggregates {
                 .build());
         inputs.add(
             Expressions.createCall(
-                name + "_key",
+                isMaximum ? BuiltInScalar.MAX_BY_KEY : BuiltInScalar.MIN_BY_KEY,
                 KEY_TYPE,
                 call.getArgumentColumnsList().stream().map(input::getColumn).toList()));
         int column = aggregate.getKeyColumnsCount() + index;
         outputs.set(
             column,
             Expressions.createCall(
-                "selected_value",
+                BuiltInScalar.SELECTED_VALUE,
                 call.getResultType(),
                 Expressions.createColumn(column, KEY_TYPE)));
       }
@@ -66,8 +69,8 @@ final class SelectionAggregates {
   }
 
   private static boolean isSelection(AggregateCall call) {
-    return call.getClassName().isEmpty()
-        && call.getFunctionName().matches("(max|min)_by")
+    BuiltInAggregate function = BuiltInAggregate.getFunction(call);
+    return (function == BuiltInAggregate.MAX_BY || function == BuiltInAggregate.MIN_BY)
         && call.getResultType().equals(call.getArgumentTypes(0));
   }
 }

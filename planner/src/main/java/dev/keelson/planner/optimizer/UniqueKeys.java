@@ -13,6 +13,7 @@ import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.protocol.plan.TopRankNode;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -104,7 +105,7 @@ public final class UniqueKeys {
         new ArrayList<>(columns.stream().map(project::getProjections).toList());
     for (Expression conjunct : Nodes.listConjuncts(project)) {
       List<Expression> operands = Expressions.getArguments(conjunct);
-      if (Expressions.isCall(conjunct, "equal")
+      if (Expressions.isCall(conjunct, BuiltInScalar.EQUAL)
           && operands.stream().anyMatch(Expression::hasLiteral)) {
         knownValues.addAll(operands);
       }
@@ -121,7 +122,7 @@ public final class UniqueKeys {
   /** Removes the outer calls that keep distinct values distinct. */
   private static Expression removeInjectiveCalls(Expression expression) {
     Expression value = TimeShift.parseShift(expression).operand();
-    if (!Expressions.isCall(value, "cast")) {
+    if (!Expressions.isCall(value, BuiltInScalar.CAST)) {
       return value;
     }
     Expression operand = Expressions.getArguments(value).getFirst();

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /** Parses what follows the name in {@code CREATE TABLE}: columns, constraints and options. */
 final class TableParser {
@@ -29,6 +30,9 @@ final class TableParser {
   private final List<Field> columns = new ArrayList<>();
   private List<Token> primaryKey = List.of();
   private Optional<Token> watermarkColumn = Optional.empty();
+
+  /** The length in the type of the column that is being parsed. */
+  private OptionalInt declaredLength = OptionalInt.empty();
 
   TableParser(TokenCursor cursor) {
     this.cursor = cursor;
@@ -87,6 +91,8 @@ final class TableParser {
             ErrorCode.INVALID_SQL, "Column %s is declared twice".formatted(name.value()));
       }
       columns.add(new Field(name.value(), parseType(0)));
+      declaredLength.ifPresent(length -> table.putMaxLengths(name.value(), length));
+      declaredLength = OptionalInt.empty();
       if (parseNotNull()) {
         table.addNotNullColumns(name.value());
       }
@@ -156,12 +162,12 @@ final class TableParser {
             yield DataType.DOUBLE;
           }
           case "DECIMAL", "DEC", "NUMERIC" -> parseDecimal(name);
-          case "STRING", "TEXT", "VARCHAR", "CHAR" -> skipLength(DataType.VARCHAR);
-          case "BYTES", "VARBINARY", "BINARY" -> skipLength(DataType.VARBINARY);
+          case "STRING", "TEXT", "VARCHAR", "CHAR" -> parseLength(DataType.VARCHAR, name, depth);
+          case "BYTES", "VARBINARY", "BINARY" -> parseLength(DataType.VARBINARY, name, depth);
           case "DATE" -> DataType.DATE;
-          case "TIME" -> skipLength(DataType.TIME);
-          case "TIMESTAMP" -> parseTimeZone(skipLength(DataType.TIMESTAMP));
-          case "TIMESTAMP_LTZ", "TIMESTAMPTZ" -> skipLength(DataType.TIMESTAMP_TZ);
+          case "TIME" -> skipPrecision(DataType.TIME);
+          case "TIMESTAMP" -> parseTimeZone(skipPrecision(DataType.TIMESTAMP));
+          case "TIMESTAMP_LTZ", "TIMESTAMPTZ" -> skipPrecision(DataType.TIMESTAMP_TZ);
           case "ARRAY" -> parseCollection(TypeKind.ARRAY, List.of("element"), depth);
           case "MAP" -> parseCollection(TypeKind.MAP, List.of("key", "value"), depth);
           case "ROW" -> parseRow(depth);
@@ -198,7 +204,20 @@ final class TableParser {
                 parameters.getFirst(), parameters.size() == 2 ? parameters.getLast() : 0));
   }
 
-  private DataType skipLength(DataType type) {
+  private DataType parseLength(DataType type, Token name, int depth) {
+    if (cursor.accept("(")) {
+      if (depth > 0) {
+        throw name.createError(
+            ErrorCode.UNSUPPORTED,
+            "A length is not supported inside an ARRAY, MAP or ROW; use " + type);
+      }
+      declaredLength = OptionalInt.of(cursor.readInteger());
+      cursor.expect(")");
+    }
+    return type;
+  }
+
+  private DataType skipPrecision(DataType type) {
     if (cursor.accept("(")) {
       cursor.readInteger();
       cursor.expect(")");

@@ -11,33 +11,15 @@ import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.TypeDescriptor;
+import dev.keelson.spi.function.BuiltInAggregate;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.SqlAggFunction;
 import org.apache.calcite.sql.SqlKind;
 
 /** Maps Calcite's aggregate and window functions to the engine's. */
 final class AggregateCalls {
-  private static final Map<String, String> ALIASES =
-      Map.of(
-          "arg_max",
-          "max_by",
-          "arg_min",
-          "min_by",
-          "every",
-          "bool_and",
-          "some",
-          "bool_or",
-          "listagg",
-          "string_agg",
-          "approx_count_distinct",
-          "count",
-          "stddev",
-          "stddev_samp",
-          "variance",
-          "var_samp");
 
   private AggregateCalls() {}
 
@@ -50,15 +32,16 @@ final class AggregateCalls {
     String sqlName = function.getName().toLowerCase(Locale.ROOT);
     if (function instanceof UserOperators.Aggregate userFunction) {
       return Nodes.createAggregateCall(
-              sqlName, TypeMapping.toDescriptor(resultType), argumentColumns)
+              BuiltInAggregate.NONE, TypeMapping.toDescriptor(resultType), argumentColumns)
           .toBuilder()
+          .setFunctionName(sqlName)
           .setClassName(userFunction.getClassName())
           .build();
     }
-    String name = ALIASES.getOrDefault(sqlName, sqlName);
+    BuiltInAggregate builtIn = BuiltInAggregate.getBySqlName(sqlName);
     var argumentTypes = TypeCodec.decodeTypes(Expressions.getTypes(argumentColumns));
-    if (!(isOverWindow && WindowOperator.isWindowFunction(name))
-        && !AggregateFunctions.isSupported(name, argumentTypes)) {
+    if (!(isOverWindow && WindowOperator.isWindowFunction(builtIn))
+        && !AggregateFunctions.isSupported(builtIn, argumentTypes)) {
       throw RelTranslator.createUnsupportedError(
           "The aggregate function %s of %s".formatted(sqlName, argumentTypes));
     }
@@ -66,7 +49,7 @@ final class AggregateCalls {
         isExtremum(function)
             ? argumentColumns.getFirst().getType()
             : TypeMapping.toDescriptor(resultType);
-    return Nodes.createAggregateCall(name, type, argumentColumns);
+    return Nodes.createAggregateCall(builtIn, type, argumentColumns);
   }
 
   /** Replaces the arguments that {@code function} compares by keys whose bytes have their order. */
@@ -74,7 +57,8 @@ final class AggregateCalls {
     if (isExtremum(function)) {
       return List.of(Coercions.toReversibleKey(arguments.getFirst()));
     }
-    return function.getName().matches("(MIN|MAX)_BY|ARG_(MIN|MAX)")
+    BuiltInAggregate builtIn = BuiltInAggregate.getBySqlName(function.getName());
+    return builtIn == BuiltInAggregate.MIN_BY || builtIn == BuiltInAggregate.MAX_BY
         ? List.of(arguments.getFirst(), Coercions.toOrderKey(arguments.getLast()))
         : arguments;
   }

@@ -18,6 +18,8 @@ import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.protocol.plan.TypeDescriptor;
+import dev.keelson.spi.function.BuiltInAggregate;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.calcite.rex.RexCall;
@@ -109,7 +111,9 @@ final class AggregateTranslator {
         AggregateCalls.createCall(aggregation.function(), call.getType(), arguments, false)
             .toBuilder();
     result.setIsDistinct(
-        aggregation.isDistinct() && !List.of("min", "max").contains(result.getFunctionName()));
+        aggregation.isDistinct()
+            && !List.of(BuiltInAggregate.MIN, BuiltInAggregate.MAX)
+                .contains(BuiltInAggregate.getFunction(result.build())));
     if (aggregation.hasFilter()) {
       result.setFilterColumn(columns.get(argumentCount));
     }
@@ -141,7 +145,7 @@ final class AggregateTranslator {
       results.add(
           !domain.isEmpty() && AggregateFunctions.isCount(call)
               ? Expressions.createCall(
-                  "coalesce",
+                  BuiltInScalar.COALESCE,
                   result.getType(),
                   result,
                   Expressions.createLiteral(0, result.getType()))
@@ -225,7 +229,7 @@ final class AggregateTranslator {
     List<Expression> arguments = new ArrayList<>();
     for (int index = 0; index < sets.size(); index++) {
       if (index < sets.size() - 1) {
-        arguments.add(Expressions.compareWithInteger("equal", setIndex, index));
+        arguments.add(Expressions.compareWithInteger(BuiltInScalar.EQUAL, setIndex, index));
       }
       long bits = 0;
       for (int column : columns) {
@@ -235,6 +239,6 @@ final class AggregateTranslator {
     }
     return sets.size() == 1
         ? arguments.getFirst()
-        : Expressions.createCall("case", type, arguments);
+        : Expressions.createCall(BuiltInScalar.CASE, type, arguments);
   }
 }

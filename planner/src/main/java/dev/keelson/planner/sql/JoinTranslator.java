@@ -9,6 +9,7 @@ import dev.keelson.planner.relational.Operation;
 import dev.keelson.planner.relational.RexNodes;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -81,7 +82,7 @@ final class JoinTranslator {
       outputs.add(
           Joins.emitsUnmatchedRows(type, 1)
               ? Expressions.createCall(
-                  "coalesce", column.getType(), column, rightDomainColumns.get(index))
+                  BuiltInScalar.COALESCE, column.getType(), column, rightDomainColumns.get(index))
               : column);
     }
     return Joins.createJoin(type, left.getNode(), right.getNode(), conjuncts).addProject(outputs);

@@ -10,11 +10,13 @@ import dev.keelson.planner.SqlException;
 import dev.keelson.planner.binder.BindException;
 import dev.keelson.planner.binder.BoundQuery;
 import dev.keelson.planner.binder.QueryBinder;
+import dev.keelson.planner.expression.ExpansionLimit;
 import dev.keelson.planner.expression.RexTranslator;
 import dev.keelson.planner.expression.TypeMapping;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.script.QueryText;
 import org.apache.calcite.runtime.CalciteContextException;
+import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.parser.SqlParserPos;
 
 /**
@@ -35,7 +37,9 @@ public final class QueryCompiler {
         new RelTranslator(
             catalog, new RexTranslator(query, submissionTimeMicros, catalog.getUserClassLoader()));
     try {
-      BoundQuery bound = QueryBinder.bindStatement(QueryParser.parseQuery(query.getSql()), catalog);
+      SqlNode syntax = QueryParser.parseQuery(query.getSql());
+      ExpansionLimit.checkQuery(syntax);
+      BoundQuery bound = QueryBinder.bindStatement(syntax, catalog);
       LogicalNode node = translator.translateQuery(bound.relation(), name);
       return new Relation.View(
           bound.columns().stream()

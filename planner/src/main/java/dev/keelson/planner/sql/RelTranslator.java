@@ -34,6 +34,7 @@ import dev.keelson.protocol.plan.Literal;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.SortNode;
 import dev.keelson.protocol.plan.TypeDescriptor;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -267,8 +268,8 @@ final class RelTranslator {
     return numbered.addProject(
         List.of(
             Expressions.compareWithInteger(
-                "less_or_equal", rowNumber, operator.getOffset() + lastRowNumber),
-            Expressions.compareWithInteger("greater", rowNumber, operator.getOffset())),
+                BuiltInScalar.LESS_OR_EQUAL, rowNumber, operator.getOffset() + lastRowNumber),
+            Expressions.compareWithInteger(BuiltInScalar.GREATER, rowNumber, operator.getOffset())),
         original.getColumns());
   }
 

@@ -4,7 +4,7 @@ import static dev.keelson.planner.logical.Expressions.BIGINT;
 import static dev.keelson.planner.logical.Expressions.BOOLEAN;
 import static dev.keelson.planner.logical.Expressions.createCall;
 
-import dev.keelson.planner.expression.CallTranslator;
+import dev.keelson.planner.expression.Comparisons;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
@@ -18,6 +18,8 @@ import dev.keelson.planner.relational.RexNodes;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
+import dev.keelson.spi.function.BuiltInAggregate;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -187,7 +189,7 @@ final class SubqueryTranslator {
   private Expression translateIn(Expression operand, Subquery subquery) {
     LogicalNode candidates = subquery.node();
     AggregateCall countValues =
-        Nodes.createAggregateCall("count", BIGINT, List.of(candidates.getColumn(0)));
+        Nodes.createAggregateCall(BuiltInAggregate.COUNT, BIGINT, List.of(candidates.getColumn(0)));
     Expression match =
         joinSubquery(
                 JoinNode.Type.LEFT,
@@ -199,16 +201,16 @@ final class SubqueryTranslator {
     List<Expression> counts = joinAggregates(subquery, countRows(), countValues);
     Expression comparesNull =
         createCall(
-            "or",
+            BuiltInScalar.OR,
             BOOLEAN,
-            createCall("is_null", BOOLEAN, operand),
-            createCall("less", BOOLEAN, counts.getLast(), counts.getFirst()));
+            createCall(BuiltInScalar.IS_NULL, BOOLEAN, operand),
+            createCall(BuiltInScalar.LESS, BOOLEAN, counts.getLast(), counts.getFirst()));
     return createCall(
-        "case",
+        BuiltInScalar.CASE,
         BOOLEAN,
-        createCall("is_not_null", BOOLEAN, match),
+        createCall(BuiltInScalar.IS_NOT_NULL, BOOLEAN, match),
         Expressions.TRUE,
-        createCall("and", BOOLEAN, isPositive(counts.getFirst()), comparesNull),
+        createCall(BuiltInScalar.AND, BOOLEAN, isPositive(counts.getFirst()), comparesNull),
         Expressions.createNull(BOOLEAN),
         Expressions.FALSE);
   }
@@ -216,8 +218,7 @@ final class SubqueryTranslator {
   /** Casts before DISTINCT, because a cast can make different candidates equal. */
   private static LogicalNode castCandidates(Expression operand, LogicalNode candidates) {
     List<Expression> columns = candidates.getColumns();
-    Expression equality =
-        CallTranslator.createComparison(SqlKind.EQUALS, operand, columns.getFirst());
+    Expression equality = Comparisons.createComparison(SqlKind.EQUALS, operand, columns.getFirst());
     columns.set(0, Expressions.getArguments(equality).getLast());
     return candidates.addProject(columns);
   }
@@ -237,20 +238,22 @@ final class SubqueryTranslator {
                 columns.subList(operands.size(), outerValues.size()),
                 innerColumns.subList(operands.size(), innerColumns.size())));
     Expression comparison =
-        CallTranslator.compareFields(
+        Comparisons.compareFields(
             kind, columns.subList(0, operands.size()), innerColumns.subList(0, operands.size()));
     LogicalNode outcomes =
         pairs.addProject(
             Nodes.concatenate(
-                List.of(comparison, createCall("is_null", BOOLEAN, comparison)),
+                List.of(comparison, createCall(BuiltInScalar.IS_NULL, BOOLEAN, comparison)),
                 outerRows.getColumns()));
     List<Expression> results =
         joinAggregates(
             new Subquery(outcomes, outerValues),
-            Nodes.createAggregateCall("bool_or", BOOLEAN, List.of(outcomes.getColumn(0))),
-            Nodes.createAggregateCall("bool_or", BOOLEAN, List.of(outcomes.getColumn(1))));
+            Nodes.createAggregateCall(
+                BuiltInAggregate.BOOL_OR, BOOLEAN, List.of(outcomes.getColumn(0))),
+            Nodes.createAggregateCall(
+                BuiltInAggregate.BOOL_OR, BOOLEAN, List.of(outcomes.getColumn(1))));
     return createCall(
-        "case",
+        BuiltInScalar.CASE,
         BOOLEAN,
         results.getFirst(),
         Expressions.TRUE,
@@ -260,14 +263,14 @@ final class SubqueryTranslator {
   }
 
   private static AggregateCall countRows() {
-    return Nodes.createAggregateCall("count", BIGINT, List.of());
+    return Nodes.createAggregateCall(BuiltInAggregate.COUNT, BIGINT, List.of());
   }
 
   private static Expression isPositive(Expression count) {
     return createCall(
-        "coalesce",
+        BuiltInScalar.COALESCE,
         BOOLEAN,
-        Expressions.compareWithInteger("greater", count, 0),
+        Expressions.compareWithInteger(BuiltInScalar.GREATER, count, 0),
         Expressions.FALSE);
   }
 
@@ -276,7 +279,7 @@ final class SubqueryTranslator {
     return IntStream.range(0, operands.size())
         .mapToObj(
             index ->
-                CallTranslator.createComparison(
+                Comparisons.createComparison(
                     SqlKind.EQUALS, operands.get(index), fields.get(index)))
         .toList();
   }

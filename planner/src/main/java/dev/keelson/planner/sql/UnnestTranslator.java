@@ -13,6 +13,7 @@ import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.UnnestNode;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -32,7 +33,7 @@ final class UnnestTranslator {
         arrays.size() == 1
             ? arrays.getFirst()
             : createArrayCall(
-                "array_zip",
+                BuiltInScalar.ARRAY_ZIP,
                 arrays.stream().map(UnnestTranslator::getElementField).toList(),
                 arrays);
     LogicalNode input = scope.getNode();
@@ -66,15 +67,15 @@ final class UnnestTranslator {
   private static Expression toArray(Expression collection) {
     DataType type = Coercions.getType(collection);
     return type.kind() == TypeKind.MAP
-        ? createArrayCall("map_entries", type.fields(), List.of(collection))
+        ? createArrayCall(BuiltInScalar.MAP_ENTRIES, type.fields(), List.of(collection))
         : collection;
   }
 
   /** Returns a call whose result is an ARRAY of ROWs with {@code rowFields}. */
   private static Expression createArrayCall(
-      String name, List<Field> rowFields, List<Expression> arguments) {
+      BuiltInScalar function, List<Field> rowFields, List<Expression> arguments) {
     return Expressions.createCall(
-        name,
+        function,
         TypeCodec.encodeType(DataType.ofArray(new DataType(TypeKind.ROW, 0, 0, rowFields))),
         arguments);
   }
@@ -84,7 +85,7 @@ final class UnnestTranslator {
     for (FieldDescriptor field : row.getType().getFieldsList()) {
       fields.add(
           Expressions.createCall(
-              "field",
+              BuiltInScalar.FIELD,
               field.getType(),
               row,
               Expressions.createLiteral(fields.size(), Expressions.INTEGER)));

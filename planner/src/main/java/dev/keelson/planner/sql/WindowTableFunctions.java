@@ -4,7 +4,6 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
-import dev.keelson.execution.window.SessionFunction;
 import dev.keelson.planner.expression.LiteralTranslator;
 import dev.keelson.planner.expression.TypeMapping;
 import dev.keelson.planner.logical.Expressions;
@@ -19,6 +18,8 @@ import dev.keelson.protocol.plan.FrameBound;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.protocol.plan.WindowNode;
+import dev.keelson.spi.function.BuiltInAggregate;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.List;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
@@ -43,7 +44,8 @@ final class WindowTableFunctions {
       throw createError("a TIMESTAMP column in its first DESCRIPTOR");
     }
     input =
-        rows.addFilter(List.of(Expressions.createCall("is_not_null", Expressions.BOOLEAN, time)));
+        rows.addFilter(
+            List.of(Expressions.createCall(BuiltInScalar.IS_NOT_NULL, Expressions.BOOLEAN, time)));
   }
 
   /** Returns the windows of {@code rows}, which are the function's table argument. */
@@ -90,7 +92,8 @@ final class WindowTableFunctions {
     Expression end = new TimeShift(start, sizeMicros).toExpression();
     if (sizeMicros % slideMicros != 0) {
       rows =
-          rows.addFilter(List.of(Expressions.createCall("less", Expressions.BOOLEAN, time, end)));
+          rows.addFilter(
+              List.of(Expressions.createCall(BuiltInScalar.LESS, Expressions.BOOLEAN, time, end)));
     }
     return appendColumn(rows, end);
   }
@@ -98,10 +101,11 @@ final class WindowTableFunctions {
   private LogicalNode assignSessions(List<Integer> keyColumns, long gapMicros) {
     WindowNode.Builder window = WindowNode.newBuilder().addAllPartitionColumns(keyColumns);
     window.addOrderBuilder().setColumnIndex(time.getColumnIndex());
-    for (String functionName : List.of(SessionFunction.START_NAME, SessionFunction.END_NAME)) {
+    for (BuiltInAggregate function :
+        List.of(BuiltInAggregate.SESSION_START, BuiltInAggregate.SESSION_END)) {
       window
           .addCallsBuilder()
-          .setFunction(Nodes.createAggregateCall(functionName, time.getType(), List.of(time)))
+          .setFunction(Nodes.createAggregateCall(function, time.getType(), List.of(time)))
           .getFrameEndBuilder()
           .setKind(FrameBound.Kind.FOLLOWING)
           .setOffset(

@@ -17,6 +17,7 @@ import dev.keelson.protocol.plan.SortKey;
 import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.protocol.plan.WindowCall;
 import dev.keelson.protocol.plan.WindowNode;
+import dev.keelson.spi.function.BuiltInAggregate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -65,7 +66,9 @@ final class WindowTranslator {
       LogicalNode input, List<Integer> partitionColumns, List<SortKey> order) {
     WindowCall.Builder call =
         WindowCall.newBuilder()
-            .setFunction(Nodes.createAggregateCall("row_number", Expressions.BIGINT, List.of()))
+            .setFunction(
+                Nodes.createAggregateCall(
+                    BuiltInAggregate.ROW_NUMBER, Expressions.BIGINT, List.of()))
             .setFrameUnit(WindowCall.FrameUnit.ROWS)
             .setFrameEnd(FrameBound.newBuilder().setKind(FrameBound.Kind.CURRENT_ROW));
     return Nodes.createWindow(
@@ -136,13 +139,13 @@ final class WindowTranslator {
     List<Expression> arguments = Lists.newArrayList(operands);
     if ((kind == SqlKind.LAG || kind == SqlKind.LEAD) && arguments.size() == 3) {
       TypeDescriptor type = TypeMapping.toDescriptor(over.getType());
-      arguments.set(0, Expressions.createCast(arguments.getFirst(), type));
-      arguments.set(2, Expressions.createCast(arguments.getLast(), type));
+      arguments.set(0, Coercions.castImplicitly(arguments.getFirst(), type));
+      arguments.set(2, Coercions.castImplicitly(arguments.getLast(), type));
     }
     int countIndex = kind == SqlKind.NTILE ? 0 : 1;
     if (COUNTING_KINDS.contains(kind) && countIndex < arguments.size()) {
       arguments.set(
-          countIndex, Expressions.createCast(arguments.get(countIndex), Expressions.BIGINT));
+          countIndex, Coercions.castImplicitly(arguments.get(countIndex), Expressions.BIGINT));
     }
     AggregateCall function =
         AggregateCalls.createCall(

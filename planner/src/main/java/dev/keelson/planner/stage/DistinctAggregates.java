@@ -10,6 +10,8 @@ import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.ExpandNode;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.spi.function.BuiltInAggregate;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -96,7 +98,11 @@ final class DistinctAggregates {
     return filter.equals(Expressions.TRUE)
         ? value
         : Expressions.createCall(
-            "case", value.getType(), filter, value, Expressions.createNull(value.getType()));
+            BuiltInScalar.CASE,
+            value.getType(),
+            filter,
+            value,
+            Expressions.createNull(value.getType()));
   }
 
   /** Appends a column that is NULL except in one copy, and returns its index. */
@@ -129,9 +135,13 @@ final class DistinctAggregates {
       } else {
         Expression innerResult =
             Expressions.createColumn(groupColumns.size() + innerCalls.size(), call.getResultType());
-        String name = call.getFunctionName().equals("count") ? "sum" : call.getFunctionName();
+        BuiltInAggregate function =
+            BuiltInAggregate.getFunction(call) == BuiltInAggregate.COUNT
+                ? BuiltInAggregate.SUM
+                : BuiltInAggregate.getFunction(call);
         innerCalls.add(call);
-        outerCalls.add(Nodes.createAggregateCall(name, call.getResultType(), List.of(innerResult)));
+        outerCalls.add(
+            Nodes.createAggregateCall(function, call.getResultType(), List.of(innerResult)));
       }
     }
     LogicalNode groups =
@@ -141,13 +151,13 @@ final class DistinctAggregates {
             groups, Nodes.listRange(0, aggregate.getKeyColumnsCount()), outerCalls);
     List<Expression> outputs = outer.getColumns();
     for (int index = 0; index < outerCalls.size(); index++) {
-      if (aggregate.getCalls(index).getFunctionName().equals("count")) {
+      if (BuiltInAggregate.getFunction(aggregate.getCalls(index)) == BuiltInAggregate.COUNT) {
         // The sum of no counts is NULL.
         Expression count = outputs.get(aggregate.getKeyColumnsCount() + index);
         Expression zero = Expressions.createLiteral(0, count.getType());
         outputs.set(
             count.getColumnIndex(),
-            Expressions.createCall("coalesce", count.getType(), count, zero));
+            Expressions.createCall(BuiltInScalar.COALESCE, count.getType(), count, zero));
       }
     }
     node.replaceWith(outer.addProject(List.of(), outputs));
@@ -159,9 +169,9 @@ final class DistinctAggregates {
           && AggregateFunctions.isDecomposable(call.toBuilder().clearIsDistinct().build());
     }
     return call.getClassName().isEmpty()
-        && switch (call.getFunctionName()) {
-          case "count", "min", "max", "bool_and", "bool_or" -> true;
-          case "sum" -> !TypeCodec.decodeType(call.getResultType()).isFloatingPoint();
+        && switch (BuiltInAggregate.getFunction(call)) {
+          case COUNT, MIN, MAX, BOOL_AND, BOOL_OR -> true;
+          case SUM -> !TypeCodec.decodeType(call.getResultType()).isFloatingPoint();
           default -> false;
         };
   }

@@ -8,6 +8,7 @@ import dev.keelson.planner.logical.Nodes;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.planner.ExchangeLayout;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -123,7 +124,7 @@ record HashKeys(List<Set<Integer>> keys) {
 
   /** All integer types have one representation, so a cast between them keeps the hash. */
   private static int getSourceColumn(Expression projection) {
-    if (Expressions.isCall(projection, "cast") && isInteger(projection)) {
+    if (Expressions.isCall(projection, BuiltInScalar.CAST) && isInteger(projection)) {
       Expression operand = Expressions.getArguments(projection).getFirst();
       return isInteger(operand) ? getSourceColumn(operand) : -1;
     }

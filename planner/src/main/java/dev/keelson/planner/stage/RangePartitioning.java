@@ -8,6 +8,7 @@ import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.RangeIndexNode;
 import dev.keelson.protocol.plan.SortKey;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.List;
 
 /** Divides rows into ranges of a sort order, with boundaries from a sample. */
@@ -25,16 +26,17 @@ final class RangePartitioning {
       LogicalNode input, List<SortKey> keys, double rowCount, int rangeCount) {
     double sampleRows = Math.min(MAX_SAMPLE_ROWS, (double) SAMPLE_ROWS_PER_RANGE * rangeCount);
     long sampleInterval = Math.max(1, (long) (rowCount / sampleRows));
-    Expression hash = Expressions.createCall("hash64", Expressions.BIGINT, input.getColumns());
+    Expression hash =
+        Expressions.createCall(BuiltInScalar.HASH64, Expressions.BIGINT, input.getColumns());
     Expression remainder =
         Expressions.createCall(
-            "modulo",
+            BuiltInScalar.MOD,
             Expressions.BIGINT,
             hash,
             Expressions.createLiteral(sampleInterval, Expressions.BIGINT));
     LogicalNode sample =
         input.addProject(
-            List.of(Expressions.compareWithInteger("equal", remainder, 0)),
+            List.of(Expressions.compareWithInteger(BuiltInScalar.EQUAL, remainder, 0)),
             keys.stream().map(key -> input.getColumn(key.getColumnIndex())).toList());
     RangeIndexNode.Builder rangeIndex =
         RangeIndexNode.newBuilder().addAllKeys(keys).setRangeCount(rangeCount);

@@ -10,6 +10,8 @@ import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.SortKey;
 import dev.keelson.protocol.plan.WindowCall;
 import dev.keelson.protocol.plan.WindowNode;
+import dev.keelson.spi.function.BuiltInAggregate;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -20,14 +22,15 @@ import java.util.Set;
  * rows that its partition has in earlier ranges.
  */
 final class RankSplitting {
-  private static final Set<String> FUNCTIONS = Set.of("row_number", "rank");
+  private static final Set<BuiltInAggregate> FUNCTIONS =
+      Set.of(BuiltInAggregate.ROW_NUMBER, BuiltInAggregate.RANK);
 
   private RankSplitting() {}
 
   static boolean canSplit(LogicalNode node) {
     return node.getOperator().hasWindow()
         && node.getOperator().getWindow().getCallsList().stream()
-            .allMatch(call -> FUNCTIONS.contains(call.getFunction().getFunctionName()));
+            .allMatch(call -> FUNCTIONS.contains(BuiltInAggregate.getFunction(call.getFunction())));
   }
 
   /** Returns a node that emits what {@code window} emits for {@code input}. */
@@ -57,7 +60,8 @@ final class RankSplitting {
     keyColumns.forEach(_ -> join.addNullsMatch(true));
     List<Expression> outputs = input.getColumns();
     for (Expression rank : columns.subList(rangeColumn + 1, localRanks.getColumnCount())) {
-      outputs.add(Expressions.createCall("add", rank.getType(), rank, columns.getLast()));
+      outputs.add(
+          Expressions.createCall(BuiltInScalar.ADD, rank.getType(), rank, columns.getLast()));
     }
     return Joins.createJoin(join, localRanks, offsets).setName(input.getName()).addProject(outputs);
   }
@@ -68,7 +72,9 @@ final class RankSplitting {
     window.getPartitionColumnsList().forEach(column -> keys.add(Nodes.createSortKey(column)));
     keys.addAll(window.getOrderList());
     if (window.getCallsList().stream()
-        .allMatch(call -> call.getFunction().getFunctionName().equals("row_number"))) {
+        .allMatch(
+            call ->
+                BuiltInAggregate.getFunction(call.getFunction()) == BuiltInAggregate.ROW_NUMBER)) {
       keys.addAll(window.getTieBreakersList());
     }
     return keys;
@@ -81,11 +87,13 @@ final class RankSplitting {
         Nodes.createAggregate(
             indexed,
             keyColumns,
-            List.of(Nodes.createAggregateCall("count", Expressions.BIGINT, List.of())));
+            List.of(
+                Nodes.createAggregateCall(BuiltInAggregate.COUNT, Expressions.BIGINT, List.of())));
     Expression count = counts.getColumn(keyCount);
     WindowCall.Builder runningSum =
         WindowCall.newBuilder()
-            .setFunction(Nodes.createAggregateCall("sum", Expressions.BIGINT, List.of(count)))
+            .setFunction(
+                Nodes.createAggregateCall(BuiltInAggregate.SUM, Expressions.BIGINT, List.of(count)))
             .setFrameEnd(FrameBound.newBuilder().setKind(FrameBound.Kind.CURRENT_ROW));
     LogicalNode sums =
         Nodes.createWindow(
@@ -95,7 +103,8 @@ final class RankSplitting {
                 .addOrder(Nodes.createSortKey(keyCount - 1))
                 .addCalls(runningSum));
     Expression offset =
-        Expressions.createCall("subtract", Expressions.BIGINT, sums.getColumn(keyCount + 1), count);
+        Expressions.createCall(
+            BuiltInScalar.SUBTRACT, Expressions.BIGINT, sums.getColumn(keyCount + 1), count);
     return sums.addProject(
         Nodes.concatenate(sums.getColumns().subList(0, keyCount), List.of(offset)));
   }

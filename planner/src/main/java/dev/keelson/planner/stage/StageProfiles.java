@@ -20,6 +20,8 @@ import dev.keelson.protocol.plan.Stage;
 import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.protocol.planner.Analysis;
 import dev.keelson.protocol.planner.ExchangeLayout;
+import dev.keelson.spi.function.BuiltInAggregate;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -91,16 +93,18 @@ public final class StageProfiles {
             rows,
             List.of(0, 1, 2),
             List.of(
-                Nodes.createAggregateCall("count", Expressions.BIGINT, List.of()),
-                Nodes.createAggregateCall("sum", Expressions.BIGINT, List.of(rows.getColumn(3))),
-                Nodes.createAggregateCall("sum", Expressions.BIGINT, List.of(rows.getColumn(4)))));
+                Nodes.createAggregateCall(BuiltInAggregate.COUNT, Expressions.BIGINT, List.of()),
+                Nodes.createAggregateCall(
+                    BuiltInAggregate.SUM, Expressions.BIGINT, List.of(rows.getColumn(3))),
+                Nodes.createAggregateCall(
+                    BuiltInAggregate.SUM, Expressions.BIGINT, List.of(rows.getColumn(4)))));
     SortNode.Builder order =
         SortNode.newBuilder().addKeys(Nodes.createSortKey(0)).addKeys(Nodes.createSortKey(1));
     LogicalNode sorted =
         LogicalNode.create(PlanNode.newBuilder().setSort(order), totals.getTypes(), totals);
     Expression milliseconds =
         Expressions.createCall(
-            "divide",
+            BuiltInScalar.DIVIDE,
             Expressions.BIGINT,
             sorted.getColumn(5),
             Expressions.createLiteral(NANOS_PER_MILLISECOND, Expressions.BIGINT));

@@ -12,6 +12,8 @@ import dev.keelson.protocol.plan.AggregateNode.Step;
 import dev.keelson.protocol.plan.DistinctNode;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.StreamNode;
+import dev.keelson.spi.function.BuiltInAggregate;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -23,7 +25,8 @@ import java.util.Set;
  */
 final class AggregatePlanner {
   private static final Expression ZERO = Expressions.createLiteral(0, Expressions.BIGINT);
-  private static final Set<String> INVERTIBLE_FUNCTIONS = Set.of("count", "sum", "avg");
+  private static final Set<BuiltInAggregate> INVERTIBLE_FUNCTIONS =
+      Set.of(BuiltInAggregate.COUNT, BuiltInAggregate.SUM, BuiltInAggregate.AVG);
 
   private static final Set<TypeKind> NARROW_INTEGER_KINDS =
       Set.of(TypeKind.TINYINT, TypeKind.SMALLINT, TypeKind.INTEGER);
@@ -68,8 +71,8 @@ final class AggregatePlanner {
 
   /** An infinity cannot be subtracted from a floating-point sum again. */
   private static boolean isInvertible(AggregateCall call) {
-    return INVERTIBLE_FUNCTIONS.contains(call.getFunctionName())
-        && (call.getFunctionName().equals("count")
+    return INVERTIBLE_FUNCTIONS.contains(BuiltInAggregate.getFunction(call))
+        && (BuiltInAggregate.getFunction(call) == BuiltInAggregate.COUNT
             || !TypeCodec.decodeType(call.getArgumentTypes(0)).isFloatingPoint());
   }
 
@@ -102,7 +105,9 @@ final class AggregatePlanner {
     for (int column = keyColumns.size(); column < columns.size(); column++) {
       sums.add(
           Nodes.createAggregateCall(
-              "sum", Expressions.BIGINT, List.of(projected.node().getColumn(column))));
+              BuiltInAggregate.SUM,
+              Expressions.BIGINT,
+              List.of(projected.node().getColumn(column))));
     }
     StreamRelation partials = aggregatePartially(projected, outputKeyColumns, sums);
     List<AggregateCall> mergeCalls = AggregateSteps.listMergeCalls(keyColumns.size(), sums);
@@ -115,7 +120,7 @@ final class AggregatePlanner {
         partials,
         outputKeyColumns,
         finishWeighted(states, mergeCalls),
-        merged.addFilter(List.of(createCondition("not_equal", rowCount, ZERO))),
+        merged.addFilter(List.of(createCondition(BuiltInScalar.NOT_EQUAL, rowCount, ZERO))),
         outputKeyColumns);
   }
 
@@ -125,11 +130,11 @@ final class AggregatePlanner {
       conjuncts.add(input.node().getColumn(call.getFilterColumn()));
     }
     for (int column : call.getArgumentColumnsList()) {
-      conjuncts.add(createCondition("is_not_null", input.node().getColumn(column)));
+      conjuncts.add(createCondition(BuiltInScalar.IS_NOT_NULL, input.node().getColumn(column)));
     }
     Expression isAccepted = Expressions.combineConjuncts(conjuncts);
     Expression weight = createCase(isAccepted, input.getWeight(), ZERO);
-    if (call.getFunctionName().equals("count")) {
+    if (BuiltInAggregate.getFunction(call) == BuiltInAggregate.COUNT) {
       return List.of(weight);
     }
     Expression value = input.node().getColumn(call.getArgumentColumns(0));
@@ -138,9 +143,9 @@ final class AggregatePlanner {
     }
     Expression signedValue =
         createCase(
-            createCondition("greater", input.getWeight(), ZERO),
+            createCondition(BuiltInScalar.GREATER, input.getWeight(), ZERO),
             value,
-            Expressions.createCall("negate", value.getType(), value));
+            Expressions.createCall(BuiltInScalar.NEGATE, value.getType(), value));
     return List.of(
         weight, createCase(isAccepted, signedValue, Expressions.createNull(value.getType())));
   }
@@ -153,12 +158,12 @@ final class AggregatePlanner {
     for (AggregateCall call : calls) {
       AggregateCall count = remainingSums.next();
       finalCalls.add(count);
-      if (!call.getFunctionName().equals("count")) {
+      if (BuiltInAggregate.getFunction(call) != BuiltInAggregate.COUNT) {
         AggregateCall.Builder result =
             remainingSums.next().toBuilder()
                 .setFunctionName(call.getFunctionName())
                 .setResultType(call.getResultType());
-        if (call.getFunctionName().equals("avg")) {
+        if (BuiltInAggregate.getFunction(call) == BuiltInAggregate.AVG) {
           result.addArgumentColumns(count.getArgumentColumns(0));
         }
         finalCalls.add(result.build());
@@ -170,12 +175,14 @@ final class AggregatePlanner {
     List<Expression> outputs = new ArrayList<>(totals.getColumns().subList(0, keyColumns.size()));
     for (int index = 0; index < calls.size(); index++) {
       Expression result = totals.getColumn(resultColumns.get(index));
-      if (calls.get(index).getFunctionName().equals("count")) {
-        Expression count = Expressions.createCall("coalesce", Expressions.BIGINT, result, ZERO);
+      if (BuiltInAggregate.getFunction(calls.get(index)) == BuiltInAggregate.COUNT) {
+        Expression count =
+            Expressions.createCall(BuiltInScalar.COALESCE, Expressions.BIGINT, result, ZERO);
         outputs.add(Expressions.createCast(count, calls.get(index).getResultType()));
       } else {
         Expression hasRows =
-            createCondition("greater", totals.getColumn(resultColumns.get(index) - 1), ZERO);
+            createCondition(
+                BuiltInScalar.GREATER, totals.getColumn(resultColumns.get(index) - 1), ZERO);
         outputs.add(createCase(hasRows, result, Expressions.createNull(result.getType())));
       }
     }
@@ -190,13 +197,13 @@ final class AggregatePlanner {
         input.mapPartitioning(keys::indexOf));
   }
 
-  private static Expression createCondition(String name, Expression... arguments) {
-    return Expressions.createCall(name, Expressions.BOOLEAN, arguments);
+  private static Expression createCondition(BuiltInScalar function, Expression... arguments) {
+    return Expressions.createCall(function, Expressions.BOOLEAN, arguments);
   }
 
   private static Expression createCase(Expression condition, Expression value, Expression other) {
     return condition.equals(Expressions.TRUE)
         ? value
-        : Expressions.createCall("case", value.getType(), condition, value, other);
+        : Expressions.createCall(BuiltInScalar.CASE, value.getType(), condition, value, other);
   }
 }

@@ -9,10 +9,10 @@ import dev.keelson.protocol.plan.ExpandNode;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -27,13 +27,16 @@ record JoinInterval(int probeColumn, int buildColumn, long minMicros, long maxMi
     int probeCount = join.getInput(0).getColumnCount();
     Map<List<Integer>, JoinInterval> intervals = new LinkedHashMap<>();
     for (Expression conjunct : Joins.listConjuncts(join)) {
-      String name = conjunct.getCall().getFunctionName();
-      if (!Set.of("less", "less_or_equal", "greater", "greater_or_equal").contains(name)) {
+      BuiltInScalar function = BuiltInScalar.getFunction(conjunct.getCall());
+      boolean isLess = function == BuiltInScalar.LESS || function == BuiltInScalar.LESS_OR_EQUAL;
+      if (!isLess
+          && function != BuiltInScalar.GREATER
+          && function != BuiltInScalar.GREATER_OR_EQUAL) {
         continue;
       }
       List<Expression> operands = Expressions.getArguments(conjunct);
-      TimeShift smaller = TimeShift.parseShift(operands.get(name.startsWith("less") ? 0 : 1));
-      TimeShift larger = TimeShift.parseShift(operands.get(name.startsWith("less") ? 1 : 0));
+      TimeShift smaller = TimeShift.parseShift(operands.get(isLess ? 0 : 1));
+      TimeShift larger = TimeShift.parseShift(operands.get(isLess ? 1 : 0));
       int smallerColumn = smaller.operand().getColumnIndex();
       int largerColumn = larger.operand().getColumnIndex();
       if (smaller.operand().hasColumnIndex()

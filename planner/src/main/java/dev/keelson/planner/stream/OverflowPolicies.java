@@ -11,6 +11,7 @@ import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.SortKey;
 import dev.keelson.protocol.plan.SortNode;
 import dev.keelson.protocol.plan.TopRankNode;
+import dev.keelson.spi.function.BuiltInAggregate;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -75,14 +76,17 @@ final class OverflowPolicies {
                     .addOrder(
                         SortKey.newBuilder()
                             .setColumnIndex(call.getArgumentColumns(0))
-                            .setIsDescending(call.getFunctionName().equals("max")))
+                            .setIsDescending(
+                                BuiltInAggregate.getFunction(call) == BuiltInAggregate.MAX))
                     .setLimit(1)
                     .build())
         .toList();
   }
 
   private static boolean isExtremum(AggregateCall call) {
-    return Set.of("min", "max").contains(call.getFunctionName()) && !call.hasFilterColumn();
+    return Set.of(BuiltInAggregate.MIN, BuiltInAggregate.MAX)
+            .contains(BuiltInAggregate.getFunction(call))
+        && !call.hasFilterColumn();
   }
 
   private static ByteString encodeSelector(LogicalNode node, TopRankNode.Builder ranking) {

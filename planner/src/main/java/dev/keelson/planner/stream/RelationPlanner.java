@@ -18,6 +18,7 @@ import dev.keelson.protocol.plan.SortNode;
 import dev.keelson.protocol.plan.StreamNode;
 import dev.keelson.protocol.plan.TimeBound;
 import dev.keelson.protocol.plan.TypeDescriptor;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -361,7 +362,7 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
       if (!Joins.matchesNulls(join, index)
           && !Joins.emitsUnmatchedRows(join.getType(), inputIndex)) {
         Expression key = input.node().getColumn(keyColumns.get(index));
-        conjuncts.add(Expressions.createCall("is_not_null", Expressions.BOOLEAN, key));
+        conjuncts.add(Expressions.createCall(BuiltInScalar.IS_NOT_NULL, Expressions.BOOLEAN, key));
       }
     }
     return new StreamRelation(

@@ -15,6 +15,7 @@ import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.StreamNode;
 import dev.keelson.protocol.plan.TimeBound;
 import dev.keelson.protocol.plan.WindowNode;
+import dev.keelson.spi.function.BuiltInAggregate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -66,7 +67,10 @@ final class SessionPlanner {
   static boolean isSessionWindow(LogicalNode node) {
     return node.getOperator().getWindow().getCallsCount() > 0
         && node.getOperator().getWindow().getCallsList().stream()
-            .allMatch(call -> SessionFunction.NAMES.contains(call.getFunction().getFunctionName()));
+            .allMatch(
+                call ->
+                    SessionFunction.FUNCTIONS.contains(
+                        BuiltInAggregate.getFunction(call.getFunction())));
   }
 
   static long getGapMicros(LogicalNode sessionWindow) {
@@ -146,10 +150,10 @@ final class SessionPlanner {
             Nodes.concatenate(
                 rowKeys, List.of(TimeShift.roundDown(time, gapMicros, 0), time, end)));
     List<AggregateCall> calls = new ArrayList<>();
-    for (String name : List.of("min", "max")) {
+    for (BuiltInAggregate function : List.of(BuiltInAggregate.MIN, BuiltInAggregate.MAX)) {
       Expression argument =
           Expressions.createColumn(rowKeys.size() + 1 + calls.size(), time.getType());
-      calls.add(Nodes.createAggregateCall(name, time.getType(), List.of(argument)));
+      calls.add(Nodes.createAggregateCall(function, time.getType(), List.of(argument)));
     }
     for (AggregateCall call : aggregate.getCallsList()) {
       AggregateCall.Builder moved = call.toBuilder().clearArgumentColumns();
@@ -178,10 +182,12 @@ final class SessionPlanner {
         WindowNode.newBuilder()
             .addAllPartitionColumns(Nodes.listRange(0, partitionColumns.size()))
             .addOrder(Nodes.createSortKey(rowKeys.size()));
-    for (String name : List.of(SessionFunction.START_NAME, SessionFunction.END_NAME)) {
+    for (BuiltInAggregate function :
+        List.of(BuiltInAggregate.SESSION_START, BuiltInAggregate.SESSION_END)) {
       sessions
           .addCallsBuilder()
-          .setFunction(Nodes.createAggregateCall(name, interval.getFirst().getType(), interval));
+          .setFunction(
+              Nodes.createAggregateCall(function, interval.getFirst().getType(), interval));
     }
     return Nodes.createWindow(states, sessions);
   }
@@ -191,9 +197,10 @@ final class SessionPlanner {
       return rowKeys.indexOf(key);
     }
     int callIndex = key.getColumnIndex() - window.getInput(0).getColumnCount();
-    String name =
-        window.getOperator().getWindow().getCalls(callIndex).getFunction().getFunctionName();
-    return rowKeys.size() + (name.equals(SessionFunction.START_NAME) ? 0 : 1);
+    BuiltInAggregate function =
+        BuiltInAggregate.getFunction(
+            window.getOperator().getWindow().getCalls(callIndex).getFunction());
+    return rowKeys.size() + (function == BuiltInAggregate.SESSION_START ? 0 : 1);
   }
 
   private List<Expression> listKeys() {

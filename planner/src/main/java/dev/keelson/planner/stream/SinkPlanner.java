@@ -16,6 +16,8 @@ import dev.keelson.protocol.plan.StreamNode;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.plan.TopRankNode;
 import dev.keelson.protocol.plan.TypeDescriptor;
+import dev.keelson.spi.function.BuiltInAggregate;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.List;
 import java.util.Set;
 
@@ -116,7 +118,7 @@ final class SinkPlanner {
     LogicalNode changes = Bodies.createInput(0, types);
     AggregateCall sum =
         Nodes.createAggregateCall(
-            "sum", Expressions.BIGINT, List.of(changes.getColumn(weightColumn)));
+            BuiltInAggregate.SUM, Expressions.BIGINT, List.of(changes.getColumn(weightColumn)));
     LogicalNode totals =
         Nodes.createAggregate(changes, Nodes.listRange(0, weightColumn), List.of(sum));
     Expression weight = totals.getColumn(weightColumn);
@@ -130,10 +132,13 @@ final class SinkPlanner {
             PlanNode.newBuilder().setTopRank(topRank),
             Nodes.concatenate(types, List.of(Expressions.BIGINT)),
             totals.addFilter(
-                List.of(Expressions.createCall("not_equal", Expressions.BOOLEAN, weight, ZERO))));
+                List.of(
+                    Expressions.createCall(
+                        BuiltInScalar.NOT_EQUAL, Expressions.BOOLEAN, weight, ZERO))));
     return winners.addProject(
         Nodes.concatenate(
             winners.getColumns().subList(0, weightColumn),
-            List.of(Expressions.createCall("less", Expressions.BOOLEAN, weight, ZERO))));
+            List.of(
+                Expressions.createCall(BuiltInScalar.LESS, Expressions.BOOLEAN, weight, ZERO))));
   }
 }

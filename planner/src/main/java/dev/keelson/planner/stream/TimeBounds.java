@@ -1,7 +1,6 @@
 package dev.keelson.planner.stream;
 
 import dev.keelson.columnar.TypeKind;
-import dev.keelson.execution.window.SessionFunction;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
@@ -15,6 +14,8 @@ import dev.keelson.protocol.plan.TimeBound;
 import dev.keelson.protocol.plan.TopRankNode;
 import dev.keelson.protocol.plan.WindowCall;
 import dev.keelson.protocol.plan.WindowNode;
+import dev.keelson.spi.function.BuiltInAggregate;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -148,9 +149,9 @@ final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
   private Map<Integer, TimeBound> findSessionBounds(LogicalNode node) {
     int callIndex =
         node.getOperator().getWindow().getCallsList().stream()
-            .map(call -> call.getFunction().getFunctionName())
+            .map(call -> BuiltInAggregate.getFunction(call.getFunction()))
             .toList()
-            .indexOf(SessionFunction.END_NAME);
+            .indexOf(BuiltInAggregate.SESSION_END);
     return findOrderBound(node)
         .filter(_ -> callIndex >= 0)
         .map(bound -> Map.of(node.getInput(0).getColumnCount() + callIndex, bound))
@@ -255,13 +256,13 @@ final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
           .map(bound -> createBound(1, bound.getOffsetMicros() - shift.micros()));
     }
     List<Expression> arguments = Expressions.getArguments(expression);
-    if (Expressions.isCall(expression, "date_bin")
+    if (Expressions.isCall(expression, BuiltInScalar.DATE_BIN)
         && TimeShift.isConstantInterval(arguments.getFirst())
         && arguments.stream().skip(2).allMatch(origin -> origin.getLiteral().hasLongValue())) {
       return roundDown(
           input, arguments.get(1), arguments.getFirst().getLiteral().getLongValue(), 1);
     }
-    if (Expressions.isCall(expression, "floor")) {
+    if (Expressions.isCall(expression, BuiltInScalar.FLOOR)) {
       arguments = arguments.reversed();
     }
     // In a time zone, a day may be longer than 24 hours.
@@ -269,7 +270,7 @@ final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
         || Expressions.getTypeKind(arguments.getLast().getType()) != TypeKind.TIMESTAMP) {
       return Optional.empty();
     }
-    if (Expressions.isCall(expression, "cast")
+    if (Expressions.isCall(expression, BuiltInScalar.CAST)
         && Expressions.getTypeKind(expression.getType()) == TypeKind.DATE) {
       return roundDown(input, arguments.getLast(), DAY_MICROS, DAY_MICROS);
     }
@@ -281,7 +282,8 @@ final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
                 .getBytesValue()
                 .toStringUtf8()
                 .toUpperCase(Locale.ROOT));
-    return (Expressions.isCall(expression, "date_trunc") || Expressions.isCall(expression, "floor"))
+    return (Expressions.isCall(expression, BuiltInScalar.DATE_TRUNC)
+                || Expressions.isCall(expression, BuiltInScalar.FLOOR))
             && unitMicros != null
         ? roundDown(input, arguments.getLast(), unitMicros, 1)
         : Optional.empty();

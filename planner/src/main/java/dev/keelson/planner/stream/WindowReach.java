@@ -4,16 +4,16 @@ import dev.keelson.planner.logical.TimeShift;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.FrameBound;
 import dev.keelson.protocol.plan.WindowCall;
+import dev.keelson.spi.function.BuiltInAggregate;
+import dev.keelson.spi.function.FunctionProperty;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 
 /** Tells which other rows the result of a window call depends on, along the window's order. */
 final class WindowReach {
-  private static final Set<String> BACKWARD_RANKS = Set.of("row_number", "rank", "dense_rank");
-  private static final Set<String> FRAMELESS_FUNCTIONS =
-      Set.of(
-          "row_number", "rank", "dense_rank", "percent_rank", "cume_dist", "ntile", "lag", "lead");
+  private static final Set<BuiltInAggregate> BACKWARD_RANKS =
+      Set.of(BuiltInAggregate.ROW_NUMBER, BuiltInAggregate.RANK, BuiltInAggregate.DENSE_RANK);
 
   private WindowReach() {}
 
@@ -22,8 +22,9 @@ final class WindowReach {
     AggregateCall function = call.getFunction();
     if (!usesFrame(call)) {
       // An explicit offset of LAG may be negative.
-      return BACKWARD_RANKS.contains(function.getFunctionName())
-          || (function.getFunctionName().equals("lag") && function.getArgumentColumnsCount() == 1);
+      return BACKWARD_RANKS.contains(BuiltInAggregate.getFunction(function))
+          || (BuiltInAggregate.getFunction(function) == BuiltInAggregate.LAG
+              && function.getArgumentColumnsCount() == 1);
     }
     FrameBound.Kind end = call.getFrameEnd().getKind();
     return end == FrameBound.Kind.CURRENT_ROW || end == FrameBound.Kind.PRECEDING;
@@ -47,6 +48,7 @@ final class WindowReach {
   }
 
   private static boolean usesFrame(WindowCall call) {
-    return !FRAMELESS_FUNCTIONS.contains(call.getFunction().getFunctionName());
+    return !BuiltInAggregate.getFunction(call.getFunction())
+        .hasProperty(FunctionProperty.FRAMELESS);
   }
 }

@@ -21,6 +21,7 @@ import dev.keelson.protocol.plan.Call;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.Literal;
 import dev.keelson.spi.TableSource;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -144,19 +145,21 @@ final class DeltaMerger {
     Expression max =
         typed.setLiteral(Literal.newBuilder().setLongValue(keyRanges[index].getMax())).build();
     return createCall(
-        "or",
-        createCall("is_null", key),
+        BuiltInScalar.OR,
+        createCall(BuiltInScalar.IS_NULL, key),
         createCall(
-            "and",
-            createCall("greater_or_equal", key, min),
-            createCall("less_or_equal", key, max)));
+            BuiltInScalar.AND,
+            createCall(BuiltInScalar.GREATER_OR_EQUAL, key, min),
+            createCall(BuiltInScalar.LESS_OR_EQUAL, key, max)));
   }
 
-  private static Expression createCall(String functionName, Expression... arguments) {
+  private static Expression createCall(BuiltInScalar function, Expression... arguments) {
     return Expression.newBuilder()
         .setType(TypeCodec.encodeType(DataType.BOOLEAN))
         .setCall(
-            Call.newBuilder().setFunctionName(functionName).addAllArguments(List.of(arguments)))
+            Call.newBuilder()
+                .setFunctionName(function.getPlanName())
+                .addAllArguments(List.of(arguments)))
         .build();
   }
 

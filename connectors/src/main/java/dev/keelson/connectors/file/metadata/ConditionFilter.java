@@ -11,6 +11,7 @@ import dev.keelson.formats.ValueRange;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.Literal;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
@@ -20,14 +21,14 @@ import java.util.function.Function;
 /** A {@link RangeFilter} for SQL conjuncts. An expression that it cannot analyze may match. */
 public record ConditionFilter(List<Field> columns, List<Expression> conditions)
     implements RangeFilter {
-  private static final Map<String, String> MIRRORED_COMPARISONS =
+  private static final Map<BuiltInScalar, BuiltInScalar> MIRRORED_COMPARISONS =
       Map.of(
-          "equal", "equal",
-          "not_equal", "not_equal",
-          "less", "greater",
-          "less_or_equal", "greater_or_equal",
-          "greater", "less",
-          "greater_or_equal", "less_or_equal");
+          BuiltInScalar.EQUAL, BuiltInScalar.EQUAL,
+          BuiltInScalar.NOT_EQUAL, BuiltInScalar.NOT_EQUAL,
+          BuiltInScalar.LESS, BuiltInScalar.GREATER,
+          BuiltInScalar.LESS_OR_EQUAL, BuiltInScalar.GREATER_OR_EQUAL,
+          BuiltInScalar.GREATER, BuiltInScalar.LESS,
+          BuiltInScalar.GREATER_OR_EQUAL, BuiltInScalar.LESS_OR_EQUAL);
 
   @Override
   public boolean canMatch(Function<Field, ValueRange> ranges) {
@@ -38,21 +39,21 @@ public record ConditionFilter(List<Field> columns, List<Expression> conditions)
     if (!condition.hasCall() || !condition.getCall().getClassName().isEmpty()) {
       return true;
     }
-    String function = condition.getCall().getFunctionName();
+    BuiltInScalar function = BuiltInScalar.getFunction(condition.getCall());
     List<Expression> arguments = condition.getCall().getArgumentsList();
     return switch (function) {
-      case "and" -> arguments.stream().allMatch(argument -> canBeTrue(argument, ranges));
-      case "or" -> arguments.stream().anyMatch(argument -> canBeTrue(argument, ranges));
-      case "is_null" -> getRange(arguments.getFirst(), ranges).mayHaveNulls();
-      case "is_not_null" -> getRange(arguments.getFirst(), ranges).mayHaveValues();
-      case "in" -> {
+      case AND -> arguments.stream().allMatch(argument -> canBeTrue(argument, ranges));
+      case OR -> arguments.stream().anyMatch(argument -> canBeTrue(argument, ranges));
+      case IS_NULL -> getRange(arguments.getFirst(), ranges).mayHaveNulls();
+      case IS_NOT_NULL -> getRange(arguments.getFirst(), ranges).mayHaveValues();
+      case IN -> {
         ValueRange range = getRange(arguments.getFirst(), ranges);
         yield arguments.stream()
             .skip(1)
-            .anyMatch(candidate -> canCompareTrue(range, "equal", candidate));
+            .anyMatch(candidate -> canCompareTrue(range, BuiltInScalar.EQUAL, candidate));
       }
       default -> {
-        String mirrored = MIRRORED_COMPARISONS.get(function);
+        BuiltInScalar mirrored = MIRRORED_COMPARISONS.get(function);
         yield mirrored == null
             || (canCompareTrue(
                     getRange(arguments.getFirst(), ranges), function, arguments.getLast())
@@ -67,8 +68,7 @@ public record ConditionFilter(List<Field> columns, List<Expression> conditions)
       return ranges.apply(columns.get(value.getColumnIndex()));
     }
     boolean isWideningCast =
-        value.getCall().getFunctionName().equals("cast")
-            && value.getCall().getClassName().isEmpty()
+        BuiltInScalar.getFunction(value.getCall()) == BuiltInScalar.CAST
             && isIntegerWidening(value.getCall().getArguments(0), value);
     return isWideningCast ? getRange(value.getCall().getArguments(0), ranges) : ValueRange.UNKNOWN;
   }
@@ -79,7 +79,8 @@ public record ConditionFilter(List<Field> columns, List<Expression> conditions)
         && IntegerTypes.getBitWidth(TypeCodec.decodeType(target.getType())) >= sourceBitWidth;
   }
 
-  private static boolean canCompareTrue(ValueRange range, String comparison, Expression operand) {
+  private static boolean canCompareTrue(
+      ValueRange range, BuiltInScalar comparison, Expression operand) {
     if (!range.mayHaveValues()) {
       return false;
     }
@@ -94,11 +95,11 @@ public record ConditionFilter(List<Field> columns, List<Expression> conditions)
     int minOrder = compareBound(bounds, 0, literal);
     int maxOrder = compareBound(bounds, 1, literal);
     return switch (comparison) {
-      case "equal" -> minOrder <= 0 && maxOrder >= 0;
-      case "not_equal" -> minOrder != 0 || maxOrder != 0;
-      case "less" -> minOrder < 0;
-      case "less_or_equal" -> minOrder <= 0;
-      case "greater" -> maxOrder > 0;
+      case EQUAL -> minOrder <= 0 && maxOrder >= 0;
+      case NOT_EQUAL -> minOrder != 0 || maxOrder != 0;
+      case LESS -> minOrder < 0;
+      case LESS_OR_EQUAL -> minOrder <= 0;
+      case GREATER -> maxOrder > 0;
       default -> maxOrder >= 0;
     };
   }

@@ -12,14 +12,14 @@ final class ArithmeticFunctions {
   private ArithmeticFunctions() {}
 
   static @Nullable Kernel bindFunction(CallSignature call) {
-    return switch (call.functionName()) {
-      case "add" -> bindOperator(call, Arithmetic.ADD);
-      case "subtract" -> bindOperator(call, Arithmetic.SUBTRACT);
-      case "multiply" -> bindOperator(call, Arithmetic.MULTIPLY);
-      case "divide" -> bindOperator(call, Arithmetic.DIVIDE);
-      case "modulo", "mod" -> bindOperator(call, Arithmetic.MODULO);
-      case "negate" -> bindSignChange(call, false);
-      case "abs" -> bindSignChange(call, true);
+    return switch (call.function()) {
+      case ADD -> bindOperator(call, Arithmetic.ADD);
+      case SUBTRACT -> bindOperator(call, Arithmetic.SUBTRACT);
+      case MULTIPLY -> bindOperator(call, Arithmetic.MULTIPLY);
+      case DIVIDE -> bindOperator(call, Arithmetic.DIVIDE);
+      case MOD -> bindOperator(call, Arithmetic.MODULO);
+      case NEGATE -> bindSignChange(call, false);
+      case ABS -> bindSignChange(call, true);
       default -> null;
     };
   }

@@ -7,15 +7,14 @@ import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.LongColumnBuilder;
 import dev.keelson.columnar.NestedValues;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.columnar.ValueOrder;
-import java.util.Arrays;
-import java.util.Comparator;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.List;
+import java.util.function.IntBinaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +23,8 @@ final class ArrayFunctions {
   private ArrayFunctions() {}
 
   static @Nullable Kernel bindFunction(CallSignature call) {
-    return switch (call.functionName()) {
-      case "array_contains" ->
+    return switch (call.function()) {
+      case ARRAY_CONTAINS ->
           NestedKernels.readNested(
               call,
               "Aa",
@@ -33,25 +32,41 @@ final class ArrayFunctions {
                   ((LongColumnBuilder) output)
                       .appendLong(
                           NestedFunctions.findEntry(nested, arguments[1], row) >= 0 ? 1 : 0));
-      case "array_position" -> NestedKernels.readNested(call, "Aa", ArrayFunctions::writePosition);
-      case "array_min" -> bindExtremum(call, -1);
-      case "array_max" -> bindExtremum(call, 1);
-      case "array_slice" -> NestedKernels.transformNested(call, "Aii", ArrayFunctions::writeSlice);
-      case "array_reverse" ->
-          NestedKernels.transformNested(call, "A", ArrayFunctions::writeReversed);
-      case "slice" -> NestedKernels.transformNested(call, "Aii", ArrayFunctions::writeCountedSlice);
-      case "flatten" ->
+      case ARRAY_POSITION ->
+          NestedKernels.acceptNullValue(
+              call,
+              values ->
+                  NestedKernels.readNested(
+                      call,
+                      "Aa",
+                      (nested, _, row, output) -> writePosition(nested, values, row, output)));
+      case ARRAY_POSITION_V1 ->
+          NestedKernels.readNested(
+              call,
+              "Aa",
+              (nested, arguments, row, output) -> writePosition(nested, arguments[1], row, output));
+      case ARRAY_MIN -> bindExtremum(call, -1);
+      case ARRAY_MAX -> bindExtremum(call, 1);
+      case ARRAY_SLICE -> NestedKernels.transformNested(call, "Aii", ArrayFunctions::writeSlice);
+      case ARRAY_REVERSE -> NestedKernels.transformNested(call, "A", ArrayFunctions::writeReversed);
+      case SLICE -> NestedKernels.transformNested(call, "Aii", ArrayFunctions::writeCountedSlice);
+      case FLATTEN ->
           call.resultType().kind() == TypeKind.ARRAY
               ? NestedKernels.transformNested(call, "A", ArrayFunctions::writeFlattened)
               : null;
-      case "array_sort" -> bindSort(call, false);
-      case "sort_array" -> bindSort(call, true);
-      case "array_concat" -> bindConcatenation(call);
-      case "array_zip" -> bindZip(call);
-      case "array_join", "array_to_string" -> bindJoin(call);
-      case "split", "string_to_array" -> bindSplit(call);
-      case "sequence" ->
-          call.bindBytes("ii[i", NestedKernels.toRowWriter(ArrayFunctions::writeSequence));
+      case ARRAY_SORT -> bindSort(call, false);
+      case SORT_ARRAY -> bindSort(call, true);
+      case ARRAY_CONCAT -> bindConcatenation(call);
+      case ARRAY_ZIP -> bindZip(call);
+      case ARRAY_JOIN -> bindJoin(call);
+      case SPLIT, STRING_TO_ARRAY, STRING_TO_ARRAY_V1 -> bindSplit(call);
+      case SEQUENCE, SEQUENCE_V1 ->
+          call.bindBytes(
+              "ii[i",
+              NestedKernels.toRowWriter(
+                  (arguments, row, output) ->
+                      writeSequence(
+                          arguments, row, call.function() == BuiltInScalar.SEQUENCE, output)));
       default -> null;
     };
   }
@@ -60,12 +75,13 @@ final class ArrayFunctions {
   private static Kernel bindConcatenation(CallSignature call) {
     call.checkArguments("A".repeat(call.getArgumentCount()));
     return FunctionLibrary.bindFunction(
-        new CallSignature("concat", call.resultType(), call.argumentTypes(), call.constants()));
+        new CallSignature(
+            BuiltInScalar.CONCAT, call.resultType(), call.argumentTypes(), call.constants()));
   }
 
   private static void writePosition(
-      NestedColumn nested, Column[] arguments, int row, ColumnBuilder output) {
-    int entry = NestedFunctions.findEntry(nested, arguments[1], row);
+      NestedColumn nested, Column values, int row, ColumnBuilder output) {
+    int entry = NestedFunctions.findEntry(nested, values, row);
     if (entry < 0) {
       output.appendNull();
     } else {
@@ -117,17 +133,21 @@ final class ArrayFunctions {
         pattern,
         (nested, arguments, row, output) -> {
           Column elements = nested.getField(0);
-          Comparator<Integer> order =
-              Comparator.<Integer, Boolean>comparing(
-                      entry -> elements.isNull(entry) != hasDirection)
-                  .thenComparing(
-                      (left, right) ->
-                          ValueOrder.compareValues(elements, left, elements, right, flipMask));
-          boolean isDescending = hasDirection && RowKernels.getLong(arguments[1], row) == 0;
-          IntStream.range(nested.getStart(row), nested.getEnd(row))
-              .boxed()
-              .sorted(isDescending ? order.reversed() : order)
-              .forEach(entry -> nested.writeEntry(entry, output));
+          int sign = hasDirection && RowKernels.getLong(arguments[1], row) == 0 ? -1 : 1;
+          IntBinaryOperator order =
+              (left, right) -> {
+                int nullOrder =
+                    Boolean.compare(
+                        elements.isNull(left) != hasDirection,
+                        elements.isNull(right) != hasDirection);
+                return sign
+                    * (nullOrder != 0
+                        ? nullOrder
+                        : ValueOrder.compareValues(elements, left, elements, right, flipMask));
+              };
+          for (int entry : IndexSort.sortRange(nested.getStart(row), nested.getEnd(row), order)) {
+            nested.writeEntry(entry, output);
+          }
         });
   }
 
@@ -204,8 +224,7 @@ final class ArrayFunctions {
     Slice slice = new Slice();
     Kernel join =
         NestedKernels.transformNested(
-            CallSignature.create(
-                call.functionName(), DataType.VARCHAR, textArray, DataType.VARCHAR),
+            CallSignature.create(call.function(), DataType.VARCHAR, textArray, DataType.VARCHAR),
             "As",
             (nested, arguments, row, output) -> {
               boolean isFirst = true;
@@ -236,6 +255,9 @@ final class ArrayFunctions {
         NestedKernels.toRowWriter(
             (arguments, row, output) -> {
               text.readRow(arguments[0], row);
+              if (text.getLength() == 0 && call.function() == BuiltInScalar.STRING_TO_ARRAY) {
+                return;
+              }
               separator.readRow(arguments[1], row);
               int start = text.start;
               int end = separator.getLength() == 0 ? -1 : text.findSlice(separator, start);
@@ -247,21 +269,26 @@ final class ArrayFunctions {
             }));
   }
 
-  /** Both bounds are inclusive. */
-  private static void writeSequence(Column[] arguments, int row, ByteWriter output) {
+  /**
+   * Both bounds are inclusive. If {@code isDirected}, the step must lead from the first to the
+   * last.
+   */
+  private static void writeSequence(
+      Column[] arguments, int row, boolean isDirected, ByteWriter output) {
     long first = RowKernels.getLong(arguments[0], row);
-    long step = arguments.length > 2 ? RowKernels.getLong(arguments[2], row) : 1;
-    if (step == 0) {
-      throw new KeelsonException(ErrorCode.INVALID_ARGUMENT, "The step of sequence must not be 0");
+    long last = RowKernels.getLong(arguments[1], row);
+    long defaultStep = isDirected && last < first ? -1 : 1;
+    long step = arguments.length > 2 ? RowKernels.getLong(arguments[2], row) : defaultStep;
+    if (step == 0 || (isDirected && first != last && Long.signum(step) != defaultStep)) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The step of sequence is %d; expected one that leads from %d to %d"
+              .formatted(step, first, last));
     }
-    long lastIndex =
-        Math.floorDivExact(Math.subtractExact(RowKernels.getLong(arguments[1], row), first), step);
+    long lastIndex = Math.floorDivExact(Math.subtractExact(last, first), step);
     Slice.checkResultLength(Math.clamp(lastIndex, 0, Integer.MAX_VALUE) * (long) Long.BYTES);
-    long[] values = new long[(int) Math.max(0, lastIndex + 1)];
-    Arrays.setAll(values, index -> first + index * step);
-    Column column = new LongColumn(values.length, values, null);
-    for (int index = 0; index < values.length; index++) {
-      NestedValues.writeComponent(column, index, output);
+    for (long index = 0; index <= lastIndex; index++) {
+      NestedValues.writeLongComponent(first + index * step, output);
     }
   }
 }

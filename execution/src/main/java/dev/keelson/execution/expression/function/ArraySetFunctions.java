@@ -2,9 +2,7 @@ package dev.keelson.execution.expression.function;
 
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.Column;
-import dev.keelson.columnar.ValueOrder;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -19,56 +17,57 @@ final class ArraySetFunctions {
   }
 
   static @Nullable Kernel bindFunction(CallSignature call) {
-    return switch (call.functionName()) {
-      case "array_distinct" ->
+    return switch (call.function()) {
+      case ARRAY_DISTINCT ->
           NestedKernels.transformNested(
               call, "A", (nested, _, row, output) -> writeDistinct(nested, row, _ -> true, output));
-      case "array_intersect" -> bindSetOperation(call, ArraySetFunctions::writeDistinct);
-      case "array_except" ->
+      case ARRAY_INTERSECT -> bindSetOperation(call, ArraySetFunctions::writeDistinct);
+      case ARRAY_EXCEPT ->
           bindSetOperation(
               call,
               (nested, row, isInOther, output) ->
                   writeDistinct(nested, row, isInOther.negate(), output));
-      case "array_compact" ->
+      case ARRAY_COMPACT ->
           NestedKernels.transformNested(
               call,
               "A",
               (nested, _, row, output) ->
                   writeSelected(nested, row, entry -> !nested.getField(0).isNull(entry), output));
-      case "array_remove" ->
-          NestedKernels.transformNested(
-              call,
-              "Aa",
-              (nested, arguments, row, output) ->
-                  writeSelected(
-                      nested,
-                      row,
-                      entry ->
-                          new Element(nested.getField(0), entry)
-                                  .compareTo(new Element(arguments[1], row))
-                              != 0,
-                      output));
+      case ARRAY_REMOVE ->
+          NestedKernels.acceptNullValue(call, values -> bindRemoval(call, _ -> values));
+      case ARRAY_REMOVE_V1 -> bindRemoval(call, arguments -> arguments[1]);
       default -> null;
     };
+  }
+
+  private static Kernel bindRemoval(CallSignature call, Function<Column[], Column> getValues) {
+    return NestedKernels.transformNested(
+        call,
+        "Aa",
+        (nested, arguments, row, output) ->
+            writeSelected(
+                nested,
+                row,
+                entry ->
+                    !ElementSet.areEqual(
+                        nested.getField(0), entry, getValues.apply(arguments), row),
+                output));
   }
 
   private static Kernel bindSetOperation(CallSignature call, SetWriter writer) {
     call.checkArguments("AA");
     return (arguments, rowCount) -> {
-      NestedColumn others = NestedColumn.decodeColumn(call.getType(1), arguments[1]);
+      NestedColumn others = NestedColumn.decodeShared(call.getType(1), arguments[1]);
       return NestedKernels.transformNested(
               call,
               "AA",
               (nested, _, row, output) -> {
-                Set<Element> values = new TreeSet<>();
+                ElementSet values = new ElementSet(others.getField(0), others.getLength(row));
                 for (int entry = others.getStart(row); entry < others.getEnd(row); entry++) {
-                  values.add(new Element(others.getField(0), entry));
+                  values.addElement(entry);
                 }
                 writer.writeRow(
-                    nested,
-                    row,
-                    entry -> values.contains(new Element(nested.getField(0), entry)),
-                    output);
+                    nested, row, entry -> values.containsValue(nested.getField(0), entry), output);
               })
           .computeColumn(arguments, rowCount);
     };
@@ -76,12 +75,8 @@ final class ArraySetFunctions {
 
   private static void writeDistinct(
       NestedColumn nested, int row, IntPredicate isSelected, ByteWriter output) {
-    Set<Element> written = new TreeSet<>();
-    writeSelected(
-        nested,
-        row,
-        isSelected.and(entry -> written.add(new Element(nested.getField(0), entry))),
-        output);
+    ElementSet written = new ElementSet(nested.getField(0), nested.getLength(row));
+    writeSelected(nested, row, isSelected.and(written::addElement), output);
   }
 
   private static void writeSelected(
@@ -90,17 +85,6 @@ final class ArraySetFunctions {
       if (isSelected.test(entry)) {
         nested.writeEntry(entry, output);
       }
-    }
-  }
-
-  /** A value, in an order that serves only to find equal ones. */
-  private record Element(Column column, int row) implements Comparable<Element> {
-    @Override
-    public int compareTo(Element other) {
-      int nullOrder = Boolean.compare(column.isNull(row), other.column.isNull(other.row));
-      return nullOrder != 0
-          ? nullOrder
-          : ValueOrder.compareValues(column, row, other.column, other.row, 0);
     }
   }
 }

@@ -7,7 +7,9 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -17,14 +19,15 @@ import org.jspecify.annotations.Nullable;
  * @param constants per argument, its value as a column of one row, or null if it varies
  */
 public record CallSignature(
-    String functionName,
+    BuiltInScalar function,
     DataType resultType,
     List<DataType> argumentTypes,
     List<@Nullable Column> constants) {
 
   /** Returns the signature of a call without constant arguments. */
-  static CallSignature create(String functionName, DataType resultType, DataType... argumentTypes) {
-    return new CallSignature(functionName, resultType, List.of(argumentTypes), List.of());
+  static CallSignature create(
+      BuiltInScalar function, DataType resultType, DataType... argumentTypes) {
+    return new CallSignature(function, resultType, List.of(argumentTypes), List.of());
   }
 
   /** Checks the arguments and binds a function whose result has the LONG layout. */
@@ -38,6 +41,10 @@ public record CallSignature(
   Kernel bindBytes(String pattern, RowKernels.RowWriter<BytesColumnBuilder> writer) {
     checkArguments(pattern);
     return RowKernels.writeBytes(writer);
+  }
+
+  String getFunctionName() {
+    return function.name().toLowerCase(Locale.ROOT);
   }
 
   int getArgumentCount() {
@@ -117,6 +124,6 @@ public record CallSignature(
   public String toString() {
     return argumentTypes.stream()
         .map(DataType::toString)
-        .collect(Collectors.joining(", ", functionName + "(", ")"));
+        .collect(Collectors.joining(", ", getFunctionName() + "(", ")"));
   }
 }

@@ -18,9 +18,13 @@ final class CastFunctions {
   private CastFunctions() {}
 
   static @Nullable Kernel bindFunction(CallSignature call) {
-    return switch (call.functionName()) {
-      case "cast" -> bindCall(call);
-      case "try_cast" -> replaceErrorsWithNull(bindCall(call), call.resultType());
+    return switch (call.function()) {
+      case CAST -> bindCall(call, false);
+      case EXACT_CAST -> bindCall(call, true);
+      case TRY_CAST -> replaceErrorsWithNull(bindCall(call, false), call.resultType());
+      case TRY_EXACT_CAST -> replaceErrorsWithNull(bindCall(call, true), call.resultType());
+      case SATURATING_CAST -> ComparisonKeys.bindSaturatingCast(call);
+      case NUMBER_KEY -> ComparisonKeys.bindNumberKey(call);
       default -> null;
     };
   }
@@ -72,7 +76,7 @@ final class CastFunctions {
     if (Types.isNested(source)
         && source.kind() == target.kind()
         && source.fields().size() == target.fields().size()) {
-      return NestedKernels.bindCast(source, target);
+      return NestedKernels.bindCast(source, target, CastFunctions::bindCast);
     }
     Kernel kernel = bindDateTimeCast(source, target);
     if (kernel == null) {
@@ -82,13 +86,15 @@ final class CastFunctions {
     return kernel;
   }
 
-  private static Kernel bindCall(CallSignature call) {
+  private static Kernel bindCall(CallSignature call, boolean isExact) {
     call.checkArguments("a");
     Column constant = call.constants().getFirst();
     if (constant != null && constant.isNull(0)) {
       return (_, rowCount) -> RowBatches.createNullColumn(call.resultType().getLayout(), rowCount);
     }
-    return bindCast(call.getType(0), call.resultType());
+    return isExact
+        ? ExactCasts.bindCast(call.getType(0), call.resultType())
+        : bindCast(call.getType(0), call.resultType());
   }
 
   private static @Nullable Kernel bindDateTimeCast(DataType source, DataType target) {

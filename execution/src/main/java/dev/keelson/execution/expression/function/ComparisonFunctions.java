@@ -8,6 +8,7 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.TypeKind;
 import dev.keelson.columnar.ValueOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -17,21 +18,24 @@ final class ComparisonFunctions {
   private ComparisonFunctions() {}
 
   static @Nullable Kernel bindFunction(CallSignature call) {
-    return switch (call.functionName()) {
-      case "equal" -> bindComparison(call, Comparison.EQUAL);
-      case "not_equal" -> bindComparison(call, Comparison.NOT_EQUAL);
-      case "less" -> bindComparison(call, Comparison.LESS);
-      case "less_or_equal" -> bindComparison(call, Comparison.LESS_OR_EQUAL);
-      case "greater" -> bindComparison(call, Comparison.GREATER);
-      case "greater_or_equal" -> bindComparison(call, Comparison.GREATER_OR_EQUAL);
-      case "is_distinct_from" -> bindIsDistinctFrom(call);
-      case "require_not_null" -> bindNullCheck(call);
-      case "is_null" -> bindNullTest(call, 0);
-      case "is_not_null" -> bindNullTest(call, 1);
-      case "not" -> (SpeculativeKernel) ComparisonFunctions::negateBooleans;
-      case "in" -> new InKernel(call);
-      case "least" -> bindExtremum(call, false);
-      case "greatest" -> bindExtremum(call, true);
+    return switch (call.function()) {
+      case EQUAL -> bindComparison(call, Comparison.EQUAL);
+      case NOT_EQUAL -> bindComparison(call, Comparison.NOT_EQUAL);
+      case LESS -> bindComparison(call, Comparison.LESS);
+      case LESS_OR_EQUAL -> bindComparison(call, Comparison.LESS_OR_EQUAL);
+      case GREATER -> bindComparison(call, Comparison.GREATER);
+      case GREATER_OR_EQUAL -> bindComparison(call, Comparison.GREATER_OR_EQUAL);
+      case IS_DISTINCT_FROM -> bindIsDistinctFrom(call);
+      case REQUIRE_NOT_NULL -> bindNullCheck(call);
+      case IS_NULL -> bindNullTest(call, 0);
+      case IS_NOT_NULL -> bindNullTest(call, 1);
+      case NOT -> (SpeculativeKernel) ComparisonFunctions::negateBooleans;
+      case NULLIF -> bindNullIf(call);
+      case OVERLAPS -> new OverlapsKernel();
+      case REQUIRE_MAX_LENGTH -> bindLengthCheck(call);
+      case IN -> new InKernel(call);
+      case LEAST -> bindExtremum(call, false);
+      case GREATEST -> bindExtremum(call, true);
       default -> null;
     };
   }
@@ -249,6 +253,48 @@ final class ComparisonFunctions {
             throw new KeelsonException(
                 ErrorCode.INVALID_ARGUMENT,
                 "Column %s is declared NOT NULL, but the query gives NULL".formatted(columnName));
+          }
+          return 1;
+        });
+  }
+
+  private static Kernel bindNullIf(CallSignature call) {
+    call.checkArguments("aa");
+    ColumnLayout layout = getCommonType(call).getLayout();
+    return (arguments, rowCount) -> {
+      Column equalities =
+          layout == ColumnLayout.LONG
+              ? compareLongs(arguments, rowCount, Comparison.EQUAL, 0)
+              : compareRows(arguments, rowCount, Comparison.EQUAL);
+      ColumnBuilder output = ColumnBuilder.create(layout, rowCount);
+      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+        if (RowKernels.getLong(equalities, rowIndex) == 0) {
+          output.appendRow(arguments[0], rowIndex);
+        } else {
+          output.appendNull();
+        }
+      }
+      return output.build();
+    };
+  }
+
+  /** Binds a condition on a string, a length and a column's name, which is true or fails. */
+  private static Kernel bindLengthCheck(CallSignature call) {
+    String columnName = call.getConstantString(2);
+    boolean isBinary = call.getKind(0) == TypeKind.VARBINARY;
+    Slice value = new Slice();
+    return RowKernels.computeLongsWithNulls(
+        (arguments, row) -> {
+          long maxLength = RowKernels.getLong(arguments[1], row);
+          if (!arguments[0].isNull(row)
+              && value.readRow(arguments[0], row).getLength() > maxLength) {
+            int length = isBinary ? value.getLength() : value.countCodePoints();
+            if (length > maxLength) {
+              throw new KeelsonException(
+                  ErrorCode.INVALID_ARGUMENT,
+                  "Column %s is declared with length %d, but the query gives a value of length %d"
+                      .formatted(columnName, maxLength, length));
+            }
           }
           return 1;
         });

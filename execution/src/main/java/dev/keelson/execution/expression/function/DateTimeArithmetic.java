@@ -85,22 +85,30 @@ final class DateTimeArithmetic {
         });
   }
 
-  /** Binds the product or quotient of the interval at {@code intervalIndex} and a number. */
+  /**
+   * Binds the product or quotient of the interval at {@code intervalIndex} and a number. A fraction
+   * of a microsecond is rounded, and a fraction of a month is an error.
+   */
   private static Kernel bindScaling(CallSignature call, int intervalIndex, Arithmetic operator) {
     DataType factorType = call.getType(1 - intervalIndex);
     DataType type = call.resultType();
-    if (Types.isInteger(factorType)) {
+    boolean isInMonths = type.kind() == TypeKind.INTERVAL_MONTH;
+    if (Types.isInteger(factorType) && operator == Arithmetic.MULTIPLY) {
       return new IntegerArithmeticKernel(operator, type);
+    }
+    if (Types.isInteger(factorType) && !isInMonths) {
+      return new DecimalArithmeticKernel(
+          operator,
+          CallSignature.create(call.function(), DataType.BIGINT, DataType.BIGINT, factorType));
     }
     List<DataType> types = new ArrayList<>(call.argumentTypes());
     types.set(intervalIndex, DataType.BIGINT);
-    CallSignature numericCall =
-        new CallSignature(call.functionName(), type, types, call.constants());
+    CallSignature numericCall = new CallSignature(call.function(), type, types, call.constants());
     return RowKernels.chainKernels(
         CastFunctions.castArguments(
             numericCall, DataType.DOUBLE, new FloatArithmeticKernel(operator, DataType.DOUBLE)),
-        CastFunctions.bindCast(
-            DataType.DOUBLE,
-            type.kind() == TypeKind.INTERVAL_DAY ? DataType.BIGINT : DataType.INTEGER));
+        isInMonths
+            ? ExactCasts.bindCast(DataType.DOUBLE, DataType.INTEGER)
+            : CastFunctions.bindCast(DataType.DOUBLE, DataType.BIGINT));
   }
 }

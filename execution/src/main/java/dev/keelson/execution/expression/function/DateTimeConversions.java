@@ -7,6 +7,7 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -14,6 +15,7 @@ import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
@@ -25,28 +27,30 @@ final class DateTimeConversions {
   private DateTimeConversions() {}
 
   static @Nullable Kernel bindFunction(CallSignature call) {
-    return switch (call.functionName()) {
-      case "date_format" -> bindFormatter(call, DateTimeFormats::compileJavaPattern);
-      case "to_char" -> bindFormatter(call, DateTimeFormats::compileEither);
-      case "dayname" -> bindFixedFormatter(call, "EEEE");
-      case "monthname" -> bindFixedFormatter(call, "MMMM");
-      case "to_date", "to_timestamp" -> bindParser(call);
-      case "make_date" ->
+    return switch (call.function()) {
+      case DATE_FORMAT -> bindFormatter(call, DateTimeFormats::compileJavaPattern);
+      case TO_CHAR -> bindFormatter(call, DateTimeFormats::compileEither);
+      case DAYNAME -> bindFixedFormatter(call, "EEE");
+      case MONTHNAME -> bindFixedFormatter(call, "MMM");
+      case DAYNAME_V1 -> bindFixedFormatter(call, "EEEE");
+      case MONTHNAME_V1 -> bindFixedFormatter(call, "MMMM");
+      case TO_DATE, TO_TIMESTAMP -> bindParser(call);
+      case MAKE_DATE ->
           call.bindLongs("iii", (arguments, row) -> getDate(arguments, row).toEpochDay());
-      case "make_timestamp" -> bindMakeTimestamp(call);
-      case "unix_seconds", "unix_timestamp" -> bindToEpoch(call, TimeUnit.SECOND);
-      case "unix_millis" -> bindToEpoch(call, TimeUnit.MILLISECOND);
-      case "unix_micros" -> bindToEpoch(call, TimeUnit.MICROSECOND);
-      case "timestamp_seconds" -> bindFromEpoch(call, TimeUnit.SECOND);
-      case "timestamp_millis" -> bindFromEpoch(call, TimeUnit.MILLISECOND);
-      case "timestamp_micros" -> bindFromEpoch(call, TimeUnit.MICROSECOND);
-      case "timezone" ->
+      case MAKE_TIMESTAMP -> bindMakeTimestamp(call);
+      case UNIX_SECONDS -> bindToEpoch(call, TimeUnit.SECOND);
+      case UNIX_MILLIS -> bindToEpoch(call, TimeUnit.MILLISECOND);
+      case UNIX_MICROS -> bindToEpoch(call, TimeUnit.MICROSECOND);
+      case TIMESTAMP_SECONDS -> bindFromEpoch(call, TimeUnit.SECOND);
+      case TIMESTAMP_MILLIS -> bindFromEpoch(call, TimeUnit.MILLISECOND);
+      case TIMESTAMP_MICROS -> bindFromEpoch(call, TimeUnit.MICROSECOND);
+      case TIMEZONE ->
           call.getKind(1) == TypeKind.TIMESTAMP_TZ
               ? bindZoneShift(call, "st", -1, 0)
               : bindZoneShift(call, "st", 0, -1);
-      case "from_utc_timestamp" -> bindZoneShift(call, "ts", -1, 1);
-      case "to_utc_timestamp" -> bindZoneShift(call, "ts", 1, -1);
-      case "convert_timezone" -> bindZoneShift(call, "sst", 0, 1);
+      case FROM_UTC_TIMESTAMP -> bindZoneShift(call, "ts", -1, 1);
+      case TO_UTC_TIMESTAMP, TO_UTC_TIMESTAMP_V1 -> bindZoneShift(call, "ts", 1, -1);
+      case CONVERT_TIMEZONE, CONVERT_TIMEZONE_V1 -> bindZoneShift(call, "sst", 0, 1);
       default -> null;
     };
   }
@@ -66,7 +70,7 @@ final class DateTimeConversions {
       CallSignature call, Function<String, DateTimeFormatter> compiler) {
     ArgumentCache<DateTimeFormatter> formatters = new ArgumentCache<>(call, 1, compiler);
     DigitFormat digits =
-        call.functionName().equals("date_format")
+        call.function() == BuiltInScalar.DATE_FORMAT
                 && call.findConstant(1) instanceof BytesColumn pattern
             ? DigitFormat.compileFormat(pattern.getString(0))
             : null;
@@ -107,8 +111,12 @@ final class DateTimeConversions {
   }
 
   private static LocalDate getDate(Column[] arguments, int row) {
+    int year = getInt(arguments[0], row);
+    if (year == 0) {
+      throw new DateTimeException("The year is 0; expected -1 for 1 BC");
+    }
     return LocalDate.of(
-        getInt(arguments[0], row), getInt(arguments[1], row), getInt(arguments[2], row));
+        year < 0 ? year + 1 : year, getInt(arguments[1], row), getInt(arguments[2], row));
   }
 
   private static int getInt(Column column, int row) {
@@ -153,7 +161,8 @@ final class DateTimeConversions {
 
   /**
    * Converts a time of day from one zone to another. An index of -1 stands for UTC. A time in a gap
-   * or an overlap is taken as standard time, as in PostgreSQL.
+   * is taken as standard time. In an overlap, Spark's functions choose the earlier instant, and
+   * PostgreSQL's the later one.
    */
   private static Kernel bindZoneShift(
       CallSignature call, String pattern, int sourceIndex, int targetIndex) {
@@ -166,13 +175,16 @@ final class DateTimeConversions {
             ? null
             : new ArgumentCache<>(call, targetIndex, DateTimeConversions::parseZone);
     int valueIndex = pattern.indexOf('t');
+    boolean prefersEarlier =
+        call.function() == BuiltInScalar.TO_UTC_TIMESTAMP
+            || call.function() == BuiltInScalar.CONVERT_TIMEZONE;
     return call.bindLongs(
         pattern,
         (arguments, row) -> {
           long micros = getMicros(call, arguments, valueIndex, row);
           ZoneId source = sources == null ? ZoneOffset.UTC : sources.getValue(arguments, row);
           ZoneId target = targets == null ? ZoneOffset.UTC : targets.getValue(arguments, row);
-          long utcMicros = sources == null ? micros : convertToUtc(micros, source);
+          long utcMicros = sources == null ? micros : convertToUtc(micros, source, prefersEarlier);
           Instant instant =
               Instant.ofEpochSecond(Math.floorDiv(utcMicros, TimeUnit.MICROS_PER_SECOND));
           return Math.addExact(
@@ -181,14 +193,11 @@ final class DateTimeConversions {
         });
   }
 
-  private static long convertToUtc(long localMicros, ZoneId zone) {
+  private static long convertToUtc(long localMicros, ZoneId zone, boolean prefersEarlier) {
+    ZonedDateTime earlier = toDateTime(localMicros).toLocalDateTime().atZone(zone);
     return ColumnValues.encodeLong(
         DataType.TIMESTAMP_TZ,
-        toDateTime(localMicros)
-            .toLocalDateTime()
-            .atZone(zone)
-            .withLaterOffsetAtOverlap()
-            .toInstant());
+        (prefersEarlier ? earlier : earlier.withLaterOffsetAtOverlap()).toInstant());
   }
 
   private static ZoneId parseZone(String name) {

@@ -54,11 +54,12 @@ final class DateTimeFields {
 
   private static @Nullable LongUnaryOperator findDateExtractor(String field) {
     return switch (field) {
-      case "MILLENNIUM" -> days -> Math.ceilDiv(LocalDate.ofEpochDay(days).getYear(), 1000);
-      case "CENTURY" -> days -> Math.ceilDiv(LocalDate.ofEpochDay(days).getYear(), 100);
+      case "MILLENNIUM" ->
+          days -> skipZero(Math.ceilDiv(LocalDate.ofEpochDay(days).getYear(), 1000));
+      case "CENTURY" -> days -> skipZero(Math.ceilDiv(LocalDate.ofEpochDay(days).getYear(), 100));
       case "DECADE" -> days -> Math.floorDiv(LocalDate.ofEpochDay(days).getYear(), 10);
-      case "YEAR" -> days -> LocalDate.ofEpochDay(days).getYear();
-      case "ISOYEAR" -> days -> LocalDate.ofEpochDay(days).get(IsoFields.WEEK_BASED_YEAR);
+      case "YEAR" -> days -> skipZero(LocalDate.ofEpochDay(days).getYear());
+      case "ISOYEAR" -> days -> skipZero(LocalDate.ofEpochDay(days).get(IsoFields.WEEK_BASED_YEAR));
       case "QUARTER" -> days -> (LocalDate.ofEpochDay(days).getMonthValue() + 2) / 3;
       case "MONTH" -> days -> LocalDate.ofEpochDay(days).getMonthValue();
       case "WEEK" -> days -> LocalDate.ofEpochDay(days).get(IsoFields.WEEK_OF_WEEK_BASED_YEAR);
@@ -95,5 +96,10 @@ final class DateTimeFields {
       case "MONTH" -> months -> months % 12;
       default -> null;
     };
+  }
+
+  /** There is no year, century or millennium 0: the one before 1 is -1. */
+  private static long skipZero(long number) {
+    return number > 0 ? number : number - 1;
   }
 }

@@ -45,6 +45,8 @@ final class DateTimeFormats {
           List.of("PM", "a"),
           List.of("Q", "Q"));
 
+  private static final int MIN_TWO_DIGIT_YEAR = 1970;
+
   private DateTimeFormats() {}
 
   /** Compiles a pattern of {@link DateTimeFormatter}, as Spark and Flink use. */
@@ -73,7 +75,11 @@ final class DateTimeFormats {
       char character = template.charAt(position);
       if (!isQuoted && Character.isLetter(character)) {
         List<String> token = findToken(template, position);
-        builder.appendPattern(token.getLast());
+        if (token.getFirst().equals("YY")) {
+          builder.appendValueReduced(ChronoField.YEAR, 2, 2, MIN_TWO_DIGIT_YEAR);
+        } else {
+          builder.appendPattern(token.getLast());
+        }
         position += token.getFirst().length();
       } else {
         isQuoted ^= character == '"';

@@ -19,33 +19,33 @@ final class DateTimeFunctions {
   private DateTimeFunctions() {}
 
   static @Nullable Kernel bindFunction(CallSignature call) {
-    return switch (call.functionName()) {
-      case "extract", "date_part" -> bindField(call, "sa", call.getConstantString(0));
-      case "year",
-          "quarter",
-          "month",
-          "week",
-          "day",
-          "dayofmonth",
-          "dayofyear",
-          "dayofweek",
-          "hour",
-          "minute",
-          "second" ->
-          bindField(call, "a", call.functionName());
-      case "timestampdiff" -> bindDifference(call);
-      case "timestampadd" -> bindAddition(call);
-      case "date_bin" -> bindBinning(call);
-      case "date_add" -> bindDateShift(call, TimeUnit.DAY, 1);
-      case "date_sub" -> bindDateShift(call, TimeUnit.DAY, -1);
-      case "add_months" -> bindDateShift(call, TimeUnit.MONTH, 1);
-      case "last_day" ->
+    return switch (call.function()) {
+      case EXTRACT, DATE_PART -> bindField(call, "sa", call.getConstantString(0));
+      case YEAR,
+          QUARTER,
+          MONTH,
+          WEEK,
+          DAY,
+          DAYOFMONTH,
+          DAYOFYEAR,
+          DAYOFWEEK,
+          HOUR,
+          MINUTE,
+          SECOND ->
+          bindField(call, "a", call.getFunctionName());
+      case TIMESTAMPDIFF -> bindDifference(call);
+      case TIMESTAMPADD -> bindAddition(call);
+      case DATE_BIN -> bindBinning(call);
+      case DATE_ADD -> bindDateShift(call, TimeUnit.DAY, 1);
+      case DATE_SUB -> bindDateShift(call, TimeUnit.DAY, -1);
+      case ADD_MONTHS -> bindDateShift(call, TimeUnit.MONTH, 1);
+      case LAST_DAY ->
           CastFunctions.castArguments(
               call, DataType.DATE, RowKernels.mapLongs(DateTimeFunctions::findLastDay));
 
-      case "months_between" -> bindMonthsBetween(call);
-      case "next_day" -> bindNextDay(call);
-      case "date_trunc" -> bindRounding(call, false);
+      case MONTHS_BETWEEN -> bindMonthsBetween(call);
+      case NEXT_DAY -> bindNextDay(call);
+      case DATE_TRUNC -> bindRounding(call, false);
       default -> null;
     };
   }

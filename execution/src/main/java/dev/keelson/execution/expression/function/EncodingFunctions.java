@@ -8,6 +8,7 @@ import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowHasher;
 import dev.keelson.columnar.TypeKind;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -28,37 +29,37 @@ final class EncodingFunctions {
   private EncodingFunctions() {}
 
   static @Nullable Kernel bindFunction(CallSignature call) {
-    return switch (call.functionName()) {
-      case "hash64" -> EncodingFunctions::hashArguments;
-      case "md5" -> bindDigest(call, "MD5");
-      case "sha1" -> bindDigest(call, "SHA-1");
-      case "sha256" -> bindDigest(call, "SHA-256");
-      case "sha224" -> bindDigest(call, "SHA-224");
-      case "sha384" -> bindDigest(call, "SHA-384");
-      case "sha512" -> bindDigest(call, "SHA-512");
-      case "crc32" -> call.bindLongs("s", EncodingFunctions::computeChecksum);
-      case "bin" ->
+    return switch (call.function()) {
+      case HASH64 -> EncodingFunctions::hashArguments;
+      case MD5 -> bindDigest(call, "MD5");
+      case SHA1 -> bindDigest(call, "SHA-1");
+      case SHA256 -> bindDigest(call, "SHA-256");
+      case SHA224 -> bindDigest(call, "SHA-224");
+      case SHA384 -> bindDigest(call, "SHA-384");
+      case SHA512 -> bindDigest(call, "SHA-512");
+      case CRC32 -> call.bindLongs("s", EncodingFunctions::computeChecksum);
+      case BIN ->
           call.bindBytes(
               "i",
               (arguments, row, output) ->
                   output.appendString(Long.toBinaryString(RowKernels.getLong(arguments[0], row))));
-      case "encode", "decode" -> bindTranscoder(call, call.functionName().equals("encode"));
-      case "to_hex" -> bindHex(call, HexFormat.of());
-      case "hex" -> bindHex(call, HexFormat.of().withUpperCase());
-      case "from_hex", "unhex" -> bindDecoder(call, text -> HexFormat.of().parseHex(text));
-      case "to_base64" ->
+      case ENCODE, DECODE -> bindTranscoder(call, call.function() == BuiltInScalar.ENCODE);
+      case TO_HEX -> bindHex(call, HexFormat.of());
+      case HEX -> bindHex(call, HexFormat.of().withUpperCase());
+      case UNHEX -> bindDecoder(call, text -> HexFormat.of().parseHex(text));
+      case TO_BASE64 ->
           call.bindBytes(
               "s",
               (arguments, row, output) ->
                   output.appendBytes(Base64.getEncoder().encode(getBytes(arguments, row))));
-      case "from_base64" -> bindDecoder(call, text -> Base64.getDecoder().decode(text));
-      case "rand", "random" ->
+      case FROM_BASE64 -> bindDecoder(call, text -> Base64.getDecoder().decode(text));
+      case RAND ->
           call.bindLongs(
               "", (_, _) -> LongColumn.encodeDouble(ThreadLocalRandom.current().nextDouble()));
-      case "rand_integer" ->
+      case RAND_INTEGER ->
           call.bindLongs(
               "i", (arguments, row) -> drawInteger(RowKernels.getLong(arguments[0], row)));
-      case "uuid" ->
+      case UUID ->
           call.bindBytes("", (_, _, output) -> output.appendString(UUID.randomUUID().toString()));
       default -> null;
     };
@@ -152,7 +153,7 @@ final class EncodingFunctions {
           } catch (IllegalArgumentException e) {
             throw new KeelsonException(
                 ErrorCode.INVALID_ARGUMENT,
-                "%s failed: %s".formatted(call.functionName(), e.getMessage()),
+                "%s failed: %s".formatted(call.getFunctionName(), e.getMessage()),
                 e);
           }
         });

@@ -1,14 +1,15 @@
 package dev.keelson.execution.expression.function;
 
 import dev.keelson.protocol.plan.Call;
+import dev.keelson.spi.function.BuiltInScalar;
+import dev.keelson.spi.function.FunctionProperty;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The built-in scalar functions, which {@code docs/functions.md} lists. Each family resolves names
- * with a switch, so a cold JVM links only the kernels that a job calls.
+ * The kernels of the functions of {@link BuiltInScalar}. Each family selects its kernels with a
+ * switch, so a cold JVM links only the kernels that a job calls.
  */
 public final class FunctionLibrary {
   private static final List<Function<CallSignature, @Nullable Kernel>> FAMILIES =
@@ -29,15 +30,12 @@ public final class FunctionLibrary {
           call -> TextFunctions.bindFunction(call),
           call -> JsonFunctions.bindFunction(call));
 
-  private static final Set<String> NONDETERMINISTIC_NAMES =
-      Set.of("rand", "random", "rand_integer", "uuid");
-
   private FunctionLibrary() {}
 
   /** Returns whether equal arguments give equal results. User code is assumed not to. */
   public static boolean isDeterministic(Call call) {
     return call.getClassName().isEmpty()
-        && !NONDETERMINISTIC_NAMES.contains(call.getFunctionName());
+        && !BuiltInScalar.getFunction(call).hasProperty(FunctionProperty.NONDETERMINISTIC);
   }
 
   public static Kernel bindFunction(CallSignature call) {
@@ -50,7 +48,8 @@ public final class FunctionLibrary {
     throw call.createUnsupportedError();
   }
 
-  public static Kernel bindUserFunction(CallSignature call, String className, ClassLoader loader) {
-    return new UserFunction(UserFunction.loadClass(className, loader)).bindFunction(call);
+  public static Kernel bindUserFunction(Call call, CallSignature signature, ClassLoader loader) {
+    return new UserFunction(UserFunction.loadClass(call.getClassName(), loader))
+        .bindFunction(call.getFunctionName(), signature);
   }
 }

@@ -40,16 +40,16 @@ final class JsonFunctions {
   }
 
   static @Nullable Kernel bindFunction(CallSignature call) {
-    return switch (call.functionName()) {
-      case "json_value" -> bindExtraction(call, true, false);
-      case "json_query" -> bindExtraction(call, false, true);
-      case "get_json_object", "json_extract_string" -> bindExtraction(call, true, true);
-      case "json_array_length" -> bindReader(call, JsonFunctions::writeLength);
-      case "json_exists", "is json value" -> bindTest(call, _ -> true);
-      case "is json object" -> bindTest(call, first -> first == '{');
-      case "is json array" -> bindTest(call, first -> first == '[');
-      case "is json scalar" -> bindTest(call, first -> !isStructure(first));
-      case "to_json" ->
+    return switch (call.function()) {
+      case JSON_VALUE -> bindExtraction(call, true, false);
+      case JSON_QUERY -> bindExtraction(call, false, true);
+      case GET_JSON_OBJECT -> bindExtraction(call, true, true);
+      case JSON_ARRAY_LENGTH -> bindReader(call, JsonFunctions::writeLength);
+      case JSON_EXISTS, IS_JSON_VALUE -> bindTest(call, _ -> true);
+      case IS_JSON_OBJECT -> bindTest(call, first -> first == '{');
+      case IS_JSON_ARRAY -> bindTest(call, first -> first == '[');
+      case IS_JSON_SCALAR -> bindTest(call, first -> !isStructure(first));
+      case TO_JSON ->
           call.bindBytes(
               "a",
               (arguments, row, output) ->

@@ -11,10 +11,14 @@ import java.util.TreeMap;
 
 /** Collects the entries of one MAP value, and writes them in canonical order. */
 final class MapEntries {
+  /** A tree node and the headers of two arrays. */
+  private static final long ENTRY_OVERHEAD_BYTES = 72;
+
   private final Map<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
   private final ByteWriter scratch = new ByteWriter(32);
 
   void addEntry(Column keys, int keyRow, Column values, int valueRow) {
+    ExpressionMemory.reserveRowBuffer(entries.size() * ENTRY_OVERHEAD_BYTES);
     if (keys.isNull(keyRow)
         || entries.put(encodeComponent(keys, keyRow), encodeComponent(values, valueRow)) != null) {
       throw new KeelsonException(

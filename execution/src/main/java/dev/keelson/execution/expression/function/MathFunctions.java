@@ -5,6 +5,7 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LongColumn;
+import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.DoubleUnaryOperator;
@@ -21,57 +22,53 @@ final class MathFunctions {
   private MathFunctions() {}
 
   static @Nullable Kernel bindFunction(CallSignature call) {
-    return switch (call.functionName()) {
-      case "floor" -> bindRounding(call, RoundingMode.FLOOR);
-      case "ceil", "ceiling" -> bindRounding(call, RoundingMode.CEILING);
-      case "round" -> bindRounding(call, RoundingMode.HALF_UP);
-      case "bround" -> RoundingFunctions.bindRounding(call, RoundingMode.HALF_EVEN);
-      case "div" -> bindIntegers(call, MathFunctions::divideIntegers);
-      case "log1p" -> bindUnary(call, StrictMath::log1p);
-      case "expm1" -> bindUnary(call, StrictMath::expm1);
-      case "hypot" -> bindBinary(call, StrictMath::hypot);
-      case "nanvl" -> bindBinary(call, (value, other) -> Double.isNaN(value) ? other : value);
-      case "width_bucket" -> {
-        call.checkArguments("nnni");
-        yield CastFunctions.castArguments(
-            call, DataType.DOUBLE, RowKernels.computeLongs(MathFunctions::findBucket));
-      }
-      case "truncate", "trunc" -> bindRounding(call, RoundingMode.DOWN);
-      case "sign" -> bindUnary(call, Math::signum);
-      case "sqrt" -> bindUnary(call, Math::sqrt);
-      case "cbrt" -> bindUnary(call, StrictMath::cbrt);
-      case "exp" -> bindUnary(call, StrictMath::exp);
-      case "ln" -> bindUnary(call, value -> StrictMath.log(checkPositive(value)));
-      case "log10" -> bindUnary(call, value -> StrictMath.log10(checkPositive(value)));
-      case "log2" -> bindUnary(call, value -> computeLogarithm(2, value));
-      case "log" ->
+    return switch (call.function()) {
+      case FLOOR -> bindRounding(call, RoundingMode.FLOOR);
+      case CEIL -> bindRounding(call, RoundingMode.CEILING);
+      case ROUND -> bindRounding(call, RoundingMode.HALF_UP);
+      case BROUND -> RoundingFunctions.bindRounding(call, RoundingMode.HALF_EVEN);
+      case DIV -> bindIntegers(call, MathFunctions::divideIntegers);
+      case LOG1P -> bindUnary(call, StrictMath::log1p);
+      case EXPM1 -> bindUnary(call, StrictMath::expm1);
+      case HYPOT -> bindBinary(call, StrictMath::hypot);
+      case NANVL -> bindBinary(call, (value, other) -> Double.isNaN(value) ? other : value);
+      case WIDTH_BUCKET -> bindWidthBucket(call);
+      case TRUNC -> bindRounding(call, RoundingMode.DOWN);
+      case SIGN -> bindUnary(call, Math::signum);
+      case SQRT -> bindUnary(call, Math::sqrt);
+      case CBRT -> bindUnary(call, StrictMath::cbrt);
+      case EXP -> bindUnary(call, StrictMath::exp);
+      case LN -> bindUnary(call, value -> StrictMath.log(checkPositive(value)));
+      case LOG10 -> bindUnary(call, value -> StrictMath.log10(checkPositive(value)));
+      case LOG2 -> bindUnary(call, value -> computeLogarithm(2, value));
+      case LOG ->
           call.getArgumentCount() == 1
               ? bindUnary(call, value -> StrictMath.log10(checkPositive(value)))
               : bindBinary(call, MathFunctions::computeLogarithm);
-      case "power", "pow" -> bindBinary(call, StrictMath::pow);
-      case "sin" -> bindUnary(call, StrictMath::sin);
-      case "cos" -> bindUnary(call, StrictMath::cos);
-      case "tan" -> bindUnary(call, StrictMath::tan);
-      case "cot" -> bindUnary(call, value -> 1 / StrictMath.tan(value));
-      case "asin" -> bindUnary(call, StrictMath::asin);
-      case "acos" -> bindUnary(call, StrictMath::acos);
-      case "atan" -> bindUnary(call, StrictMath::atan);
-      case "atan2" -> bindBinary(call, StrictMath::atan2);
-      case "sinh" -> bindUnary(call, StrictMath::sinh);
-      case "cosh" -> bindUnary(call, StrictMath::cosh);
-      case "tanh" -> bindUnary(call, StrictMath::tanh);
-      case "degrees" -> bindUnary(call, StrictMath::toDegrees);
-      case "radians" -> bindUnary(call, StrictMath::toRadians);
-      case "pi" -> RowKernels.computeLongs((_, _) -> LongColumn.encodeDouble(Math.PI));
-      case "isnan" -> bindTest(call, bits -> Double.isNaN(Double.longBitsToDouble(bits)));
-      case "isinf" -> bindTest(call, bits -> Double.isInfinite(Double.longBitsToDouble(bits)));
-      case "bitand" -> bindIntegers(call, (left, right) -> left & right);
-      case "bitor" -> bindIntegers(call, (left, right) -> left | right);
-      case "bitxor" -> bindIntegers(call, (left, right) -> left ^ right);
-      case "bitnot" -> bindInteger(call, value -> ~value);
-      case "bit_count", "bitcount" -> bindInteger(call, Long::bitCount);
-      case "shiftleft" -> bindIntegers(call, (value, distance) -> value << checkShift(distance));
-      case "shiftright" -> bindIntegers(call, (value, distance) -> value >> checkShift(distance));
+      case POWER -> bindBinary(call, MathFunctions::computePower);
+      case SIN -> bindUnary(call, StrictMath::sin);
+      case COS -> bindUnary(call, StrictMath::cos);
+      case TAN -> bindUnary(call, StrictMath::tan);
+      case COT -> bindUnary(call, value -> 1 / StrictMath.tan(value));
+      case ASIN -> bindUnary(call, StrictMath::asin);
+      case ACOS -> bindUnary(call, StrictMath::acos);
+      case ATAN -> bindUnary(call, StrictMath::atan);
+      case ATAN2 -> bindBinary(call, StrictMath::atan2);
+      case SINH -> bindUnary(call, StrictMath::sinh);
+      case COSH -> bindUnary(call, StrictMath::cosh);
+      case TANH -> bindUnary(call, StrictMath::tanh);
+      case DEGREES -> bindUnary(call, StrictMath::toDegrees);
+      case RADIANS -> bindUnary(call, StrictMath::toRadians);
+      case PI -> RowKernels.computeLongs((_, _) -> LongColumn.encodeDouble(Math.PI));
+      case ISNAN -> bindTest(call, bits -> Double.isNaN(Double.longBitsToDouble(bits)));
+      case ISINF -> bindTest(call, bits -> Double.isInfinite(Double.longBitsToDouble(bits)));
+      case BITAND -> bindIntegers(call, (left, right) -> left & right);
+      case BITOR -> bindIntegers(call, (left, right) -> left | right);
+      case BITXOR -> bindIntegers(call, (left, right) -> left ^ right);
+      case BITNOT -> bindInteger(call, value -> ~value);
+      case BIT_COUNT -> bindInteger(call, Long::bitCount);
+      case SHIFTLEFT -> bindIntegers(call, (value, distance) -> value << checkShift(distance));
+      case SHIFTRIGHT -> bindIntegers(call, (value, distance) -> value >> checkShift(distance));
       default -> null;
     };
   }
@@ -89,19 +86,54 @@ final class MathFunctions {
     return Math.divideExact(dividend, divisor);
   }
 
+  private static Kernel bindWidthBucket(CallSignature call) {
+    call.checkArguments("nnni");
+    return call.argumentTypes().stream().allMatch(Types::isExactNumeric)
+        ? RowKernels.computeLongs((arguments, row) -> findExactBucket(call, arguments, row))
+        : CastFunctions.castArguments(
+            call, DataType.DOUBLE, RowKernels.computeLongs(MathFunctions::findBucket));
+  }
+
+  private static long findExactBucket(CallSignature call, Column[] arguments, int row) {
+    BigDecimal start = Decimals.getDecimal(arguments[1], row, call.getType(1).scale());
+    BigDecimal width =
+        Decimals.getDecimal(arguments[2], row, call.getType(2).scale()).subtract(start);
+    BigDecimal count = Decimals.getDecimal(arguments[3], row, 0);
+    if (count.signum() <= 0 || width.signum() == 0) {
+      throw createBucketError(count, width);
+    }
+    BigDecimal position =
+        Decimals.getDecimal(arguments[0], row, call.getType(0).scale())
+            .subtract(start)
+            .multiply(count)
+            .divide(width, 0, RoundingMode.FLOOR);
+    return position.signum() < 0 ? 0 : Math.incrementExact(position.min(count).longValue());
+  }
+
+  private static KeelsonException createBucketError(Number count, Number width) {
+    return new KeelsonException(
+        ErrorCode.INVALID_ARGUMENT,
+        "width_bucket has %s buckets over a width of %s; expected at least 1, a width other than 0, and no NaN"
+            .formatted(count, width));
+  }
+
   /** Takes a value, two bounds and a bucket count. Values outside get 0 and the count plus 1. */
   private static long findBucket(Column[] arguments, int row) {
     double start = RowKernels.getDouble(arguments[1], row);
     double width = RowKernels.getDouble(arguments[2], row) - start;
     double count = RowKernels.getDouble(arguments[3], row);
     double position = count * (RowKernels.getDouble(arguments[0], row) - start) / width;
-    if (count < 1 || width == 0 || Double.isNaN(position)) {
-      throw new KeelsonException(
-          ErrorCode.INVALID_ARGUMENT,
-          "width_bucket has %s buckets over a width of %s; expected at least 1, a width other than 0, and no NaN"
-              .formatted(count, width));
+    if (count < 1 || width == 0 || Double.isNaN(position) || Double.isInfinite(width)) {
+      throw createBucketError(count, width);
     }
     return (long) Math.clamp(Math.floor(position) + 1, 0, count + 1);
+  }
+
+  /** Java gives NaN for a base of 1 or -1 and an exponent that is not finite. */
+  private static double computePower(double base, double exponent) {
+    return base == 1 || (base == -1 && Double.isInfinite(exponent))
+        ? 1
+        : StrictMath.pow(base, exponent);
   }
 
   private static double checkPositive(double value) {
@@ -176,7 +208,8 @@ final class MathFunctions {
       String text =
           "%s(%s)"
               .formatted(
-                  call.functionName(), call.getArgumentCount() == 1 ? left : left + ", " + right);
+                  call.getFunctionName(),
+                  call.getArgumentCount() == 1 ? left : left + ", " + right);
       throw isUndefined
           ? new KeelsonException(ErrorCode.INVALID_ARGUMENT, text + " is undefined")
           : Decimals.createOverflowError(text, DataType.DOUBLE);

@@ -15,12 +15,29 @@ import java.util.List;
  * element, a key with its value, or the fields of a ROW. A NULL row has no entry.
  */
 public final class NestedColumn {
+  private static final int ENTRIES_PER_RESERVATION = 1 << 16;
+
   private final int[] offsets;
   private final Column[] fields;
 
-  private NestedColumn(int[] offsets, Column[] fields) {
+  /** All bits are set, or none if every row has the entries of the first. */
+  private final int rowIndexMask;
+
+  private NestedColumn(int[] offsets, Column[] fields, int rowIndexMask) {
+    this.rowIndexMask = rowIndexMask;
     this.offsets = offsets;
     this.fields = fields;
+  }
+
+  /** Like {@link #decodeColumn}, but the rows of a constant share their entries. */
+  static NestedColumn decodeShared(DataType type, Column column) {
+    if (((BytesColumn) column).getEntryCount() != 1
+        || column.getNulls() != null
+        || column.getRowCount() < 2) {
+      return decodeColumn(type, column);
+    }
+    NestedColumn first = decodeColumn(type, column.slice(0, 1));
+    return new NestedColumn(first.offsets, first.fields, 0);
   }
 
   public static NestedColumn decodeColumn(DataType type, Column column) {
@@ -30,6 +47,7 @@ public final class NestedColumn {
     RowBatchBuilder entries = RowBatchBuilder.forTypes(fieldTypes, rowCount);
     int[] offsets = new int[rowCount + 1];
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      ExpressionMemory.reserveBytes(bytes.getLength(rowIndex));
       ByteReader input =
           new ByteReader(bytes.getData(), bytes.getStart(rowIndex), bytes.getEnd(rowIndex));
       while (input.hasRemaining()) {
@@ -37,19 +55,23 @@ public final class NestedColumn {
           NestedValues.readComponent(input, entries.getColumnBuilder(index));
         }
         entries.finishRow();
+        if (entries.getRowCount() % ENTRIES_PER_RESERVATION == 0) {
+          ExpressionMemory.reserveBytes(
+              (long) ENTRIES_PER_RESERVATION * fieldTypes.size() * Long.BYTES);
+        }
       }
       offsets[rowIndex + 1] = entries.getRowCount();
     }
-    return new NestedColumn(offsets, entries.build().getColumns().toArray(Column[]::new));
+    return new NestedColumn(offsets, entries.build().getColumns().toArray(Column[]::new), -1);
   }
 
   /** Returns the index of the first entry of a row. */
   public int getStart(int rowIndex) {
-    return offsets[rowIndex];
+    return offsets[rowIndex & rowIndexMask];
   }
 
   public int getEnd(int rowIndex) {
-    return offsets[rowIndex + 1];
+    return offsets[(rowIndex & rowIndexMask) + 1];
   }
 
   int getLength(int rowIndex) {
@@ -63,7 +85,7 @@ public final class NestedColumn {
 
   /** Returns the same rows with other fields. */
   NestedColumn withFields(Column... newFields) {
-    return new NestedColumn(offsets, newFields);
+    return new NestedColumn(offsets, newFields, rowIndexMask);
   }
 
   void writeEntry(int entryIndex, ByteWriter output) {

@@ -8,7 +8,6 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LongColumnBuilder;
 import dev.keelson.columnar.NestedValues;
 import dev.keelson.columnar.TypeKind;
-import dev.keelson.columnar.ValueOrder;
 import org.jspecify.annotations.Nullable;
 
 /** The constructors of ARRAY, MAP and ROW, access to their components, and the MAP functions. */
@@ -16,40 +15,40 @@ final class NestedFunctions {
   private NestedFunctions() {}
 
   static @Nullable Kernel bindFunction(CallSignature call) {
-    return switch (call.functionName()) {
-      case "array", "row" ->
+    return switch (call.function()) {
+      case ARRAY, ROW ->
           RowKernels.writeBytesWithNulls(
               NestedKernels.toRowWriter(NestedFunctions::writeArguments));
-      case "map" ->
+      case MAP ->
           RowKernels.writeBytesWithNulls(NestedKernels.toRowWriter(NestedFunctions::writeMap));
-      case "field" -> NestedKernels.readNested(call, "Ri", NestedFunctions::writeField);
-      case "item", "element_at" ->
+      case FIELD -> NestedKernels.readNested(call, "Ri", NestedFunctions::writeField);
+      case ITEM, ELEMENT_AT ->
           call.getKind(0) == TypeKind.MAP
               ? NestedKernels.readNested(call, "Ma", NestedFunctions::writeMapValue)
               : NestedKernels.readNested(call, "Ai", NestedFunctions::writeElement);
-      case "cardinality", "array_length", "size" ->
+      case CARDINALITY ->
           NestedKernels.readNested(
               call,
               call.getKind(0) == TypeKind.MAP ? "M" : "A",
               (nested, _, row, output) ->
                   ((LongColumnBuilder) output).appendLong(nested.getLength(row)));
-      case "map_contains_key" ->
+      case MAP_CONTAINS_KEY ->
           NestedKernels.readNested(
               call,
               "Ma",
               (nested, arguments, row, output) ->
                   ((LongColumnBuilder) output)
                       .appendLong(findEntry(nested, arguments[1], row) >= 0 ? 1 : 0));
-      case "order_key" -> new OrderKeyKernel(call.getType(0));
-      case "max_by_key" -> OrderKeyKernel.bindSelectionKey(call, true);
-      case "min_by_key" -> OrderKeyKernel.bindSelectionKey(call, false);
-      case "selected_value" -> OrderKeyKernel.bindSelectedValue(call);
-      case "attach_value" -> OrderKeyKernel.bindAttachment(call);
-      case "detach_value" -> OrderKeyKernel.bindDetachment(call);
-      case "map_keys" -> bindMapField(call, 0);
-      case "map_values" -> bindMapField(call, 1);
-      case "map_entries" -> bindMapEntries(call);
-      case "map_from_arrays" -> bindMapFromArrays(call);
+      case ORDER_KEY -> new OrderKeyKernel(call.getType(0));
+      case MAX_BY_KEY -> OrderKeyKernel.bindSelectionKey(call, true);
+      case MIN_BY_KEY -> OrderKeyKernel.bindSelectionKey(call, false);
+      case SELECTED_VALUE -> OrderKeyKernel.bindSelectedValue(call);
+      case ATTACH_VALUE -> OrderKeyKernel.bindAttachment(call);
+      case DETACH_VALUE -> OrderKeyKernel.bindDetachment(call);
+      case MAP_KEYS -> bindMapField(call, 0);
+      case MAP_VALUES -> bindMapField(call, 1);
+      case MAP_ENTRIES -> bindMapEntries(call);
+      case MAP_FROM_ARRAYS -> bindMapFromArrays(call);
       default -> null;
     };
   }
@@ -58,7 +57,7 @@ final class NestedFunctions {
   static int findEntry(NestedColumn nested, Column values, int row) {
     Column keys = nested.getField(0);
     for (int entry = nested.getStart(row); entry < nested.getEnd(row); entry++) {
-      if (!keys.isNull(entry) && ValueOrder.compareValues(keys, entry, values, row, 0) == 0) {
+      if (ElementSet.areEqual(keys, entry, values, row)) {
         return entry;
       }
     }

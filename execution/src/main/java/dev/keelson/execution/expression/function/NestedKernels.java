@@ -10,6 +10,8 @@ import dev.keelson.columnar.TypeKind;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /** Builds kernels whose first argument or whose result is an ARRAY, a MAP or a ROW. */
 final class NestedKernels {
@@ -37,7 +39,7 @@ final class NestedKernels {
   static Kernel readNested(CallSignature call, String pattern, ValueWriter writer) {
     call.checkArguments(pattern);
     return (arguments, rowCount) -> {
-      NestedColumn nested = NestedColumn.decodeColumn(call.getType(0), arguments[0]);
+      NestedColumn nested = NestedColumn.decodeShared(call.getType(0), arguments[0]);
       return RowKernels.writeRows(
               call.resultType(),
               (_, row, output) -> writer.writeValue(nested, arguments, row, output))
@@ -49,12 +51,19 @@ final class NestedKernels {
   static Kernel transformNested(CallSignature call, String pattern, NestedWriter writer) {
     call.checkArguments(pattern);
     return (arguments, rowCount) -> {
-      NestedColumn nested = NestedColumn.decodeColumn(call.getType(0), arguments[0]);
+      NestedColumn nested = NestedColumn.decodeShared(call.getType(0), arguments[0]);
       return RowKernels.writeBytes(
               toRowWriter(
                   (_, row, output) -> writer.writeComponents(nested, arguments, row, output)))
           .computeColumn(arguments, rowCount);
     };
+  }
+
+  /** Passes the second argument to {@code factory} and not to its kernel, so it may be NULL. */
+  static Kernel acceptNullValue(CallSignature call, Function<Column, Kernel> factory) {
+    call.checkArguments("Aa");
+    return (arguments, rowCount) ->
+        factory.apply(arguments[1]).computeColumn(new Column[] {arguments[0]}, rowCount);
   }
 
   static RowKernels.RowWriter<BytesColumnBuilder> toRowWriter(ComponentWriter writer) {
@@ -68,12 +77,12 @@ final class NestedKernels {
   }
 
   /** Casts each field. The types have the same kind and the same number of fields. */
-  static Kernel bindCast(DataType source, DataType target) {
+  static Kernel bindCast(
+      DataType source, DataType target, BiFunction<DataType, DataType, Kernel> fieldCasts) {
     List<Kernel> casts = new ArrayList<>();
     for (int index = 0; index < source.fields().size(); index++) {
       casts.add(
-          CastFunctions.bindCast(
-              source.fields().get(index).type(), target.fields().get(index).type()));
+          fieldCasts.apply(source.fields().get(index).type(), target.fields().get(index).type()));
     }
     if (Collections.frequency(casts, Kernel.IDENTITY) == casts.size()) {
       return Kernel.IDENTITY;

@@ -8,8 +8,10 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LongColumnBuilder;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
@@ -19,13 +21,31 @@ import org.jspecify.annotations.Nullable;
 final class PatternFunctions {
   private static final String DEFAULT_ESCAPE = "\\";
 
+  /** Java would read a class such as [:digit:] in brackets as the set of its characters. */
+  private static final Pattern POSIX_CLASS =
+      Pattern.compile(
+          "\\[:(alnum|alpha|blank|cntrl|digit|graph|lower|print|punct|space|upper|xdigit|ascii|word):]");
+
   private PatternFunctions() {}
 
+  private static String translatePosixClass(MatchResult match) {
+    String name = match.group(1);
+    return Matcher.quoteReplacement(
+        switch (name) {
+          case "word" -> "\\w";
+          case "ascii" -> "\\p{ASCII}";
+          case "xdigit" -> "\\p{XDigit}";
+          case "digit" -> "\\d";
+          case "punct" -> "\\p{Punct}";
+          default -> "\\p{Is" + name + "}";
+        });
+  }
+
   static @Nullable Kernel bindFunction(CallSignature call) {
-    return switch (call.functionName()) {
-      case "like" -> bindLike(call, false);
-      case "ilike" -> bindLike(call, true);
-      case "similar to" -> {
+    return switch (call.function()) {
+      case LIKE -> bindLike(call, false);
+      case ILIKE -> bindLike(call, true);
+      case SIMILAR_TO -> {
         String escape = call.getConstantString(2, DEFAULT_ESCAPE);
         yield bindRegex(
             call,
@@ -33,19 +53,19 @@ final class PatternFunctions {
             text -> compileRegex(translateSimilar(text, escape), "s"),
             (matcher, _, _, output) -> appendBoolean(output, matcher.matches()));
       }
-      case "regexp_like", "regexp_matches", "rlike" -> bindSearch(call);
-      case "regexp_count" ->
+      case REGEXP_LIKE -> bindSearch(call);
+      case REGEXP_COUNT ->
           bindRegex(
               call,
               "ss",
               getCompiler(call, 2),
               (matcher, _, _, output) ->
                   ((LongColumnBuilder) output).appendLong(matcher.results().count()));
-      case "regexp_extract", "regexp_substr" ->
+      case REGEXP_EXTRACT, REGEXP_SUBSTR ->
           bindRegex(call, "ss[i", getCompiler(call, 3), PatternFunctions::writeGroup);
-      case "regexp_extract_all" ->
+      case REGEXP_EXTRACT_ALL ->
           bindRegex(call, "ss[i", getCompiler(call, 3), PatternFunctions::writeAllGroups);
-      case "regexp_replace" -> bindReplace(call);
+      case REGEXP_REPLACE -> bindReplace(call);
       default -> null;
     };
   }
@@ -74,7 +94,7 @@ final class PatternFunctions {
     }
     Kernel lower =
         FunctionLibrary.bindFunction(
-            CallSignature.create("lower", DataType.VARCHAR, DataType.VARCHAR));
+            CallSignature.create(BuiltInScalar.LOWER, DataType.VARCHAR, DataType.VARCHAR));
     return (arguments, rowCount) ->
         kernel.computeColumn(
             new Column[] {lower.computeColumn(new Column[] {arguments[0]}, rowCount), arguments[1]},
@@ -244,7 +264,8 @@ final class PatternFunctions {
           };
     }
     try {
-      return Pattern.compile(text, options);
+      return Pattern.compile(
+          POSIX_CLASS.matcher(text).replaceAll(PatternFunctions::translatePosixClass), options);
     } catch (PatternSyntaxException e) {
       throw new KeelsonException(
           ErrorCode.INVALID_ARGUMENT,
@@ -271,7 +292,14 @@ final class PatternFunctions {
               case ".", "$", "\\", "&" -> "\\" + character;
               default -> character;
             });
-        isInBrackets = codePoint == '[' || (isInBrackets && codePoint != ']');
+        boolean endsClass =
+            codePoint == ']'
+                && isInBrackets
+                && POSIX_CLASS
+                    .matcher(regex)
+                    .region(regex.lastIndexOf("["), regex.length())
+                    .matches();
+        isInBrackets = codePoint == '[' || endsClass || (isInBrackets && codePoint != ']');
       }
       isEscaped = !isEscaped && codePoint == escapeCodePoint;
     }

@@ -59,6 +59,10 @@ final class RoundingFunctions {
     if (!Double.isFinite(value)) {
       return bits;
     }
+    if (digitCount == 0 && mode == RoundingMode.HALF_UP) {
+      // The same as ROUND without a digit count.
+      return LongColumn.encodeDouble(Math.rint(value));
+    }
     double result = roundDecimal(BigDecimal.valueOf(value), digitCount, mode).doubleValue();
     if (Double.isInfinite(result)) {
       throw Decimals.createOverflowError("Rounded " + value, DataType.DOUBLE);

@@ -53,16 +53,20 @@ final class Slice {
 
   /** Appends {@code buffer} as one value, and makes it empty. */
   static void flushBuffer(ByteWriter buffer, BytesColumnBuilder output) {
+    // The array of a builder that already has rows grows by doubling.
+    ExpressionMemory.reserveBytes((output.getRowCount() == 0 ? 1L : 3L) * buffer.getSize());
     output.appendBytes(buffer.getArray(), 0, buffer.getSize());
-    buffer.setSize(0);
+    buffer.clearAndShrink();
   }
 
+  /** Checks and reserves the size of one result before it is built. */
   static void checkResultLength(long byteCount) {
     if (byteCount > MAX_RESULT_BYTES) {
       throw new KeelsonException(
           ErrorCode.INVALID_ARGUMENT,
-          "A string result has at least %d bytes; expected at most %d"
+          "A string or array result has at least %d bytes; expected at most %d"
               .formatted(byteCount, MAX_RESULT_BYTES));
     }
+    ExpressionMemory.reserveRowBuffer(byteCount);
   }
 }

@@ -20,38 +20,37 @@ final class StringFunctions {
 
   static @Nullable Kernel bindFunction(CallSignature call) {
     StringFunctions functions = new StringFunctions();
-    return switch (call.functionName()) {
-      case "||" ->
+    return switch (call.function()) {
+      case CONCATENATE ->
           castToText(
               call,
               (arguments, rowCount) ->
                   concatenateColumns(arguments, rowCount, Nulls.mergeNulls(arguments, rowCount)));
-      case "concat" ->
+      case CONCAT ->
           castToText(call, (arguments, rowCount) -> concatenateColumns(arguments, rowCount, null));
-      case "concat_ws" ->
-          castToText(call, RowKernels.writeBytesWithNulls(functions::writeSeparated));
-      case "upper" -> bindCase(call, true);
-      case "lower" -> bindCase(call, false);
-      case "lpad" ->
+      case CONCAT_WS -> castToText(call, RowKernels.writeBytesWithNulls(functions::writeSeparated));
+      case UPPER -> bindCase(call, true);
+      case LOWER -> bindCase(call, false);
+      case LPAD ->
           call.bindBytes(
               "si[s",
               (arguments, row, output) -> functions.writePadded(arguments, row, true, output));
-      case "rpad" ->
+      case RPAD ->
           call.bindBytes(
               "si[s",
               (arguments, row, output) -> functions.writePadded(arguments, row, false, output));
-      case "replace" -> call.bindBytes("sss", functions::writeReplaced);
-      case "repeat" -> call.bindBytes("si", functions::writeRepeated);
-      case "overlay" -> call.bindBytes("ssi[i", functions::writeOverlay);
-      case "translate3" -> call.bindBytes("sss", StringFunctions::writeTranslated);
-      case "initcap" -> bindText(call, StringFunctions::capitalizeWords);
-      case "reverse" -> bindText(call, value -> new StringBuilder(value).reverse().toString());
-      case "ascii" ->
+      case REPLACE -> call.bindBytes("sss", functions::writeReplaced);
+      case REPEAT -> call.bindBytes("si", functions::writeRepeated);
+      case OVERLAY -> call.bindBytes("ssi[i", functions::writeOverlay);
+      case TRANSLATE3 -> call.bindBytes("sss", StringFunctions::writeTranslated);
+      case INITCAP -> bindText(call, StringFunctions::capitalizeWords);
+      case REVERSE -> bindText(call, value -> new StringBuilder(value).reverse().toString());
+      case ASCII ->
           call.bindLongs(
               "s",
               (arguments, row) ->
                   RowKernels.getString(arguments[0], row).codePoints().findFirst().orElse(0));
-      case "chr" -> call.bindBytes("i", StringFunctions::writeCodePoint);
+      case CHR -> call.bindBytes("i", StringFunctions::writeCodePoint);
       default -> null;
     };
   }
@@ -79,6 +78,7 @@ final class StringFunctions {
       Slice.checkResultLength(length);
       offsets[row + 1] = Math.addExact(offsets[row], (int) length);
     }
+    ExpressionMemory.reserveBytes(offsets[rowCount]);
     byte[] data = new byte[offsets[rowCount]];
     int position = 0;
     for (int row = 0; row < rowCount; row++) {

@@ -20,29 +20,28 @@ final class SubstringFunctions {
 
   static @Nullable Kernel bindFunction(CallSignature call) {
     SubstringFunctions functions = new SubstringFunctions(call);
-    return switch (call.functionName()) {
-      case "length", "char_length", "character_length" ->
-          call.bindLongs("s", functions::measureLength);
-      case "octet_length" ->
+    return switch (call.function()) {
+      case LENGTH -> call.bindLongs("s", functions::measureLength);
+      case OCTET_LENGTH ->
           call.bindLongs("s", (arguments, row) -> ((BytesColumn) arguments[0]).getLength(row));
-      case "bit_length" ->
+      case BIT_LENGTH ->
           call.bindLongs("s", (arguments, row) -> 8L * ((BytesColumn) arguments[0]).getLength(row));
-      case "position", "locate" ->
+      case POSITION, LOCATE ->
           call.bindLongs("ss[i", (arguments, row) -> functions.findPosition(arguments, row, 1));
-      case "strpos", "instr" ->
+      case STRPOS ->
           call.bindLongs("ss", (arguments, row) -> functions.findPosition(arguments, row, 0));
-      case "contains" -> call.bindLongs("ss", functions::testContains);
-      case "starts_with" ->
+      case CONTAINS -> call.bindLongs("ss", functions::testContains);
+      case STARTS_WITH ->
           call.bindLongs("ss", (arguments, row) -> functions.testAffix(arguments, row, true));
-      case "ends_with" ->
+      case ENDS_WITH ->
           call.bindLongs("ss", (arguments, row) -> functions.testAffix(arguments, row, false));
-      case "substring", "substr" -> call.bindBytes("si[i", functions::writeSubstring);
-      case "left" -> call.bindBytes("si", functions::writeLeft);
-      case "right" -> call.bindBytes("si", functions::writeRight);
-      case "split_part" -> call.bindBytes("ssi", functions::writePart);
-      case "btrim" -> functions.bindTrim(call, true, true);
-      case "ltrim" -> functions.bindTrim(call, true, false);
-      case "rtrim" -> functions.bindTrim(call, false, true);
+      case SUBSTRING, SUBSTR -> call.bindBytes("si[i", functions::writeSubstring);
+      case LEFT -> call.bindBytes("si", functions::writeLeft);
+      case RIGHT -> call.bindBytes("si", functions::writeRight);
+      case SPLIT_PART -> call.bindBytes("ssi", functions::writePart);
+      case BTRIM -> functions.bindTrim(call, true, true);
+      case LTRIM -> functions.bindTrim(call, true, false);
+      case RTRIM -> functions.bindTrim(call, false, true);
       default -> null;
     };
   }

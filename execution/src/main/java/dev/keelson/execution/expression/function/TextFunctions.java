@@ -38,18 +38,18 @@ final class TextFunctions {
   }
 
   static @Nullable Kernel bindFunction(CallSignature call) {
-    return switch (call.functionName()) {
-      case "substring_index" -> bindRows(call, "ssi", TextFunctions::findDelimitedPart);
-      case "levenshtein" -> call.bindLongs("ss", TextFunctions::computeEditDistance);
-      case "str_to_map" -> bindRows(call, "sss", TextFunctions::parseMap);
-      case "format_number" ->
+    return switch (call.function()) {
+      case SUBSTRING_INDEX -> bindRows(call, "ssi", TextFunctions::findDelimitedPart);
+      case LEVENSHTEIN -> call.bindLongs("ss", TextFunctions::computeEditDistance);
+      case STR_TO_MAP -> bindRows(call, "sss", TextFunctions::parseMap);
+      case FORMAT_NUMBER ->
           bindRows(call, "ni", (arguments, row) -> formatNumber(call.getType(0), arguments, row));
-      case "format_string" -> bindFormat(call);
-      case "parse_url" -> bindRows(call, "ss[s", TextFunctions::findUrlPart);
-      case "url_encode" ->
+      case FORMAT_STRING -> bindFormat(call);
+      case PARSE_URL -> bindRows(call, "ss[s", TextFunctions::findUrlPart);
+      case URL_ENCODE ->
           bindRows(
               call, "s", (arguments, row) -> URLEncoder.encode(getText(arguments, 0, row), UTF_8));
-      case "url_decode" ->
+      case URL_DECODE ->
           bindRows(
               call, "s", (arguments, row) -> URLDecoder.decode(getText(arguments, 0, row), UTF_8));
       default -> null;
@@ -79,7 +79,7 @@ final class TextFunctions {
       return function.computeRow(arguments, row);
     } catch (IllegalArgumentException e) {
       throw new KeelsonException(
-          ErrorCode.INVALID_ARGUMENT, "%s failed: %s".formatted(call.functionName(), e), e);
+          ErrorCode.INVALID_ARGUMENT, "%s failed: %s".formatted(call.getFunctionName(), e), e);
     }
   }
 

@@ -108,11 +108,11 @@ public final class UserFunction {
     return resultType.sqlType();
   }
 
-  Kernel bindFunction(CallSignature call) {
+  Kernel bindFunction(String functionName, CallSignature call) {
     if (call.getArgumentCount() != parameterTypes.size()) {
       throw call.createUnsupportedError();
     }
-    return new InvokingKernel(call.functionName());
+    return new InvokingKernel(functionName);
   }
 
   private KeelsonException createDeclarationError(String problem) {

@@ -1,0 +1,51 @@
+package dev.keelson.execution.expression.function;
+
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.LongColumnBuilder;
+
+/**
+ * Tests two periods, each given by its two ends in any order. A period excludes its later end
+ * unless it is an instant. A period with one NULL end is only known to contain the other end.
+ */
+final class OverlapsKernel implements Kernel {
+  @Override
+  public Column computeColumn(Column[] arguments, int rowCount) {
+    LongColumnBuilder output = new LongColumnBuilder(rowCount);
+    Period first = new Period((LongColumn) arguments[0], (LongColumn) arguments[1]);
+    Period second = new Period((LongColumn) arguments[2], (LongColumn) arguments[3]);
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      long firstStart = first.getStart(rowIndex);
+      long secondStart = second.getStart(rowIndex);
+      Period earlier = firstStart < secondStart ? first : second;
+      if (first.countNullEnds(rowIndex) == 2
+          || second.countNullEnds(rowIndex) == 2
+          || (firstStart != secondStart && earlier.countNullEnds(rowIndex) == 1)) {
+        output.appendNull();
+      } else {
+        output.appendLong(
+            firstStart == secondStart
+                    || Math.max(firstStart, secondStart) < earlier.getEnd(rowIndex)
+                ? 1
+                : 0);
+      }
+    }
+    return output.build();
+  }
+
+  private record Period(LongColumn left, LongColumn right) {
+    int countNullEnds(int rowIndex) {
+      return (left.isNull(rowIndex) ? 1 : 0) + (right.isNull(rowIndex) ? 1 : 0);
+    }
+
+    long getStart(int rowIndex) {
+      return Math.min(
+          left.isNull(rowIndex) ? Long.MAX_VALUE : left.getLong(rowIndex),
+          right.isNull(rowIndex) ? Long.MAX_VALUE : right.getLong(rowIndex));
+    }
+
+    long getEnd(int rowIndex) {
+      return Math.max(left.getLong(rowIndex), right.getLong(rowIndex));
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package dev.keelson.planner.expression;
+
+import dev.keelson.columnar.DataType;
+import java.util.List;
+import org.apache.calcite.sql.SqlBasicTypeNameSpec;
+import org.apache.calcite.sql.SqlCollectionTypeNameSpec;
+import org.apache.calcite.sql.SqlDataTypeSpec;
+import org.apache.calcite.sql.SqlMapTypeNameSpec;
+import org.apache.calcite.sql.SqlRowTypeNameSpec;
+import org.apache.calcite.sql.SqlTypeNameSpec;
+import org.apache.calcite.sql.type.SqlTypeName;
+
+/** Refuses the target types of a cast that Calcite would silently replace by others. */
+public final class CastTargets {
+  private CastTargets() {}
+
+  public static SqlDataTypeSpec requireSupported(SqlDataTypeSpec type) {
+    checkTypeName(type.getTypeNameSpec());
+    return type;
+  }
+
+  private static void checkTypeName(SqlTypeNameSpec name) {
+    switch (name) {
+      case SqlCollectionTypeNameSpec array -> checkTypeName(array.getElementTypeName());
+      case SqlRowTypeNameSpec row -> row.getFieldTypes().forEach(CastTargets::requireSupported);
+      case SqlMapTypeNameSpec map ->
+          List.of(map.getKeyType(), map.getValType()).forEach(CastTargets::requireSupported);
+      case SqlBasicTypeNameSpec scalar
+          when scalar.getTypeName().getSimple().equals(SqlTypeName.DECIMAL.name())
+              && (scalar.getPrecision() < Math.max(1, scalar.getScale())
+                  || scalar.getPrecision() > DataType.MAX_DECIMAL_PRECISION) ->
+          throw Signatures.createError(
+              name.getParserPos(),
+              "A cast needs DECIMAL(precision, scale), with 0 <= scale <= precision <= "
+                  + DataType.MAX_DECIMAL_PRECISION);
+      default -> {}
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package dev.keelson.planner.expression;
+
+import java.util.List;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.sql.ExplicitOperatorBinding;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlOperator;
+import org.apache.calcite.sql.SqlOperatorBinding;
+import org.apache.calcite.sql.fun.SqlArrayValueConstructor;
+import org.apache.calcite.sql.fun.SqlLeadLagAggFunction;
+import org.apache.calcite.sql.fun.SqlMapValueConstructor;
+
+/** Replaces the Calcite operators that cast their operands by rules of their own. */
+final class CommonTypeOperators {
+  private CommonTypeOperators() {}
+
+  static List<SqlOperator> createOperators() {
+    return List.of(
+        new ArrayConstructor(),
+        new MapConstructor(),
+        new LeadOrLag(SqlKind.LEAD),
+        new LeadOrLag(SqlKind.LAG));
+  }
+
+  /** Calcite adds casts only to a binding that has the syntax of the call. */
+  private static SqlOperatorBinding hideSyntax(SqlOperatorBinding binding) {
+    return new ExplicitOperatorBinding(binding, binding.collectOperandTypes());
+  }
+
+  private static final class ArrayConstructor extends SqlArrayValueConstructor {
+    @Override
+    public RelDataType inferReturnType(SqlOperatorBinding binding) {
+      return super.inferReturnType(hideSyntax(binding));
+    }
+  }
+
+  private static final class MapConstructor extends SqlMapValueConstructor {
+    @Override
+    public RelDataType inferReturnType(SqlOperatorBinding binding) {
+      return super.inferReturnType(hideSyntax(binding));
+    }
+  }
+
+  private static final class LeadOrLag extends SqlLeadLagAggFunction {
+    LeadOrLag(SqlKind kind) {
+      super(kind);
+    }
+
+    @Override
+    public RelDataType inferReturnType(SqlOperatorBinding binding) {
+      return binding.getOperandCount() < 3
+          ? super.inferReturnType(binding)
+          : ResultTypes.getCommonType(
+              binding, List.of(binding.getOperandType(0), binding.getOperandType(2)));
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package dev.keelson.planner.expression;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.spi.function.BuiltInScalar;
+import dev.keelson.spi.function.FunctionProperty;
+import java.util.IdentityHashMap;
+import java.util.List;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.fun.SqlBetweenOperator;
+import org.apache.calcite.sql.fun.SqlInOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the growth of a query through the constructs that repeat an operand: {@code CASE x}, IN
+ * lists, BETWEEN, and nested rows in a comparison. Their nesting is exponential in every later
+ * pass.
+ */
+public final class ExpansionLimit {
+  private static final int MAX_REPEATED_CALL_COUNT = 100_000;
+
+  /** The number of calls in an expression after expansion, and whether one of them is random. */
+  private record Summary(long callCount, boolean isRandom) {}
+
+  /** The parser makes the operand of {@code CASE x} a shared child of each condition. */
+  private final IdentityHashMap<SqlNode, Summary> summaries = new IdentityHashMap<>();
+
+  private long repeatedCallCount;
+
+  private ExpansionLimit() {}
+
+  /** Must precede every other traversal of {@code query}. */
+  public static void checkQuery(SqlNode query) {
+    new ExpansionLimit().summarizeNode(query);
+  }
+
+  private Summary summarizeNode(@Nullable SqlNode node) {
+    List<? extends @Nullable SqlNode> children =
+        node instanceof SqlCall call
+            ? call.getOperandList()
+            : node instanceof SqlNodeList list ? list.getList() : null;
+    if (node == null || children == null) {
+      return new Summary(0, false);
+    }
+    Summary shared = summaries.get(node);
+    if (shared != null) {
+      checkRepeatable(node, shared);
+      addRepeatedCalls(node, shared.callCount());
+      return shared;
+    }
+    long callCount = 1;
+    boolean isRandom =
+        node instanceof SqlCall call
+            && BuiltInScalar.getBySqlName(call.getOperator().getName())
+                .hasProperty(FunctionProperty.NONDETERMINISTIC);
+    for (int index = 0; index < children.size(); index++) {
+      Summary child = summarizeNode(children.get(index));
+      int useCount = node instanceof SqlCall call ? countUses(call, index) : 1;
+      // The standard defines BETWEEN as two comparisons, each of which evaluates the operand.
+      if (useCount > 1 && children.getLast() instanceof SqlNodeList) {
+        checkRepeatable(node, child);
+      }
+      addRepeatedCalls(node, (useCount - 1) * child.callCount());
+      callCount += useCount * child.callCount();
+      isRandom |= child.isRandom();
+    }
+    Summary summary = new Summary(callCount, isRandom);
+    // The parser shares one empty list among unrelated clauses.
+    if (node instanceof SqlCall) {
+      summaries.put(node, summary);
+    }
+    return summary;
+  }
+
+  private static int countUses(SqlCall call, int operandIndex) {
+    if (call.getOperator() instanceof SqlBetweenOperator between) {
+      return (operandIndex == 0 ? 2 : 1)
+          * (between.flag == SqlBetweenOperator.Flag.SYMMETRIC ? 2 : 1);
+    }
+    if (call.getOperator() instanceof SqlInOperator
+        && operandIndex == 0
+        && call.operand(1) instanceof SqlNodeList candidates) {
+      return Math.max(1, candidates.size());
+    }
+    return call.getKind() == SqlKind.ROW && call.operand(operandIndex).getKind() == SqlKind.ROW
+        ? 3
+        : 1;
+  }
+
+  private static void checkRepeatable(SqlNode node, Summary operand) {
+    if (operand.isRandom()) {
+      throw Signatures.createError(
+          node.getParserPosition(),
+          "The operand of CASE or IN is random; compute it in a subquery, so that it has one value");
+    }
+  }
+
+  private void addRepeatedCalls(SqlNode node, long callCount) {
+    repeatedCallCount += callCount;
+    if (repeatedCallCount > MAX_REPEATED_CALL_COUNT) {
+      throw new KeelsonException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "CASE, IN and BETWEEN repeat %d calls in their operands, the last in %s; expected at most %d"
+              .formatted(repeatedCallCount, node.getKind(), MAX_REPEATED_CALL_COUNT));
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package dev.keelson.planner.expression;
+
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.TypeKind;
+import dev.keelson.planner.logical.Expressions;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.spi.function.BuiltInScalar;
+import dev.keelson.spi.function.FunctionDeclaration;
+import dev.keelson.spi.function.ParameterType;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.runtime.CalciteContextException;
+import org.apache.calcite.sql.SqlCallBinding;
+import org.apache.calcite.sql.SqlOperatorBinding;
+import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.sql.type.OperandTypes;
+import org.apache.calcite.sql.type.SqlOperandCountRanges;
+import org.apache.calcite.sql.type.SqlOperandTypeChecker;
+import org.apache.calcite.sql.type.SqlReturnTypeInference;
+import org.apache.calcite.sql.type.SqlTypeUtil;
+
+/** Checks the arguments of a call against a function's declaration. */
+final class Signatures {
+  private Signatures() {}
+
+  static SqlOperandTypeChecker createCountChecker(FunctionDeclaration declaration) {
+    return OperandTypes.variadic(
+        SqlOperandCountRanges.between(
+            declaration.getMinArgumentCount(), declaration.getMaxArgumentCount()));
+  }
+
+  /** The inference throws {@code INVALID_SQL} for an argument of the wrong type. */
+  static SqlReturnTypeInference createInference(FunctionDeclaration declaration) {
+    return binding -> {
+      for (int index = 0; index < binding.getOperandCount(); index++) {
+        RelDataType type = binding.getOperandType(index);
+        ParameterType parameter = declaration.getParameterType(index);
+        if (!SqlTypeUtil.isNull(type) && !isAccepted(parameter, TypeMapping.toDataType(type))) {
+          throw createError(
+              binding,
+              "Argument %d of %s is %s; expected %s"
+                  .formatted(
+                      index + 1,
+                      binding.getOperator(),
+                      TypeMapping.toDataType(type),
+                      parameter.name().replace("ANY_", "")));
+        }
+      }
+      return TypeMapping.TYPE_FACTORY.createTypeWithNullability(
+          ResultTypes.inferType(declaration.getResultType(), binding), true);
+    };
+  }
+
+  /** Returns an error at the position of the call. */
+  static RuntimeException createError(SqlOperatorBinding binding, String message) {
+    return binding instanceof SqlCallBinding call
+        ? createError(call.getCall().getParserPosition(), message)
+        : new KeelsonException(ErrorCode.INVALID_SQL, message);
+  }
+
+  static RuntimeException createError(SqlParserPos position, String message) {
+    return new CalciteContextException(
+        message,
+        new IllegalArgumentException(message),
+        position.getLineNum(),
+        position.getColumnNum(),
+        position.getEndLineNum(),
+        position.getEndColumnNum());
+  }
+
+  private static boolean isAccepted(ParameterType parameter, DataType type) {
+    TypeKind kind = type.kind();
+    return switch (parameter) {
+      case ANY -> true;
+      case BOOLEAN -> kind == TypeKind.BOOLEAN;
+      case INTEGER -> Coercions.isInteger(type);
+      case NUMBER -> Coercions.isNumeric(type);
+      case STRING -> kind == TypeKind.VARCHAR || kind == TypeKind.VARBINARY;
+      case TEXT -> type.fields().isEmpty();
+      case DATETIME -> Coercions.hasDate(type) || kind == TypeKind.TIME || kind == TypeKind.VARCHAR;
+      case TEMPORAL ->
+          isAccepted(ParameterType.DATETIME, type)
+              || kind == TypeKind.INTERVAL_DAY
+              || kind == TypeKind.INTERVAL_MONTH;
+      case ANY_ARRAY -> kind == TypeKind.ARRAY;
+      case ANY_MAP -> kind == TypeKind.MAP;
+      case COLLECTION -> kind == TypeKind.ARRAY || kind == TypeKind.MAP;
+    };
+  }
+
+  /** Applies the conversions that the parameter types of {@code function} declare. */
+  static List<Expression> convertArguments(BuiltInScalar function, List<Expression> arguments) {
+    FunctionDeclaration declaration = function.getDeclaration();
+    if (declaration.getSyntax() != FunctionDeclaration.Syntax.CALL) {
+      return arguments;
+    }
+    List<Expression> converted = new ArrayList<>();
+    for (Expression argument : arguments) {
+      converted.add(
+          switch (declaration.getParameterType(converted.size())) {
+            case TEXT -> Expressions.createCast(argument, Expressions.VARCHAR);
+            case DATETIME, TEMPORAL ->
+                argument.getType().equals(Expressions.VARCHAR)
+                    ? Expressions.createCast(argument, TypeCodec.encodeType(DataType.TIMESTAMP))
+                    : argument;
+            default -> argument;
+          });
+    }
+    return converted;
+  }
+}
