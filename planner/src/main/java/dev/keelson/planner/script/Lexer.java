@@ -1,5 +1,7 @@
 package dev.keelson.planner.script;
 
+import dev.keelson.columnar.Cancellation;
+
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.planner.SqlException;
 import dev.keelson.planner.script.Token.Kind;
@@ -45,6 +47,7 @@ final class Lexer {
   }
 
   private Token readToken() {
+Cancellation.checkInterrupt();
     char first = script.charAt(offset);
     if (first == '\'' || first == '"' || first == '`') {
       return readQuoted(first);
