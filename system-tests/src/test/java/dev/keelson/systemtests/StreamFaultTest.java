@@ -1,5 +1,8 @@
 package dev.keelson.systemtests;
 
+import dev.keelson.testservices.PostgresServer;
+import org.junit.jupiter.params.provider.CsvSource;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +25,8 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import java.sql.Connection;
+import java.sql.Statement;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -202,7 +207,32 @@ final class StreamFaultTest extends ServiceClusterFixture {
     assertThat(getStatus().parallelism()).isEqualTo(5);
   }
 
-  @Test
+  /** The time of submission in the second query gives each resumed job other operator ids. */
+@ParameterizedTest
+@CsvSource({"jdbc, n", "delta, 'LEAST(n, CAST(EXTRACT(EPOCH FROM CURRENT_TIMESTAMP) AS BIGINT))'"})
+void resumesWithTheBoundedRowsThatItsStateWasJoinedWith(String connector, String count) throws Exception {
+String table = "CREATE TABLE lanes (lane INT) WITH ('connector' = '%s', %s);".formatted(connector,
+ connector.equals("delta") ? "'path' = '%s'".formatted(directory.resolve("lanes"))
+ : "'url' = '%s', 'table-name' = 'lanes', 'username' = '%s', 'password' = '%s'".formatted(postgres.getJdbcUrl(), PostgresServer.USERNAME, PostgresServer.PASSWORD));
+try (Connection connection = postgres.openConnection(); Statement statement = connection.createStatement()) {
+statement.execute("CREATE TABLE IF NOT EXISTS lanes (lane int)");
+}
+String insertLanes = table + "INSERT INTO lanes SELECT * FROM UNNEST(SEQUENCE(0, 99))";
+String script = table + """
+            INSERT INTO totals SELECT p, g, SUM(%s), SUM(total), SUM(d)
+            FROM (%s) t(p, g, n, total, d) JOIN lanes ON p = lane GROUP BY p, g""".formatted(count, PrefixCheckedStream.TOTALS_QUERY.formatted("events"));
+cluster.getRunner().runJob(SubmitJobRequest.forScript(insertLanes));
+startJob(stream.createRequest(script));
+
+for (int resumeCount = 0; resumeCount < 2; resumeCount++) {
+stopJob();
+// A job that read the duplicate rows would count each further event twice.
+cluster.getRunner().runJob(SubmitJobRequest.forScript(insertLanes));
+startJob(stream.createRequest(script).withResumeJobId(jobId));
+}
+}
+
+@Test
   void failsOnMalformedRecordAndResumesWithDeadLetterTable() throws Exception {
     startJob(stream.createRequest());
     long offset = stream.appendRecord(2, "{\"p\": 2, \"id\": ");

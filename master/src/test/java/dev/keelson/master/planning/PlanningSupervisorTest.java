@@ -1,0 +1,126 @@
+package dev.keelson.master.planning;
+
+import dev.keelson.columnar.Cancellation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+@Timeout(60)
+final class PlanningSupervisorTest {
+  private static final long HEAP_BYTES = 64 << 20;
+  private static final Duration LONG_TIME = Duration.ofHours(1);
+  private static final Duration SHORT_TIME = Duration.ofMillis(50);
+
+  private final AtomicLong usedHeapBytes = new AtomicLong();
+  private final AtomicInteger startedPlannerCount = new AtomicInteger();
+  private final AtomicInteger runningPlannerCount = new AtomicInteger();
+  private final FakeRequester requester = new FakeRequester();
+
+  private static final class FakeRequester implements PlanningSupervisor.Requester {
+    volatile boolean isDisconnected;
+    int largeHeapUseCount;
+
+    @Override
+    public boolean isDisconnected() {
+      return isDisconnected;
+    }
+
+    @Override
+    public void handleLargeHeapUse() {
+      largeHeapUseCount++;
+    }
+  }
+
+  @Test
+  void stopsPlannerAtCpuLimit() {
+    assertThatThrownBy(() -> createSupervisor(SHORT_TIME, LONG_TIME).runPlanner(() -> repeatStep(() -> {}), requester))
+        .hasMessageContaining("CPU time limit of 50 ms");
+    assertThat(runningPlannerCount).hasValue(0);
+  }
+
+  @Test
+  void respondsAtTimeoutAlthoughPlannerIgnoresInterrupts() {
+    CompletableFuture<String> plan = new CompletableFuture<>();
+
+    assertThatThrownBy(() -> createSupervisor(LONG_TIME, SHORT_TIME).runPlanner(plan::join, requester))
+        .hasMessageContaining("planning.timeout-millis");
+    plan.complete("");
+  }
+
+  @Test
+  void stopsPlannerThatFillsHeapAndReportsItFirst() {
+    List<byte[]> retainedArrays = new ArrayList<>();
+    Runnable allocation = () -> {
+      if (usedHeapBytes.get() < HEAP_BYTES) {
+        retainedArrays.add(new byte[1 << 20]);
+        usedHeapBytes.addAndGet(1 << 20);
+      }
+    };
+
+    assertThatThrownBy(() -> createSupervisor(LONG_TIME, LONG_TIME).runPlanner(() -> repeatStep(allocation), requester))
+        .hasMessageContaining("memory limit");
+    assertThat(retainedArrays).hasSizeGreaterThan(48);
+    assertThat(requester.largeHeapUseCount).isEqualTo(1);
+  }
+
+  @Test
+  void keepsSmallPlannerWhileOthersFillHeap() throws InterruptedException {
+    Supplier<String> planner = () -> {
+      usedHeapBytes.set(HEAP_BYTES);
+      LockSupport.parkNanos(SHORT_TIME.toNanos());
+      return "plan";
+    };
+
+    assertThat(createSupervisor(LONG_TIME, LONG_TIME).runPlanner(planner, requester)).isEqualTo("plan");
+  }
+
+  @Test
+  void runsSmallPlannerBesideExpensiveOnesThatEndWithTheirClients() throws InterruptedException {
+    PlanningSupervisor supervisor = createSupervisor(LONG_TIME, LONG_TIME);
+    List<Future<String>> results = new ArrayList<>();
+    try (ExecutorService clients = Executors.newCachedThreadPool()) {
+      for (int index = 0; index < 5; index++) {
+        results.add(clients.submit(() -> supervisor.runPlanner(() -> repeatStep(() -> {}), requester)));
+      }
+      while (startedPlannerCount.get() < 5 || runningPlannerCount.get() != 2) {
+        Thread.sleep(10);
+      }
+
+      assertThat(supervisor.runPlanner(() -> "plan", requester)).isEqualTo("plan");
+      requester.isDisconnected = true;
+    }
+
+    assertThat(results).allSatisfy(result -> assertThat(result.exceptionNow()).hasMessageContaining("disconnected"));
+    assertThat(runningPlannerCount).hasValue(0);
+  }
+
+  /** Ends only by an interrupt. */
+  private String repeatStep(Runnable step) {
+    runningPlannerCount.incrementAndGet();
+    startedPlannerCount.incrementAndGet();
+    try {
+      while (true) {
+        Cancellation.checkInterrupt();
+        step.run();
+      }
+    } finally {
+      runningPlannerCount.decrementAndGet();
+    }
+  }
+
+  private PlanningSupervisor createSupervisor(Duration maxCpuTime, Duration timeout) {
+    return new PlanningSupervisor(new PlanningLimits(maxCpuTime, timeout), new HeapGauge(HEAP_BYTES, usedHeapBytes::get));
+  }
+}
