@@ -1,8 +1,5 @@
 package dev.keelson.systemtests;
 
-import dev.keelson.testservices.PostgresServer;
-import org.junit.jupiter.params.provider.CsvSource;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +12,7 @@ import dev.keelson.cli.node.MemorySize;
 import dev.keelson.examples.demo.FileBillingEndpoints;
 import dev.keelson.examples.nightrun.BillingStream;
 import dev.keelson.systemtests.harness.ProxyNetwork;
+import dev.keelson.testservices.PostgresServer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -25,9 +23,8 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import java.sql.Connection;
-import java.sql.Statement;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -208,31 +205,47 @@ final class StreamFaultTest extends ServiceClusterFixture {
   }
 
   /** The time of submission in the second query gives each resumed job other operator ids. */
-@ParameterizedTest
-@CsvSource({"jdbc, n", "delta, 'LEAST(n, CAST(EXTRACT(EPOCH FROM CURRENT_TIMESTAMP) AS BIGINT))'"})
-void resumesWithTheBoundedRowsThatItsStateWasJoinedWith(String connector, String count) throws Exception {
-String table = "CREATE TABLE lanes (lane INT) WITH ('connector' = '%s', %s);".formatted(connector,
- connector.equals("delta") ? "'path' = '%s'".formatted(directory.resolve("lanes"))
- : "'url' = '%s', 'table-name' = 'lanes', 'username' = '%s', 'password' = '%s'".formatted(postgres.getJdbcUrl(), PostgresServer.USERNAME, PostgresServer.PASSWORD));
-try (Connection connection = postgres.openConnection(); Statement statement = connection.createStatement()) {
-statement.execute("CREATE TABLE IF NOT EXISTS lanes (lane int)");
-}
-String insertLanes = table + "INSERT INTO lanes SELECT * FROM UNNEST(SEQUENCE(0, 99))";
-String script = table + """
+  @ParameterizedTest
+  @CsvSource({
+    "jdbc, n",
+    "delta, 'LEAST(n, CAST(EXTRACT(EPOCH FROM CURRENT_TIMESTAMP) AS BIGINT))'"
+  })
+  void resumesWithTheBoundedRowsThatItsStateWasJoinedWith(String connector, String count)
+      throws Exception {
+    String table =
+        "CREATE TABLE lanes (lane INT) WITH ('connector' = '%s', %s);"
+            .formatted(
+                connector,
+                connector.equals("delta")
+                    ? "'path' = '%s'".formatted(directory.resolve("lanes"))
+                    : "'url' = '%s', 'table-name' = 'lanes', 'username' = '%s', 'password' = '%s'"
+                        .formatted(
+                            postgres.getJdbcUrl(),
+                            PostgresServer.USERNAME,
+                            PostgresServer.PASSWORD));
+    try (Connection connection = postgres.openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE TABLE IF NOT EXISTS lanes (lane int)");
+    }
+    String insertLanes = table + "INSERT INTO lanes SELECT * FROM UNNEST(SEQUENCE(0, 99))";
+    String script =
+        table
+            + """
             INSERT INTO totals SELECT p, g, SUM(%s), SUM(total), SUM(d)
-            FROM (%s) t(p, g, n, total, d) JOIN lanes ON p = lane GROUP BY p, g""".formatted(count, PrefixCheckedStream.TOTALS_QUERY.formatted("events"));
-cluster.getRunner().runJob(SubmitJobRequest.forScript(insertLanes));
-startJob(stream.createRequest(script));
+            FROM (%s) t(p, g, n, total, d) JOIN lanes ON p = lane GROUP BY p, g"""
+                .formatted(count, PrefixCheckedStream.TOTALS_QUERY.formatted("events"));
+    cluster.getRunner().runJob(SubmitJobRequest.forScript(insertLanes));
+    startJob(stream.createRequest(script));
 
-for (int resumeCount = 0; resumeCount < 2; resumeCount++) {
-stopJob();
-// A job that read the duplicate rows would count each further event twice.
-cluster.getRunner().runJob(SubmitJobRequest.forScript(insertLanes));
-startJob(stream.createRequest(script).withResumeJobId(jobId));
-}
-}
+    for (int resumeCount = 0; resumeCount < 2; resumeCount++) {
+      stopJob();
+      // A job that read the duplicate rows would count each further event twice.
+      cluster.getRunner().runJob(SubmitJobRequest.forScript(insertLanes));
+      startJob(stream.createRequest(script).withResumeJobId(jobId));
+    }
+  }
 
-@Test
+  @Test
   void failsOnMalformedRecordAndResumesWithDeadLetterTable() throws Exception {
     startJob(stream.createRequest());
     long offset = stream.appendRecord(2, "{\"p\": 2, \"id\": ");

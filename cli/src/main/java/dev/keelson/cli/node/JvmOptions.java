@@ -98,6 +98,7 @@ public final class JvmOptions {
         List.of(
             "-Xms64m",
             "-XX:+UseG1GC",
+            "-XX:+ExplicitGCInvokesConcurrent",
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:ActiveProcessorCount=" + Math.min(4, Runtime.getRuntime().availableProcessors())));
     options.addAll(EARLY_COMPILER_OPTIONS);

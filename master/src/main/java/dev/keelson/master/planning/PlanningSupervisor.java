@@ -94,6 +94,7 @@ public final class PlanningSupervisor {
     private final PlanningAttempt<T> attempt;
     private final Set<Semaphore> heldPermits = new HashSet<>();
     private boolean hasReportedHeapUse;
+    private boolean hasExceededHeapLimit;
 
     /** Blocks until it has one of {@code permits}. */
     Supervision(Supplier<T> planner, Requester requester, Semaphore permits)
@@ -139,6 +140,10 @@ public final class PlanningSupervisor {
       attempt.stopThread();
       attempts.remove(attempt);
       releasePermit(expensivePermits);
+      if (hasExceededHeapLimit) {
+        // The planner's garbage would count against the next one. Masters collect concurrently.
+        System.gc();
+      }
     }
 
     private void releasePermit(Semaphore permits) {
@@ -182,6 +187,7 @@ public final class PlanningSupervisor {
                   other ->
                       other.getAllocatedBytes() / 4 <= attempt.getAllocatedBytes()
                           || usedBytes > heap.maxBytes() / 8 * 7)) {
+        hasExceededHeapLimit = true;
         throw new KeelsonException(
             ErrorCode.LIMIT_EXCEEDED,
             "Planning exceeded its memory limit: it holds about %d MiB of the leader's heap of %d MiB. Simplify the script, read fewer files, or give the masters more --memory"

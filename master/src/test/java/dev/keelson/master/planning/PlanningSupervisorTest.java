@@ -1,5 +1,8 @@
 package dev.keelson.master.planning;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.keelson.columnar.Cancellation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,8 +17,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 @Timeout(60)
 final class PlanningSupervisorTest {
@@ -45,7 +46,10 @@ final class PlanningSupervisorTest {
 
   @Test
   void stopsPlannerAtCpuLimit() {
-    assertThatThrownBy(() -> createSupervisor(SHORT_TIME, LONG_TIME).runPlanner(() -> repeatStep(() -> {}), requester))
+    assertThatThrownBy(
+            () ->
+                createSupervisor(SHORT_TIME, LONG_TIME)
+                    .runPlanner(() -> repeatStep(() -> {}), requester))
         .hasMessageContaining("CPU time limit of 50 ms");
     assertThat(runningPlannerCount).hasValue(0);
   }
@@ -54,7 +58,8 @@ final class PlanningSupervisorTest {
   void respondsAtTimeoutAlthoughPlannerIgnoresInterrupts() {
     CompletableFuture<String> plan = new CompletableFuture<>();
 
-    assertThatThrownBy(() -> createSupervisor(LONG_TIME, SHORT_TIME).runPlanner(plan::join, requester))
+    assertThatThrownBy(
+            () -> createSupervisor(LONG_TIME, SHORT_TIME).runPlanner(plan::join, requester))
         .hasMessageContaining("planning.timeout-millis");
     plan.complete("");
   }
@@ -62,14 +67,18 @@ final class PlanningSupervisorTest {
   @Test
   void stopsPlannerThatFillsHeapAndReportsItFirst() {
     List<byte[]> retainedArrays = new ArrayList<>();
-    Runnable allocation = () -> {
-      if (usedHeapBytes.get() < HEAP_BYTES) {
-        retainedArrays.add(new byte[1 << 20]);
-        usedHeapBytes.addAndGet(1 << 20);
-      }
-    };
+    Runnable allocation =
+        () -> {
+          if (usedHeapBytes.get() < HEAP_BYTES) {
+            retainedArrays.add(new byte[1 << 20]);
+            usedHeapBytes.addAndGet(1 << 20);
+          }
+        };
 
-    assertThatThrownBy(() -> createSupervisor(LONG_TIME, LONG_TIME).runPlanner(() -> repeatStep(allocation), requester))
+    assertThatThrownBy(
+            () ->
+                createSupervisor(LONG_TIME, LONG_TIME)
+                    .runPlanner(() -> repeatStep(allocation), requester))
         .hasMessageContaining("memory limit");
     assertThat(retainedArrays).hasSizeGreaterThan(48);
     assertThat(requester.largeHeapUseCount).isEqualTo(1);
@@ -77,13 +86,15 @@ final class PlanningSupervisorTest {
 
   @Test
   void keepsSmallPlannerWhileOthersFillHeap() throws InterruptedException {
-    Supplier<String> planner = () -> {
-      usedHeapBytes.set(HEAP_BYTES);
-      LockSupport.parkNanos(SHORT_TIME.toNanos());
-      return "plan";
-    };
+    Supplier<String> planner =
+        () -> {
+          usedHeapBytes.set(HEAP_BYTES);
+          LockSupport.parkNanos(SHORT_TIME.toNanos());
+          return "plan";
+        };
 
-    assertThat(createSupervisor(LONG_TIME, LONG_TIME).runPlanner(planner, requester)).isEqualTo("plan");
+    assertThat(createSupervisor(LONG_TIME, LONG_TIME).runPlanner(planner, requester))
+        .isEqualTo("plan");
   }
 
   @Test
@@ -92,7 +103,8 @@ final class PlanningSupervisorTest {
     List<Future<String>> results = new ArrayList<>();
     try (ExecutorService clients = Executors.newCachedThreadPool()) {
       for (int index = 0; index < 5; index++) {
-        results.add(clients.submit(() -> supervisor.runPlanner(() -> repeatStep(() -> {}), requester)));
+        results.add(
+            clients.submit(() -> supervisor.runPlanner(() -> repeatStep(() -> {}), requester)));
       }
       while (startedPlannerCount.get() < 5 || runningPlannerCount.get() != 2) {
         Thread.sleep(10);
@@ -102,7 +114,9 @@ final class PlanningSupervisorTest {
       requester.isDisconnected = true;
     }
 
-    assertThat(results).allSatisfy(result -> assertThat(result.exceptionNow()).hasMessageContaining("disconnected"));
+    assertThat(results)
+        .allSatisfy(
+            result -> assertThat(result.exceptionNow()).hasMessageContaining("disconnected"));
     assertThat(runningPlannerCount).hasValue(0);
   }
 
@@ -121,6 +135,7 @@ final class PlanningSupervisorTest {
   }
 
   private PlanningSupervisor createSupervisor(Duration maxCpuTime, Duration timeout) {
-    return new PlanningSupervisor(new PlanningLimits(maxCpuTime, timeout), new HeapGauge(HEAP_BYTES, usedHeapBytes::get));
+    return new PlanningSupervisor(
+        new PlanningLimits(maxCpuTime, timeout), new HeapGauge(HEAP_BYTES, usedHeapBytes::get));
   }
 }

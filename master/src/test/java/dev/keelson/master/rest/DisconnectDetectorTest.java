@@ -1,11 +1,12 @@
 package dev.keelson.master.rest;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import static org.assertj.core.api.Assertions.assertThat;
 
 final class DisconnectDetectorTest {
   @Test
@@ -14,7 +15,8 @@ final class DisconnectDetectorTest {
     InetAddress loopback = InetAddress.getLoopbackAddress();
     try (ServerSocket server = new ServerSocket(0, 2, loopback);
         Socket waitingClient = new Socket(loopback, server.getLocalPort())) {
-      DisconnectDetector waiting = new DisconnectDetector(server.getLocalPort(), waitingClient.getLocalPort());
+      DisconnectDetector waiting =
+          new DisconnectDetector(server.getLocalPort(), waitingClient.getLocalPort());
       DisconnectDetector closed;
       try (Socket closingClient = new Socket(loopback, server.getLocalPort())) {
         closed = new DisconnectDetector(server.getLocalPort(), closingClient.getLocalPort());

@@ -1,7 +1,6 @@
 package dev.keelson.planner.script;
 
 import dev.keelson.columnar.Cancellation;
-
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.planner.SqlException;
 import dev.keelson.planner.script.Token.Kind;
@@ -47,7 +46,7 @@ final class Lexer {
   }
 
   private Token readToken() {
-Cancellation.checkInterrupt();
+    Cancellation.checkInterrupt();
     char first = script.charAt(offset);
     if (first == '\'' || first == '"' || first == '`') {
       return readQuoted(first);

@@ -1,7 +1,6 @@
 package dev.keelson.planner.script;
 
 import dev.keelson.columnar.Cancellation;
-
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.planner.SqlException;
 import dev.keelson.planner.script.Token.Kind;
@@ -25,7 +24,7 @@ final class TokenCursor {
   }
 
   Token readToken() {
-Cancellation.checkInterrupt();
+    Cancellation.checkInterrupt();
     Token token = peekToken();
     if (token.kind() != Kind.END) {
       index++;
