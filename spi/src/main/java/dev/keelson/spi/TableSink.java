@@ -1,8 +1,11 @@
 package dev.keelson.spi;
 
+import dev.keelson.protocol.plan.ReadSet;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommitter;
 import dev.keelson.spi.write.SinkWriter;
+import java.util.List;
+import java.util.Optional;
 
 /** A table to write. Tasks stage rows with writers, and only a committer makes them visible. */
 public interface TableSink {
@@ -25,4 +28,18 @@ public interface TableSink {
   SinkWriter createWriter(String jobId, String writerName);
 
   SinkCommitter createCommitter(FencingToken token);
+
+  /**
+   * While a batch job is planned, returns the version that {@code source} has pinned if it reads
+   * this table and the committer detects conflicts. The planner completes the sink's {@link
+   * ReadSet} from it.
+   */
+  default Optional<ReadSet.Scan> trackScan(TableSource source) {
+    return Optional.empty();
+  }
+
+  /** While a job is planned, returns the effects of its commit that the user may not expect. */
+  default List<String> listWarnings() {
+    return List.of();
+  }
 }

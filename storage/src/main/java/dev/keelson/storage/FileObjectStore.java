@@ -26,6 +26,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +52,13 @@ final class FileObjectStore implements ObjectStore {
   @Override
   public List<ObjectMetadata> listObjects(String directoryUri) {
     List<ObjectMetadata> objects = new ArrayList<>();
+    visitObjects(directoryUri, objects::add);
+    objects.sort(Comparator.comparing(ObjectMetadata::uri));
+    return objects;
+  }
+
+  @Override
+  public void visitObjects(String directoryUri, Consumer<ObjectMetadata> visitor) {
     Path root = ObjectUris.toPath(directoryUri);
     walkDirectory(
         directoryUri,
@@ -59,13 +68,11 @@ final class FileObjectStore implements ObjectStore {
           public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
             Cancellation.checkInterrupt();
             if (attributes.isRegularFile() && !file.equals(root) && !isTemporary(file)) {
-              objects.add(toMetadata(ObjectUris.FILE_PREFIX + file, attributes));
+              visitor.accept(toMetadata(ObjectUris.FILE_PREFIX + file, attributes));
             }
             return FileVisitResult.CONTINUE;
           }
         });
-    objects.sort(Comparator.comparing(ObjectMetadata::uri));
-    return objects;
   }
 
   /**
@@ -156,7 +163,7 @@ final class FileObjectStore implements ObjectStore {
   }
 
   @Override
-  public void deleteDirectory(String directoryUri, Set<String> retainedUris) {
+  public void deleteDirectory(String directoryUri, Predicate<String> isRetained) {
     walkDirectory(
         directoryUri,
         Set.of(),
@@ -164,7 +171,7 @@ final class FileObjectStore implements ObjectStore {
           @Override
           public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
               throws IOException {
-            if (!retainedUris.contains(ObjectUris.FILE_PREFIX + file)) {
+            if (!isRetained.test(ObjectUris.FILE_PREFIX + file)) {
               Files.deleteIfExists(file);
             }
             return FileVisitResult.CONTINUE;

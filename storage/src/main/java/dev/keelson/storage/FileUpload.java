@@ -66,8 +66,9 @@ final class FileUpload extends ObjectUpload {
     }
   }
 
-  /** Returns whether the target was created. A rename would replace it, so this uses a link. */
-  boolean completeIfAbsent() {
+  /** A rename would replace it, so this uses a link. */
+  @Override
+  public boolean completeIfAbsent() {
     try {
       syncContent();
       try {

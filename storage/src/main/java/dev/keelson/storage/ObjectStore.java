@@ -4,6 +4,8 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Durable storage of immutable objects, named by absolute {@code file://} or {@code s3://} URIs
@@ -12,6 +14,9 @@ import java.util.Set;
  * the URI.
  */
 public interface ObjectStore {
+  /** How many URIs a caller that finds them one by one passes to {@link #deleteObjects}. */
+  int DELETION_CHUNK_SIZE = 10_000;
+
   Optional<ObjectMetadata> getMetadata(String uri);
 
   /** Lists the objects below {@code directoryUri}, recursively, ordered by URI. */
@@ -54,15 +59,28 @@ public interface ObjectStore {
     uris.forEach(this::deleteObject);
   }
 
-  /**
-   * Deletes the objects below {@code directoryUri}, except {@code retainedUris}, and what
-   * unfinished uploads left there.
-   */
+  /** Like {@link #listObjects}, in any order and in constant memory. */
+  default void visitObjects(String directoryUri, Consumer<ObjectMetadata> visitor) {
+    listObjects(directoryUri).forEach(visitor);
+  }
+
   default void deleteDirectory(String directoryUri, Set<String> retainedUris) {
-    deleteObjects(
-        listObjects(directoryUri).stream()
-            .map(ObjectMetadata::uri)
-            .filter(uri -> !retainedUris.contains(uri))
-            .toList());
+    deleteDirectory(directoryUri, retainedUris::contains);
+  }
+
+  /**
+   * Deletes the objects below {@code directoryUri}, except those whose URIs match {@code
+   * isRetained}, and what unfinished uploads left there.
+   */
+  default void deleteDirectory(String directoryUri, Predicate<String> isRetained) {
+    ChunkBuffer<String> deletions = new ChunkBuffer<>(DELETION_CHUNK_SIZE, this::deleteObjects);
+    visitObjects(
+        directoryUri,
+        object -> {
+          if (!isRetained.test(object.uri())) {
+            deletions.accept(object.uri());
+          }
+        });
+    deletions.flush();
   }
 }

@@ -6,7 +6,8 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -79,8 +80,13 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
   }
 
   @Override
-  public void deleteDirectory(String directoryUri, Set<String> retainedUris) {
-    selectStore(directoryUri).deleteDirectory(directoryUri, retainedUris);
+  public void visitObjects(String directoryUri, Consumer<ObjectMetadata> visitor) {
+    selectStore(directoryUri).visitObjects(directoryUri, visitor);
+  }
+
+  @Override
+  public void deleteDirectory(String directoryUri, Predicate<String> isRetained) {
+    selectStore(directoryUri).deleteDirectory(directoryUri, isRetained);
   }
 
   @Override

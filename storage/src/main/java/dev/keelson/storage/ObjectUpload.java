@@ -7,6 +7,12 @@ public abstract class ObjectUpload extends OutputStream {
   /** Makes the object durable and visible. */
   public abstract ObjectMetadata complete();
 
+  /**
+   * Completes the object unless it exists, atomically. False can also mean that a retried request
+   * has created the object, so only its content tells who wrote it.
+   */
+  public abstract boolean completeIfAbsent();
+
   @Override
   public abstract void write(byte[] bytes, int offset, int length);
 

@@ -6,6 +6,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -13,6 +14,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.RetryableException;
@@ -28,7 +31,6 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 /** Objects in S3 or a compatible server. The version is the entity tag. */
 final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private static final int NOT_FOUND = 404;
-  private static final int PRECONDITION_FAILED = 412;
 
   private final S3Client client;
   private final S3Writes writes = new S3Writes(S3Clients::getWriteTimeout);
@@ -61,30 +63,44 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
     return listKeys(S3Location.parseUri(directoryUri), S3Location.parseUri(startUri).key());
   }
 
-  /** Without URL encoding, a key with a control character would make the XML response invalid. */
+  @Override
+  public void visitObjects(String directoryUri, Consumer<ObjectMetadata> visitor) {
+    visitKeys(S3Location.parseUri(directoryUri), null, visitor);
+  }
+
   private List<ObjectMetadata> listKeys(S3Location location, @Nullable String startKey) {
-    return location.executeRequest(
+    List<ObjectMetadata> objects = new ArrayList<>();
+    visitKeys(location, startKey, objects::add);
+    objects.sort(Comparator.comparing(ObjectMetadata::uri));
+    return objects;
+  }
+
+  /** Without URL encoding, a key with a control character would make the XML response invalid. */
+  private void visitKeys(
+      S3Location location, @Nullable String startKey, Consumer<ObjectMetadata> visitor) {
+    location.executeRequest(
         "list",
-        () ->
-            client
-                .listObjectsV2Paginator(
-                    request ->
-                        request
-                            .bucket(location.bucket())
-                            .prefix(location.getDirectoryPrefix())
-                            .startAfter(startKey)
-                            .encodingType(EncodingType.URL))
-                .contents()
-                .stream()
-                .filter(object -> !object.key().endsWith("/"))
-                .map(
-                    object ->
-                        new ObjectMetadata(
-                            new S3Location(location.bucket(), object.key()).getUri(),
-                            object.size(),
-                            object.eTag()))
-                .sorted(Comparator.comparing(ObjectMetadata::uri))
-                .toList());
+        () -> {
+          client
+              .listObjectsV2Paginator(
+                  request ->
+                      request
+                          .bucket(location.bucket())
+                          .prefix(location.getDirectoryPrefix())
+                          .startAfter(startKey)
+                          .encodingType(EncodingType.URL))
+              .contents()
+              .stream()
+              .filter(object -> !object.key().endsWith("/"))
+              .map(
+                  object ->
+                      new ObjectMetadata(
+                          new S3Location(location.bucket(), object.key()).getUri(),
+                          object.size(),
+                          object.eTag()))
+              .forEach(visitor);
+          return location;
+        });
   }
 
   @Override
@@ -126,7 +142,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
                     });
               } catch (S3Exception e) {
                 boolean isChanged =
-                    e.statusCode() == PRECONDITION_FAILED || e.statusCode() == NOT_FOUND;
+                    e.statusCode() == S3Upload.PRECONDITION_FAILED || e.statusCode() == NOT_FOUND;
                 throw isChanged ? ObjectRanges.createChangedError(object) : e;
               }
             });
@@ -144,7 +160,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   @Override
   public ObjectUpload createUpload(String uri) {
-    return new S3Upload(client, writes, S3Location.parseUri(uri));
+    return new S3Upload(client, writes, S3Location.parseUri(uri), () -> probeConditionalWrite(uri));
   }
 
   @Override
@@ -169,9 +185,9 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
   }
 
   @Override
-  public void deleteDirectory(String directoryUri, Set<String> retainedUris) {
+  public void deleteDirectory(String directoryUri, Predicate<String> isRetained) {
     new S3Deletions(client).abortUploads(S3Location.parseUri(directoryUri));
-    ObjectStore.super.deleteDirectory(directoryUri, retainedUris);
+    ObjectStore.super.deleteDirectory(directoryUri, isRetained);
   }
 
   @Override
@@ -218,7 +234,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
                     client.putObject(request.overrideConfiguration(configuration).build(), body));
             return true;
           } catch (S3Exception e) {
-            if (e.statusCode() == PRECONDITION_FAILED) {
+            if (e.statusCode() == S3Upload.PRECONDITION_FAILED) {
               return false;
             }
             throw e;

@@ -14,6 +14,7 @@ import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 
 /** Sends a small object with one request and a large one in parts, buffering one part. */
@@ -28,17 +29,22 @@ final class S3Upload extends ObjectUpload {
 
   private static final int MAX_PART_COUNT = 10_000;
 
+  static final int PRECONDITION_FAILED = 412;
+
   private final S3Client client;
   private final S3Writes writes;
   private final S3Location location;
+  private final Runnable conditionProbe;
   private final List<byte[]> blocks = new ArrayList<>();
   private final List<CompletedPart> parts = new ArrayList<>();
   private int bufferedByteCount;
   private long objectLength;
   private @Nullable String uploadId;
 
-  S3Upload(S3Client client, S3Writes writes, S3Location location) {
+  /** {@code conditionProbe} throws if the server ignores If-None-Match. */
+  S3Upload(S3Client client, S3Writes writes, S3Location location, Runnable conditionProbe) {
     this.writes = writes;
+    this.conditionProbe = conditionProbe;
     this.client = client;
     this.location = location;
   }
@@ -64,9 +70,27 @@ final class S3Upload extends ObjectUpload {
 
   @Override
   public ObjectMetadata complete() {
-    String entityTag =
-        location.executeRequest("write", uploadId == null ? this::putObject : this::completeParts);
+    String entityTag = location.executeRequest("write", () -> sendLastRequest(null));
     return new ObjectMetadata(location.getUri(), objectLength, entityTag);
+  }
+
+  @Override
+  public boolean completeIfAbsent() {
+    conditionProbe.run();
+    return location.executeRequest(
+        "create",
+        () -> {
+          try {
+            sendLastRequest("*");
+            return true;
+          } catch (S3Exception e) {
+            if (e.statusCode() == PRECONDITION_FAILED
+                || "NoSuchUpload".equals(e.awsErrorDetails().errorCode())) {
+              return false;
+            }
+            throw e;
+          }
+        });
   }
 
   @Override
@@ -91,7 +115,11 @@ final class S3Upload extends ObjectUpload {
     }
   }
 
-  private String putObject() {
+  private String sendLastRequest(@Nullable String ifNoneMatch) {
+    return uploadId == null ? putObject(ifNoneMatch) : completeParts(ifNoneMatch);
+  }
+
+  private String putObject(@Nullable String ifNoneMatch) {
     RequestBody body = createBody();
     return writes
         .sendBody(
@@ -103,12 +131,13 @@ final class S3Upload extends ObjectUpload {
                         request
                             .bucket(location.bucket())
                             .key(location.key())
+                            .ifNoneMatch(ifNoneMatch)
                             .overrideConfiguration(configuration),
                     body))
         .eTag();
   }
 
-  private String completeParts() {
+  private String completeParts(@Nullable String ifNoneMatch) {
     uploadPart();
     String entityTag =
         client
@@ -118,6 +147,7 @@ final class S3Upload extends ObjectUpload {
                         .bucket(location.bucket())
                         .key(location.key())
                         .uploadId(uploadId)
+                        .ifNoneMatch(ifNoneMatch)
                         .multipartUpload(upload -> upload.parts(parts)))
             .eTag();
     uploadId = null;
