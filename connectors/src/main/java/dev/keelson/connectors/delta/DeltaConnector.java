@@ -1,13 +1,9 @@
 package dev.keelson.connectors.delta;
 
 import com.google.common.primitives.Ints;
-import dev.keelson.columnar.Field;
-import dev.keelson.connectors.delta.metadata.DeltaListing;
-import dev.keelson.connectors.delta.metadata.DeltaLog;
 import dev.keelson.connectors.delta.metadata.DeltaRetention;
 import dev.keelson.connectors.delta.metadata.DeltaSchema;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
-import dev.keelson.connectors.file.FileTableSource;
 import dev.keelson.connectors.file.metadata.TableLayout;
 import dev.keelson.formats.parquet.ParquetFormat;
 import dev.keelson.protocol.TypeCodec;
@@ -19,7 +15,6 @@ import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
-import dev.keelson.storage.ObjectStore;
 import java.util.List;
 
 /** Delta Lake tables in object storage. */
@@ -35,14 +30,8 @@ public final class DeltaConnector implements Connector {
   public TableSource createSource(TableDefinition table, ConnectorContext context) {
     Options options = parseOptions(table, context);
     context.pins().pinTable(options.tableUri);
-    ObjectStore store = context.objectStore();
-    List<Field> columns = TypeCodec.decodeFields(table.getColumnsList());
-    return new FileTableSource(
-        columns,
-        options.format,
-        () ->
-            DeltaListing.readLatestVersion(
-                store, new DeltaLog(store, options.format, options.tableUri), columns));
+    return new DeltaSource(
+        context, options.tableUri, options.format, TypeCodec.decodeFields(table.getColumnsList()));
   }
 
   @Override
@@ -61,7 +50,8 @@ public final class DeltaConnector implements Connector {
             layout,
             sink.getMode(),
             keyIndexes,
-            options.retention));
+            options.retention,
+            sink.getReadSet()));
   }
 
   private static Options parseOptions(TableDefinition table, ConnectorContext context) {

@@ -1,12 +1,24 @@
 package dev.keelson.connectors.delta;
 
+import dev.keelson.connectors.delta.metadata.DeltaLog;
+import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.delta.publish.DeltaCommitter;
 import dev.keelson.connectors.delta.write.DeltaWriterFactory;
+import dev.keelson.protocol.plan.ReadSet;
+import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.spi.TableSink;
+import dev.keelson.spi.TableSource;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommitter;
 import dev.keelson.spi.write.SinkWriter;
+import dev.keelson.storage.LocalFiles;
+import dev.keelson.storage.ObjectUris;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Optional;
 
 /** Writes a Delta table. */
 record DeltaSink(DeltaTarget target) implements TableSink {
@@ -17,11 +29,55 @@ record DeltaSink(DeltaTarget target) implements TableSink {
 
   @Override
   public SinkWriter createWriter(String jobId, String writerName) {
-    return new DeltaWriterFactory(target).createWriter(jobId, writerName);
+    return DeltaWriterFactory.createWriter(target, jobId, writerName);
   }
 
   @Override
   public SinkCommitter createCommitter(FencingToken token) {
     return new DeltaCommitter(target, token);
+  }
+
+  @Override
+  public Optional<ReadSet.Scan> trackScan(TableSource source) {
+    if (!(source instanceof DeltaSource table) || !isTarget(table.getTableUri())) {
+      return Optional.empty();
+    }
+    if (target.mode() == Mode.OVERWRITE || target.mode() == Mode.REPLACE) {
+      target.context().pins().pinTable(target.getRewritePinName());
+    }
+    DeltaSnapshot snapshot = table.getSnapshot();
+    return Optional.of(
+        ReadSet.Scan.newBuilder()
+            .setTableVersion(snapshot.getVersion())
+            .setSchemaFingerprint(snapshot.getSchemaFingerprint())
+            .build());
+  }
+
+  @Override
+  public List<String> listWarnings() {
+    if (target.mode() != Mode.REPLACE || !target.layout().partitionIndexes().isEmpty()) {
+      return List.of();
+    }
+    try (DeltaLog log = target.openLog()) {
+      List<String> names = log.refreshSnapshot().getPartitionColumnNames();
+      return names.isEmpty()
+          ? List.of()
+          : List.of(
+              "%s will no longer be partitioned; to keep its partitioning, add PARTITIONED BY (%s)"
+                  .formatted(target.getDisplayName(), String.join(", ", names)));
+    }
+  }
+
+  /** A symbolic link gives a table a second path. */
+  private boolean isTarget(String uri) {
+    try {
+      return ObjectUris.isFileUri(uri) && ObjectUris.isFileUri(target.tableUri())
+          ? Files.isSameFile(ObjectUris.toPath(uri), ObjectUris.toPath(target.tableUri()))
+          : uri.equals(target.tableUri());
+    } catch (NoSuchFileException _) {
+      return false;
+    } catch (IOException e) {
+      throw LocalFiles.translateFailure("resolve", target.tableUri(), e);
+    }
   }
 }

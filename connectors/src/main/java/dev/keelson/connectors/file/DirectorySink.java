@@ -1,6 +1,7 @@
 package dev.keelson.connectors.file;
 
 import dev.keelson.connectors.file.metadata.OutputDirectory;
+import dev.keelson.connectors.file.metadata.PartitionPaths;
 import dev.keelson.connectors.file.publish.DirectoryCommitter;
 import dev.keelson.connectors.file.publish.DirectoryFence;
 import dev.keelson.connectors.file.write.PartitionedWriter;
@@ -27,7 +28,7 @@ record DirectorySink(OutputDirectory target) implements TableSink {
         target.layout(),
         target.getAttemptsUri(jobId),
         writerName,
-        _ -> {});
+        PartitionPaths::formatDirectories);
   }
 
   @Override

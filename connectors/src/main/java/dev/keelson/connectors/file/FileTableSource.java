@@ -81,7 +81,8 @@ public final class FileTableSource implements TableSource.Bounded {
             && columns.length == getColumns().size()
             && listing.get().isSchemaSampled();
     RangeFilter filter = new ConditionFilter(getColumns(), conditions);
-    List<DataFile> files = listing.get().listFiles(values -> canPartitionMatch(values, filter));
+    List<DataFile> files =
+        listing.get().listFiles(values -> PartitionPaths.canMatch(values, filter));
     List<List<FileRange>> ranges =
         SplitPlanner.listRanges(
             format, files, filter, (file, fileFilter) -> listRanges(file, columns, fileFilter));
@@ -157,14 +158,6 @@ public final class FileTableSource implements TableSource.Bounded {
         file.deletionVector());
   }
 
-  private static boolean canPartitionMatch(List<PartitionValue> values, RangeFilter filter) {
-    return filter.canMatch(
-        column ->
-            PartitionPaths.findConstant(values, column)
-                .map(ValueRange::ofConstant)
-                .orElse(ValueRange.UNKNOWN));
-  }
-
   @Override
   public Predicate<ByteString> createSplitFilter(List<Expression> conditions) {
     RangeFilter filter = new ConditionFilter(getColumns(), conditions);
@@ -172,7 +165,7 @@ public final class FileTableSource implements TableSource.Bounded {
     return descriptor -> {
       FileSplit split = Messages.parseMessage(FileSplit.parser(), descriptor);
       DataFile file = DataFile.ofSplit(split);
-      return canPartitionMatch(file.partitionValues(), filter)
+      return PartitionPaths.canMatch(file.partitionValues(), filter)
           && (!format.needsMetadataToSplit()
               || rangesByUri
                   .computeIfAbsent(split.getUri(), _ -> listRanges(file, new int[0], filter))

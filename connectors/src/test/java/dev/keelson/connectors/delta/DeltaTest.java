@@ -90,7 +90,7 @@ class DeltaTest {
             createRow(4L, "x"),
             createRow(5L, "y"));
     assertFailure(
-        ErrorCode.INVALID_ARGUMENT,
+        ErrorCode.ROW_REJECTED,
         () -> tables.writeRows(partitioned, Mode.APPEND, List.of(createRow(6L, ""))),
         "empty string");
   }
@@ -236,7 +236,8 @@ class DeltaTest {
     Path log = tablePath.resolve("_delta_log");
     ObjectNode entry =
         (ObjectNode)
-            DeltaJson.parseLines(Files.readAllBytes(log.resolve("%020d.json".formatted(0))), "log")
+            Files.readAllLines(log.resolve("%020d.json".formatted(0))).stream()
+                .map(line -> DeltaJson.parseJson(line, "log"))
                 .filter(line -> line.has("metaData"))
                 .findFirst()
                 .orElseThrow();

@@ -100,13 +100,13 @@ class DirectoryTest {
     DirectorySink sink =
         (DirectorySink) tables.createSink(defineFiles(COLUMNS, path, "csv"), Mode.APPEND);
     DirectoryFence staleFence = new DirectoryFence(sink.target(), TestTables.TOKEN);
-    staleFence.fenceEarlierEpochs();
-    Path assembled = Files.createDirectory(staleFence.getEpochDirectory().resolve("output"));
-    staleFence.checkEpoch();
+    staleFence.fenceEarlierTokens();
+    Path assembled = Files.createDirectory(staleFence.getOwnDirectory().resolve("output"));
+    staleFence.checkToken();
 
-    new DirectoryFence(sink.target(), new FencingToken("other", 9)).fenceEarlierEpochs();
+    new DirectoryFence(sink.target(), new FencingToken("other", 9)).fenceEarlierTokens();
     assertThat(assembled).exists();
-    new DirectoryFence(sink.target(), new FencingToken("cluster", 2)).fenceEarlierEpochs();
+    new DirectoryFence(sink.target(), new FencingToken("cluster", 2)).fenceEarlierTokens();
     assertThat(assembled).doesNotExist();
   }
 

@@ -1,12 +1,11 @@
 package dev.keelson.connectors.delta.metadata;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.connectors.file.metadata.PartitionPaths;
 import dev.keelson.connectors.file.metadata.TableLayout;
-import dev.keelson.protocol.connector.StagedFile;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -15,16 +14,25 @@ import java.util.stream.Stream;
 public final class DeltaCompatibility {
   private DeltaCompatibility() {}
 
-  /** Requires the same columns, in any order, and the same partitioning. */
-  public static void checkLayout(DeltaSnapshot snapshot, TableLayout layout) {
+  /**
+   * Returns {@code layout}, followed by the table's other columns. Requires the same partitioning
+   * and the same columns in any order, except that with {@code allowsOmittedColumns} the table may
+   * have more nullable ones.
+   */
+  public static TableLayout resolveLayout(
+      DeltaSnapshot snapshot, TableLayout layout, boolean allowsOmittedColumns) {
     List<Field> tableColumns = DeltaSchema.decodeColumns(snapshot.getSchema());
-    // The round trip normalizes the names of array elements and map entries.
-    List<Field> columns = DeltaSchema.decodeColumns(DeltaSchema.encodeColumns(layout.columns()));
-    if (!Set.copyOf(tableColumns).equals(Set.copyOf(columns))) {
+    List<Field> columns = normalizeColumns(layout);
+    List<Field> omittedColumns =
+        tableColumns.stream().filter(column -> !columns.contains(column)).toList();
+    List<String> requiredNames = listNotNullColumns(snapshot);
+    if (!tableColumns.containsAll(columns)
+        || omittedColumns.stream()
+            .anyMatch(column -> !allowsOmittedColumns || requiredNames.contains(column.name()))) {
       throw createMismatchError(
           snapshot, "columns", formatColumns(tableColumns), formatColumns(columns));
     }
-    List<String> partitionNames = layout.getPartitionColumns().stream().map(Field::name).toList();
+    List<String> partitionNames = Lists.transform(layout.getPartitionColumns(), Field::name);
     if (!Set.copyOf(snapshot.getPartitionColumnNames()).equals(Set.copyOf(partitionNames))) {
       throw createMismatchError(
           snapshot, "PARTITIONED BY", snapshot.getPartitionColumnNames(), partitionNames);
@@ -39,25 +47,33 @@ public final class DeltaCompatibility {
                 .formatted(snapshot.getTableUri(), field.path("name")));
       }
     }
+    return new TableLayout(
+        Stream.concat(layout.columns().stream(), omittedColumns.stream()).toList(),
+        layout.partitionIndexes());
   }
 
-  /** Enforces the NOT NULL constraints of a table that another engine created. */
-  public static void checkNulls(DeltaSnapshot snapshot, List<StagedFile> files) {
-    for (JsonNode field : snapshot.getSchema().path("fields")) {
-      String name = field.path("name").asText();
-      if (!field.path("nullable").asBoolean(true)
-          && files.stream().anyMatch(file -> hasNulls(file, name))) {
-        throw new KeelsonException(
-            ErrorCode.SCHEMA_MISMATCH,
-            "Column %s of Delta table %s is NOT NULL, but the job writes NULL to it"
-                .formatted(name, snapshot.getTableUri()));
-      }
-    }
+  public static boolean hasSameLayout(DeltaSnapshot snapshot, TableLayout layout) {
+    return Set.copyOf(DeltaSchema.decodeColumns(snapshot.getSchema()))
+            .equals(Set.copyOf(normalizeColumns(layout)))
+        && snapshot
+            .getPartitionColumnNames()
+            .equals(Lists.transform(layout.getPartitionColumns(), Field::name));
   }
 
-  private static boolean hasNulls(StagedFile file, String column) {
-    return file.getColumnsWithNullsList().contains(column)
-        || file.getPartitionValuesList().contains(PartitionPaths.createValue(column, null));
+  /** Returns the NOT NULL constraints of a table that another engine created. */
+  public static List<String> listNotNullColumns(DeltaSnapshot snapshot) {
+    return snapshot
+        .getSchema()
+        .path("fields")
+        .valueStream()
+        .filter(field -> !field.path("nullable").asBoolean(true))
+        .map(field -> field.path("name").asText())
+        .toList();
+  }
+
+  /** The round trip normalizes the names of array elements and map entries. */
+  private static List<Field> normalizeColumns(TableLayout layout) {
+    return DeltaSchema.decodeColumns(DeltaSchema.encodeColumns(layout.columns()));
   }
 
   private static List<String> formatColumns(List<Field> columns) {

@@ -1,9 +1,8 @@
 package dev.keelson.connectors.delta.metadata;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.columnar.ColumnValues;
@@ -12,9 +11,11 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Parses and creates the JSON of a Delta log. */
@@ -43,9 +44,18 @@ public final class DeltaJson {
     }
   }
 
-  /** Returns the entries of a commit file. */
-  public static Stream<JsonNode> parseLines(byte[] content, String sourceUri) {
-    return new String(content, UTF_8).lines().map(line -> parseJson(line, sourceUri));
+  /** Emits the entries of a commit file. */
+  static void parseEntries(InputStream content, String sourceUri, Consumer<JsonNode> output) {
+    try (MappingIterator<JsonNode> entries = MAPPER.readerFor(JsonNode.class).readValues(content)) {
+      while (entries.hasNextValue()) {
+        output.accept(entries.nextValue());
+      }
+    } catch (IOException e) {
+      throw new KeelsonException(
+          ErrorCode.MALFORMED_INPUT,
+          "%s has invalid JSON: %s".formatted(sourceUri, e.getMessage()),
+          e);
+    }
   }
 
   public static List<String> getStrings(JsonNode array) {

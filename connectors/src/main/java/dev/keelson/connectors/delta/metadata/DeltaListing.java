@@ -1,7 +1,5 @@
 package dev.keelson.connectors.delta.metadata;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Lists;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
@@ -10,26 +8,21 @@ import dev.keelson.columnar.TypeKind;
 import dev.keelson.connectors.file.metadata.ColumnMapping;
 import dev.keelson.connectors.file.metadata.DataFile;
 import dev.keelson.connectors.file.metadata.FileListing;
-import dev.keelson.formats.io.ObjectLookup;
+import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.connector.PartitionValue;
-import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /**
- * Some files of one version of a Delta table.
+ * The files of one version of a Delta table.
  *
  * @param storedColumns {@code columns} with the names that the files and the log use
  */
 public record DeltaListing(
-    ObjectStore store,
-    String tableUri,
-    List<Field> columns,
-    List<Field> storedColumns,
-    List<AddedFile> files)
+    ObjectStore store, DeltaSnapshot snapshot, List<Field> columns, List<Field> storedColumns)
     implements FileListing {
   /** Returns the latest version, after checking that it has {@code declaredColumns}. */
   public static DeltaListing readLatestVersion(
@@ -63,12 +56,11 @@ public record DeltaListing(
     }
     return new DeltaListing(
         store,
-        snapshot.getTableUri(),
+        snapshot,
         columns,
         DeltaProtocol.mapsColumns(snapshot)
             ? DeltaSchema.decodeStoredColumns(snapshot.getSchema())
-            : columns,
-        snapshot.getFiles());
+            : columns);
   }
 
   @Override
@@ -78,37 +70,48 @@ public record DeltaListing(
 
   @Override
   public List<DataFile> listFiles(Predicate<List<PartitionValue>> partitionFilter) {
-    return resolveFiles(
-        files.stream().filter(file -> partitionFilter.test(getPartitionValues(file))).toList());
+    List<FileSplit> files = new ArrayList<>();
+    forEachFile(partitionFilter, files::add);
+    return DeltaFileList.resolveFiles(store, files);
   }
 
   @Override
   public List<DataFile> sampleFiles(int count) {
-    return resolveFiles(FileListing.selectSample(files, count));
+    FileSample sample = new FileSample();
+    forEachFile(_ -> true, sample::addFile);
+    return new DeltaFileList(store, columns, sample.listFiles()).sampleFiles(count);
   }
 
-  private List<DataFile> resolveFiles(List<AddedFile> selected) {
-    Map<String, ObjectMetadata> objects =
-        ObjectLookup.getObjects(
-            store,
-            selected.stream().collect(Collectors.toMap(AddedFile::uri, AddedFile::getSize)),
-            "Delta data file");
+  /**
+   * Emits the files whose partition values satisfy {@code partitionFilter}, without object
+   * versions.
+   */
+  public void forEachFile(
+      Predicate<List<PartitionValue>> partitionFilter, Consumer<FileSplit> output) {
     ColumnMapping mapping =
         storedColumns.equals(columns)
             ? ColumnMapping.NONE
             : ColumnMapping.createMapping(columns, storedColumns);
-    return selected.stream()
-        .map(
-            file ->
-                new DataFile(
-                    requireNonNull(objects.get(file.uri())),
-                    getPartitionValues(file),
-                    DeltaDeletionVectors.findVector(tableUri, file.action()),
-                    mapping))
-        .toList();
+    snapshot
+        .getFiles()
+        .forEachFile(
+            file -> {
+              List<PartitionValue> partitionValues = getPartitionValues(file);
+              if (partitionFilter.test(partitionValues)) {
+                FileSplit.Builder split =
+                    FileSplit.newBuilder()
+                        .setUri(file.uri())
+                        .setLength(file.getSize())
+                        .addAllPartitionValues(partitionValues)
+                        .putAllStoredNames(mapping.storedNamesByPath());
+                DeltaDeletionVectors.findVector(snapshot.getTableUri(), file.action())
+                    .ifPresent(split::setDeletionVector);
+                output.accept(split.build());
+              }
+            });
   }
 
-  private List<PartitionValue> getPartitionValues(AddedFile file) {
+  private List<PartitionValue> getPartitionValues(FileAction file) {
     List<String> storedNames = Lists.transform(storedColumns, Field::name);
     return file.getPartitionValues().stream()
         .map(

@@ -1,32 +1,27 @@
 package dev.keelson.connectors.delta.metadata;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.formats.parquet.ParquetFormat;
+import dev.keelson.spi.ConnectorContext;
 import dev.keelson.storage.ObjectMetadata;
-import dev.keelson.storage.ObjectStore;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads and extends the {@code _delta_log} of a table. Not thread-safe.
+ * Reads the {@code _delta_log} of a table. Not thread-safe.
  *
  * <p>Cleanup lets the put-if-absent of a long-paused writer create a version again, below the
  * checkpoint at which readers start. Invariant: commit files are deleted oldest first, so a new
  * version is part of the table if its predecessor still exists after the write.
  */
-public final class DeltaLog {
+public final class DeltaLog implements AutoCloseable {
   private static final int MAX_READ_AHEAD_COUNT = 32;
   private static final int MAX_LOAD_ATTEMPT_COUNT = 3;
   private static final Pattern V2_CHECKPOINT_URI =
@@ -34,21 +29,23 @@ public final class DeltaLog {
 
   private final String tableUri;
   private final DeltaLogFiles files;
-  private final DeltaCheckpoints checkpoints;
+  private final ParquetFormat format;
+  private final Supplier<MemoryReservation> reservations;
   private DeltaSnapshot snapshot;
   private long checkpointVersion = -1;
 
-  /** The content of the commit file of the snapshot's version, if it has one. */
-  private byte @Nullable [] lastCommit;
+  /** The commit file of the snapshot's version, if it has one. */
+  private @Nullable CommitFile lastCommit;
 
-  public DeltaLog(ObjectStore store, ParquetFormat format, String tableUri) {
+  public DeltaLog(ConnectorContext context, ParquetFormat format, String tableUri) {
     this.tableUri = tableUri;
-    this.files = new DeltaLogFiles(store, tableUri + "/_delta_log");
-    this.checkpoints = new DeltaCheckpoints(files, format);
-    this.snapshot = new DeltaSnapshot(tableUri);
+    this.files = new DeltaLogFiles(context.objectStore(), tableUri + "/_delta_log");
+    this.format = format;
+    this.reservations = context::createMemoryReservation;
+    this.snapshot = new DeltaSnapshot(tableUri, reservations);
   }
 
-  /** Returns the latest state, which later calls modify. */
+  /** Returns the latest state, which later calls modify or invalidate. */
   public DeltaSnapshot refreshSnapshot() {
     // The table may have been deleted, restored from a backup or cleaned up since the last call.
     if (!holdsLastCommit()) {
@@ -60,32 +57,42 @@ public final class DeltaLog {
   }
 
   /**
-   * Tries to create the version after the snapshot's. After false, only a refreshed snapshot tells
-   * whether the table has {@code entries}.
+   * Advances the snapshot by {@code commit}, which the caller has just created as the next version.
+   * After false, only a refreshed snapshot tells whether the commit is part of the table.
    */
-  public boolean tryCommit(String operation, List<ObjectNode> entries) {
-    ObjectNode information =
-        DeltaJson.createObject()
-            .put("timestamp", System.currentTimeMillis())
-            .put("operation", operation)
-            .put("engineInfo", "Keelson")
-            .put("txnId", UUID.randomUUID().toString());
-    byte[] content =
-        Stream.concat(Stream.of(DeltaJson.createEntry("commitInfo", information)), entries.stream())
-            .map(entry -> entry + "\n")
-            .collect(Collectors.joining())
-            .getBytes(UTF_8);
-    if (!files.store().putIfAbsent(files.getCommitUri(snapshot.getVersion() + 1), content)
-        || !holdsLastCommit()) {
+  public boolean confirmCommit(CommitFile commit) {
+    if (!holdsLastCommit()) {
       return false;
     }
-    applyCommit(content);
+    applyCommit(commit);
     return true;
   }
 
-  public void writeCheckpoint() {
-    checkpoints.writeCheckpoint(snapshot);
-    checkpointVersion = snapshot.getVersion();
+  /** Replaces the snapshot by an equal one that starts from a checkpoint of its version. */
+  public void restartFromCheckpoint(ObjectMetadata checkpoint) {
+    CommitFile commit = lastCommit;
+    long version = snapshot.getVersion();
+    clearSnapshot();
+    applyCheckpoint(new DeltaLogFiles.Checkpoint(version, List.of(checkpoint)));
+    lastCommit = commit;
+  }
+
+  /** Returns the state at the last version that this instance has read or confirmed. */
+  public DeltaSnapshot getSnapshot() {
+    return snapshot;
+  }
+
+  /** Makes the next refresh read the log from its latest checkpoint. */
+  public void clearSnapshot() {
+    close();
+    lastCommit = null;
+    checkpointVersion = -1;
+    snapshot = new DeltaSnapshot(tableUri, reservations);
+  }
+
+  @Override
+  public void close() {
+    snapshot.getFiles().close();
   }
 
   /** Returns the version of the last checkpoint that this instance read or wrote, or -1. */
@@ -98,8 +105,7 @@ public final class DeltaLog {
   }
 
   private boolean holdsLastCommit() {
-    return lastCommit != null
-        && Arrays.equals(lastCommit, files.readCommit(snapshot.getVersion()).orElse(null));
+    return lastCommit != null && lastCommit.isStored();
   }
 
   private void loadSnapshot() {
@@ -121,18 +127,16 @@ public final class DeltaLog {
   }
 
   private void loadListedFiles() {
-    lastCommit = null;
-    snapshot = new DeltaSnapshot(tableUri);
-    long hintedVersion = checkpoints.readHintedVersion();
+    clearSnapshot();
+    long hintedVersion = files.readHintedVersion();
     List<ObjectMetadata> logFiles = files.listFiles(hintedVersion);
     if (hintedVersion != 0 && files.findCheckpoints(logFiles).isEmpty()) {
       logFiles = files.listFiles(0);
     }
     List<DeltaLogFiles.Checkpoint> candidates = files.findCheckpoints(logFiles);
     if (!candidates.isEmpty()) {
-      checkpoints.readCheckpoint(candidates.getLast(), snapshot);
+      applyCheckpoint(candidates.getLast());
     }
-    checkpointVersion = snapshot.getVersion();
     replayCommits();
     if (lastCommit == null && snapshot.exists()) {
       lastCommit = files.readCommit(snapshot.getVersion()).orElse(null);
@@ -146,7 +150,8 @@ public final class DeltaLog {
     if (V2_CHECKPOINT_URI.matcher(file.uri()).matches()) {
       throw DeltaProtocol.createFeatureError(tableUri, "read", List.of("v2Checkpoint"));
     }
-    if (file.uri().equals(files.getCommitUri(files.getVersion(file)))) {
+    // A log with only unknown files is not an empty log.
+    if (!snapshot.exists() || file.uri().equals(files.getCommitUri(files.getVersion(file)))) {
       throw new KeelsonException(
           ErrorCode.MALFORMED_INPUT,
           "The Delta log has %s but lacks %s"
@@ -158,7 +163,8 @@ public final class DeltaLog {
     for (int count = 1; ; count = Math.min(2 * count, MAX_READ_AHEAD_COUNT)) {
       long firstVersion = snapshot.getVersion() + 1;
       List<Long> versions = LongStream.range(firstVersion, firstVersion + count).boxed().toList();
-      for (Optional<byte[]> commit : ParallelRequests.mapInParallel(versions, files::readCommit)) {
+      for (Optional<CommitFile> commit :
+          ParallelRequests.mapInParallel(versions, files::readCommit)) {
         if (commit.isEmpty()) {
           return;
         }
@@ -167,12 +173,15 @@ public final class DeltaLog {
     }
   }
 
-  private void applyCommit(byte[] content) {
+  private void applyCheckpoint(DeltaLogFiles.Checkpoint checkpoint) {
+    snapshot.applyCheckpoint(checkpoint.version(), new DeltaCheckpoint(format, checkpoint.parts()));
+    checkpointVersion = checkpoint.version();
+  }
+
+  private void applyCommit(CommitFile commit) {
     // A failure part-way through leaves the snapshot invalid, and the next refresh reloads it.
     lastCommit = null;
-    DeltaJson.parseLines(content, files.getCommitUri(snapshot.getVersion() + 1))
-        .forEach(snapshot::applyEntry);
-    snapshot.setVersion(snapshot.getVersion() + 1);
-    lastCommit = content;
+    snapshot.applyCommit(commit);
+    lastCommit = commit;
   }
 }

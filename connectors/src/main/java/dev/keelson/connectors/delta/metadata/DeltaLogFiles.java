@@ -1,14 +1,18 @@
 package dev.keelson.connectors.delta.metadata;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -33,8 +37,28 @@ public record DeltaLogFiles(ObjectStore store, String logUri) {
     return logUri + "/_last_checkpoint";
   }
 
-  public Optional<byte[]> readCommit(long version) {
-    return store.readObject(getCommitUri(version));
+  public Optional<CommitFile> readCommit(long version) {
+    return store
+        .getMetadata(getCommitUri(version))
+        .map(object -> CommitFile.readCommit(store, object));
+  }
+
+  /**
+   * Returns the version in {@code _last_checkpoint}, or 0. It may be outdated, and other engines do
+   * not write that file atomically.
+   */
+  long readHintedVersion() {
+    Optional<byte[]> hint = store.readObject(getHintUri());
+    try {
+      return hint.map(
+              content ->
+                  DeltaJson.parseJson(new String(content, UTF_8), getHintUri())
+                      .path("version")
+                      .asLong())
+          .orElse(0L);
+    } catch (KeelsonException e) {
+      return 0;
+    }
   }
 
   /** Returns the files of {@code firstVersion} and later versions, in ascending order. */
@@ -68,38 +92,19 @@ public record DeltaLogFiles(ObjectStore store, String logUri) {
     return checkpoints;
   }
 
-  /**
-   * Deletes the files before the latest checkpoint whose commit is not after {@code cutoffMillis}.
-   * It deletes one file at a time, oldest first, which {@link DeltaLog} relies on.
-   */
-  public void deleteExpiredFiles(long cutoffMillis) {
-    List<ObjectMetadata> files = listFiles(0);
-    long firstRetainedVersion = 0;
-    for (Checkpoint checkpoint : findCheckpoints(files)) {
-      Optional<byte[]> commit = readCommit(checkpoint.version);
-      if (commit.isPresent()) {
-        if (readCommitMillis(commit.get(), checkpoint.version) > cutoffMillis) {
-          break;
-        }
-        firstRetainedVersion = checkpoint.version;
-      }
-    }
-    for (ObjectMetadata file : files) {
-      if (getVersion(file) >= firstRetainedVersion || Thread.currentThread().isInterrupted()) {
-        return;
-      }
-      store.deleteObject(file.uri());
-    }
-  }
-
-  /** A commit without a time never expires. */
-  private long readCommitMillis(byte[] commit, long version) {
-    return DeltaJson.parseLines(commit, getCommitUri(version))
-        .map(entry -> entry.path("commitInfo").path("timestamp"))
-        .filter(JsonNode::isNumber)
-        .mapToLong(JsonNode::asLong)
-        .findFirst()
-        .orElse(Long.MAX_VALUE);
+  /** Returns the first {@code maxCount} files of the log, in ascending order. */
+  public List<ObjectMetadata> listOldestFiles(int maxCount) {
+    TreeSet<ObjectMetadata> files = new TreeSet<>(Comparator.comparing(ObjectMetadata::uri));
+    store.visitObjects(
+        logUri,
+        file -> {
+          if (VERSIONED_NAME.matcher(getName(file)).matches()
+              && files.add(file)
+              && files.size() > maxCount) {
+            files.removeLast();
+          }
+        });
+    return List.copyOf(files);
   }
 
   private String getName(ObjectMetadata file) {

@@ -4,21 +4,33 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.spi.TableOptions;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
- * How long a table keeps removed data files and old log files. An option of the job overrides the
- * table's property, which other engines use too.
+ * How long Keelson keeps removed data files and old log files. A job's option overrides the Delta
+ * property, which overrides Keelson's own property. Other engines obey only the Delta property, and
+ * their VACUUM also deletes uncommitted files by it, so Keelson never sets it below Delta's
+ * default.
  */
 public record DeltaRetention(Optional<Duration> vacuumOption, Optional<Duration> logOption) {
-  private static final String VACUUM_PROPERTY = "delta.deletedFileRetentionDuration";
-  private static final String LOG_PROPERTY = "delta.logRetentionDuration";
-  private static final Duration DEFAULT_VACUUM_RETENTION = Duration.ofDays(7);
-  private static final Duration DEFAULT_LOG_RETENTION = Duration.ofDays(30);
+  private record Setting(String name, Duration defaultValue) {
+    String getDeltaKey() {
+      return "delta." + name;
+    }
+
+    String getKeelsonKey() {
+      return "keelson." + name;
+    }
+  }
+
+  private static final Setting VACUUM =
+      new Setting("deletedFileRetentionDuration", Duration.ofDays(7));
+  private static final Setting LOG = new Setting("logRetentionDuration", Duration.ofDays(30));
 
   /** An upsert can rewrite the whole table at every commit, so days of copies would not fit. */
   private static final Duration STREAM_RETENTION = Duration.ofMinutes(15);
@@ -33,16 +45,34 @@ public record DeltaRetention(Optional<Duration> vacuumOption, Optional<Duration>
 
   /** Adds the properties of a new table to {@code configuration}. */
   public void addProperties(ObjectNode configuration, boolean isStream) {
-    Map.of(VACUUM_PROPERTY, vacuumOption, LOG_PROPERTY, logOption)
-        .forEach(
-            (key, option) -> {
-              if (option.isPresent() || isStream) {
-                configuration.put(
-                    key,
-                    "interval %d seconds"
-                        .formatted(Math.ceilDiv(option.orElse(STREAM_RETENTION).toMillis(), 1000)));
-              }
-            });
+    vacuumOption.ifPresent(retention -> addProperty(configuration, VACUUM, retention));
+    if (logOption.isPresent() || isStream) {
+      addProperty(configuration, LOG, logOption.orElse(STREAM_RETENTION));
+    }
+  }
+
+  /**
+   * Release f316c2a gave the table of a stream job Delta properties of 15 minutes. Returns the
+   * table's metadata without them, if it still has one.
+   */
+  public static Optional<ObjectNode> repairProperties(DeltaSnapshot snapshot) {
+    Optional<String> formerValue = Optional.of(formatInterval(STREAM_RETENTION));
+    List<String> keys =
+        Stream.of(VACUUM, LOG)
+            .map(Setting::getDeltaKey)
+            .filter(key -> snapshot.getProperty(key).equals(formerValue))
+            .toList();
+    if (keys.isEmpty() || hasShortHistory(snapshot)) {
+      return Optional.empty();
+    }
+    ObjectNode metadata = snapshot.getMetadata().deepCopy();
+    addProperty(metadata.withObjectProperty("configuration").remove(keys), LOG, STREAM_RETENTION);
+    return Optional.of(metadata);
+  }
+
+  /** Returns whether Keelson created the table with less than Delta's default log retention. */
+  public static boolean hasShortHistory(DeltaSnapshot snapshot) {
+    return snapshot.getProperty(LOG.getKeelsonKey()).isPresent();
   }
 
   /**
@@ -53,31 +83,54 @@ public record DeltaRetention(Optional<Duration> vacuumOption, Optional<Duration>
   public Optional<Duration> findVacuumRetention(DeltaSnapshot snapshot, boolean isStreamRewrite) {
     return vacuumOption.or(
         () ->
-            parseProperty(
-                snapshot,
-                VACUUM_PROPERTY,
-                isStreamRewrite ? STREAM_RETENTION : DEFAULT_VACUUM_RETENTION));
+            findSetting(
+                snapshot, VACUUM, isStreamRewrite ? STREAM_RETENTION : VACUUM.defaultValue));
   }
 
   /** Returns nothing if log files are kept forever. */
   public Optional<Duration> findLogRetention(DeltaSnapshot snapshot) {
     return logOption.or(
         () ->
-            parseProperty(snapshot, LOG_PROPERTY, DEFAULT_LOG_RETENTION)
+            findSetting(snapshot, LOG, LOG.defaultValue)
                 .filter(
                     _ ->
                         Boolean.parseBoolean(
                             snapshot.getProperty("delta.enableExpiredLogCleanup").orElse("true"))));
   }
 
-  /** A value in another form than {@link #INTERVAL} may be long, so nothing is deleted. */
-  private static Optional<Duration> parseProperty(
-      DeltaSnapshot snapshot, String key, Duration defaultValue) {
-    Optional<String> text = snapshot.getProperty(key);
-    if (text.isEmpty()) {
-      return Optional.of(defaultValue);
-    }
-    Matcher interval = INTERVAL.matcher(text.get().strip().toLowerCase(Locale.ROOT));
+  /**
+   * Returns whether the user has set a log retention, which also applies to the log files of other
+   * engines.
+   */
+  public boolean isLogRetentionExplicit(DeltaSnapshot snapshot) {
+    return logOption.isPresent() || snapshot.getProperty(LOG.getDeltaKey()).isPresent();
+  }
+
+  private static void addProperty(ObjectNode configuration, Setting setting, Duration retention) {
+    configuration.put(
+        retention.compareTo(setting.defaultValue) < 0
+            ? setting.getKeelsonKey()
+            : setting.getDeltaKey(),
+        formatInterval(retention));
+  }
+
+  /** A value that cannot be parsed may be long, so nothing is deleted. */
+  private static Optional<Duration> findSetting(
+      DeltaSnapshot snapshot, Setting setting, Duration defaultValue) {
+    Optional<String> text =
+        snapshot
+            .getProperty(setting.getDeltaKey())
+            .or(() -> snapshot.getProperty(setting.getKeelsonKey()));
+    return text.isEmpty() ? Optional.of(defaultValue) : parseInterval(text.get());
+  }
+
+  private static String formatInterval(Duration duration) {
+    return "interval " + Math.ceilDiv(duration.toMillis(), 1000) + " seconds";
+  }
+
+  /** Returns nothing for another form than {@link #INTERVAL}. */
+  public static Optional<Duration> parseInterval(String text) {
+    Matcher interval = INTERVAL.matcher(text.strip().toLowerCase(Locale.ROOT));
     if (!interval.matches()) {
       return Optional.empty();
     }

@@ -1,81 +1,80 @@
 package dev.keelson.connectors.delta.metadata;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** The state of a Delta table after replaying its log up to a version. Not thread-safe. */
 public final class DeltaSnapshot {
   private static final Pattern ABSOLUTE_URI = Pattern.compile("[a-z][a-z0-9]*:/.*");
 
   private final String tableUri;
-  private final Map<String, AddedFile> files = new LinkedHashMap<>();
-  private final Map<String, JsonNode> tombstones = new LinkedHashMap<>();
+  private final DeltaFileIndex files;
   private final Map<String, JsonNode> transactions = new TreeMap<>();
   private JsonNode protocol = DeltaJson.createObject();
   private JsonNode metadata = DeltaJson.createObject();
   private JsonNode schema = DeltaJson.createObject();
   private long version = -1;
 
-  public DeltaSnapshot(String tableUri) {
+  DeltaSnapshot(String tableUri, Supplier<MemoryReservation> reservations) {
+    files = new DeltaFileIndex(tableUri, reservations);
     this.tableUri = tableUri;
   }
 
-  /** Applies one line of a commit file or one row of a checkpoint. Ignores unknown actions. */
-  public void applyEntry(JsonNode entry) {
-    for (Map.Entry<String, JsonNode> member : entry.properties()) {
-      JsonNode action = member.getValue();
-      switch (member.getKey()) {
-        case "protocol" -> protocol = action;
-        case "metaData" -> {
-          metadata = action;
-          schema =
-              DeltaJson.parseJson(
-                  action.path("schemaString").asText(), "The schema of " + tableUri);
-        }
-        case "txn" -> transactions.put(action.path("appId").asText(), action);
-        case "add" -> {
-          String uri = resolveUri(action);
-          files.put(uri, new AddedFile(uri, action));
-          tombstones.remove(uri);
-        }
-        case "remove" -> {
-          String uri = resolveUri(action);
-          AddedFile file = files.get(uri);
-          // A commit that deletes rows adds the file with a new vector, maybe before it removes the
-          // old.
-          if (file == null
-              || DeltaDeletionVectors.getUniqueId(file.action())
-                  .equals(DeltaDeletionVectors.getUniqueId(action))) {
-            files.remove(uri);
-            tombstones.put(uri, action);
-          }
-        }
-        default -> {}
-      }
+  /** Starts an empty snapshot from a checkpoint. */
+  void applyCheckpoint(long checkpointVersion, DeltaCheckpoint checkpoint) {
+    if (checkpoint.isLarge()) {
+      files.addStoredCheckpoint(checkpoint);
+      checkpoint.forEachNonFileEntry(entry -> applyEntry(entry, true));
+    } else {
+      files.addLogFile(checkpoint, true);
+      checkpoint.forEachEntry(entry -> applyEntry(entry, true));
+    }
+    version = checkpointVersion;
+  }
+
+  void applyCommit(CommitFile commit) {
+    files.addLogFile(commit.withoutHead(), false);
+    commit.forEachEntry(entry -> applyEntry(entry, false));
+    version++;
+  }
+
+  /** Ignores unknown actions. */
+  private void applyEntry(JsonNode entry, boolean isCheckpoint) {
+    FileAction.parseEntry(tableUri, entry)
+        .ifPresent(action -> files.addAction(action, isCheckpoint));
+    if (entry.hasNonNull("protocol")) {
+      protocol = entry.get("protocol");
+    }
+    if (entry.hasNonNull("metaData")) {
+      metadata = entry.get("metaData");
+      schema =
+          DeltaJson.parseJson(metadata.path("schemaString").asText(), "The schema of " + tableUri);
+    }
+    if (entry.hasNonNull("txn")) {
+      transactions.put(entry.at("/txn/appId").asText(), entry.get("txn"));
     }
   }
 
-  /** Returns entries whose replay gives this state. */
-  public Stream<ObjectNode> streamEntries() {
-    return Stream.of(
-            Stream.of(
-                DeltaJson.createEntry("protocol", protocol),
-                DeltaJson.createEntry("metaData", metadata)),
-            transactions.values().stream().map(action -> DeltaJson.createEntry("txn", action)),
-            files.values().stream().map(AddedFile::createAddEntry),
-            tombstones.values().stream().map(action -> DeltaJson.createEntry("remove", action)))
-        .flatMap(Function.identity());
+  public DeltaFileIndex getFiles() {
+    return files;
+  }
+
+  /** Returns a hash of the table's id, schema and partitioning. */
+  public long getSchemaFingerprint() {
+    return FingerprintMap.hashText(
+            List.of(
+                    metadata.path("id"),
+                    DeltaSchema.encodeColumns(DeltaSchema.decodeColumns(schema)),
+                    getPartitionColumnNames())
+                .toString())
+        .asLong();
   }
 
   public String getTableUri() {
@@ -88,10 +87,6 @@ public final class DeltaSnapshot {
 
   public long getVersion() {
     return version;
-  }
-
-  public void setVersion(long version) {
-    this.version = version;
   }
 
   public JsonNode getProtocol() {
@@ -114,26 +109,6 @@ public final class DeltaSnapshot {
     return Optional.ofNullable(metadata.path("configuration").path(key).textValue());
   }
 
-  public List<AddedFile> getFiles() {
-    return List.copyOf(files.values());
-  }
-
-  public boolean containsFile(AddedFile file) {
-    return files.containsKey(file.uri());
-  }
-
-  /** Returns the URIs of the live files, and of the removed ones that are not deleted yet. */
-  public Set<String> getReferencedUris() {
-    Set<String> uris = new HashSet<>(files.keySet());
-    uris.addAll(tombstones.keySet());
-    return uris;
-  }
-
-  /** Returns the {@code remove} actions by file URI, oldest first. Callers may remove entries. */
-  public Map<String, JsonNode> getTombstones() {
-    return tombstones;
-  }
-
   /** Returns the {@code txn} actions by application id. Callers may remove entries. */
   public Map<String, JsonNode> getTransactions() {
     return transactions;
@@ -143,10 +118,6 @@ public final class DeltaSnapshot {
   public long getTransactionVersion(String applicationId) {
     JsonNode action = transactions.get(applicationId);
     return action == null ? 0 : action.path("version").asLong();
-  }
-
-  private String resolveUri(JsonNode action) {
-    return resolvePath(tableUri, action.path("path").asText());
   }
 
   /** Returns the storage URI of a percent-encoded {@code path} in the log. */

@@ -2,6 +2,7 @@ package dev.keelson.connectors.delta.metadata;
 
 import dev.keelson.connectors.file.metadata.TableLayout;
 import dev.keelson.formats.parquet.ParquetFormat;
+import dev.keelson.protocol.plan.ReadSet;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.storage.ObjectStore;
@@ -15,7 +16,8 @@ public record DeltaTarget(
     TableLayout layout,
     SinkDefinition.Mode mode,
     List<Integer> keyIndexes,
-    DeltaRetention retention) {
+    DeltaRetention retention,
+    ReadSet readSet) {
 
   public ObjectStore getStore() {
     return context.objectStore();
@@ -23,5 +25,18 @@ public record DeltaTarget(
 
   public String getStagingUri(String jobId) {
     return tableUri + "/job-" + jobId;
+  }
+
+  public DeltaLog openLog() {
+    return new DeltaLog(context, format, tableUri);
+  }
+
+  /** Names the pin that a job holds while it reads this table in order to overwrite it. */
+  public String getRewritePinName() {
+    return tableUri + "#rewrite";
+  }
+
+  public String getDisplayName() {
+    return "Delta table " + tableUri;
   }
 }

@@ -1,18 +1,24 @@
 package dev.keelson.connectors.delta.publish;
 
-import dev.keelson.connectors.delta.metadata.AddedFile;
+import com.google.common.collect.Lists;
+import dev.keelson.connectors.delta.metadata.DeltaCompatibility;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
+import dev.keelson.connectors.delta.metadata.FileAction;
 import dev.keelson.connectors.delta.read.DeltaFileReader;
+import dev.keelson.connectors.file.metadata.TableLayout;
 import dev.keelson.connectors.file.write.PartitionedWriter;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.protocol.plan.SinkDefinition;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 final class DeltaCompactor {
   private static final int MIN_FILE_COUNT = 16;
   private static final int MAX_FILE_COUNT = 256;
+  private static final int MAX_CANDIDATE_COUNT = 10_000;
+  private static final int FULL_SEARCH_INTERVAL = 50;
   private static final long MAX_INPUT_BYTES = 256 << 20;
 
   /** Files are merged with others of about their size, so a row is rewritten only a few times. */
@@ -30,7 +38,8 @@ final class DeltaCompactor {
 
   private final DeltaTarget target;
   private final RewrittenFiles rewrittenFiles;
-  private @Nullable Future<FileChanges> rewrite;
+  private @Nullable Future<Compaction> rewrite;
+  private long searchCount;
 
   private record Tier(List<PartitionValue> partitionValues, long index) {}
 
@@ -44,8 +53,8 @@ final class DeltaCompactor {
   }
 
   /** Returns the result of a rewrite that has ended, or throws its failure. */
-  Optional<FileChanges> takeResult() {
-    Future<FileChanges> endedRewrite = rewrite;
+  Optional<Compaction> takeResult() {
+    Future<Compaction> endedRewrite = rewrite;
     if (endedRewrite == null || !endedRewrite.isDone()) {
       return Optional.empty();
     }
@@ -57,24 +66,36 @@ final class DeltaCompactor {
   void startRewrite(DeltaSnapshot snapshot) {
     // An upsert rewrites every file that has a changed key, so large files would slow it down.
     long limitBytes = TIER_LIMIT_BYTES.get(target.mode() == SinkDefinition.Mode.UPSERT ? 1 : 2);
-    snapshot.getFiles().stream()
-        .filter(file -> file.getSize() < limitBytes)
-        .collect(Collectors.groupingBy(DeltaCompactor::getTier))
-        .values()
-        .stream()
+    Deque<FileAction> candidates = new ArrayDeque<>();
+    Consumer<FileAction> collector =
+        file -> {
+          if (file.getSize() < limitBytes
+              && candidates.add(file)
+              && candidates.size() > MAX_CANDIDATE_COUNT) {
+            candidates.removeFirst();
+          }
+        };
+    if (searchCount++ % FULL_SEARCH_INTERVAL == 0) {
+      snapshot.getFiles().forEachFile(collector);
+    } else {
+      // Reading the whole checkpoint of a large table at every commit would delay the stream.
+      snapshot.getFiles().forEachCachedFile(collector);
+    }
+    TableLayout layout = DeltaCompatibility.resolveLayout(snapshot, target.layout(), true);
+    candidates.stream().collect(Collectors.groupingBy(DeltaCompactor::getTier)).values().stream()
         .filter(files -> files.size() >= MIN_FILE_COUNT)
         .max(Comparator.comparingInt(List::size))
         .map(DeltaCompactor::selectBoundedPrefix)
         .ifPresent(
             files -> {
-              FutureTask<FileChanges> task = new FutureTask<>(() -> rewriteFiles(files));
+              FutureTask<Compaction> task = new FutureTask<>(() -> rewriteFiles(files, layout));
               rewrite = task;
-              // Seconds of computation would occupy a carrier of the leader's virtual threads.
+              // Seconds of computation would occupy a carrier of virtual threads.
               Thread.ofPlatform().daemon().name("delta-compaction").start(task);
             });
   }
 
-  /** Discards the rewrite. A later leader deletes what an interrupted one has completed. */
+  /** Discards the rewrite. A later committer deletes what an interrupted one has completed. */
   void cancelRewrite() {
     if (rewrite != null && !rewrite.cancel(true)) {
       takeResult().ifPresent(changes -> changes.deleteAddedFiles(target.getStore()));
@@ -82,14 +103,18 @@ final class DeltaCompactor {
     rewrite = null;
   }
 
-  private FileChanges rewriteFiles(List<AddedFile> files) {
-    try (PartitionedWriter writer = rewrittenFiles.createWriter()) {
-      new DeltaFileReader(target).readFiles(files, writer);
-      return new FileChanges(writer.completeFiles(), files);
+  private Compaction rewriteFiles(List<FileAction> files, TableLayout layout) {
+    try (PartitionedWriter writer = rewrittenFiles.createWriter(layout)) {
+      new DeltaFileReader(target.getStore(), target.format(), layout.columns())
+          .readFiles(
+              Lists.transform(files, DeltaFileReader::describeFile),
+              target.context().createMemoryReservation(),
+              writer);
+      return new Compaction(writer.completeFiles(), files);
     }
   }
 
-  private static Tier getTier(AddedFile file) {
+  private static Tier getTier(FileAction file) {
     long index = 0;
     for (long limitBytes : TIER_LIMIT_BYTES) {
       index += file.getSize() >= limitBytes ? 1 : 0;
@@ -97,7 +122,7 @@ final class DeltaCompactor {
     return new Tier(file.getPartitionValues(), index);
   }
 
-  private static List<AddedFile> selectBoundedPrefix(List<AddedFile> files) {
+  private static List<FileAction> selectBoundedPrefix(List<FileAction> files) {
     long byteCount = 0;
     int fileCount = 0;
     while (fileCount < Math.min(files.size(), MAX_FILE_COUNT) && byteCount < MAX_INPUT_BYTES) {

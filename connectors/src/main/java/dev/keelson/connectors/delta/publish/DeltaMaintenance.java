@@ -1,19 +1,13 @@
 package dev.keelson.connectors.delta.publish;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.delta.metadata.DeltaLog;
-import dev.keelson.connectors.delta.metadata.DeltaLogFiles;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
-import dev.keelson.connectors.delta.metadata.DeltaTransactions;
 import dev.keelson.connectors.file.publish.StagedFiles;
 import dev.keelson.formats.io.ParallelRequests;
-import dev.keelson.protocol.plan.SinkDefinition;
-import dev.keelson.storage.ObjectUris;
+import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -22,29 +16,36 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a table quick to read and its storage bounded: compacts small files, writes log checkpoints
- * and deletes expired files. None of it changes the rows, so a failure is only logged.
+ * and deletes expired files. None of it changes the rows, so a failure is only logged. It runs only
+ * on a snapshot whose whole protocol the committer supports.
  */
 final class DeltaMaintenance implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DeltaMaintenance.class);
   private static final int CHECKPOINT_INTERVAL = 100;
 
+  /** Readers need memory for each file action after the checkpoint, so this many make one due. */
+  private static final int MAX_COMMIT_ACTION_COUNT = 10_000;
+
   /** A cleanup lists the whole log, so a stream runs only this many per retention period. */
   private static final int LOG_CLEANUPS_PER_RETENTION = 8;
 
-  /** A file's deletion time precedes its commit, and may come from another master's clock. */
+  /** A file's deletion time precedes its commit, and may come from another node's clock. */
   private static final Duration PIN_MARGIN = Duration.ofMinutes(10);
 
   private final DeltaTarget target;
   private final DeltaLog log;
+  private final DeltaLogWriter logWriter;
   private final RewrittenFiles rewrittenFiles;
   private final DeltaCompactor compactor;
   private boolean mayHaveOrphans = true;
   private @Nullable Future<?> logCleanup;
   private long nextLogCleanupMillis;
 
-  DeltaMaintenance(DeltaTarget target, DeltaLog log, RewrittenFiles rewrittenFiles) {
+  DeltaMaintenance(
+      DeltaTarget target, DeltaLog log, DeltaLogWriter logWriter, RewrittenFiles rewrittenFiles) {
     this.target = target;
     this.log = log;
+    this.logWriter = logWriter;
     this.rewrittenFiles = rewrittenFiles;
     this.compactor = new DeltaCompactor(target, rewrittenFiles);
   }
@@ -54,28 +55,38 @@ final class DeltaMaintenance implements AutoCloseable {
     mayHaveOrphans = true;
   }
 
-  /** Runs right after this leader has created the version of {@code snapshot}. */
-  void maintainTable(DeltaSnapshot snapshot, boolean isStream) {
+  /** Runs right after this committer has created the version of the log's snapshot. */
+  void maintainTable(boolean isStream) {
     runLoggingFailure(
         () -> {
-          if ((isStream || target.mode() == SinkDefinition.Mode.UPSERT)
-              && !maintainRewrites(snapshot, isStream)) {
+          if ((isStream || target.mode() == Mode.UPSERT) && !maintainRewrites(isStream)) {
             return;
           }
+          DeltaSnapshot snapshot = log.getSnapshot();
           boolean isCheckpointDue =
-              snapshot.getVersion() - log.getCheckpointVersion() >= CHECKPOINT_INTERVAL;
+              isLogLarge()
+                  || snapshot.getVersion() - log.getCheckpointVersion() >= CHECKPOINT_INTERVAL;
+          DeltaVacuum vacuum =
+              new DeltaVacuum(target, snapshot, rewrittenFiles, getPinCutoffMillis());
           // A nightly job would reach a checkpoint only every few months.
           boolean hasDeletedFiles =
-              (isCheckpointDue || !isStream) && deleteExpiredDataFiles(snapshot, isStream);
+              (isCheckpointDue || !isStream) && vacuum.deleteExpiredFiles(snapshot);
           if (isCheckpointDue || hasDeletedFiles) {
             DeltaTransactions.expireBatchMarkers(snapshot);
-            log.writeCheckpoint();
+            logWriter.writeCheckpoint(vacuum::isExpired);
             target
                 .retention()
                 .findLogRetention(snapshot)
                 .ifPresent(retention -> cleanLog(retention, isStream));
           }
         });
+  }
+
+  /** Runs for a commit that was found in the log, such as the first one of a table. */
+  void checkpointLargeLog() {
+    if (isLogLarge()) {
+      runLoggingFailure(() -> logWriter.writeCheckpoint(_ -> false));
+    }
   }
 
   @Override
@@ -86,15 +97,31 @@ final class DeltaMaintenance implements AutoCloseable {
     runLoggingFailure(compactor::cancelRewrite);
   }
 
-  /** Returns false if {@code snapshot} is no longer known to be the latest. */
-  private boolean maintainRewrites(DeltaSnapshot snapshot, boolean compactsFiles) {
-    FileChanges compaction = compactor.takeResult().orElse(null);
+  private boolean isLogLarge() {
+    return log.getSnapshot().getFiles().getCommitActionCount() > MAX_COMMIT_ACTION_COUNT;
+  }
+
+  /** Returns false if the log's snapshot is no longer known to be the latest. */
+  private boolean maintainRewrites(boolean isStream) {
+    DeltaSnapshot snapshot = log.getSnapshot();
+    // A compaction could mix the rows that another job is overwriting with later ones, and so fail
+    // that job.
+    boolean compactsFiles =
+        isStream
+            && target.context().pins().findOldestPinMillis(target.getRewritePinName()).isEmpty();
+    Compaction compaction = compactor.takeResult().orElse(null);
     if (compaction != null) {
-      if (!compaction.removedFiles().stream().allMatch(snapshot::containsFile)) {
+      if (!compactsFiles || !compaction.hasLiveInputs(snapshot)) {
         compaction.deleteAddedFiles(target.getStore());
-      } else if (!log.tryCommit("OPTIMIZE", compaction.createEntries(target.tableUri(), false))) {
-        reportFailedCommit();
-        return false;
+      } else {
+        // An idle stream may have left the result uncommitted for longer than another engine's
+        // VACUUM allows.
+        StagedFiles.verifyFiles(target.getStore(), compaction.addedFiles());
+        if (!logWriter.tryCommit(
+            "OPTIMIZE", false, compaction.createEntries(target.tableUri())::forEach)) {
+          reportFailedCommit();
+          return false;
+        }
       }
     }
     if (compactor.isIdle() && mayHaveOrphans) {
@@ -107,55 +134,25 @@ final class DeltaMaintenance implements AutoCloseable {
     return true;
   }
 
-  /** Returns whether a tombstone has expired. The next checkpoint omits those that have. */
-  private boolean deleteExpiredDataFiles(DeltaSnapshot snapshot, boolean isStream) {
-    long cutoffMillis = computeCutoffMillis(snapshot, false);
-    long rewriteCutoffMillis = computeCutoffMillis(snapshot, isStream);
-    Map<String, JsonNode> tombstones = snapshot.getTombstones();
-    List<String> expiredUris =
-        tombstones.entrySet().stream()
-            .filter(
-                entry ->
-                    entry.getValue().path("deletionTimestamp").asLong(Long.MAX_VALUE)
-                        <= (rewrittenFiles.containsUri(entry.getKey())
-                            ? rewriteCutoffMillis
-                            : cutoffMillis))
-            .map(Map.Entry::getKey)
-            .toList();
-    List<String> deletedUris = expiredUris.stream().filter(this::isInsideTable).toList();
-    target.getStore().deleteObjects(deletedUris);
-    deletedUris.stream()
-        .map(ObjectUris::getParentUri)
-        .distinct()
-        .forEach(this::deleteEmptyDirectories);
-    expiredUris.forEach(tombstones::remove);
-    return !expiredUris.isEmpty();
-  }
-
-  private long computeCutoffMillis(DeltaSnapshot snapshot, boolean isStreamRewrite) {
-    return Math.min(
-        target
-            .retention()
-            .findVacuumRetention(snapshot, isStreamRewrite)
-            .map(retention -> System.currentTimeMillis() - retention.toMillis())
-            .orElse(0L),
-        target.context().pins().findOldestPinMillis(target.tableUri()).orElse(Long.MAX_VALUE)
-            - PIN_MARGIN.toMillis());
-  }
-
-  private void deleteEmptyDirectories(String directoryUri) {
-    for (String uri = directoryUri; isInsideTable(uri); uri = ObjectUris.getParentUri(uri)) {
-      StagedFiles.deleteEmptyDirectory(uri);
-    }
+  /**
+   * An unfinished job reads the files of its version, and checks the commits after it for
+   * conflicts.
+   */
+  private long getPinCutoffMillis() {
+    return target.context().pins().findOldestPinMillis(target.tableUri()).orElse(Long.MAX_VALUE)
+        - PIN_MARGIN.toMillis();
   }
 
   /** A batch job's committer is closed after its commit, so it cannot leave this to a thread. */
   private void cleanLog(Duration retention, boolean isInBackground) {
     long nowMillis = System.currentTimeMillis();
-    long cutoffMillis = nowMillis - retention.toMillis();
-    DeltaLogFiles files = log.getFiles();
+    LogCleaner cleaner =
+        new LogCleaner(
+            log.getFiles(),
+            Math.min(nowMillis - retention.toMillis(), getPinCutoffMillis()),
+            target.retention().isLogRetentionExplicit(log.getSnapshot()));
     if (!isInBackground) {
-      files.deleteExpiredFiles(cutoffMillis);
+      cleaner.deleteExpiredFiles();
     } else if (nowMillis >= nextLogCleanupMillis && (logCleanup == null || logCleanup.isDone())) {
       nextLogCleanupMillis = nowMillis + retention.toMillis() / LOG_CLEANUPS_PER_RETENTION;
       logCleanup =
@@ -163,7 +160,7 @@ final class DeltaMaintenance implements AutoCloseable {
               Executors.callable(
                   () -> {
                     try {
-                      files.deleteExpiredFiles(cutoffMillis);
+                      cleaner.deleteExpiredFiles();
                     } catch (KeelsonException e) {
                       logFailure(e);
                     }
@@ -176,6 +173,8 @@ final class DeltaMaintenance implements AutoCloseable {
       maintenance.run();
     } catch (KeelsonException e) {
       reportFailedCommit();
+      // The failure may be that another writer has cleaned up a log file of the snapshot.
+      log.clearSnapshot();
       logFailure(e);
     }
   }
@@ -185,10 +184,5 @@ final class DeltaMaintenance implements AutoCloseable {
         "Maintenance of Delta table {} failed and follows a later commit: {}",
         target.tableUri(),
         failure.getMessage());
-  }
-
-  /** A log can refer to files of other tables. */
-  private boolean isInsideTable(String uri) {
-    return uri.startsWith(target.tableUri() + "/") && !uri.contains("/../");
   }
 }

@@ -1,12 +1,16 @@
 package dev.keelson.connectors.delta.publish;
 
+import com.google.common.hash.HashCode;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
+import dev.keelson.connectors.delta.metadata.FingerprintMap;
+import dev.keelson.connectors.delta.write.DeltaWriterFactory;
+import dev.keelson.connectors.file.metadata.TableLayout;
 import dev.keelson.connectors.file.write.PartitionedWriter;
 import dev.keelson.spi.publish.FencingToken;
-import dev.keelson.storage.ObjectMetadata;
+import dev.keelson.storage.ChunkBuffer;
+import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUris;
-import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,14 +25,23 @@ final class RewrittenFiles {
   private final String directoryUri;
   private final String ownPrefix;
 
+  /** Captures the epoch and the attempt, which names from release f316c2a lack. */
+  private final Pattern namePattern;
+
   RewrittenFiles(DeltaTarget target, FencingToken token) {
     this.target = target;
     this.token = token;
     directoryUri = target.tableUri() + "/merged";
+    namePattern =
+        Pattern.compile(
+            "part-" + Pattern.quote(token.clusterId()) + "-e(\\d{1,18})(?:\\.(\\d{1,18}))?-.*");
     ownPrefix =
-        "%s-e%d-%x-"
+        "%s-e%d.%d-%x-"
             .formatted(
-                token.clusterId(), token.epoch(), UUID.randomUUID().getLeastSignificantBits());
+                token.clusterId(),
+                token.epoch(),
+                token.attempt(),
+                UUID.randomUUID().getLeastSignificantBits());
   }
 
   boolean containsUri(String uri) {
@@ -36,34 +49,56 @@ final class RewrittenFiles {
   }
 
   /** Any thread may call it. */
-  PartitionedWriter createWriter() {
+  PartitionedWriter createWriter(TableLayout layout) {
     String writerName = ownPrefix + Long.toHexString(UUID.randomUUID().getLeastSignificantBits());
-    return new PartitionedWriter(
-        target.getStore(), target.format(), target.layout(), directoryUri, writerName, _ -> {});
+    PartitionedWriter writer =
+        DeltaWriterFactory.createFileWriter(target, layout, directoryUri, writerName);
+    writer.setMemoryReservation(target.context().createMemoryReservation());
+    return writer;
   }
 
   /**
-   * Deletes the files of this committer and of earlier leaders that no version refers to. None of
-   * their commits can succeed later, because this committer has just created the version of {@code
-   * snapshot}. No writer of this instance may be open.
+   * Deletes the files of this committer and of those with lower tokens that no version refers to.
+   * None of their commits can succeed later, because this committer has just created the version of
+   * {@code snapshot}. No writer of this instance may be open.
    */
   void deleteOrphans(DeltaSnapshot snapshot) {
-    Set<String> referencedUris = snapshot.getReferencedUris();
-    Pattern leaderName =
-        Pattern.compile("part-" + Pattern.quote(token.clusterId()) + "-e(\\d{1,18})-.*");
-    target
-        .getStore()
-        .deleteObjects(
-            target.getStore().listObjects(directoryUri).stream()
-                .map(ObjectMetadata::uri)
-                .filter(uri -> !referencedUris.contains(uri))
-                .filter(
-                    uri -> {
-                      Matcher name = leaderName.matcher(ObjectUris.getFileName(uri));
-                      return name.matches()
-                          && (Long.parseLong(name.group(1)) < token.epoch()
-                              || name.group().startsWith("part-" + ownPrefix));
-                    })
-                .toList());
+    try (FingerprintMap referencedUris =
+        new FingerprintMap(target.context().createMemoryReservation(), 0)) {
+      snapshot
+          .getFiles()
+          .forEachAction(
+              action -> {
+                if (isOwnOrFenced(action.uri())) {
+                  referencedUris.addKey(hashName(action.uri()));
+                }
+              });
+      ChunkBuffer<String> deletions =
+          new ChunkBuffer<>(ObjectStore.DELETION_CHUNK_SIZE, target.getStore()::deleteObjects);
+      target
+          .getStore()
+          .visitObjects(
+              directoryUri,
+              file -> {
+                if (isOwnOrFenced(file.uri())
+                    && !referencedUris.containsKey(hashName(file.uri()))) {
+                  deletions.accept(file.uri());
+                }
+              });
+      deletions.flush();
+    }
+  }
+
+  private static HashCode hashName(String uri) {
+    return FingerprintMap.hashText(ObjectUris.getFileName(uri));
+  }
+
+  private boolean isOwnOrFenced(String uri) {
+    Matcher name = namePattern.matcher(ObjectUris.getFileName(uri));
+    return name.matches()
+        && (name.group().startsWith("part-" + ownPrefix)
+            || token.isAfter(
+                Long.parseLong(name.group(1)),
+                name.group(2) == null ? 0 : Long.parseLong(name.group(2))));
   }
 }

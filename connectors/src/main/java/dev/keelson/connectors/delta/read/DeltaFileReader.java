@@ -2,43 +2,58 @@ package dev.keelson.connectors.delta.read;
 
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
-import dev.keelson.columnar.FixedReservation;
-import dev.keelson.connectors.delta.metadata.AddedFile;
-import dev.keelson.connectors.delta.metadata.DeltaListing;
-import dev.keelson.connectors.delta.metadata.DeltaTarget;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.connectors.delta.metadata.DeltaFileList;
+import dev.keelson.connectors.delta.metadata.FileAction;
 import dev.keelson.connectors.file.FileTableSource;
+import dev.keelson.formats.parquet.ParquetFormat;
+import dev.keelson.protocol.connector.FileSplit;
+import dev.keelson.protocol.plan.Expression;
 import dev.keelson.spi.Split;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.read.SplitReader;
+import dev.keelson.storage.ObjectStore;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Reads the data files that a merge or a compaction rewrites. */
-public record DeltaFileReader(DeltaTarget target) {
-  /** Returns a source of the rows of {@code files}. */
-  public TableSource.Bounded openFiles(List<AddedFile> files) {
-    return new FileTableSource(
-        target.layout().columns(),
-        target.format(),
-        () ->
-            new DeltaListing(
-                target.getStore(),
-                target.tableUri(),
-                target.layout().columns(),
-                target.layout().columns(),
-                files));
+/** Reads given data files of a table with {@code columns}. */
+public record DeltaFileReader(ObjectStore store, ParquetFormat format, List<Field> columns) {
+  /** Describes a file of a writable table, which has no deletion vectors or column mapping. */
+  public static FileSplit describeFile(FileAction file) {
+    return FileSplit.newBuilder()
+        .setUri(file.uri())
+        .setLength(file.getSize())
+        .addAllPartitionValues(file.getPartitionValues())
+        .build();
   }
 
-  /** Emits all columns of the rows of {@code files}, in order. */
-  public void readFiles(List<AddedFile> files, BatchConsumer output) {
-    readColumns(
-        openFiles(files), IntStream.range(0, target.layout().columns().size()).toArray(), output);
+  public TableSource.Bounded openFiles(List<FileSplit> files) {
+    return new FileTableSource(columns, format, () -> new DeltaFileList(store, columns, files));
   }
 
-  public static void readColumns(TableSource.Bounded source, int[] columns, BatchConsumer output) {
+  /** Emits all columns of the rows of {@code files}, in order, and releases {@code memory}. */
+  public void readFiles(List<FileSplit> files, MemoryReservation memory, BatchConsumer output) {
+    try (memory) {
+      readColumns(
+          openFiles(files),
+          IntStream.range(0, columns.size()).toArray(),
+          List.of(),
+          memory,
+          output);
+    }
+  }
+
+  /** Emits the rows of the splits that may satisfy {@code conditions}. */
+  public static void readColumns(
+      TableSource.Bounded source,
+      int[] columnIndexes,
+      List<Expression> conditions,
+      MemoryReservation memory,
+      BatchConsumer output) {
     List<ByteString> splits =
-        source.listSplits(columns, List.of()).stream().map(Split::descriptor).toList();
-    try (SplitReader reader = source.openSplits(splits, columns, new FixedReservation())) {
+        source.listSplits(columnIndexes, conditions).stream().map(Split::descriptor).toList();
+    try (SplitReader reader = source.openSplits(splits, columnIndexes, memory)) {
       splits.forEach(_ -> reader.readNextSplit(output));
     }
   }

@@ -1,44 +1,49 @@
 package dev.keelson.connectors.delta.write;
 
-import dev.keelson.columnar.BytesColumn;
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.KeelsonException;
-import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
+import dev.keelson.connectors.file.metadata.PartitionPaths;
+import dev.keelson.connectors.file.metadata.TableLayout;
 import dev.keelson.connectors.file.write.PartitionedWriter;
 import dev.keelson.connectors.write.RowStagingWriter;
-import dev.keelson.protocol.plan.SinkDefinition;
+import dev.keelson.protocol.connector.PartitionValue;
+import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.spi.write.SinkWriter;
-import java.util.stream.IntStream;
+import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * Creates the writers of tasks. They stage Parquet files in a directory of the table that belongs
  * to their job. Upserts are staged as rows, which the committer merges into the table's files.
  */
-public record DeltaWriterFactory(DeltaTarget target) {
-  public SinkWriter createWriter(String jobId, String writerName) {
-    return target.mode() == SinkDefinition.Mode.UPSERT
-        ? new RowStagingWriter(target.context(), jobId, writerName, this::validateRows)
-        : new PartitionedWriter(
-            target.getStore(),
-            target.format(),
-            target.layout(),
-            target.getStagingUri(jobId),
-            writerName,
-            this::validateRows);
+public final class DeltaWriterFactory {
+  /** File systems allow 255 bytes per name, and S3 allows 1,024 per key. */
+  private static final int MAX_DIRECTORY_LENGTH = 250;
+
+  private DeltaWriterFactory() {}
+
+  public static SinkWriter createWriter(DeltaTarget target, String jobId, String writerName) {
+    return target.mode() == Mode.UPSERT
+        ? new RowStagingWriter(target.context(), jobId, writerName, UnaryOperator.identity())
+        : createFileWriter(target, target.layout(), target.getStagingUri(jobId), writerName);
   }
 
-  private RowBatch validateRows(RowBatch batch) {
-    for (int index : target.layout().partitionIndexes()) {
-      if (batch.getColumn(index) instanceof BytesColumn strings
-          && IntStream.range(0, batch.getRowCount())
-              .anyMatch(row -> strings.getLength(row) == 0 && !strings.isNull(row))) {
-        throw new KeelsonException(
-            ErrorCode.INVALID_ARGUMENT,
-            "Partition column %s of Delta table %s has an empty string, which Delta would read as NULL"
-                .formatted(target.layout().columns().get(index).name(), target.tableUri()));
-      }
-    }
-    return batch;
+  public static PartitionedWriter createFileWriter(
+      DeltaTarget target, TableLayout layout, String directoryUri, String writerName) {
+    return new PartitionedWriter(
+        target.getStore(),
+        target.format(),
+        layout,
+        directoryUri,
+        writerName,
+        DeltaWriterFactory::formatDirectories);
+  }
+
+  /**
+   * Readers take partition values from the log, so values that are too long for a path get no
+   * directory.
+   */
+  private static String formatDirectories(List<PartitionValue> values) {
+    String directories = PartitionPaths.formatDirectories(values);
+    return directories.length() <= MAX_DIRECTORY_LENGTH ? directories : "";
   }
 }

@@ -8,6 +8,8 @@ import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.formats.RangeFilter;
+import dev.keelson.formats.ValueRange;
 import dev.keelson.protocol.connector.PartitionValue;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
@@ -66,6 +68,13 @@ public final class PartitionPaths {
     }
     return URLDecoder.decode(
         path.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), UTF_8);
+  }
+
+  /** Returns whether a row of the partition with {@code values} can satisfy {@code filter}. */
+  public static boolean canMatch(List<PartitionValue> values, RangeFilter filter) {
+    return filter.canMatch(
+        column ->
+            findConstant(values, column).map(ValueRange::ofConstant).orElse(ValueRange.UNKNOWN));
   }
 
   /** Returns the value of a partition column, as one row. */

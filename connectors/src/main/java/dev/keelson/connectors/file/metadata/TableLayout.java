@@ -1,5 +1,6 @@
 package dev.keelson.connectors.file.metadata;
 
+import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Divides a table's columns into those that files store and those that partition the table. */
 public record TableLayout(List<Field> columns, List<Integer> partitionIndexes) {
@@ -59,13 +61,19 @@ public record TableLayout(List<Field> columns, List<Integer> partitionIndexes) {
     List<PartitionValue> values = new ArrayList<>();
     for (int index : partitionIndexes) {
       Field column = columns.get(index);
-      // Other readers expect an instant in UTC without a zone suffix.
-      DataType type =
-          column.type().kind() == TypeKind.TIMESTAMP_TZ ? DataType.TIMESTAMP : column.type();
       values.add(
           PartitionPaths.createValue(
-              column.name(), ColumnValues.getText(type, batch.getColumn(index), rowIndex)));
+              column.name(), formatValue(column.type(), batch.getColumn(index), rowIndex)));
     }
     return values;
+  }
+
+  /** Spark reads an instant without a zone suffix in the time zone of its session. */
+  private static @Nullable String formatValue(DataType type, Column column, int rowIndex) {
+    if (type.kind() != TypeKind.TIMESTAMP_TZ) {
+      return ColumnValues.getText(type, column, rowIndex);
+    }
+    String text = ColumnValues.getText(DataType.TIMESTAMP, column, rowIndex);
+    return text == null ? null : text.replace(' ', 'T') + "Z";
   }
 }

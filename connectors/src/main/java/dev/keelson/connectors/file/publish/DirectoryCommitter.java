@@ -3,6 +3,7 @@ package dev.keelson.connectors.file.publish;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -30,6 +31,8 @@ public final class DirectoryCommitter implements SinkCommitter {
   /** Holds the id of the job that wrote the directory. */
   private static final String MARKER_NAME = "_SUCCESS";
 
+  private static final int LINKS_PER_SYNC = 10_000;
+
   private final OutputDirectory target;
   private final ObjectStore store;
   private final DirectoryFence fence;
@@ -43,7 +46,7 @@ public final class DirectoryCommitter implements SinkCommitter {
   @Override
   public void fenceTable() {
     try {
-      fence.fenceEarlierEpochs();
+      fence.fenceEarlierTokens();
     } catch (IOException e) {
       throw new KeelsonException(
           ErrorCode.SERVICE_UNAVAILABLE, "Cannot fence %s: %s".formatted(target.uri(), e), e);
@@ -71,11 +74,12 @@ public final class DirectoryCommitter implements SinkCommitter {
       return;
     }
     checkOutputIsAbsent();
+    StagedFiles.verifyFiles(store, StagedFiles.parseFiles(commit.pendingWrites()));
     Path output = ObjectUris.toPath(target.uri());
     try {
-      fence.fenceEarlierEpochs();
+      fence.fenceEarlierTokens();
       Path assembled = assembleDirectory(commit);
-      fence.checkEpoch();
+      fence.checkToken();
       Files.move(assembled, output, StandardCopyOption.ATOMIC_MOVE);
       LocalFiles.syncDirectory(requireNonNull(output.getParent()));
     } catch (IOException e) {
@@ -118,21 +122,24 @@ public final class DirectoryCommitter implements SinkCommitter {
 
   private Path assembleDirectory(SinkCommit commit) throws IOException {
     String directoryUri =
-        ObjectUris.toUri(fence.getEpochDirectory().resolve("output-" + UUID.randomUUID()));
+        ObjectUris.toUri(fence.getOwnDirectory().resolve("output-" + UUID.randomUUID()));
     int prefixLength = target.getAttemptsUri(commit.ownerId()).length();
     store.writeObject(directoryUri + "/" + MARKER_NAME, commit.ownerId().getBytes(UTF_8));
-    Set<Path> directories = new HashSet<>();
-    for (StagedFile file : StagedFiles.parseFiles(commit.pendingWrites())) {
-      Path link = ObjectUris.toPath(directoryUri + file.getUri().substring(prefixLength));
-      Path directory = requireNonNull(link.getParent());
-      LocalFiles.createDirectories(directory);
-      Files.createLink(link, ObjectUris.toPath(file.getUri()));
-      directories.add(directory);
+    for (List<StagedFile> files :
+        Iterables.partition(StagedFiles.parseFiles(commit.pendingWrites()), LINKS_PER_SYNC)) {
+      Set<Path> directories = new HashSet<>();
+      for (StagedFile file : files) {
+        Path link = ObjectUris.toPath(directoryUri + file.getUri().substring(prefixLength));
+        Path directory = requireNonNull(link.getParent());
+        LocalFiles.createDirectories(directory);
+        Files.createLink(link, ObjectUris.toPath(file.getUri()));
+        directories.add(directory);
+      }
+      for (Path directory : directories) {
+        LocalFiles.syncDirectory(directory);
+      }
     }
-    for (Path directory : directories) {
-      LocalFiles.syncDirectory(directory);
-    }
-    if (directories.isEmpty()) {
+    if (Iterables.isEmpty(commit.pendingWrites())) {
       // A file without rows tells readers the columns.
       String emptyFileUri = directoryUri + "/part-empty" + target.format().getFileSuffix();
       new DataFileWriter(store, target.format(), target.layout().columns(), emptyFileUri, List.of())

@@ -1,6 +1,5 @@
 package dev.keelson.connectors.file.publish;
 
-import com.google.common.primitives.Longs;
 import dev.keelson.connectors.file.metadata.OutputDirectory;
 import dev.keelson.connectors.publish.FencingChecks;
 import dev.keelson.spi.publish.FencingToken;
@@ -12,19 +11,23 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
-import java.util.Objects;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Makes the rename of an output directory fail for a leader that has a successor.
+ * Makes the rename of an output directory fail for a publisher that has a successor.
  *
- * <p>Each leader has a directory named after its epoch, and renames only from there. A successor
- * creates its own and then moves the earlier ones away. A leader that checks its epoch after
+ * <p>Each publisher has a directory named after its token, and renames only from there. A successor
+ * creates its own and then moves the earlier ones away. A publisher that checks its token after
  * filling its directory therefore either sees the successor's directory, or loses the source of its
  * rename.
  */
 public final class DirectoryFence {
+  /** The epoch, and the attempt unless it is 0. */
+  private static final Pattern DIRECTORY_NAME = Pattern.compile("(\\d{1,18})(?:\\.(\\d{1,18}))?");
+
   private final String outputUri;
   private final FencingToken token;
   private final Path clusterDirectory;
@@ -35,39 +38,50 @@ public final class DirectoryFence {
     clusterDirectory = ObjectUris.toPath(target.getEpochsUri()).resolve(token.clusterId());
   }
 
-  public Path getEpochDirectory() {
-    return clusterDirectory.resolve(Long.toString(token.epoch()));
+  public Path getOwnDirectory() {
+    return getDirectory(token);
   }
 
-  public void fenceEarlierEpochs() throws IOException {
-    LocalFiles.createDirectories(getEpochDirectory());
-    checkEpoch();
-    for (long epoch : listEpochs()) {
-      if (epoch < token.epoch()) {
+  public void fenceEarlierTokens() throws IOException {
+    LocalFiles.createDirectories(getOwnDirectory());
+    checkToken();
+    for (FencingToken other : listTokens()) {
+      if (token.isAfter(other.epoch(), other.attempt())) {
         try {
           Files.move(
-              clusterDirectory.resolve(Long.toString(epoch)),
-              getEpochDirectory().resolve("fenced-" + UUID.randomUUID()),
+              getDirectory(other),
+              getOwnDirectory().resolve("fenced-" + UUID.randomUUID()),
               StandardCopyOption.ATOMIC_MOVE);
         } catch (NoSuchFileException _) {
-          // Another leader has moved one of the two directories.
-          checkEpoch();
+          // Another publisher has moved one of the two directories.
+          checkToken();
         }
       }
     }
   }
 
-  public void checkEpoch() throws IOException {
-    for (long epoch : listEpochs()) {
-      FencingChecks.checkEpoch(token, epoch, outputUri);
+  public void checkToken() throws IOException {
+    for (FencingToken other : listTokens()) {
+      FencingChecks.checkToken(token, other.epoch(), other.attempt(), outputUri);
     }
   }
 
-  private List<Long> listEpochs() throws IOException {
+  private Path getDirectory(FencingToken owner) {
+    return clusterDirectory.resolve(
+        owner.epoch() + (owner.attempt() == 0 ? "" : "." + owner.attempt()));
+  }
+
+  private List<FencingToken> listTokens() throws IOException {
     try (Stream<Path> directories = Files.list(clusterDirectory)) {
       return directories
-          .map(directory -> Longs.tryParse(String.valueOf(directory.getFileName())))
-          .filter(Objects::nonNull)
+          .map(directory -> DIRECTORY_NAME.matcher(String.valueOf(directory.getFileName())))
+          .filter(Matcher::matches)
+          .map(
+              name ->
+                  new FencingToken(
+                      token.clusterId(),
+                      Long.parseLong(name.group(1)),
+                      name.group(2) == null ? 0 : Long.parseLong(name.group(2))))
           .toList();
     }
   }

@@ -2,11 +2,13 @@ package dev.keelson.connectors.file.publish;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.Messages;
 import dev.keelson.formats.io.ObjectLookup;
+import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.protocol.connector.StagedFile;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUris;
@@ -14,23 +16,31 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
-import java.util.stream.Collectors;
 
 /** Checks and deletes staged files, for every sink that writes files. */
 public final class StagedFiles {
+  private static final int VERIFICATION_CHUNK_SIZE = 4096;
+
   private StagedFiles() {}
 
-  public static List<StagedFile> parseFiles(Iterable<ByteString> pendingWrites) {
-    return Messages.parseMessages(StagedFile.parser(), pendingWrites);
+  /** Returns a view that parses one file at a time. */
+  public static Iterable<StagedFile> parseFiles(Iterable<ByteString> pendingWrites) {
+    return Iterables.transform(
+        pendingWrites, write -> Messages.parseMessage(StagedFile.parser(), write));
   }
 
   /** Throws unless each of {@code files} exists with its recorded length. */
-  public static void verifyFiles(ObjectStore store, List<StagedFile> files) {
-    ObjectLookup.getObjects(
-        store,
-        files.stream().collect(Collectors.toMap(StagedFile::getUri, StagedFile::getLength)),
-        "Staged file");
+  public static void verifyFiles(ObjectStore store, Iterable<StagedFile> files) {
+    // One request per file, because the directory of a stream job can have millions of other files.
+    for (List<StagedFile> chunk : Iterables.partition(files, VERIFICATION_CHUNK_SIZE)) {
+      ParallelRequests.runInParallel(
+          chunk,
+          file ->
+              ObjectLookup.getObjects(
+                  store, Map.of(file.getUri(), file.getLength()), "Staged file"));
+    }
   }
 
   /** Throws unless this node may create files below {@code directoryUri}. Leaves nothing behind. */

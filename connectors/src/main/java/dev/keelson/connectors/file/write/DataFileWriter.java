@@ -56,6 +56,10 @@ public final class DataFileWriter implements BatchConsumer, AutoCloseable {
     }
   }
 
+  public long getRowCount() {
+    return file.getRowCount();
+  }
+
   public long getWrittenBytes() {
     return writer.getWrittenBytes();
   }

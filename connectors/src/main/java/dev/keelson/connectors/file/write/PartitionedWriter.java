@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +43,7 @@ public final class PartitionedWriter implements SinkWriter {
   private final TableLayout layout;
   private final String directoryUri;
   private final String writerName;
-  private final BatchConsumer validator;
+  private final Function<List<PartitionValue>, String> directoryFormatter;
   private final int[] storedIndexes;
   private final RowKeys partitionKeys;
   private final Map<ByteString, Partition> partitions = new LinkedHashMap<>();
@@ -51,19 +52,23 @@ public final class PartitionedWriter implements SinkWriter {
   private MemoryReservation memory = new FixedReservation();
   private long bufferedBytes;
   private long fileCount;
+  private long targetFileRowCount = Long.MAX_VALUE;
 
   /** The buffered rows of one partition, as {@link BatchCodec} blocks. */
   private record Partition(List<PartitionValue> values, List<byte[]> blocks) {}
 
-  /** Creates a writer whose {@code validator} throws for rows that the table cannot hold. */
+  /**
+   * Creates a writer whose {@code directoryFormatter} is like {@link
+   * PartitionPaths#formatDirectories}.
+   */
   public PartitionedWriter(
       ObjectStore store,
       FileFormat format,
       TableLayout layout,
       String directoryUri,
       String writerName,
-      BatchConsumer validator) {
-    this.validator = validator;
+      Function<List<PartitionValue>, String> directoryFormatter) {
+    this.directoryFormatter = directoryFormatter;
     this.store = store;
     this.format = format;
     this.layout = layout;
@@ -77,6 +82,12 @@ public final class PartitionedWriter implements SinkWriter {
   @Override
   public void setMemoryReservation(MemoryReservation reservation) {
     memory = reservation;
+    memory.setRevocationHandler(this::flushPartitions);
+  }
+
+  /** Ends each file at about {@code rowCount} rows, even if it is small. */
+  public void setTargetFileRowCount(long rowCount) {
+    targetFileRowCount = rowCount;
   }
 
   @Override
@@ -84,7 +95,7 @@ public final class PartitionedWriter implements SinkWriter {
     if (batch.getRowCount() == 0) {
       return;
     }
-    validator.addBatch(batch);
+
     if (layout.partitionIndexes().isEmpty()) {
       writeRows(List.of(), batch.selectColumns(storedIndexes));
       return;
@@ -159,14 +170,15 @@ public final class PartitionedWriter implements SinkWriter {
           "%s/%spart-%s-%d%s"
               .formatted(
                   directoryUri,
-                  PartitionPaths.formatDirectories(partitionValues),
+                  directoryFormatter.apply(partitionValues),
                   writerName,
                   fileCount++,
                   format.getFileSuffix());
       openFile = new DataFileWriter(store, format, layout.getStoredColumns(), uri, partitionValues);
     }
     openFile.addBatch(rows);
-    if (openFile.getWrittenBytes() >= TARGET_FILE_BYTES) {
+    if (openFile.getWrittenBytes() >= TARGET_FILE_BYTES
+        || openFile.getRowCount() >= targetFileRowCount) {
       completeOpenFile();
     }
   }

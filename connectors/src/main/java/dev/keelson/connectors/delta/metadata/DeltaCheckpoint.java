@@ -1,25 +1,21 @@
 package dev.keelson.connectors.delta.metadata;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
-import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.TypeKind;
-import dev.keelson.connectors.file.write.DataFileWriter;
 import dev.keelson.formats.parquet.ParquetFormat;
-import dev.keelson.protocol.connector.StagedFile;
 import dev.keelson.storage.ObjectMetadata;
 import java.util.List;
-import java.util.Optional;
-import java.util.stream.Gatherers;
+import java.util.function.Consumer;
 
-/** Reads classic and multi-part Parquet checkpoints of a Delta log, and writes classic ones. */
-public final class DeltaCheckpoints {
+/** Reads a classic or multi-part Parquet checkpoint of a Delta log. */
+public record DeltaCheckpoint(ParquetFormat format, List<ObjectMetadata> parts)
+    implements LogEntries {
+  /** The parsed actions of a larger checkpoint do not fit the cache of {@link DeltaFileIndex}. */
+  private static final long MAX_SMALL_BYTES = 1 << 20;
 
   private static final DataType STRINGS = DeltaSchema.createArrayType(DataType.VARCHAR);
   private static final DataType STRING_MAP =
@@ -73,70 +69,44 @@ public final class DeltaCheckpoints {
               "remove",
               new Field("path", DataType.VARCHAR),
               new Field("deletionTimestamp", DataType.BIGINT),
+              new Field("tags", STRING_MAP),
               new Field("dataChange", DataType.BOOLEAN),
               DELETION_VECTOR));
-  private static final List<Field> COLUMNS = ENTRY.type().fields();
-  private static final List<DataType> TYPES = COLUMNS.stream().map(Field::type).toList();
 
-  private final DeltaLogFiles files;
-  private final ParquetFormat format;
+  /** The type of a checkpoint's rows. */
+  public static final DataType ENTRY_TYPE = ENTRY.type();
 
-  public DeltaCheckpoints(DeltaLogFiles files, ParquetFormat format) {
-    this.files = files;
-    this.format = format;
+  boolean isLarge() {
+    return parts.stream().mapToLong(ObjectMetadata::length).sum() > MAX_SMALL_BYTES;
   }
 
-  /**
-   * Returns the version in {@code _last_checkpoint}, or 0. It may be outdated, and other engines do
-   * not write that file atomically.
-   */
-  public long readHintedVersion() {
-    Optional<byte[]> hint = files.store().readObject(files.getHintUri());
-    try {
-      return hint.map(
-              content ->
-                  DeltaJson.parseJson(new String(content, UTF_8), files.getHintUri())
-                      .path("version")
-                      .asLong())
-          .orElse(0L);
-    } catch (KeelsonException e) {
-      return 0;
+  @Override
+  public void forEachEntry(Consumer<JsonNode> output) {
+    readColumns(ENTRY_TYPE.fields(), output);
+  }
+
+  /** Emits the {@code protocol}, {@code metaData} and {@code txn} entries. */
+  void forEachNonFileEntry(Consumer<JsonNode> output) {
+    readColumns(ENTRY_TYPE.fields().subList(0, 3), output);
+  }
+
+  private void readColumns(List<Field> columns, Consumer<JsonNode> output) {
+    for (ObjectMetadata part : parts) {
+      format.readFile(part, columns, batch -> emitEntries(columns, batch, output));
     }
   }
 
-  public void writeCheckpoint(DeltaSnapshot snapshot) {
-    StagedFile file;
-    try (DataFileWriter writer =
-        new DataFileWriter(
-            files.store(),
-            format,
-            COLUMNS,
-            files.getCheckpointUri(snapshot.getVersion()),
-            List.of())) {
-      snapshot
-          .streamEntries()
-          .<List<?>>map(entry -> (List<?>) requireNonNull(DeltaJson.toValue(ENTRY.type(), entry)))
-          .gather(Gatherers.windowFixed(RowBatch.TARGET_ROW_COUNT))
-          .forEach(rows -> writer.addBatch(ColumnValues.createBatch(TYPES, rows)));
-      file = writer.completeFile();
+  private static void emitEntries(List<Field> columns, RowBatch batch, Consumer<JsonNode> output) {
+    for (int rowIndex = 0; rowIndex < batch.getRowCount(); rowIndex++) {
+      for (int index = 0; index < columns.size(); index++) {
+        Field column = columns.get(index);
+        Object action = ColumnValues.getObject(column.type(), batch.getColumn(index), rowIndex);
+        if (action != null) {
+          output.accept(
+              DeltaJson.createEntry(column.name(), DeltaJson.toJson(column.type(), action)));
+        }
+      }
     }
-    ObjectNode hint =
-        DeltaJson.createObject()
-            .put("version", snapshot.getVersion())
-            .put("size", file.getRowCount());
-    files.store().writeObject(files.getHintUri(), hint.toString().getBytes(UTF_8));
-  }
-
-  public void readCheckpoint(DeltaLogFiles.Checkpoint checkpoint, DeltaSnapshot snapshot) {
-    for (ObjectMetadata part : checkpoint.parts()) {
-      format.readFile(
-          part,
-          COLUMNS,
-          batch ->
-              ColumnValues.getRows(TYPES, batch)
-                  .forEach(row -> snapshot.applyEntry(DeltaJson.toJson(ENTRY.type(), row))));
-    }
-    snapshot.setVersion(checkpoint.version());
   }
 
   private static Field createRow(String name, Field... fields) {

@@ -4,7 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
-import com.google.protobuf.ByteString;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.RowBatch;
@@ -14,12 +15,27 @@ import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.protocol.connector.StagedFile;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** A live data file and the {@code add} action that it came from. */
-public record AddedFile(String uri, JsonNode action) {
-  public static AddedFile ofStagedFile(String tableUri, StagedFile file, boolean isDataChange) {
+/** An {@code add} action, or a {@code remove} action, which is also called a tombstone. */
+public record FileAction(String uri, JsonNode action, boolean isAdd) {
+  /** Marks a file that a stream job has replaced by its own upsert or compaction. */
+  private static final String SUPERSEDED_TAG = "keelson.superseded";
+
+  /** Returns the file action of a log entry, if it has one. */
+  public static Optional<FileAction> parseEntry(String tableUri, JsonNode entry) {
+    boolean isAdd = entry.hasNonNull("add");
+    JsonNode action = entry.path(isAdd ? "add" : "remove");
+    return action.isObject()
+        ? Optional.of(
+            new FileAction(
+                DeltaSnapshot.resolvePath(tableUri, action.path("path").asText()), action, isAdd))
+        : Optional.empty();
+  }
+
+  public static FileAction ofStagedFile(String tableUri, StagedFile file, boolean isDataChange) {
     String path =
         Splitter.on('/')
             .splitToStream(file.getUri().substring(tableUri.length() + 1))
@@ -36,7 +52,21 @@ public record AddedFile(String uri, JsonNode action) {
         .put("modificationTime", System.currentTimeMillis())
         .put("dataChange", isDataChange)
         .put("stats", DeltaJson.createObject().put("numRecords", file.getRowCount()).toString());
-    return new AddedFile(file.getUri(), action);
+    return new FileAction(file.getUri(), action, true);
+  }
+
+  /** Identifies the file's rows. Of the actions with one key, the last one counts. */
+  public HashCode getKey() {
+    return FingerprintMap.hashText(uri + DeltaDeletionVectors.getUniqueId(action));
+  }
+
+  /** A {@code remove} action may omit them. */
+  public boolean hasPartitionValues() {
+    return action.path("partitionValues").isObject();
+  }
+
+  public boolean isSuperseded() {
+    return action.path("tags").has(SUPERSEDED_TAG);
   }
 
   public long getSize() {
@@ -59,25 +89,36 @@ public record AddedFile(String uri, JsonNode action) {
   /**
    * Returns the values of {@code partitionColumns} in a form that does not depend on the writer.
    */
-  public ByteString getPartitionKey(List<Field> partitionColumns) {
+  public HashCode getPartitionKey(List<Field> partitionColumns) {
     Column[] values =
         partitionColumns.stream()
             .map(column -> PartitionPaths.findConstant(getPartitionValues(), column).orElseThrow())
             .toArray(Column[]::new);
-    return new RowKeys(IntStream.range(0, values.length).toArray())
-        .encodeKey(new RowBatch(1, values), 0);
+    return Hashing.murmur3_128()
+        .hashBytes(
+            new RowKeys(IntStream.range(0, values.length).toArray())
+                .encodeKey(new RowBatch(1, values), 0)
+                .toByteArray());
   }
 
-  public ObjectNode createAddEntry() {
-    return DeltaJson.createEntry("add", action);
+  public ObjectNode createEntry() {
+    return DeltaJson.createEntry(isAdd ? "add" : "remove", action);
   }
 
-  public ObjectNode createRemoveEntry(boolean isDataChange) {
+  public ObjectNode createRemoveEntry(boolean isDataChange, boolean isSuperseded) {
     ObjectNode removal =
         DeltaJson.createObject()
             .put("path", action.path("path").asText())
             .put("deletionTimestamp", System.currentTimeMillis())
-            .put("dataChange", isDataChange);
+            .put("dataChange", isDataChange)
+            .put("extendedFileMetadata", true)
+            .put("size", getSize());
+    removal.set(
+        "partitionValues",
+        hasPartitionValues() ? action.get("partitionValues") : DeltaJson.createObject());
+    if (isSuperseded) {
+      removal.putObject("tags").put(SUPERSEDED_TAG, "true");
+    }
     return DeltaJson.createEntry("remove", removal);
   }
 }

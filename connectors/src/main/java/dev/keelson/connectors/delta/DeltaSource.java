@@ -1,0 +1,140 @@
+package dev.keelson.connectors.delta;
+
+import com.google.common.base.Suppliers;
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.connectors.Messages;
+import dev.keelson.connectors.delta.metadata.DeltaListing;
+import dev.keelson.connectors.delta.metadata.DeltaLog;
+import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
+import dev.keelson.connectors.delta.metadata.FileGroupWriter;
+import dev.keelson.connectors.delta.metadata.FileSample;
+import dev.keelson.connectors.delta.read.DeltaFileReader;
+import dev.keelson.connectors.delta.read.FileGroupReader;
+import dev.keelson.connectors.file.FileTableSource;
+import dev.keelson.connectors.file.metadata.ConditionFilter;
+import dev.keelson.connectors.file.metadata.PartitionPaths;
+import dev.keelson.formats.RangeFilter;
+import dev.keelson.formats.parquet.ParquetFormat;
+import dev.keelson.protocol.connector.FileSplit;
+import dev.keelson.protocol.connector.PartitionValue;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.Split;
+import dev.keelson.spi.TableSource;
+import dev.keelson.spi.read.SplitReader;
+import java.util.Iterator;
+import java.util.List;
+import java.util.OptionalDouble;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Reads the version of a Delta table that is the latest at the first I/O. */
+final class DeltaSource implements TableSource.Bounded {
+  private final ConnectorContext context;
+  private final String tableUri;
+  private final ParquetFormat format;
+  private final Supplier<DeltaListing> listing;
+  private final FileTableSource files;
+
+  DeltaSource(
+      ConnectorContext context,
+      String tableUri,
+      ParquetFormat format,
+      List<Field> declaredColumns) {
+    this.context = context;
+    this.tableUri = tableUri;
+    this.format = format;
+    listing =
+        Suppliers.memoize(
+            () ->
+                DeltaListing.readLatestVersion(
+                    context.objectStore(),
+                    new DeltaLog(context, format, tableUri),
+                    declaredColumns));
+    files = new FileTableSource(declaredColumns, format, listing::get);
+  }
+
+  String getTableUri() {
+    return tableUri;
+  }
+
+  DeltaSnapshot getSnapshot() {
+    return listing.get().snapshot();
+  }
+
+  @Override
+  public List<Field> getColumns() {
+    return files.getColumns();
+  }
+
+  @Override
+  public List<Split> listSplits(int[] columns, List<Expression> conditions) {
+    RangeFilter filter = new ConditionFilter(getColumns(), conditions);
+    Predicate<List<PartitionValue>> partitionFilter =
+        values -> PartitionPaths.canMatch(values, filter);
+    FileSample sample = new FileSample();
+    listing.get().forEachFile(partitionFilter, sample::addFile);
+    if (sample.getFileCount() <= FileGroupWriter.MAX_SPLIT_COUNT
+        || context.plannedJobId().isEmpty()) {
+      return files.listSplits(columns, conditions);
+    }
+    List<Split> sampleSplits =
+        createFileReader().openFiles(sample.listFiles()).listSplits(columns, List.of());
+    String manifestUri =
+        context.getJobDirectory(context.plannedJobId().get()) + "/file-groups/" + UUID.randomUUID();
+    try (FileGroupWriter groups =
+        new FileGroupWriter(
+            context.objectStore().createUpload(manifestUri), sample, sampleSplits, conditions)) {
+      listing.get().forEachFile(partitionFilter, groups::addFile);
+      return groups.completeSplits(tableUri);
+    }
+  }
+
+  @Override
+  public Predicate<ByteString> createSplitFilter(List<Expression> conditions) {
+    Predicate<ByteString> fileFilter = files.createSplitFilter(conditions);
+    return split -> parseSplit(split).getIsFileGroup() || fileFilter.test(split);
+  }
+
+  @Override
+  public OptionalDouble estimateRangeFraction(int column, long min, long max) {
+    return files.estimateRangeFraction(column, min, max);
+  }
+
+  @Override
+  public OptionalLong estimateDistinctCount(int column) {
+    return files.estimateDistinctCount(column);
+  }
+
+  @Override
+  public SplitReader openSplits(List<ByteString> splits, int[] columns, MemoryReservation memory) {
+    // Either all splits of a scan are groups, or none is.
+    if (splits.isEmpty() || !parseSplit(splits.getFirst()).getIsFileGroup()) {
+      return files.openSplits(splits, columns, memory);
+    }
+    FileGroupReader reader = new FileGroupReader(createFileReader(), Ints.asList(columns), memory);
+    Iterator<ByteString> remainingSplits = splits.iterator();
+    return output -> reader.readGroup(parseSplit(remainingSplits.next()), output);
+  }
+
+  @Override
+  public void readSplit(ByteString split, int[] columns, BatchConsumer output) {
+    try (MemoryReservation memory = context.createMemoryReservation();
+        SplitReader reader = openSplits(List.of(split), columns, memory)) {
+      reader.readNextSplit(output);
+    }
+  }
+
+  private DeltaFileReader createFileReader() {
+    return new DeltaFileReader(context.objectStore(), format, getColumns());
+  }
+
+  private static FileSplit parseSplit(ByteString split) {
+    return Messages.parseMessage(FileSplit.parser(), split);
+  }
+}

@@ -1,0 +1,92 @@
+package dev.keelson.connectors.delta.metadata;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterators;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.storage.ObjectMetadata;
+import dev.keelson.storage.ObjectStore;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+
+/**
+ * The JSON file of one version. Only its first bytes stay in memory, since it can have millions of
+ * lines.
+ */
+public final class CommitFile implements LogEntries {
+  /** A commit of up to this size is read with one request. */
+  public static final int MAX_HEAD_BYTES = 256 << 10;
+
+  private static final int READ_BYTES = 2 << 20;
+
+  private final ObjectStore store;
+  private final String uri;
+  private final long length;
+  private final byte[] head;
+
+  public CommitFile(ObjectStore store, String uri, long length, byte[] head) {
+    this.store = store;
+    this.uri = uri;
+    this.length = length;
+    this.head = head;
+  }
+
+  static CommitFile readCommit(ObjectStore store, ObjectMetadata object) {
+    byte[] head = new byte[(int) Math.min(object.length(), MAX_HEAD_BYTES)];
+    store.readRange(object, 0, ByteBuffer.wrap(head));
+    return new CommitFile(store, object.uri(), object.length(), head);
+  }
+
+  /** Returns false if the file has been deleted or replaced. */
+  boolean isStored() {
+    return head.length == length
+        ? Arrays.equals(head, store.readObject(uri).orElse(null))
+        : findObject()
+            .filter(object -> Arrays.equals(head, readCommit(store, object).head))
+            .isPresent();
+  }
+
+  CommitFile withoutHead() {
+    return new CommitFile(store, uri, length, new byte[0]);
+  }
+
+  @Override
+  public void forEachEntry(Consumer<JsonNode> output) {
+    DeltaJson.parseEntries(
+        head.length == length ? new ByteArrayInputStream(head) : openObject(), uri, output);
+  }
+
+  private Optional<ObjectMetadata> findObject() {
+    return store.getMetadata(uri).filter(object -> object.length() == length);
+  }
+
+  private InputStream openObject() {
+    ObjectMetadata object =
+        findObject()
+            .orElseThrow(
+                () ->
+                    new KeelsonException(
+                        ErrorCode.INPUT_CHANGED,
+                        uri + " was changed or deleted while the Delta log was read"));
+    byte[] buffer = new byte[(int) Math.min(length, READ_BYTES)];
+    // The sequence asks for a range only after the previous one is consumed, so they share the
+    // buffer.
+    Iterator<InputStream> ranges =
+        Iterators.transform(
+            LongStream.iterate(0, position -> position < length, position -> position + READ_BYTES)
+                .iterator(),
+            position -> {
+              int count = (int) Math.min(READ_BYTES, length - position);
+              store.readRange(object, position, ByteBuffer.wrap(buffer, 0, count));
+              return new ByteArrayInputStream(buffer, 0, count);
+            });
+    return new SequenceInputStream(Iterators.asEnumeration(ranges));
+  }
+}

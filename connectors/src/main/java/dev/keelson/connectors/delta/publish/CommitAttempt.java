@@ -1,0 +1,204 @@
+package dev.keelson.connectors.delta.publish;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Iterables;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.delta.metadata.DeltaCompatibility;
+import dev.keelson.connectors.delta.metadata.DeltaJson;
+import dev.keelson.connectors.delta.metadata.DeltaLog;
+import dev.keelson.connectors.delta.metadata.DeltaProtocol;
+import dev.keelson.connectors.delta.metadata.DeltaSchema;
+import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
+import dev.keelson.connectors.delta.metadata.DeltaTarget;
+import dev.keelson.connectors.delta.metadata.FileAction;
+import dev.keelson.connectors.file.metadata.TableLayout;
+import dev.keelson.connectors.file.publish.StagedFiles;
+import dev.keelson.connectors.file.write.PartitionedWriter;
+import dev.keelson.connectors.publish.FencingChecks;
+import dev.keelson.connectors.write.RowChanges;
+import dev.keelson.connectors.write.RowStagingWriter;
+import dev.keelson.protocol.connector.StagedFile;
+import dev.keelson.protocol.plan.SinkDefinition.Mode;
+import dev.keelson.spi.publish.RejectedRow;
+import dev.keelson.spi.publish.SinkCommit;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Checks one commit against the log's snapshot, and produces the entries of the next version. */
+final class CommitAttempt implements AutoCloseable {
+  private final DeltaTarget target;
+  private final DeltaSnapshot snapshot;
+  private final SinkCommit commit;
+  private final Mode mode;
+
+  /** The job's columns, followed by those that only the table has. */
+  private final TableLayout tableLayout;
+
+  private final ReplacedFiles replacedFiles;
+  private final RowConstraints constraints;
+
+  /** Throws if the table's schema or properties rule out {@code commit}. */
+  CommitAttempt(DeltaTarget target, DeltaLog log, SinkCommit commit, boolean omitsRejectedRows) {
+    this.target = target;
+    this.commit = commit;
+    snapshot = log.getSnapshot();
+    // Only the first commit of a stream job creates or replaces the table.
+    mode =
+        commit.sequenceNumber() <= 1 || target.mode() == Mode.UPSERT ? target.mode() : Mode.APPEND;
+    checkMode();
+    // A batch job that rewrites rows without one of their columns would erase its values.
+    boolean allowsOmittedColumns = mode != Mode.OVERWRITE;
+    tableLayout =
+        definesSchema()
+            ? target.layout()
+            : DeltaCompatibility.resolveLayout(snapshot, target.layout(), allowsOmittedColumns);
+    constraints =
+        new RowConstraints(
+            target,
+            definesSchema() ? List.of() : DeltaCompatibility.listNotNullColumns(snapshot),
+            omitsRejectedRows);
+    replacedFiles = new ReplacedFiles(target, log, mode);
+  }
+
+  /** Makes the checks of {@link #writeEntries} without writing anything. */
+  void verifyCommit() {
+    replacedFiles.planRemovals(commit);
+    if (Iterables.isEmpty(commit.pendingWrites())) {
+      return;
+    }
+    if (mode == Mode.UPSERT) {
+      RowStagingWriter.verifyRows(target.getStore(), commit.pendingWrites());
+      if (constraints.canRejectRows()) {
+        RowStagingWriter.readRows(
+            target.getStore(),
+            commit.pendingWrites(),
+            changes -> constraints.rejectRows(RowChanges.selectRows(changes, false)));
+      }
+      return;
+    }
+    for (StagedFile file : verifyStagedFiles()) {
+      if (!constraints.acceptsFile(file)) {
+        constraints.filterFile(file, _ -> {});
+      }
+    }
+  }
+
+  void writeEntries(RewrittenFiles rewrittenFiles, Consumer<JsonNode> output) {
+    replacedFiles.planRemovals(commit);
+    if (definesSchema()) {
+      DeltaProtocol.createUpgrade(snapshot, target.layout().columns())
+          .ifPresent(protocol -> output.accept(DeltaJson.createEntry("protocol", protocol)));
+      output.accept(DeltaJson.createEntry("metaData", createMetadata()));
+    }
+    if (mode == Mode.REPLACE && !isRewrite()) {
+      DeltaTransactions.getStreamOwnerIds(snapshot)
+          .forEach(ownerId -> output.accept(DeltaTransactions.createReleaseEntry(ownerId)));
+    }
+    DeltaTransactions.createMarkerEntries(commit).forEach(output);
+    Consumer<StagedFile> addedFiles =
+        file -> output.accept(FileAction.ofStagedFile(target.tableUri(), file, true).createEntry());
+    if (mode == Mode.UPSERT) {
+      try (DeltaMerger merger =
+          new DeltaMerger(
+              target, tableLayout, rewrittenFiles.createWriter(tableLayout), addedFiles)) {
+        merger.mergeChanges(
+            snapshot,
+            commit.pendingWrites(),
+            constraints,
+            file -> output.accept(file.createRemoveEntry(true, commit.isStream())));
+      }
+      return;
+    }
+    Iterable<StagedFile> stagedFiles = verifyStagedFiles();
+    replacedFiles.forEachFile(file -> output.accept(file.createRemoveEntry(true, false)));
+    for (StagedFile file : stagedFiles) {
+      if (constraints.acceptsFile(file)) {
+        addedFiles.accept(file);
+      } else {
+        try (PartitionedWriter writer = rewrittenFiles.createWriter(target.layout())) {
+          constraints.filterFile(file, writer);
+          writer.completeFiles().forEach(addedFiles);
+        }
+      }
+    }
+  }
+
+  String getOperation() {
+    return isRewrite() ? "REWRITE" : mode.name();
+  }
+
+  boolean isBlindAppend() {
+    return mode == Mode.APPEND && target.readSet().getScansCount() == 0;
+  }
+
+  List<RejectedRow> getRejectedRows() {
+    return constraints.getRejectedRows();
+  }
+
+  @Override
+  public void close() {
+    replacedFiles.close();
+    constraints.close();
+  }
+
+  /**
+   * Another engine's VACUUM deletes uncommitted files, so a commit that was delayed may have lost
+   * some.
+   */
+  private Iterable<StagedFile> verifyStagedFiles() {
+    replacedFiles.checkEmptiedPartitions();
+    Iterable<StagedFile> files = StagedFiles.parseFiles(commit.pendingWrites());
+    StagedFiles.verifyFiles(target.getStore(), files);
+    return files;
+  }
+
+  private boolean definesSchema() {
+    return !snapshot.exists() || mode == Mode.REPLACE;
+  }
+
+  /**
+   * Returns whether the job replaces rows by ones computed from them, which a stream job can
+   * follow.
+   */
+  private boolean isRewrite() {
+    return target.readSet().getScansCount() > 0
+        && (mode == Mode.OVERWRITE
+            || (mode == Mode.REPLACE
+                && DeltaCompatibility.hasSameLayout(snapshot, target.layout())));
+  }
+
+  private void checkMode() {
+    String tableName = target.getDisplayName();
+    if (mode == Mode.CREATE && snapshot.exists()) {
+      throw new KeelsonException(
+          ErrorCode.SINK_CONFLICT,
+          tableName + " already exists; use CREATE OR REPLACE TABLE or INSERT INTO");
+    }
+    if (mode != Mode.APPEND
+        && Boolean.parseBoolean(snapshot.getProperty("delta.appendOnly").orElse("false"))) {
+      throw new KeelsonException(
+          ErrorCode.SINK_CONFLICT, tableName + " has delta.appendOnly set and refuses " + mode);
+    }
+    FencingChecks.checkStreamOwner(
+        commit, DeltaTransactions.getStreamOwnerIds(snapshot), tableName);
+  }
+
+  /** Keeps the identity and the properties of a table that is replaced. */
+  private ObjectNode createMetadata() {
+    ObjectNode metadata = snapshot.getMetadata().deepCopy();
+    if (!snapshot.exists()) {
+      metadata
+          .put("id", UUID.randomUUID().toString())
+          .put("createdTime", System.currentTimeMillis());
+      metadata.putObject("format").put("provider", "parquet").putObject("options");
+      target.retention().addProperties(metadata.putObject("configuration"), commit.isStream());
+    }
+    metadata.put("schemaString", DeltaSchema.encodeColumns(target.layout().columns()).toString());
+    ArrayNode partitionColumns = metadata.putArray("partitionColumns");
+    target.layout().getPartitionColumns().forEach(column -> partitionColumns.add(column.name()));
+    return metadata;
+  }
+}

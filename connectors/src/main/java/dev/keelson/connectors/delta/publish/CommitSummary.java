@@ -1,0 +1,69 @@
+package dev.keelson.connectors.delta.publish;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.keelson.connectors.delta.metadata.CommitFile;
+import dev.keelson.connectors.delta.metadata.DeltaJson;
+
+/** What kind of change a commit of any engine makes. */
+final class CommitSummary {
+  private JsonNode information = DeltaJson.createObject();
+  private boolean changesData;
+  private boolean removesFiles;
+
+  CommitSummary(CommitFile commit) {
+    commit.forEachEntry(
+        entry -> {
+          if (entry.hasNonNull("commitInfo")) {
+            information = entry.get("commitInfo");
+          }
+          JsonNode file = entry.path(entry.hasNonNull("add") ? "add" : "remove");
+          changesData |= file.isObject() && file.path("dataChange").asBoolean(true);
+          removesFiles |= entry.hasNonNull("remove");
+        });
+  }
+
+  /** False for a compaction, which only moves rows between files. */
+  boolean changesData() {
+    return changesData;
+  }
+
+  /**
+   * Returns whether the commit adds rows that do not depend on the table. Not every engine sets the
+   * flag.
+   */
+  boolean isBlindAppend() {
+    return !removesFiles && information.path("isBlindAppend").asBoolean(hasMode("APPEND"));
+  }
+
+  boolean isRestore() {
+    return getOperation().equals("RESTORE");
+  }
+
+  /** Returns whether the commit discards all rows of the table, whatever they are. */
+  boolean discardsAllRows(boolean isPartitioned) {
+    return removesFiles
+        && (getOperation().contains("REPLACE")
+            || getOperation().equals("TRUNCATE")
+            || (hasMode("OVERWRITE")
+                && !isPartitioned
+                && !information.path("operationParameters").hasNonNull("predicate")));
+  }
+
+  boolean isWrittenByKeelson() {
+    return information.path("engineInfo").asText().equals(DeltaLogWriter.ENGINE_NAME);
+  }
+
+  /** A commit without a time never expires. */
+  long getTimeMillis() {
+    return information.path("timestamp").asLong(Long.MAX_VALUE);
+  }
+
+  String getOperation() {
+    return information.path("operation").asText("unknown operation");
+  }
+
+  private boolean hasMode(String mode) {
+    return getOperation().equals(mode)
+        || information.at("/operationParameters/mode").asText().equalsIgnoreCase(mode);
+  }
+}

@@ -1,0 +1,38 @@
+package dev.keelson.connectors.delta.publish;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
+import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
+import dev.keelson.connectors.delta.metadata.FileAction;
+import dev.keelson.protocol.connector.StagedFile;
+import dev.keelson.storage.ObjectStore;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Files that hold the same rows as {@code removedFiles}. */
+record Compaction(List<StagedFile> addedFiles, List<FileAction> removedFiles) {
+  /** Returns false if another commit has removed one of the inputs. */
+  boolean hasLiveInputs(DeltaSnapshot snapshot) {
+    Set<String> missingUris = new HashSet<>(Lists.transform(removedFiles, FileAction::uri));
+    snapshot.getFiles().forEachCachedFile(file -> missingUris.remove(file.uri()));
+    if (!missingUris.isEmpty()) {
+      snapshot.getFiles().forEachFile(file -> missingUris.remove(file.uri()));
+    }
+    return missingUris.isEmpty();
+  }
+
+  List<ObjectNode> createEntries(String tableUri) {
+    return Stream.concat(
+            removedFiles.stream().map(file -> file.createRemoveEntry(false, true)),
+            addedFiles.stream()
+                .map(file -> FileAction.ofStagedFile(tableUri, file, false).createEntry()))
+        .toList();
+  }
+
+  /** Deletes the result of a compaction that is known not to be in the log. */
+  void deleteAddedFiles(ObjectStore store) {
+    store.deleteObjects(addedFiles.stream().map(StagedFile::getUri).toList());
+  }
+}

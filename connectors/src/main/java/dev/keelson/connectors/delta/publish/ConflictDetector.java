@@ -1,0 +1,171 @@
+package dev.keelson.connectors.delta.publish;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.delta.metadata.CommitFile;
+import dev.keelson.connectors.delta.metadata.DeltaCompatibility;
+import dev.keelson.connectors.delta.metadata.DeltaLog;
+import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
+import dev.keelson.connectors.delta.metadata.DeltaTarget;
+import dev.keelson.connectors.delta.metadata.FileAction;
+import dev.keelson.connectors.delta.metadata.FingerprintMap;
+import dev.keelson.connectors.file.metadata.ConditionFilter;
+import dev.keelson.connectors.file.metadata.PartitionPaths;
+import dev.keelson.formats.RangeFilter;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.connector.PartitionValue;
+import dev.keelson.protocol.plan.ReadSet;
+import dev.keelson.protocol.plan.SinkDefinition.Mode;
+import java.util.HashSet;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Checks one commit against the versions after the one that its job has read.
+ *
+ * <p>A job that does not read its table is serialized at its commit, and has no conflicts. One that
+ * does is serialized before the concurrent blind appends, whose files it keeps. Any other change to
+ * a partition that it reads or replaces is a conflict.
+ */
+final class ConflictDetector implements AutoCloseable {
+  private final DeltaTarget target;
+  private final DeltaLog log;
+  private final List<ReadSet.Scan> scans;
+  private final List<RangeFilter> scanFilters;
+  private final LongSummaryStatistics readVersions;
+  private final Predicate<FileAction> isReplaced;
+
+  /** The files in the job's partitions whose rows were appended after it read the table. */
+  private final FingerprintMap laterFiles;
+
+  private boolean precedesAppend;
+
+  /**
+   * {@code isReplaced} matches the files of the partitions from which the commit may remove rows.
+   */
+  ConflictDetector(DeltaTarget target, DeltaLog log, Predicate<FileAction> isReplaced) {
+    this.target = target;
+    this.log = log;
+    this.isReplaced = isReplaced;
+    scans = target.readSet().getScansList();
+    scanFilters = scans.stream().map(ConflictDetector::createFilter).toList();
+    readVersions = scans.stream().mapToLong(ReadSet.Scan::getTableVersion).summaryStatistics();
+    laterFiles = new FingerprintMap(target.context().createMemoryReservation(), 0);
+  }
+
+  static RangeFilter createFilter(ReadSet.Scan scan) {
+    return new ConditionFilter(
+        TypeCodec.decodeFields(scan.getColumnsList()), scan.getConditionsList());
+  }
+
+  /** Throws {@code SINK_CONFLICT} unless the commit can follow the log's snapshot. */
+  void checkConflicts() {
+    if (scans.isEmpty()) {
+      return;
+    }
+    DeltaSnapshot snapshot = log.getSnapshot();
+    if (snapshot.getVersion() < readVersions.getMax()
+        || scans.stream()
+            .anyMatch(scan -> scan.getSchemaFingerprint() != snapshot.getSchemaFingerprint())) {
+      throw createConflictError("deleted the table or changed its schema");
+    }
+    for (long version = readVersions.getMin() + 1; version <= snapshot.getVersion(); version++) {
+      checkVersion(version);
+    }
+  }
+
+  /** After {@link #checkConflicts}, returns whether the commit must keep {@code file}. */
+  boolean isAppendedLater(FileAction file) {
+    return precedesAppend && laterFiles.containsKey(file.getKey());
+  }
+
+  @Override
+  public void close() {
+    laterFiles.close();
+  }
+
+  private void checkVersion(long version) {
+    CommitFile commit =
+        log.getFiles()
+            .readCommit(version)
+            .orElseThrow(() -> createConflictError("deleted the log of version " + version));
+    CommitSummary summary = new CommitSummary(commit);
+    String description = "in version %d (%s)".formatted(version, summary.getOperation());
+    if (!summary.changesData()) {
+      trackCompaction(commit, description);
+      return;
+    }
+    // This commit may have read the appended rows but not the job's, which no serial order allows.
+    if (precedesAppend && !summary.isBlindAppend()) {
+      throw createConflictError("changed the table " + description);
+    }
+    boolean canFollowJob =
+        summary.isBlindAppend() && version > readVersions.getMax() && canKeepAppends();
+    forEachRelevantAction(
+        commit,
+        file -> {
+          if (!canFollowJob) {
+            throw createConflictError(
+                "changed rows that this job reads or replaces " + description);
+          }
+          precedesAppend = true;
+          laterFiles.addKey(file.getKey());
+        });
+  }
+
+  /** An upsert could replace an appended row, and a new layout would not fit the appended files. */
+  private boolean canKeepAppends() {
+    return target.mode() == Mode.REPLACE
+        ? DeltaCompatibility.hasSameLayout(log.getSnapshot(), target.layout())
+        : target.mode() != Mode.UPSERT;
+  }
+
+  /**
+   * A compaction is harmless unless it mixes rows that the commit removes with rows that it keeps.
+   */
+  private void trackCompaction(CommitFile commit, String description) {
+    if (!precedesAppend || target.mode() == Mode.APPEND) {
+      return;
+    }
+    Set<Boolean> inputsAreLater = new HashSet<>();
+    forEachRelevantAction(
+        commit,
+        file -> {
+          if (!file.isAdd()) {
+            inputsAreLater.add(isAppendedLater(file));
+          }
+        });
+    if (inputsAreLater.size() > 1) {
+      throw createConflictError(
+          "compacted files that this job replaces together with newer ones " + description);
+    }
+    if (inputsAreLater.contains(true)) {
+      forEachRelevantAction(commit, file -> laterFiles.addKey(file.getKey()));
+    }
+  }
+
+  private void forEachRelevantAction(CommitFile commit, Consumer<FileAction> output) {
+    commit.forEachEntry(
+        entry ->
+            FileAction.parseEntry(target.tableUri(), entry)
+                .filter(this::isRelevant)
+                .ifPresent(output));
+  }
+
+  private boolean isRelevant(FileAction file) {
+    List<PartitionValue> values = file.getPartitionValues();
+    return values.isEmpty()
+        || scanFilters.stream().anyMatch(filter -> PartitionPaths.canMatch(values, filter))
+        || isReplaced.test(file);
+  }
+
+  private KeelsonException createConflictError(String change) {
+    return new KeelsonException(
+        ErrorCode.SINK_CONFLICT,
+        "This job read version %d of %s, and a concurrent writer has %s. The job has not changed the table; run it again"
+            .formatted(readVersions.getMin(), target.getDisplayName(), change));
+  }
+}

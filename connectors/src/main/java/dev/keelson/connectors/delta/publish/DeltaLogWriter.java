@@ -1,0 +1,152 @@
+package dev.keelson.connectors.delta.publish;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.connectors.delta.metadata.CommitFile;
+import dev.keelson.connectors.delta.metadata.DeltaCheckpoint;
+import dev.keelson.connectors.delta.metadata.DeltaJson;
+import dev.keelson.connectors.delta.metadata.DeltaLog;
+import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
+import dev.keelson.connectors.delta.metadata.FileAction;
+import dev.keelson.connectors.delta.metadata.LogEntries;
+import dev.keelson.connectors.file.write.DataFileWriter;
+import dev.keelson.formats.parquet.ParquetFormat;
+import dev.keelson.storage.ChunkBuffer;
+import dev.keelson.storage.ObjectStore;
+import dev.keelson.storage.ObjectUpload;
+import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Writes commits and checkpoints of any size in bounded memory. */
+final class DeltaLogWriter {
+  static final String ENGINE_NAME = "Keelson";
+
+  private final DeltaLog log;
+  private final ParquetFormat format;
+  private final ObjectStore store;
+
+  DeltaLogWriter(DeltaLog log, ParquetFormat format) {
+    this.log = log;
+    this.format = format;
+    store = log.getFiles().store();
+  }
+
+  /**
+   * Tries to create the version after the snapshot's. After false, only a refreshed snapshot tells
+   * whether the table has {@code entries}.
+   */
+  boolean tryCommit(String operation, boolean isBlindAppend, LogEntries entries) {
+    ObjectNode information =
+        DeltaJson.createObject()
+            .put("timestamp", System.currentTimeMillis())
+            .put("operation", operation)
+            .put("isBlindAppend", isBlindAppend)
+            .put("engineInfo", ENGINE_NAME)
+            .put("txnId", UUID.randomUUID().toString());
+    try (CommitUpload commit =
+        new CommitUpload(log.getFiles().getCommitUri(log.getSnapshot().getVersion() + 1))) {
+      commit.addEntry(DeltaJson.createEntry("commitInfo", information));
+      entries.forEachEntry(commit::addEntry);
+      return commit.completeIfAbsent().map(log::confirmCommit).orElse(false);
+    }
+  }
+
+  /** Writes a checkpoint of the snapshot without the tombstones that match {@code isExpired}. */
+  void writeCheckpoint(Predicate<FileAction> isExpired) {
+    DeltaSnapshot snapshot = log.getSnapshot();
+    String uri = log.getFiles().getCheckpointUri(snapshot.getVersion());
+    List<Field> columns = DeltaCheckpoint.ENTRY_TYPE.fields();
+    List<DataType> types = columns.stream().map(Field::type).toList();
+    ObjectNode hint = DeltaJson.createObject().put("version", snapshot.getVersion());
+    try (DataFileWriter writer = new DataFileWriter(store, format, columns, uri, List.of())) {
+      ChunkBuffer<List<?>> rows =
+          new ChunkBuffer<>(
+              RowBatch.TARGET_ROW_COUNT,
+              chunk -> writer.addBatch(ColumnValues.createBatch(types, chunk)));
+      Consumer<JsonNode> output =
+          entry ->
+              rows.accept(
+                  (List<?>) requireNonNull(DeltaJson.toValue(DeltaCheckpoint.ENTRY_TYPE, entry)));
+      output.accept(DeltaJson.createEntry("protocol", snapshot.getProtocol()));
+      output.accept(DeltaJson.createEntry("metaData", snapshot.getMetadata()));
+      snapshot
+          .getTransactions()
+          .values()
+          .forEach(action -> output.accept(DeltaJson.createEntry("txn", action)));
+      snapshot
+          .getFiles()
+          .forEachAction(
+              action -> {
+                if (!isExpired.test(action)) {
+                  output.accept(action.createEntry());
+                }
+              });
+      rows.flush();
+      hint.put("size", writer.completeFile().getRowCount());
+    }
+    store.writeObject(log.getFiles().getHintUri(), hint.toString().getBytes(UTF_8));
+    store.getMetadata(uri).ifPresent(log::restartFromCheckpoint);
+  }
+
+  /** Buffers a commit, and starts an upload only if it outgrows a single request. */
+  private final class CommitUpload implements AutoCloseable {
+    private final String uri;
+    private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+    private @Nullable ObjectUpload upload;
+    private byte[] head = new byte[0];
+    private long length;
+
+    CommitUpload(String uri) {
+      this.uri = uri;
+    }
+
+    void addEntry(JsonNode entry) {
+      buffer.writeBytes((entry + "\n").getBytes(UTF_8));
+      if (buffer.size() > CommitFile.MAX_HEAD_BYTES) {
+        if (upload == null) {
+          upload = store.createUpload(uri);
+          head = Arrays.copyOf(buffer.toByteArray(), CommitFile.MAX_HEAD_BYTES);
+        }
+        flushBuffer(upload);
+      }
+    }
+
+    Optional<CommitFile> completeIfAbsent() {
+      boolean isCreated;
+      if (upload == null) {
+        head = buffer.toByteArray();
+        length = head.length;
+        isCreated = store.putIfAbsent(uri, head);
+      } else {
+        flushBuffer(upload);
+        isCreated = upload.completeIfAbsent();
+      }
+      return isCreated ? Optional.of(new CommitFile(store, uri, length, head)) : Optional.empty();
+    }
+
+    @Override
+    public void close() {
+      if (upload != null) {
+        upload.close();
+      }
+    }
+
+    private void flushBuffer(ObjectUpload output) {
+      output.write(buffer.toByteArray(), 0, buffer.size());
+      length += buffer.size();
+      buffer.reset();
+    }
+  }
+}

@@ -1,0 +1,157 @@
+package dev.keelson.connectors.delta.publish;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.delta.metadata.DeltaJson;
+import dev.keelson.connectors.delta.metadata.DeltaRetention;
+import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
+import dev.keelson.connectors.publish.CommitMarker;
+import dev.keelson.connectors.publish.FencingChecks;
+import dev.keelson.spi.publish.FencingToken;
+import dev.keelson.spi.publish.SinkCommit;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Keeps fencing tokens and commit markers in {@code txn} actions, which every Delta writer carries
+ * through checkpoints and overwrites.
+ */
+final class DeltaTransactions {
+  private static final String EPOCH_PREFIX = "keelson/v1/epoch/";
+  private static final String ATTEMPT_PREFIX = "keelson/v1/attempt/";
+  private static final String STREAM_PREFIX = "keelson/v1/stream/";
+  private static final String BATCH_PREFIX = "keelson/v1/batch/";
+  private static final String DIGEST_PREFIX = "keelson/v1/digest/";
+
+  /** Far longer than a decided commit stays unconfirmed, after which nothing reads its marker. */
+  private static final Duration BATCH_MARKER_RETENTION = Duration.ofDays(30);
+
+  /** With this property, other engines drop older {@code txn} actions from their checkpoints. */
+  private static final String RETENTION_PROPERTY = "delta.setTransactionRetentionDuration";
+
+  private static final Duration MIN_RETENTION = Duration.ofDays(7);
+  private static final Duration RENEWAL_INTERVAL = Duration.ofDays(1);
+
+  private DeltaTransactions() {}
+
+  /** Throws {@code STALE_EPOCH} if the table has seen a higher token than {@code token}. */
+  static void checkToken(DeltaSnapshot snapshot, FencingToken token, String tableName) {
+    FencingChecks.checkToken(
+        token, getEpoch(snapshot, token), getAttempt(snapshot, token), tableName);
+  }
+
+  static boolean hasSeenToken(DeltaSnapshot snapshot, FencingToken token) {
+    return !token.isAfter(getEpoch(snapshot, token), getAttempt(snapshot, token));
+  }
+
+  /**
+   * Refuses a table that could forget a token or a marker while a commit is still being retried.
+   */
+  static void checkRetention(DeltaSnapshot snapshot) {
+    Optional<String> text = snapshot.getProperty(RETENTION_PROPERTY);
+    if (text.isPresent()
+        && text.flatMap(DeltaRetention::parseInterval)
+                .orElse(Duration.ZERO)
+                .compareTo(MIN_RETENTION)
+            < 0) {
+      throw new KeelsonException(
+          ErrorCode.UNSUPPORTED,
+          "Cannot write Delta table %s exactly once: %s is '%s'; unset it, or set at least 'interval %d days'"
+              .formatted(
+                  snapshot.getTableUri(), RETENTION_PROPERTY, text.get(), MIN_RETENTION.toDays()));
+    }
+  }
+
+  /** Returns fresh copies of the marker of {@code lastCommit}, if it is old and can expire. */
+  static List<ObjectNode> createRenewalEntries(DeltaSnapshot snapshot, SinkCommit lastCommit) {
+    JsonNode marker = snapshot.getTransactions().get(getSequenceId(lastCommit));
+    if (marker == null
+        || snapshot.getProperty(RETENTION_PROPERTY).isEmpty()
+        || System.currentTimeMillis() - marker.path("lastUpdated").asLong()
+            < RENEWAL_INTERVAL.toMillis()) {
+      return List.of();
+    }
+    return Stream.of(getSequenceId(lastCommit), DIGEST_PREFIX + lastCommit.ownerId())
+        .map(id -> createEntry(id, snapshot.getTransactionVersion(id)))
+        .toList();
+  }
+
+  static List<ObjectNode> createTokenEntries(FencingToken token) {
+    return List.of(
+        createEntry(EPOCH_PREFIX + token.clusterId(), token.epoch()),
+        createEntry(ATTEMPT_PREFIX + token.clusterId(), token.attempt()));
+  }
+
+  static boolean hasStreamMarker(DeltaSnapshot snapshot) {
+    return snapshot.getTransactions().keySet().stream()
+        .anyMatch(id -> id.startsWith(STREAM_PREFIX));
+  }
+
+  static CommitMarker getMarker(DeltaSnapshot snapshot, SinkCommit commit) {
+    return new CommitMarker(
+        snapshot.getTransactionVersion(getSequenceId(commit)),
+        snapshot.getTransactionVersion(DIGEST_PREFIX + commit.ownerId()));
+  }
+
+  static List<ObjectNode> createMarkerEntries(SinkCommit commit) {
+    return List.of(
+        createEntry(getSequenceId(commit), commit.sequenceNumber()),
+        createEntry(DIGEST_PREFIX + commit.ownerId(), CommitMarker.ofCommit(commit).digest()));
+  }
+
+  /** Returns whether {@code entry} sets the marker of the owner of {@code commit}. */
+  static boolean isMarkerEntry(JsonNode entry, SinkCommit commit) {
+    return entry.has("txn") && entry.at("/txn/appId").asText().equals(getSequenceId(commit));
+  }
+
+  static List<String> getStreamOwnerIds(DeltaSnapshot snapshot) {
+    return snapshot.getTransactions().keySet().stream()
+        .filter(id -> id.startsWith(STREAM_PREFIX) && snapshot.getTransactionVersion(id) > 0)
+        .map(id -> id.substring(STREAM_PREFIX.length()))
+        .toList();
+  }
+
+  /** Records that the table no longer holds the results of a stream job. */
+  static ObjectNode createReleaseEntry(String streamOwnerId) {
+    return createEntry(STREAM_PREFIX + streamOwnerId, 0);
+  }
+
+  /** Keeps the markers of old batch jobs out of the next checkpoint. */
+  static void expireBatchMarkers(DeltaSnapshot snapshot) {
+    long cutoffMillis = System.currentTimeMillis() - BATCH_MARKER_RETENTION.toMillis();
+    Map<String, JsonNode> transactions = snapshot.getTransactions();
+    for (Map.Entry<String, JsonNode> entry : Map.copyOf(transactions).entrySet()) {
+      if (entry.getKey().startsWith(BATCH_PREFIX)
+          && entry.getValue().path("lastUpdated").asLong(Long.MAX_VALUE) < cutoffMillis) {
+        transactions.remove(entry.getKey());
+        transactions.remove(DIGEST_PREFIX + entry.getKey().substring(BATCH_PREFIX.length()));
+      }
+    }
+  }
+
+  private static long getEpoch(DeltaSnapshot snapshot, FencingToken token) {
+    return snapshot.getTransactionVersion(EPOCH_PREFIX + token.clusterId());
+  }
+
+  private static long getAttempt(DeltaSnapshot snapshot, FencingToken token) {
+    return snapshot.getTransactionVersion(ATTEMPT_PREFIX + token.clusterId());
+  }
+
+  private static String getSequenceId(SinkCommit commit) {
+    return (commit.isStream() ? STREAM_PREFIX : BATCH_PREFIX) + commit.ownerId();
+  }
+
+  private static ObjectNode createEntry(String applicationId, long version) {
+    return DeltaJson.createEntry(
+        "txn",
+        DeltaJson.createObject()
+            .put("appId", applicationId)
+            .put("version", version)
+            .put("lastUpdated", System.currentTimeMillis()));
+  }
+}

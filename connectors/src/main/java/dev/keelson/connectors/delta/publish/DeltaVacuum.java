@@ -1,0 +1,102 @@
+package dev.keelson.connectors.delta.publish;
+
+import dev.keelson.connectors.delta.metadata.DeltaRetention;
+import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
+import dev.keelson.connectors.delta.metadata.DeltaTarget;
+import dev.keelson.connectors.delta.metadata.FileAction;
+import dev.keelson.connectors.file.publish.StagedFiles;
+import dev.keelson.storage.ChunkBuffer;
+import dev.keelson.storage.ObjectStore;
+import dev.keelson.storage.ObjectUris;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
+
+/**
+ * Deletes the data files that were removed longer ago than their retention and than any job's pin.
+ */
+final class DeltaVacuum {
+  /** The paths of staged and of rewritten files, relative to the table. */
+  private static final Pattern KEELSON_PATH =
+      Pattern.compile("/(job-[^/]+|merged)/(.*/)?part-[^/]+");
+
+  private final DeltaTarget target;
+  private final RewrittenFiles rewrittenFiles;
+  private final boolean hasShortHistory;
+  private final long cutoffMillis;
+  private final long supersededCutoffMillis;
+
+  /** Files that were removed after {@code maxCutoffMillis} stay. */
+  DeltaVacuum(
+      DeltaTarget target,
+      DeltaSnapshot snapshot,
+      RewrittenFiles rewrittenFiles,
+      long maxCutoffMillis) {
+    this.target = target;
+    this.rewrittenFiles = rewrittenFiles;
+    hasShortHistory = DeltaRetention.hasShortHistory(snapshot);
+    cutoffMillis = Math.min(maxCutoffMillis, computeCutoffMillis(snapshot, false));
+    supersededCutoffMillis = Math.min(maxCutoffMillis, computeCutoffMillis(snapshot, true));
+  }
+
+  /**
+   * Returns whether {@code action} is the tombstone of a file that this deletes. Other engines need
+   * the rest.
+   */
+  boolean isExpired(FileAction action) {
+    if (action.isAdd()
+        || action.action().hasNonNull("deletionVector")
+        || !isInsideTable(action.uri())) {
+      return false;
+    }
+    boolean isOwnFile =
+        KEELSON_PATH.matcher(action.uri().substring(target.tableUri().length())).matches();
+    boolean expiresEarly =
+        action.isSuperseded() && (hasShortHistory || rewrittenFiles.containsUri(action.uri()));
+    return (isOwnFile || target.retention().vacuumOption().isPresent())
+        && action.action().path("deletionTimestamp").asLong(Long.MAX_VALUE)
+            <= (expiresEarly ? supersededCutoffMillis : cutoffMillis);
+  }
+
+  /** Returns whether a file has expired. */
+  boolean deleteExpiredFiles(DeltaSnapshot snapshot) {
+    AtomicBoolean hasExpiredFiles = new AtomicBoolean();
+    ChunkBuffer<String> deletions =
+        new ChunkBuffer<>(ObjectStore.DELETION_CHUNK_SIZE, this::deleteFiles);
+    snapshot
+        .getFiles()
+        .forEachAction(
+            action -> {
+              if (isExpired(action)) {
+                hasExpiredFiles.set(true);
+                deletions.accept(action.uri());
+              }
+            });
+    deletions.flush();
+    return hasExpiredFiles.get();
+  }
+
+  private long computeCutoffMillis(DeltaSnapshot snapshot, boolean isStreamRewrite) {
+    return target
+        .retention()
+        .findVacuumRetention(snapshot, isStreamRewrite)
+        .map(retention -> System.currentTimeMillis() - retention.toMillis())
+        .orElse(Long.MIN_VALUE);
+  }
+
+  private void deleteFiles(List<String> uris) {
+    target.getStore().deleteObjects(uris);
+    uris.stream().map(ObjectUris::getParentUri).distinct().forEach(this::deleteEmptyDirectories);
+  }
+
+  private void deleteEmptyDirectories(String directoryUri) {
+    for (String uri = directoryUri; isInsideTable(uri); uri = ObjectUris.getParentUri(uri)) {
+      StagedFiles.deleteEmptyDirectory(uri);
+    }
+  }
+
+  /** A log can refer to files of other tables. */
+  private boolean isInsideTable(String uri) {
+    return uri.startsWith(target.tableUri() + "/") && !uri.contains("/../");
+  }
+}

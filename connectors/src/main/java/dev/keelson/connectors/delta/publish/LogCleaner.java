@@ -1,0 +1,80 @@
+package dev.keelson.connectors.delta.publish;
+
+import dev.keelson.connectors.delta.metadata.DeltaLogFiles;
+import dev.keelson.formats.io.ParallelRequests;
+import dev.keelson.storage.ObjectMetadata;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes the log files before the latest checkpoint whose commit is not after {@code
+ * cutoffMillis}. It deletes one file at a time, oldest first, which {@link
+ * dev.keelson.connectors.delta.metadata.DeltaLog} relies on. Any thread may run it.
+ *
+ * @param deletesForeignFiles false to keep the log from the last checkpoint before another engine's
+ *     first commit
+ */
+record LogCleaner(DeltaLogFiles files, long cutoffMillis, boolean deletesForeignFiles) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogCleaner.class);
+
+  /** Bounds the memory of a listing. */
+  private static final int MAX_FILE_COUNT = 20_000;
+
+  void deleteExpiredFiles() {
+    while (deleteOldestFiles()) {
+      LOGGER.debug("Continuing the cleanup of {}", files.logUri());
+    }
+  }
+
+  /** Returns whether the log may have more expired files. */
+  private boolean deleteOldestFiles() {
+    List<ObjectMetadata> oldestFiles = files.listOldestFiles(MAX_FILE_COUNT);
+    int start = 0;
+    for (DeltaLogFiles.Checkpoint checkpoint : files.findCheckpoints(oldestFiles)) {
+      Optional<CommitSummary> commit =
+          files.readCommit(checkpoint.version()).map(CommitSummary::new);
+      if (commit.isEmpty()) {
+        continue;
+      }
+      int end = start;
+      while (files.getVersion(oldestFiles.get(end)) < checkpoint.version()) {
+        end++;
+      }
+      if (commit.get().getTimeMillis() > cutoffMillis
+          || !tryDeleteFiles(oldestFiles.subList(start, end))) {
+        return false;
+      }
+      start = end;
+    }
+    return start > 0 && oldestFiles.size() == MAX_FILE_COUNT;
+  }
+
+  private boolean tryDeleteFiles(List<ObjectMetadata> expiredFiles) {
+    if (!deletesForeignFiles
+        && ParallelRequests.mapInParallel(expiredFiles, this::isForeign).contains(true)) {
+      LOGGER.info(
+          "Keeping the expired files of {}, because another engine wrote some; set the option 'log.retention' to delete them",
+          files.logUri());
+      return false;
+    }
+    for (ObjectMetadata file : expiredFiles) {
+      if (Thread.currentThread().isInterrupted()) {
+        return false;
+      }
+      files.store().deleteObject(file.uri());
+    }
+    return true;
+  }
+
+  private boolean isForeign(ObjectMetadata file) {
+    long version = files.getVersion(file);
+    return file.uri().equals(files.getCommitUri(version))
+        ? files
+            .readCommit(version)
+            .filter(commit -> !new CommitSummary(commit).isWrittenByKeelson())
+            .isPresent()
+        : !file.uri().equals(files.getCheckpointUri(version));
+  }
+}

@@ -1,0 +1,149 @@
+package dev.keelson.connectors.delta.publish;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.BytesColumn;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.TypeKind;
+import dev.keelson.connectors.delta.metadata.DeltaTarget;
+import dev.keelson.connectors.delta.read.DeltaFileReader;
+import dev.keelson.formats.json.JsonEncoder;
+import dev.keelson.protocol.connector.FileSplit;
+import dev.keelson.protocol.connector.StagedFile;
+import dev.keelson.spi.publish.RejectedRow;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the rows of one commit that the table cannot hold: NULL in a NOT NULL column, or an empty
+ * partition value, which Delta would read as NULL. Writers stage such rows, so that they never
+ * block a stream's input.
+ */
+final class RowConstraints implements AutoCloseable {
+  private static final int REJECTED_ROW_OVERHEAD_BYTES = 128;
+
+  private final DeltaTarget target;
+  private final List<Field> columns;
+  private final List<String> notNullColumns;
+  private final boolean omitsRejectedRows;
+  private final List<RejectedRow> rejectedRows = new ArrayList<>();
+  private final MemoryReservation memory;
+
+  /** Without {@code omitsRejectedRows}, the first rejected row causes {@code ROW_REJECTED}. */
+  RowConstraints(DeltaTarget target, List<String> notNullColumns, boolean omitsRejectedRows) {
+    this.target = target;
+    this.notNullColumns = notNullColumns;
+    this.omitsRejectedRows = omitsRejectedRows;
+    columns = target.layout().columns();
+    memory = target.context().createMemoryReservation();
+  }
+
+  boolean canRejectRows() {
+    return !notNullColumns.isEmpty()
+        || target.layout().getPartitionColumns().stream()
+            .anyMatch(column -> column.type().kind() == TypeKind.VARCHAR);
+  }
+
+  RowBatch selectAcceptedRows(RowBatch rows) {
+    if (!canRejectRows()) {
+      return rows;
+    }
+    int[] accepted =
+        IntStream.range(0, rows.getRowCount())
+            .filter(rowIndex -> findViolation(rows, rowIndex).isEmpty())
+            .toArray();
+    return accepted.length == rows.getRowCount() ? rows : rows.gather(accepted, 0, accepted.length);
+  }
+
+  /** Rejects those of {@code rows} that violate a constraint, and returns the others. */
+  RowBatch rejectRows(RowBatch rows) {
+    RowBatch accepted = selectAcceptedRows(rows);
+    if (accepted.getRowCount() < rows.getRowCount()) {
+      IntStream.range(0, rows.getRowCount())
+          .forEach(
+              rowIndex ->
+                  findViolation(rows, rowIndex)
+                      .ifPresent(reason -> rejectRow(rows, rowIndex, reason)));
+    }
+    return accepted;
+  }
+
+  boolean acceptsFile(StagedFile file) {
+    return Collections.disjoint(file.getColumnsWithNullsList(), notNullColumns)
+        && file.getPartitionValuesList().stream()
+            .noneMatch(
+                value ->
+                    value.hasText()
+                        ? value.getText().isEmpty()
+                        : notNullColumns.contains(value.getColumn()));
+  }
+
+  /** Emits the accepted rows of {@code file}. */
+  void filterFile(StagedFile file, BatchConsumer output) {
+    FileSplit split =
+        FileSplit.newBuilder()
+            .setUri(file.getUri())
+            .setLength(file.getLength())
+            .addAllPartitionValues(file.getPartitionValuesList())
+            .build();
+    new DeltaFileReader(target.getStore(), target.format(), columns)
+        .readFiles(
+            List.of(split),
+            target.context().createMemoryReservation(),
+            rows -> output.addBatch(rejectRows(rows)));
+  }
+
+  List<RejectedRow> getRejectedRows() {
+    return rejectedRows;
+  }
+
+  @Override
+  public void close() {
+    memory.close();
+  }
+
+  private Optional<String> findViolation(RowBatch rows, int rowIndex) {
+    for (int index = 0; index < columns.size(); index++) {
+      if (rows.getColumn(index).isNull(rowIndex)
+          && notNullColumns.contains(columns.get(index).name())) {
+        return Optional.of(
+            "Column %s of %s is NOT NULL, but the job writes NULL to it"
+                .formatted(columns.get(index).name(), target.getDisplayName()));
+      }
+    }
+    for (int index : target.layout().partitionIndexes()) {
+      if (rows.getColumn(index) instanceof BytesColumn strings
+          && !strings.isNull(rowIndex)
+          && strings.getLength(rowIndex) == 0) {
+        return Optional.of(
+            "Partition column %s of %s has an empty string, which Delta would read as NULL"
+                .formatted(columns.get(index).name(), target.getDisplayName()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private void rejectRow(RowBatch rows, int rowIndex, String reason) {
+    if (!omitsRejectedRows) {
+      throw new KeelsonException(ErrorCode.ROW_REJECTED, reason);
+    }
+    ByteWriter json = new ByteWriter();
+    new JsonEncoder(columns).encodeRow(rows, rowIndex, json);
+    RejectedRow row = new RejectedRow(new String(json.toByteArray(), UTF_8), reason);
+    memory.resize(
+        memory.getReservedBytes()
+            + REJECTED_ROW_OVERHEAD_BYTES
+            + row.content().length()
+            + reason.length());
+    rejectedRows.add(row);
+  }
+}

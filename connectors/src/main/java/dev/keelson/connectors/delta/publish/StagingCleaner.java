@@ -1,0 +1,79 @@
+package dev.keelson.connectors.delta.publish;
+
+import com.google.common.hash.HashCode;
+import com.google.protobuf.ByteString;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.delta.metadata.DeltaLog;
+import dev.keelson.connectors.delta.metadata.DeltaProtocol;
+import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
+import dev.keelson.connectors.delta.metadata.DeltaTarget;
+import dev.keelson.connectors.delta.metadata.FingerprintMap;
+import dev.keelson.connectors.file.publish.StagedFiles;
+import dev.keelson.storage.ObjectUris;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes the files that an ended job has staged but not committed. They share a directory with its
+ * committed files, so it deletes nothing unless it understands the table's whole protocol.
+ */
+final class StagingCleaner implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StagingCleaner.class);
+
+  private final DeltaTarget target;
+  private final DeltaLog log;
+  private final String stagingUri;
+  private final FingerprintMap retainedFiles;
+  private boolean hasReadLog;
+
+  StagingCleaner(DeltaTarget target, DeltaLog log, String jobId) {
+    this.target = target;
+    this.log = log;
+    stagingUri = target.getStagingUri(jobId);
+    retainedFiles = new FingerprintMap(target.context().createMemoryReservation(), 0);
+  }
+
+  void deleteUnreferencedFiles(Iterable<ByteString> decidedWrites) {
+    StagedFiles.parseFiles(decidedWrites).forEach(file -> retainFile(file.getUri()));
+    try {
+      target.getStore().deleteDirectory(stagingUri, this::isRetained);
+    } catch (KeelsonException e) {
+      if (e.getErrorCode() != ErrorCode.UNSUPPORTED) {
+        throw e;
+      }
+      LOGGER.warn("Leaving the files in {}: {}", stagingUri, e.getMessage());
+    }
+    StagedFiles.deleteEmptyDirectory(target.tableUri());
+  }
+
+  @Override
+  public void close() {
+    retainedFiles.close();
+  }
+
+  private boolean isRetained(String uri) {
+    HashCode key = findKey(uri).orElseThrow();
+    // Most batch jobs leave only their decided files, which spares a replay of the log.
+    if (!hasReadLog && !retainedFiles.containsKey(key)) {
+      DeltaSnapshot snapshot = log.refreshSnapshot();
+      DeltaProtocol.checkWritable(snapshot);
+      snapshot.getFiles().forEachAction(action -> retainFile(action.uri()));
+      hasReadLog = true;
+    }
+    return retainedFiles.containsKey(key);
+  }
+
+  private void retainFile(String uri) {
+    findKey(uri).ifPresent(retainedFiles::addKey);
+  }
+
+  /** Ignores the table's path, which another engine may spell differently in an absolute URI. */
+  private Optional<HashCode> findKey(String uri) {
+    int start = uri.lastIndexOf("/" + ObjectUris.getFileName(stagingUri) + "/");
+    return start < 0
+        ? Optional.empty()
+        : Optional.of(FingerprintMap.hashText(uri.substring(start)));
+  }
+}

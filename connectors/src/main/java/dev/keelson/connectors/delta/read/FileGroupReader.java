@@ -1,0 +1,34 @@
+package dev.keelson.connectors.delta.read;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.connectors.Messages;
+import dev.keelson.connectors.file.metadata.DataFile;
+import dev.keelson.protocol.connector.FileGroup;
+import dev.keelson.protocol.connector.FileSplit;
+import dev.keelson.protocol.plan.Expression;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** Reads the splits of {@link dev.keelson.connectors.delta.metadata.FileGroupWriter}. */
+public record FileGroupReader(
+    DeltaFileReader files, List<Integer> columnIndexes, MemoryReservation memory) {
+  /** Few enough that their lookup never lists a directory, which could have a million files. */
+  private static final int OPEN_FILE_COUNT = 32;
+
+  public void readGroup(FileSplit split, BatchConsumer output) {
+    ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(split.getEnd() - split.getStart()));
+    files.store().readRange(DataFile.ofSplit(split).object(), split.getStart(), content);
+    FileGroup group =
+        Messages.parseMessage(FileGroup.parser(), ByteString.copyFrom(content.array()));
+    List<Expression> conditions =
+        Messages.parseMessages(Expression.parser(), group.getConditionsList());
+    for (List<FileSplit> chunk : Lists.partition(group.getFilesList(), OPEN_FILE_COUNT)) {
+      DeltaFileReader.readColumns(
+          files.openFiles(chunk), Ints.toArray(columnIndexes), conditions, memory, output);
+    }
+  }
+}
