@@ -90,6 +90,20 @@ class ObjectStoresTest {
     assertThat(store.readObject(object.uri()).orElseThrow()).isEqualTo(content);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {100, 7 << 20})
+  void completesOnlyFirstConditionalUpload(int length) {
+    try (ObjectUpload first = store.createUpload(root + "/object");
+        ObjectUpload second = store.createUpload(root + "/object")) {
+      first.write(new byte[length], 0, length);
+      second.write(new byte[length + 1], 0, length + 1);
+
+      assertThat(first.completeIfAbsent()).isTrue();
+      assertThat(second.completeIfAbsent()).isFalse();
+    }
+    assertThat(store.getMetadata(root + "/object").orElseThrow().length()).isEqualTo(length);
+  }
+
   @Test
   void refusesRangeOfChangedObject() {
     store.writeObject(root + "/object", new byte[] {1});

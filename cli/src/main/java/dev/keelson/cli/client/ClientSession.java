@@ -6,6 +6,7 @@ import com.sun.management.OperatingSystemMXBean;
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.KeelsonClient;
+import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.CommandException;
 import dev.keelson.cli.cluster.ClusterSettings;
 import dev.keelson.cli.cluster.LocalCluster;
@@ -84,6 +85,20 @@ public final class ClientSession implements AutoCloseable {
 
   public KeelsonClient getClient() {
     return client;
+  }
+
+  /** Submits a job, prints the warnings of its planning, and returns its id. */
+  String submitJob(SubmitJobRequest request) {
+    String jobId = client.submitJob(request);
+    try {
+      client.getJobLog(jobId).stream()
+          .filter(entry -> entry.level().equals("WARN"))
+          .forEach(entry -> errorOutput.println("warning: " + entry.message()));
+    } catch (RuntimeException e) {
+      // The job exists, so this must not look like a failed submission.
+      errorOutput.printf("warning: cannot read the log of job %s: %s%n", jobId, e.getMessage());
+    }
+    return jobId;
   }
 
   /**

@@ -70,13 +70,11 @@ public final class RunCommand implements Callable<Integer> {
     try (ClientSession session =
         new ClientSession(connection, script + options.values(), spec.commandLine())) {
       String jobId =
-          session
-              .getClient()
-              .submitJob(
-                  SubmitJobRequest.forScript(script)
-                      .withOptions(options)
-                      .withRequestId(requestId)
-                      .withResumeJobId(resumeJobId));
+          session.submitJob(
+              SubmitJobRequest.forScript(script)
+                  .withOptions(options)
+                  .withRequestId(requestId)
+                  .withResumeJobId(resumeJobId));
       if (detach) {
         spec.commandLine().getOut().println(jobId);
         return 0;

@@ -74,8 +74,7 @@ public final class SqlCommand implements Callable<Integer> {
             : ClientSession.readScript(Objects.requireNonNullElse(scriptFile, Path.of("-")));
     try (ClientSession session =
         new ClientSession(connection, script + options.values(), spec.commandLine())) {
-      String jobId =
-          session.getClient().submitJob(SubmitJobRequest.forScript(script).withOptions(options));
+      String jobId = session.submitJob(SubmitJobRequest.forScript(script).withOptions(options));
       // Nobody can read the result of an interrupted query, so the job is cancelled.
       Thread cancelHook = new Thread(() -> session.getClient().cancelJob(jobId), "cancel-job");
       if (connection.hasCluster()) {

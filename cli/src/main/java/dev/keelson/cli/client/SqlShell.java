@@ -103,10 +103,8 @@ final class SqlShell {
 
   private void runStatement(String statement) {
     String jobId =
-        session
-            .getClient()
-            .submitJob(
-                SubmitJobRequest.forScript(script.buildScript(statement)).withOptions(options));
+        session.submitJob(
+            SubmitJobRequest.forScript(script.buildScript(statement)).withOptions(options));
     runningJobId = jobId;
     try {
       JobStatus job =

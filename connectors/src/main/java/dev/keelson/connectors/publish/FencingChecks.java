@@ -10,15 +10,6 @@ import java.util.Collection;
 public final class FencingChecks {
   private FencingChecks() {}
 
-  public static void checkEpoch(FencingToken token, long tableEpoch, String tableName) {
-    if (tableEpoch > token.epoch()) {
-      throw new KeelsonException(
-          ErrorCode.STALE_EPOCH,
-          "%s has seen epoch %d and rejects epoch %d"
-              .formatted(tableName, tableEpoch, token.epoch()));
-    }
-  }
-
   /** Throws {@code STALE_EPOCH} if the table has seen a higher token than {@code token}. */
   public static void checkToken(
       FencingToken token, long tableEpoch, long tableAttempt, String tableName) {

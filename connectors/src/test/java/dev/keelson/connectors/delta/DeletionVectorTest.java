@@ -57,7 +57,8 @@ class DeletionVectorTest {
         LongStream.range(0, ROW_COUNT).mapToObj(id -> TestTables.createRow(id)).toList());
     file =
         (ObjectNode)
-            DeltaJson.parseLines(Files.readAllBytes(getCommitPath()), "log")
+            Files.readAllLines(getCommitPath()).stream()
+                .map(text -> DeltaJson.parseJson(text, "log"))
                 .filter(entry -> entry.has("add"))
                 .findFirst()
                 .orElseThrow()

@@ -107,20 +107,19 @@ class DeltaMaintenanceTest {
   }
 
   @Test
-  void givesTableOfStreamJobShortRetention() throws IOException {
+  void shortensOnlyOwnRetentionInTableOfStreamJob() throws IOException {
     tables.createSink(table, Mode.APPEND).createCommitter(TOKEN).publishCommit(stageAppend(1));
 
     assertThat(Files.readString(directory.resolve("_delta_log/00000000000000000000.json")))
-        .contains(
-            "\"delta.logRetentionDuration\":\"interval 900 seconds\"",
-            "\"delta.deletedFileRetentionDuration\":\"interval 900 seconds\"");
+        .contains("\"keelson.logRetentionDuration\":\"interval 900 seconds\"")
+        .doesNotContain("\"delta.");
   }
 
   @Test
   void expiresOnlyRewrittenFilesEarlyInExistingTable() throws IOException {
     tables.writeRows(table, Mode.CREATE, List.of());
     StringBuilder removals = new StringBuilder();
-    for (String path : List.of("merged/old-rewrite", "old-load")) {
+    for (String path : List.of("merged/part-old-rewrite", "job-1/part-old-load")) {
       store.writeObject(ObjectUris.toUri(directory.resolve(path)), new byte[1]);
       removals
           .append(
@@ -128,7 +127,8 @@ class DeltaMaintenanceTest {
                   "remove",
                   DeltaJson.createObject()
                       .put("path", path)
-                      .put("deletionTimestamp", System.currentTimeMillis() - 3_600_000)))
+                      .put("deletionTimestamp", System.currentTimeMillis() - 3_600_000)
+                      .set("tags", DeltaJson.createObject().put("keelson.superseded", "true"))))
           .append('\n');
     }
     Files.writeString(directory.resolve("_delta_log/00000000000000000001.json"), removals);
@@ -137,7 +137,7 @@ class DeltaMaintenanceTest {
       LongStream.rangeClosed(1, 100).forEach(id -> committer.publishCommit(stageAppend(id)));
     }
 
-    assertThat(listNames("/old-")).containsExactly("old-load");
+    assertThat(listNames("/part-old-")).containsExactly("part-old-load");
   }
 
   @Test

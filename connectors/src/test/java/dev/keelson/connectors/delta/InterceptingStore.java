@@ -25,8 +25,9 @@ final class InterceptingStore extends ForwardingStore {
 
   @Override
   public boolean putIfAbsent(String uri, byte[] content) {
-    beforePut.run();
+    Runnable action = beforePut;
     beforePut = () -> {};
+    action.run();
     boolean isCreated = super.putIfAbsent(uri, content);
     if (losesReply) {
       losesReply = false;

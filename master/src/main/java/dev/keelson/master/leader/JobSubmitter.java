@@ -16,6 +16,7 @@ import dev.keelson.planner.ClusterShape;
 import dev.keelson.planner.ScriptPlanner;
 import dev.keelson.planner.ScriptRequest;
 import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.log.JobEvent;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.Submission;
@@ -234,6 +235,15 @@ public final class JobSubmitter {
       streamAdmission.appendSubmission(record);
     } else {
       context.log().appendRecord(record);
+    }
+    for (String warning : plan.getWarningsList()) {
+      // Blocks, so that the client finds the warning as soon as it has the job's id.
+      context
+          .log()
+          .appendRecord(
+              LogRecord.newBuilder()
+                  .setJobId(jobId)
+                  .setJobEvent(JobEvent.newBuilder().setLevel("WARN").setMessage(warning)));
     }
     loop.execute(() -> jobs.startJob(jobId, plan, steps, checkpoint));
   }

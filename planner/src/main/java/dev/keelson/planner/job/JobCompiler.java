@@ -28,10 +28,12 @@ import dev.keelson.planner.stream.StreamPlanner;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.JobSettings;
+import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.planner.PinnedSplit;
 import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -249,6 +251,11 @@ public final class JobCompiler {
           .addAllSinks(outputs.getSinks())
           .build();
     }
+    ReadSets readSets = new ReadSets(plan, scanSources);
+    for (SinkDefinition sink : outputs.getSinks()) {
+      TableSink table = connectors.createSink(sink);
+      job.addSinks(readSets.addReadSet(sink, table)).addAllWarnings(table.listWarnings());
+    }
     Optimizer.closeRecursions(plan);
     RemainingPlan state =
         new RemainingPlan(plan, splits, JobOptions.getStageOptions(settings.getOptionsMap()));
@@ -258,7 +265,7 @@ public final class JobCompiler {
           .addResultsBuilder()
           .addAllColumns(TypeCodec.encodeFields(StageProfiles.RESULT_COLUMNS));
     }
-    return job.addAllSinks(outputs.getSinks()).setBatchPlannerState(state.encodeState()).build();
+    return job.setBatchPlannerState(state.encodeState()).build();
   }
 
   /** Adds the sink of the dead-letter table to the outputs, if the job has one, and returns it. */

@@ -29,13 +29,7 @@ final class SplitListing {
         continue;
       }
       ScanNode scan = node.getOperator().getScan();
-      LogicalNode consumer = consumers.getEdges(node).getFirst().consumer();
-      List<Expression> conditions =
-          Nodes.listConjuncts(consumer.getOperator().getProject()).stream()
-              .filter(
-                  conjunct -> !consumers.isShared(node) && Expressions.isDeterministic(conjunct))
-              .map(conjunct -> Expressions.remapColumns(conjunct, scan::getColumns))
-              .toList();
+      List<Expression> conditions = listConditions(node, consumers);
       splits.put(
           node,
           source.listSplits(Ints.toArray(scan.getColumnsList()), conditions).stream()
@@ -43,6 +37,19 @@ final class SplitListing {
               .toList());
     }
     return splits;
+  }
+
+  /**
+   * Returns conjuncts over the columns of the table that the rows of the scan {@code node} must
+   * satisfy.
+   */
+  static List<Expression> listConditions(LogicalNode node, LogicalPlan.Consumers consumers) {
+    ScanNode scan = node.getOperator().getScan();
+    LogicalNode consumer = consumers.getEdges(node).getFirst().consumer();
+    return Nodes.listConjuncts(consumer.getOperator().getProject()).stream()
+        .filter(conjunct -> !consumers.isShared(node) && Expressions.isDeterministic(conjunct))
+        .map(conjunct -> Expressions.remapColumns(conjunct, scan::getColumns))
+        .toList();
   }
 
   private static PinnedSplit pinSplit(Split split, boolean isDeterministic) {

@@ -123,6 +123,7 @@ final class NodePlacer {
         yield Optional.empty();
       }
       case UNION -> placeUnion(node);
+      case SINK -> new SinkPlacer(this, plan, sizing, consumers).placeSink(node);
       case RANGE_INDEX -> placeRangeIndex(node);
       case AGGREGATE, WINDOW, TOP_RANK, SORT ->
           operator.getAggregate().getStep() == AggregateNode.Step.PARTIAL

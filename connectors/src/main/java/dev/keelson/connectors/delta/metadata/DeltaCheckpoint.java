@@ -1,6 +1,7 @@
 package dev.keelson.connectors.delta.metadata;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.keelson.columnar.Cancellation;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
@@ -97,6 +98,7 @@ public record DeltaCheckpoint(ParquetFormat format, List<ObjectMetadata> parts)
   }
 
   private static void emitEntries(List<Field> columns, RowBatch batch, Consumer<JsonNode> output) {
+    Cancellation.checkInterrupt();
     for (int rowIndex = 0; rowIndex < batch.getRowCount(); rowIndex++) {
       for (int index = 0; index < columns.size(); index++) {
         Field column = columns.get(index);

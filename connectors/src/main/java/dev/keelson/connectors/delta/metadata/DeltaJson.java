@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.columnar.Cancellation;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
@@ -48,6 +49,7 @@ public final class DeltaJson {
   static void parseEntries(InputStream content, String sourceUri, Consumer<JsonNode> output) {
     try (MappingIterator<JsonNode> entries = MAPPER.readerFor(JsonNode.class).readValues(content)) {
       while (entries.hasNextValue()) {
+        Cancellation.checkInterrupt();
         output.accept(entries.nextValue());
       }
     } catch (IOException e) {

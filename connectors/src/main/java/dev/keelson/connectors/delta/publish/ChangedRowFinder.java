@@ -1,6 +1,5 @@
 package dev.keelson.connectors.delta.publish;
 
-import dev.keelson.spi.function.BuiltInScalar;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.DataType;
@@ -18,6 +17,7 @@ import dev.keelson.protocol.plan.Call;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.Literal;
 import dev.keelson.spi.TableSource;
+import dev.keelson.spi.function.BuiltInScalar;
 import dev.keelson.storage.ChunkBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -184,5 +184,4 @@ final class ChangedRowFinder implements AutoCloseable {
                 .addAllArguments(List.of(arguments)))
         .build();
   }
-
 }

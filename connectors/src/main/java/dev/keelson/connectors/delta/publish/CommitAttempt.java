@@ -25,6 +25,7 @@ import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.spi.publish.RejectedRow;
 import dev.keelson.spi.publish.SinkCommit;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 
 /** Checks one commit against the log's snapshot, and produces the entries of the next version. */
@@ -49,7 +50,7 @@ final class CommitAttempt implements AutoCloseable {
     mode =
         commit.sequenceNumber() <= 1 || target.mode() == Mode.UPSERT ? target.mode() : Mode.APPEND;
     checkMode();
-    // A batch job that rewrites rows without one of their columns would erase its values.
+    // An overwrite that omits a column would erase its values.
     boolean allowsOmittedColumns = mode != Mode.OVERWRITE;
     tableLayout =
         definesSchema()

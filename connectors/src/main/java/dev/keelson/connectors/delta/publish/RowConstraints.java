@@ -136,7 +136,7 @@ final class RowConstraints implements AutoCloseable {
     if (!omitsRejectedRows) {
       throw new KeelsonException(ErrorCode.ROW_REJECTED, reason);
     }
-    ByteWriter json = new ByteWriter();
+    ByteWriter json = new ByteWriter(256);
     new JsonEncoder(columns).encodeRow(rows, rowIndex, json);
     RejectedRow row = new RejectedRow(new String(json.toByteArray(), UTF_8), reason);
     memory.resize(

@@ -22,9 +22,15 @@ public final class DeltaWriterFactory {
   private DeltaWriterFactory() {}
 
   public static SinkWriter createWriter(DeltaTarget target, String jobId, String writerName) {
-    return target.mode() == Mode.UPSERT
-        ? new RowStagingWriter(target.context(), jobId, writerName, UnaryOperator.identity())
-        : createFileWriter(target, target.layout(), target.getStagingUri(jobId), writerName);
+    if (target.mode() == Mode.UPSERT) {
+      return new RowStagingWriter(target.context(), jobId, writerName, UnaryOperator.identity());
+    }
+    PartitionedWriter writer =
+        createFileWriter(target, target.layout(), target.getStagingUri(jobId), writerName);
+    if (target.mode() == Mode.OVERWRITE) {
+      writer.reportEmptyOutput();
+    }
+    return writer;
   }
 
   public static PartitionedWriter createFileWriter(

@@ -28,7 +28,8 @@ public final class StagedFiles {
   /** Returns a view that parses one file at a time. */
   public static Iterable<StagedFile> parseFiles(Iterable<ByteString> pendingWrites) {
     return Iterables.transform(
-        pendingWrites, write -> Messages.parseMessage(StagedFile.parser(), write));
+        Iterables.filter(pendingWrites, write -> !write.isEmpty()),
+        write -> Messages.parseMessage(StagedFile.parser(), write));
   }
 
   /** Throws unless each of {@code files} exists with its recorded length. */

@@ -52,6 +52,7 @@ public final class PartitionedWriter implements SinkWriter {
   private MemoryReservation memory = new FixedReservation();
   private long bufferedBytes;
   private long fileCount;
+  private boolean reportsEmptyOutput;
   private long targetFileRowCount = Long.MAX_VALUE;
 
   /** The buffered rows of one partition, as {@link BatchCodec} blocks. */
@@ -85,6 +86,14 @@ public final class PartitionedWriter implements SinkWriter {
     memory.setRevocationHandler(this::flushPartitions);
   }
 
+  /**
+   * Makes a writer without rows return one empty pending write. A committer can then tell an empty
+   * result from the verification at submission, which has no pending writes.
+   */
+  public void reportEmptyOutput() {
+    reportsEmptyOutput = true;
+  }
+
   /** Ends each file at about {@code rowCount} rows, even if it is small. */
   public void setTargetFileRowCount(long rowCount) {
     targetFileRowCount = rowCount;
@@ -109,7 +118,8 @@ public final class PartitionedWriter implements SinkWriter {
 
   @Override
   public List<ByteString> prepareCommit() {
-    return completeFiles().stream().map(StagedFile::toByteString).toList();
+    List<ByteString> writes = completeFiles().stream().map(StagedFile::toByteString).toList();
+    return writes.isEmpty() && reportsEmptyOutput ? List.of(ByteString.EMPTY) : writes;
   }
 
   /** Returns the files of the rows added since the previous call. */

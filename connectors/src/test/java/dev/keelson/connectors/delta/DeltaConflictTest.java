@@ -1,0 +1,237 @@
+package dev.keelson.connectors.delta;
+
+import static dev.keelson.connectors.TestTables.TOKEN;
+import static dev.keelson.connectors.TestTables.assertFailure;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.connectors.TestTables;
+import dev.keelson.connectors.delta.metadata.FileAction;
+import dev.keelson.connectors.file.publish.StagedFiles;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.ReadSet;
+import dev.keelson.protocol.plan.SinkDefinition;
+import dev.keelson.protocol.plan.SinkDefinition.Mode;
+import dev.keelson.spi.publish.FencingToken;
+import dev.keelson.spi.publish.SinkCommit;
+import dev.keelson.spi.publish.SinkCommitter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class DeltaConflictTest extends DeltaTableFixture {
+  private static final Expression IN_REGION_1 = TestTables.compareColumn(1, "equal", 1);
+
+  private record Job(SinkCommitter committer, SinkCommit commit) {
+    void verifyCommit() {
+      committer.verifyCommit(commit);
+    }
+
+    void publishCommit() {
+      committer.publishCommit(commit);
+    }
+  }
+
+  @BeforeEach
+  void createTable() {
+    writeIds(Mode.CREATE, 100, 101, 200);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"OVERWRITE", "REPLACE"})
+  void keepsRowsAppendedAfterReadVersion(Mode mode) {
+    Job job = planJob(mode, List.of(), 101, 200);
+    writeIds(Mode.APPEND, 102);
+    job.verifyCommit();
+    store.runBeforeNextPut(() -> writeIds(Mode.APPEND, 103));
+
+    job.publishCommit();
+
+    assertIds(101, 102, 103, 200);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"OVERWRITE", "REPLACE", "APPEND", "UPSERT"})
+  void refusesCommitAfterReadRowsChanged(Mode mode) {
+    table = table.toBuilder().addPrimaryKey("id").build();
+    Job job = planJob(mode, List.of(IN_REGION_1), 300);
+    writeIds(Mode.OVERWRITE, 105);
+
+    assertFailure(
+        ErrorCode.SINK_CONFLICT, job::verifyCommit, "read version 0", "version 1 (OVERWRITE)");
+    assertFailure(ErrorCode.SINK_CONFLICT, job::publishCommit, "run it again");
+    assertIds(105, 200);
+  }
+
+  @Test
+  void refusesCommitAfterDeleteBetweenCheckAndWrite() {
+    Job job = planJob(Mode.OVERWRITE, List.of(), 101, 200);
+    job.verifyCommit();
+    store.runBeforeNextPut(() -> replaceFiles("DELETE", listLiveFiles(), List.of()));
+
+    assertFailure(ErrorCode.SINK_CONFLICT, job::publishCommit, "DELETE");
+    assertIds();
+  }
+
+  @Test
+  void commitsRewritesOfDisjointPartitions() {
+    Job first = planJob(Mode.OVERWRITE, List.of(IN_REGION_1), 101);
+    Job second = planJob(Mode.OVERWRITE, List.of(TestTables.compareColumn(1, "equal", 2)), 201);
+
+    first.publishCommit();
+    second.publishCommit();
+    first.publishCommit();
+
+    assertIds(101, 201);
+  }
+
+  @Test
+  void refusesSecondOfTwoAppendsThatReadTheTable() {
+    Job first = planJob(Mode.APPEND, List.of(), 201);
+    Job second = planJob(Mode.APPEND, List.of(), 201);
+    first.publishCommit();
+
+    assertFailure(ErrorCode.SINK_CONFLICT, second::verifyCommit, "APPEND");
+  }
+
+  @Test
+  void refusesUpsertThatWouldReplaceAppendedRow() {
+    table = table.toBuilder().addPrimaryKey("id").build();
+    Job job = planJob(Mode.UPSERT, List.of(IN_REGION_1), 300);
+    writeIds(Mode.APPEND, 300);
+
+    assertFailure(ErrorCode.SINK_CONFLICT, job::verifyCommit, "APPEND");
+  }
+
+  @Test
+  void followsCompactionsThatKeepAppendedRowsSeparate() {
+    Job job = planJob(Mode.REPLACE, List.of(), 101);
+    List<FileAction> readFiles = listLiveFiles();
+    writeIds(Mode.APPEND, 102);
+    compactFiles(List.of(listLiveFiles().getLast()), 102);
+    compactFiles(readFiles, 100, 101, 200);
+
+    job.publishCommit();
+
+    assertIds(101, 102);
+  }
+
+  @Test
+  void refusesCommitAfterCompactionMixedAppendedRows() {
+    Job job = planJob(Mode.REPLACE, List.of(), 101);
+    writeIds(Mode.APPEND, 102);
+    compactFiles(listLiveFiles(), 100, 101, 102, 200);
+
+    assertFailure(ErrorCode.SINK_CONFLICT, job::publishCommit, "compacted");
+    assertIds(100, 101, 102, 200);
+  }
+
+  @Test
+  void refusesCommitToRecreatedTable() {
+    Job job = planJob(Mode.OVERWRITE, List.of(), 101);
+    store.deleteDirectory(tableUri + "/_delta_log", Set.of());
+    writeIds(Mode.CREATE, 107);
+
+    assertFailure(ErrorCode.SINK_CONFLICT, job::publishCommit, "deleted the table");
+  }
+
+  @Test
+  void continuesStreamAfterOverwriteAndRewrite() {
+    SinkCommitter stream = createCommitter(Mode.APPEND);
+    stream.publishCommit(stageStreamCommit(Mode.APPEND, 1, 102));
+    writeIds(Mode.OVERWRITE, 103);
+    Job rewrite = planJob(Mode.REPLACE, List.of(), 103);
+    stream.publishCommit(stageStreamCommit(Mode.APPEND, 2, 104));
+    rewrite.publishCommit();
+    stream.publishCommit(stageStreamCommit(Mode.APPEND, 3, 300));
+
+    assertIds(103, 104, 300);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"APPEND", "UPSERT"})
+  void stopsStreamUntilRestoreIsUndone(Mode mode) {
+    table = table.toBuilder().addPrimaryKey("id").build();
+    SinkCommitter stream = createCommitter(mode);
+    stream.publishCommit(stageStreamCommit(mode, 1, 300));
+    List<FileAction> streamFiles = List.of(listLiveFiles().getLast());
+    replaceFiles("RESTORE", streamFiles, List.of());
+    SinkCommit commit = stageStreamCommit(mode, 2, 301);
+
+    assertFailure(
+        ErrorCode.SINK_CONFLICT,
+        () -> stream.publishCommit(commit),
+        "Version 2 (RESTORE)",
+        "to version 1");
+    assertFailure(
+        ErrorCode.SINK_CONFLICT, () -> createCommitter(mode).verifyCommit(commit), "RESTORE");
+    replaceFiles("RESTORE", List.of(), streamFiles);
+    createCommitter(mode).publishCommit(commit);
+
+    assertIds(100, 101, 200, 300, 301);
+  }
+
+  @Test
+  void continuesStreamAfterRestoreThatUndoesAnotherWriter() {
+    SinkCommitter stream = createCommitter(Mode.APPEND);
+    stream.publishCommit(stageStreamCommit(Mode.APPEND, 1, 300));
+    List<FileAction> files = listLiveFiles();
+    replaceFiles("DELETE", files, List.of());
+    replaceFiles("RESTORE", List.of(), files);
+
+    stream.publishCommit(stageStreamCommit(Mode.APPEND, 2, 301));
+
+    assertIds(100, 101, 200, 300, 301);
+  }
+
+  @Test
+  void stopsStreamWhoseCommitFileWasOverwritten() {
+    SinkCommitter stream = createCommitter(Mode.APPEND);
+    stream.publishCommit(stageStreamCommit(Mode.APPEND, 1, 300));
+    store.writeObject(getCommitUri(1), "{\"commitInfo\":{}}".getBytes(UTF_8));
+
+    assertFailure(
+        ErrorCode.SINK_CONFLICT,
+        () -> stream.publishCommit(stageStreamCommit(Mode.APPEND, 2, 301)),
+        "holds commit 0");
+  }
+
+  @Test
+  void rejectsEarlierAttemptThatIsFencedBetweenCheckAndWrite() {
+    store.runBeforeNextPut(
+        tables
+                .createSink(table, Mode.APPEND)
+                .createCommitter(new FencingToken(TOKEN.clusterId(), TOKEN.epoch(), 1))
+            ::fenceTable);
+
+    assertFailure(ErrorCode.STALE_EPOCH, () -> writeIds(Mode.APPEND, 300), "attempt 1");
+    assertIds(100, 101, 200);
+  }
+
+  /** Returns a job that has read the table with {@code conditions} and has staged {@code ids}. */
+  private Job planJob(Mode mode, List<Expression> conditions, long... ids) {
+    SinkDefinition.Builder sink = SinkDefinition.newBuilder().setTable(table).setMode(mode);
+    ReadSet.Scan scan =
+        tables.createSink(table, mode).trackScan(tables.createSource(table)).orElseThrow();
+    sink.getReadSetBuilder()
+        .addScans(
+            scan.toBuilder().addAllColumns(table.getColumnsList()).addAllConditions(conditions));
+    String jobId = UUID.randomUUID().toString();
+    return new Job(
+        new DeltaConnector().createSink(sink.build(), context).createCommitter(TOKEN),
+        new SinkCommit(
+            jobId, 1, false, tables.stageRows(table, mode, jobId, createRows(mode, ids))));
+  }
+
+  private void compactFiles(List<FileAction> inputs, long... ids) {
+    List<FileAction> outputs = new ArrayList<>();
+    StagedFiles.parseFiles(stageStreamCommit(Mode.APPEND, 1, ids).pendingWrites())
+        .forEach(file -> outputs.add(FileAction.ofStagedFile(tableUri, file, false)));
+    replaceFiles("OPTIMIZE", inputs, outputs);
+  }
+}

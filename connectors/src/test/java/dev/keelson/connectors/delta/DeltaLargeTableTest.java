@@ -1,0 +1,52 @@
+package dev.keelson.connectors.delta;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import dev.keelson.connectors.file.publish.StagedFiles;
+import dev.keelson.protocol.connector.StagedFile;
+import dev.keelson.protocol.plan.SinkDefinition.Mode;
+import dev.keelson.spi.TableSource;
+import dev.keelson.spi.publish.SinkCommit;
+import dev.keelson.storage.ObjectUris;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DeltaLargeTableTest extends DeltaTableFixture {
+  /** More than the file index caches, and more than a plan names. */
+  private static final int FILE_COUNT = 20_000;
+
+  @Test
+  void commitsReadsAndOverwritesMoreFilesThanFitInMemory() throws IOException {
+    writeIds(Mode.CREATE, 200);
+    StagedFile original =
+        Iterables.getOnlyElement(
+            StagedFiles.parseFiles(stageStreamCommit(Mode.APPEND, 1, 100).pendingWrites()));
+    List<ByteString> writes = new ArrayList<>();
+    for (int index = 0; index < FILE_COUNT; index++) {
+      StagedFile link = original.toBuilder().setUri(original.getUri() + index).build();
+      Files.createLink(ObjectUris.toPath(link.getUri()), ObjectUris.toPath(original.getUri()));
+      writes.add(link.toByteString());
+    }
+
+    createCommitter(Mode.APPEND).publishCommit(new SinkCommit("stream", 1, false, writes));
+    createCommitter(Mode.APPEND).deleteStagedData("stream", List.of());
+
+    assertThat(store.listObjects(tableUri + "/job-stream")).hasSize(FILE_COUNT);
+    assertThat(readSnapshot().getFiles().getCommitActionCount()).isZero();
+    assertThat(
+            ((TableSource.Bounded) tables.createSource(table)).listSplits(new int[] {0}, List.of()))
+        .hasSizeLessThan(FILE_COUNT / 100);
+    assertThat(
+            tables.readRows(table).stream()
+                .mapToLong(row -> (Long) row.get(0) + (Long) row.get(1))
+                .sum())
+        .isEqualTo(101L * FILE_COUNT + 202);
+    writeIds(Mode.OVERWRITE, 101);
+    assertIds(101, 200);
+  }
+}

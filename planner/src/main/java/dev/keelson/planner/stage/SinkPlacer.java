@@ -1,0 +1,56 @@
+package dev.keelson.planner.stage;
+
+import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.protocol.planner.ExchangeLayout;
+import dev.keelson.spi.TableColumns;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Shuffles the rows of a partitioned table by partition. Otherwise every task would write a file to
+ * every partition. Several tasks share a large partition.
+ */
+record SinkPlacer(
+    NodePlacer placer, RemainingPlan plan, Sizing sizing, LogicalPlan.Consumers consumers) {
+  Optional<Placement> placeSink(LogicalNode sink) {
+    LogicalNode input = sink.getInput(0);
+    Optional<Placement> placement = placer.placeNode(input);
+    List<Integer> keyColumns = listVaryingPartitionColumns(sink);
+    if (placement.isPresent()
+        && !keyColumns.isEmpty()
+        && !placer.mergeIntoSingleTask(sink.getInputs())) {
+      if (!placement.get().keys().isCoveredBy(keyColumns)) {
+        sink.setInput(0, Exchanges.addExchange(input, keyColumns, 0));
+        return Optional.empty();
+      }
+      if (plan.hasLayout(input, ExchangeLayout.Kind.HASH) && !consumers.isShared(input)) {
+        placement
+            .get()
+            .getGroup()
+            .splitPartitions(input, sizing.findHotJoinPartitions(plan.getPartitionRows(input)));
+      }
+    }
+    return placement.map(rows -> rows.mapThrough(sink, 0));
+  }
+
+  /** A job that writes a single partition, given by constants, needs no shuffle. */
+  private static List<Integer> listVaryingPartitionColumns(LogicalNode sink) {
+    TableDefinition table = sink.getOperator().getSink().getSink().getTable();
+    PlanNode input = sink.getInput(0).getOperator();
+    return Arrays.stream(TableColumns.findIndexes(table, table.getPartitionColumnsList()))
+        .filter(
+            column -> !input.hasProject() || !isConstant(input.getProject().getProjections(column)))
+        .boxed()
+        .toList();
+  }
+
+  private static boolean isConstant(Expression value) {
+    return Expressions.findColumns(value).isEmpty() && Expressions.isDeterministic(value);
+  }
+}
