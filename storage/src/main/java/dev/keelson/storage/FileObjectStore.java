@@ -122,7 +122,8 @@ final class FileObjectStore implements ObjectStore {
     try (FileChannel channel = openFile(object.uri())) {
       // The version is read last, so that it also covers a change during the read.
       if (!readFully(channel, position, destination)
-          || !getMetadata(object.uri()).equals(Optional.of(object))) {
+          || (!object.version().equals(ObjectMetadata.ANY_VERSION)
+              && !getMetadata(object.uri()).equals(Optional.of(object)))) {
         throw ObjectRanges.createChangedError(object);
       }
     } catch (NoSuchFileException e) {

@@ -266,6 +266,28 @@ class KafkaTest extends SinkContract {
 
   @Test
   void detectsLogThatWasTruncatedBeforeRestore() throws Exception {
+    verifyTruncationDetection();
+  }
+
+  @Test
+  void readsFromBrokerWithOldFetchVersionAndDetectsTruncation() throws Exception {
+    KafkaServer sharedServer = server;
+    try (FetchVersionProxy proxy = new FetchVersionProxy();
+        KafkaServer oldServer =
+            KafkaServer.start(
+                port -> {
+                  proxy.startForwarding(port);
+                  return "advertised.listeners=PLAINTEXT://" + proxy.getAddress();
+                })) {
+      server = oldServer;
+      table = defineEmptyTable(topic);
+      verifyTruncationDetection();
+    } finally {
+      server = sharedServer;
+    }
+  }
+
+  private void verifyTruncationDetection() throws Exception {
     sendKeyedRecords(0, 3);
     Map<String, ByteString> positions;
     try (StreamReader reader = openReader(0, 1, Map.of())) {

@@ -2,6 +2,7 @@ package dev.keelson.connectors.file.metadata;
 
 import dev.keelson.formats.text.TextFiles;
 import dev.keelson.spi.read.DataLossPolicy;
+import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
 import java.time.Duration;
 
@@ -11,4 +12,11 @@ public record MonitoredPath(
     String uri,
     TextFiles files,
     Duration interval,
-    DataLossPolicy dataLossPolicy) {}
+    DataLossPolicy dataLossPolicy) {
+  /**
+   * Returns the metadata for reading {@code file}, whose writer may append to plain text meanwhile.
+   */
+  public ObjectMetadata getReadableVersion(ObjectMetadata file) {
+    return files.isSplittable(file) ? file.allowAppends() : file;
+  }
+}

@@ -1,5 +1,6 @@
 package dev.keelson.connectors.file.read;
 
+import dev.keelson.connectors.file.metadata.MonitoredPath;
 import dev.keelson.formats.text.TextFiles;
 import dev.keelson.formats.text.TextInput;
 import dev.keelson.protocol.connector.FilePosition;
@@ -40,11 +41,14 @@ final class ContentChecksums {
     return (int) crc.getValue();
   }
 
-  static Comparison compareContent(TextFiles files, ObjectMetadata file, FilePosition position) {
+  static Comparison compareContent(
+      MonitoredPath directory, ObjectMetadata file, FilePosition position) {
+    TextFiles files = directory.files();
     if (files.isSplittable(file) && file.length() < position.getOffset()) {
       return Comparison.SHORTER;
     }
-    try (TextInput input = files.openFile(file, 0, position.getOffset())) {
+    try (TextInput input =
+        files.openFile(directory.getReadableVersion(file), 0, position.getOffset())) {
       input.skipByteOrderMark();
       CRC32C crc = new CRC32C();
       while (input.getPosition() < position.getOffset()) {

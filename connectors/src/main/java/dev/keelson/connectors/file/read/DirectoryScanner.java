@@ -141,7 +141,7 @@ public final class DirectoryScanner implements AutoCloseable {
     for (UnreadFile unread : unreadFiles) {
       unqueuedBytes.set(remainingBytes);
       remainingBytes -= estimateUnreadBytes(unread);
-      matcher.tryAccess(unread.metadata(), file -> readNewLines(unread, file));
+      matcher.tryAccess(unread.metadata(), () -> readNewLines(unread));
     }
     unqueuedBytes.set(0);
     queueEvent(new ScanEvent.ScanEnd(startTimeMillis, matcher.getDeferralCause()));
@@ -173,7 +173,8 @@ public final class DirectoryScanner implements AutoCloseable {
         0, textBytes - file.key().map(key -> positions.getPosition(key).getOffset()).orElse(0L));
   }
 
-  private void readNewLines(UnreadFile unread, ObjectMetadata file) {
+  private void readNewLines(UnreadFile unread) {
+    ObjectMetadata file = unread.metadata();
     // The file may have been replaced while the earlier files of the listing were read.
     FileHead head = FileHead.readHead(directory, file);
     Optional<FilePosition> knownPosition = unread.key().map(positions::getPosition);
@@ -189,7 +190,10 @@ public final class DirectoryScanner implements AutoCloseable {
     FilePosition position =
         knownPosition.orElseGet(
             () -> FilePosition.newBuilder().setName(unread.name()).setContentChecksum(0).build());
-    try (TextInput input = directory.files().openFile(file, position.getOffset(), Long.MAX_VALUE)) {
+    try (TextInput input =
+        directory
+            .files()
+            .openFile(directory.getReadableVersion(file), position.getOffset(), Long.MAX_VALUE)) {
       queueLines(
           unread.key().orElseGet(FilePositions::createKey),
           file,
@@ -211,7 +215,7 @@ public final class DirectoryScanner implements AutoCloseable {
         if (end == input.getLimit() && input.isExhausted()) {
           position.setCompletedVersion(version);
         }
-        queueChunk(key, input, end, position);
+        queueChunk(key, file, input, end, position);
       }
     } catch (KeelsonException e) {
       // Locating the error reads the file again, which is wasted on an unfinished compressed file.
@@ -222,11 +226,18 @@ public final class DirectoryScanner implements AutoCloseable {
     if (position.getCompletedVersion().isEmpty()
         && (FileHead.isCompleteRecord(input.getBuffer(), input.getOffset(), input.getLimit())
             || matcher.hasTimedOut(file))) {
-      queueChunk(key, input, input.getLimit(), position.setCompletedVersion(version));
+      queueChunk(key, file, input, input.getLimit(), position.setCompletedVersion(version));
     }
   }
 
-  private void queueChunk(String key, TextInput input, int end, FilePosition.Builder position) {
+  private void queueChunk(
+      String key, ObjectMetadata file, TextInput input, int end, FilePosition.Builder position) {
+    // A read that allows appends would also succeed on a file that has replaced this one.
+    if (!directory.getReadableVersion(file).equals(file)
+        && !FileHead.readHead(directory, file).matchesPosition(position.build())) {
+      throw new KeelsonException(
+          ErrorCode.INPUT_CHANGED, file.uri() + " was replaced during a read");
+    }
     int length = end - input.getOffset();
     byte[] bytes = BufferPool.acquireBuffer(length);
     System.arraycopy(input.getBuffer(), input.getOffset(), bytes, 0, length);

@@ -29,7 +29,9 @@ final class FileHead {
   static FileHead readHead(MonitoredPath directory, ObjectMetadata file) {
     byte[] storedBytes = new byte[(int) Math.min(file.length(), MAX_LENGTH)];
     if (storedBytes.length > 0) {
-      directory.store().readRange(file, 0, ByteBuffer.wrap(storedBytes));
+      directory
+          .store()
+          .readRange(directory.getReadableVersion(file), 0, ByteBuffer.wrap(storedBytes));
     }
     if (storedBytes.length == 0 || directory.files().isSplittable(file)) {
       return new FileHead(storedBytes, storedBytes);

@@ -100,10 +100,10 @@ final class FileMatcher {
     boolean hasUnidentifiedFile = false;
     for (Map.Entry<String, ObjectMetadata> entry : unmatchedFiles.entrySet()) {
       String name = entry.getKey();
-      if (entry.getValue().length() > 0 && !positions.isKnownAsForeign(name, entry.getValue())) {
+      ObjectMetadata file = entry.getValue();
+      if (file.length() > 0 && !positions.isKnownAsForeign(name, file)) {
         hasUnidentifiedFile |=
-            !tryAccess(
-                entry.getValue(), file -> matchByContent(name, file, absentKeys, unreadFiles));
+            !tryAccess(file, () -> matchByContent(name, file, absentKeys, unreadFiles));
       }
     }
     replacedKeys.retainAll(absentKeys);
@@ -137,10 +137,10 @@ final class FileMatcher {
     AtomicBoolean isReplaced = new AtomicBoolean();
     tryAccess(
         file,
-        current -> {
-          FileHead head = FileHead.readHead(directory, current);
-          if (continuesPosition(current, head, position)) {
-            attachFile(key, position.getName(), current, head, unreadFiles);
+        () -> {
+          FileHead head = FileHead.readHead(directory, file);
+          if (continuesPosition(file, head, position)) {
+            attachFile(key, position.getName(), file, head, unreadFiles);
           } else {
             isReplaced.set(true);
           }
@@ -206,7 +206,7 @@ final class FileMatcher {
     if (!hasEvidence) {
       return false;
     }
-    Comparison comparison = ContentChecksums.compareContent(directory.files(), file, position);
+    Comparison comparison = ContentChecksums.compareContent(directory, file, position);
     return comparison == Comparison.EQUAL || comparison == Comparison.EXTENDED;
   }
 
@@ -232,7 +232,7 @@ final class FileMatcher {
   }
 
   private boolean isPossibleCopy(ObjectMetadata file, FilePosition original) {
-    Comparison comparison = ContentChecksums.compareContent(directory.files(), file, original);
+    Comparison comparison = ContentChecksums.compareContent(directory, file, original);
     return comparison == Comparison.SHORTER
         || (!original.hasMissingSinceMillis()
             && (comparison == Comparison.EQUAL
@@ -281,15 +281,11 @@ final class FileMatcher {
    * Runs {@code access} on a file, and returns false if a later scan has to repeat it: the file has
    * changed since the listing, or it is compressed and still being written.
    */
-  boolean tryAccess(ObjectMetadata listedFile, Consumer<ObjectMetadata> access) {
+  boolean tryAccess(ObjectMetadata file, Runnable access) {
     accessTimeNanos = System.nanoTime();
-    // A local file that is being appended to is unlikely to have the listed version any more.
-    ObjectMetadata file =
-        ObjectUris.isFileUri(listedFile.uri())
-            ? directory.store().getMetadata(listedFile.uri()).orElse(listedFile)
-            : listedFile;
+
     try {
-      access.accept(file);
+      access.run();
       return true;
     } catch (KeelsonException e) {
       boolean isUnfinished =

@@ -14,7 +14,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.internals.ClusterResourceListeners;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.Time;
@@ -99,9 +99,9 @@ final class BrokerClient implements AutoCloseable {
   }
 
   /** Calls {@code callback} exactly once, in {@link #pollNetwork}, also after a timeout. */
-  void sendFetch(
+  void sendRequest(
       Node broker,
-      FetchRequest.Builder request,
+      AbstractRequest.Builder<?> request,
       Consumer<ClientResponse> callback,
       int timeoutMillis) {
     long nowMillis = Time.SYSTEM.milliseconds();

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.Metadata;
@@ -71,6 +72,9 @@ final class PartitionFetcher implements AutoCloseable {
     Optional<Integer> lastFetchedEpoch;
     boolean isInFlight;
 
+    /** Verifies {@code lastFetchedEpoch} on a broker whose fetch responses do not. */
+    @Nullable EpochQuery epochQuery;
+
     PartitionState(PartitionCursor cursor) {
       this.cursor = cursor;
       this.partition = cursor.getPartition();
@@ -80,17 +84,23 @@ final class PartitionFetcher implements AutoCloseable {
   }
 
   private static final class BrokerState {
+    final Node node;
     List<PartitionState> requestedPartitions = List.of();
     @Nullable ClientResponse response;
     long retryNanos = System.nanoTime();
     int requestCount;
     boolean isIdle;
     long requestTimeMillis;
+    boolean canDetectTruncation;
 
     /**
      * Whether the request only updates the end offsets, because the queue has no room for records.
      */
     boolean isProbing;
+
+    BrokerState(Node node) {
+      this.node = node;
+    }
   }
 
   PartitionFetcher(KafkaTable table, Duration metadataMaxAge, LossHandler lossHandler) {
@@ -183,7 +193,7 @@ final class PartitionFetcher implements AutoCloseable {
     }
     boolean hasSent = false;
     for (Map.Entry<Node, List<PartitionState>> entry : partitionsByLeader.entrySet()) {
-      BrokerState broker = brokers.computeIfAbsent(entry.getKey(), _ -> new BrokerState());
+      BrokerState broker = brokers.computeIfAbsent(entry.getKey(), BrokerState::new);
       if (broker.requestedPartitions.isEmpty()
           && System.nanoTime() - broker.retryNanos >= 0
           && (!isFull
@@ -203,7 +213,7 @@ final class PartitionFetcher implements AutoCloseable {
     // A broker fills the response in request order, so a fixed order could starve a partition.
     Collections.rotate(states, broker.requestCount++);
     Map<TopicPartition, FetchRequest.PartitionData> offsets = new LinkedHashMap<>();
-    boolean canDetectTruncation =
+    broker.canDetectTruncation =
         client.getMaxFetchVersion(leader) >= FIRST_VERSION_WITH_LAST_FETCHED_EPOCH;
     int maxPartitionBytes = configuration.getInt(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG);
     for (PartitionState state : states) {
@@ -216,7 +226,7 @@ final class PartitionFetcher implements AutoCloseable {
               FetchRequest.INVALID_LOG_START_OFFSET,
               maxPartitionBytes,
               current.epoch,
-              canDetectTruncation ? state.lastFetchedEpoch : Optional.empty()));
+              broker.canDetectTruncation ? state.lastFetchedEpoch : Optional.empty()));
       state.isInFlight = true;
     }
     // A busy partition is fetched in larger pieces; an idle one as soon as it has a record.
@@ -237,7 +247,7 @@ final class PartitionFetcher implements AutoCloseable {
                 broker.isProbing ? 1 : configuration.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG));
     broker.requestedPartitions = states;
     broker.requestTimeMillis = System.currentTimeMillis();
-    client.sendFetch(
+    client.sendRequest(
         leader,
         request,
         response -> broker.response = response,
@@ -288,10 +298,11 @@ final class PartitionFetcher implements AutoCloseable {
       BrokerState broker, PartitionState state, FetchResponseData.PartitionData data) {
     Errors error = Errors.forCode(data.errorCode());
     if (error == Errors.OFFSET_OUT_OF_RANGE || FetchResponse.isDivergingEpoch(data)) {
-      // The fetched records precede the loss, so they are emitted first.
-      if (state.cursor.getNextOffset() == state.fetchOffset) {
-        skipLostRecords(state, data);
-      }
+      skipLostRecords(
+          state,
+          FetchResponse.isDivergingEpoch(data)
+              ? OptionalLong.of(data.divergingEpoch().endOffset())
+              : OptionalLong.empty());
       return false;
     }
     if (!isSuccess(error)) {
@@ -304,9 +315,34 @@ final class PartitionFetcher implements AutoCloseable {
     FetchedBatches batches = new FetchedBatches(state.partition, state.fetchOffset, data);
     RecordBatch last = batches.getLastBatch();
     if (last != null) {
+      if (!broker.canDetectTruncation && !verifyEpoch(broker, state, last.partitionLeaderEpoch())) {
+        return false;
+      }
+      state.epochQuery = null;
       state.fetchOffset = last.nextOffset();
       state.lastFetchedEpoch = Optional.of(last.partitionLeaderEpoch()).filter(epoch -> epoch >= 0);
       fetched.add(batches);
+    }
+    return true;
+  }
+
+  /** Returns whether records of {@code nextEpoch} are known to follow the fetched ones. */
+  private boolean verifyEpoch(BrokerState broker, PartitionState state, int nextEpoch) {
+    int lastEpoch = state.lastFetchedEpoch.orElse(nextEpoch);
+    if (lastEpoch == nextEpoch) {
+      return true;
+    }
+    EpochQuery query = state.epochQuery;
+    OptionalLong endOffset = query == null ? OptionalLong.empty() : query.findEndOffset();
+    if (endOffset.isEmpty()) {
+      if ((query == null || !query.isPending()) && client.prepareConnection(broker.node)) {
+        state.epochQuery = EpochQuery.sendQuery(client, broker.node, state.partition, lastEpoch);
+      }
+      return false;
+    }
+    if (endOffset.getAsLong() >= 0 && endOffset.getAsLong() < state.fetchOffset) {
+      skipLostRecords(state, endOffset);
+      return false;
     }
     return true;
   }
@@ -322,14 +358,18 @@ final class PartitionFetcher implements AutoCloseable {
     return error == Errors.NONE;
   }
 
-  private void skipLostRecords(PartitionState state, FetchResponseData.PartitionData data) {
+  private void skipLostRecords(PartitionState state, OptionalLong truncationOffset) {
+    if (state.cursor.getNextOffset() != state.fetchOffset) {
+      // The fetched records precede the loss, so they are emitted first.
+      return;
+    }
     long startOffset =
         OffsetSelector.selectEarliest().resolveOffsets(table).getOrDefault(state.partition, 0L);
     long endOffset =
         OffsetSelector.selectLatest().resolveOffsets(table).getOrDefault(state.partition, 0L);
-    long truncationOffset =
-        FetchResponse.isDivergingEpoch(data) ? data.divergingEpoch().endOffset() : endOffset;
-    long nextOffset = Math.max(startOffset, Math.min(state.fetchOffset, truncationOffset));
+
+    long nextOffset =
+        Math.max(startOffset, Math.min(state.fetchOffset, truncationOffset.orElse(endOffset)));
     // A broker may also reject a valid offset whose leader epoch it has forgotten, after retention
     // has deleted all earlier records.
     if (state.fetchOffset != startOffset) {

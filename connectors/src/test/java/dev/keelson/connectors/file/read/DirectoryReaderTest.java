@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchCodec;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
+import dev.keelson.connectors.ForwardingStore;
 import dev.keelson.connectors.file.metadata.MonitoredPath;
 import dev.keelson.formats.text.TextFiles;
 import dev.keelson.protocol.connector.FilePosition;
@@ -16,13 +16,14 @@ import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.read.DataLossPolicy;
+import dev.keelson.spi.read.ReaderStatus;
 import dev.keelson.spi.read.StreamReader;
+import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -120,6 +121,33 @@ final class DirectoryReaderTest {
       waitForScans();
       assertEachEventReadOnce();
     }
+  }
+
+  @Test
+  void finishesScanOfFileThatGrowsDuringRead() throws IOException {
+    Path file = appendEvents(directory.resolve("a.json"), 500_000);
+    openReaders(1);
+    while (readers.getFirst().pollStatus().completeTimeMillis() == ReaderStatus.UNKNOWN_TIME) {
+      pollReader(readers.getFirst());
+      appendEvents(file, 1);
+      assertThat(readers.getFirst().pollStatus().waitCause()).isEmpty();
+    }
+    waitForScans();
+
+    assertEachEventReadOnce();
+  }
+
+  @Test
+  void emitsNothingOfFileThatReplacesAnotherDuringRead() throws IOException {
+    Path file = appendEvents(directory.resolve("a.json"), 500_000);
+    openReaders(1);
+    while (ids.isEmpty()) {
+      pollReader(readers.getFirst());
+    }
+    Files.writeString(file, "{\"id\":-1}\n".repeat(1_000_000));
+
+    assertThatThrownBy(this::waitForScans).hasMessageContaining("a.json was replaced");
+    assertThat(ids).doesNotContain(-1L);
   }
 
   @Test
@@ -306,18 +334,13 @@ final class DirectoryReaderTest {
   }
 
   private ObjectStore countListings(AtomicLong listingCount) {
-    return Reflection.newProxy(
-        ObjectStore.class,
-        (_, method, arguments) -> {
-          if (method.getName().equals("listObjects")) {
-            listingCount.incrementAndGet();
-          }
-          try {
-            return method.invoke(store, arguments);
-          } catch (InvocationTargetException e) {
-            throw e.getCause();
-          }
-        });
+    return new ForwardingStore(store) {
+      @Override
+      public List<ObjectMetadata> listObjects(String uri) {
+        listingCount.incrementAndGet();
+        return super.listObjects(uri);
+      }
+    };
   }
 
   private void stopReaders() {
