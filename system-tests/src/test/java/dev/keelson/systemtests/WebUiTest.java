@@ -142,10 +142,16 @@ class WebUiTest {
                     events.toString(),
                     "totals",
                     directory.resolve("totals").toString())));
+    // The job cannot end before the test opens the barrier, so the fault always hits it.
+    Path barrier = Files.createDirectory(directory.resolve("barrier"));
+    SubmitJobRequest nightly =
+        GalvorJobs.createNightlyRequest(inputUri, directory.resolve("output").toString(), Map.of());
+    String script =
+        FaultFunctions.buildDeclarations(directory.resolve("functions"))
+            + nightly.script()
+            + "SELECT barrier(COUNT(*), '%s') FROM out_depot_statements;".formatted(barrier);
     String batchJobId =
-        client.submitJob(
-            GalvorJobs.createNightlyRequest(
-                inputUri, directory.resolve("output").toString(), Map.of()));
+        client.submitJob(SubmitJobRequest.forScript(script).withOptions(nightly.options()));
     waitUntil("the batch job is under way", () -> client.getJob(batchJobId).progress() > 0.3);
     cluster.destroyNodes(List.of("worker-4"));
 
@@ -154,8 +160,10 @@ class WebUiTest {
     assertThat(countElements(".node.ALIVE")).isEqualTo(6);
     saveScreenshot("cluster");
 
-    int stageCount = client.waitForJob(batchJobId, _ -> {}).stages().size();
     openJob(batchJobId);
+    waitUntil("the job has charts", () -> countElements(".chart") > 0);
+    Files.createFile(barrier.resolve("open"));
+    int stageCount = client.waitForJob(batchJobId, _ -> {}).stages().size();
     waitForText("SUCCEEDED");
     assertThat(countElements(".stage")).isEqualTo(stageCount);
     assertThat(countElements(".fault")).isPositive();

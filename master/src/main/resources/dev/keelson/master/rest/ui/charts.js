@@ -31,7 +31,8 @@ export function createStageGraph(stages) {
 
 /** Plots at least two `samples` over time, with a vertical line at each of `faultEntries`. */
 export function createLineChart(title, samples, getValue, formatValue, faultEntries) {
-  const [startMillis, endMillis] = [samples[0].timeMillis, samples.at(-1).timeMillis];
+  const times = [...samples, ...faultEntries].map((item) => item.timeMillis);
+  const [startMillis, endMillis] = [Math.min(...times), Math.max(...times)];
   const maxValue = Math.max(...samples.map(getValue)) || 1;
   const baseY = CHART.height - CHART.bottom;
   const getX = (timeMillis) => CHART.left + ((CHART.width - CHART.left - 2) * (timeMillis - startMillis)) / (endMillis - startMillis || 1);
@@ -43,10 +44,7 @@ export function createLineChart(title, samples, getValue, formatValue, faultEntr
       "svg",
       { class: "chart", viewBox: `0 0 ${CHART.width} ${CHART.height}`, role: "img", "aria-label": title },
       createSvgElement("path", { class: "edge", d: `M${CHART.left},${CHART.top} V${baseY} H${CHART.width}` }),
-      faultEntries
-        .map((entry) => entry.timeMillis)
-        .filter((timeMillis) => timeMillis >= startMillis && timeMillis <= endMillis)
-        .map((timeMillis) => createSvgElement("path", { class: "fault", d: `M${getX(timeMillis)},${CHART.top} V${baseY}` })),
+      faultEntries.map((entry) => createSvgElement("path", { class: "fault", d: `M${getX(entry.timeMillis)},${CHART.top} V${baseY}` })),
       createSvgElement("polyline", { class: "series", points: samples.map((sample) => `${getX(sample.timeMillis)},${getY(getValue(sample))}`).join(" ") }),
       createLabel(CHART.left - 5, CHART.top + 6, "end", formatValue(maxValue)),
       createLabel(CHART.left - 5, baseY, "end", "0"),
