@@ -38,3 +38,22 @@ where 15 minutes at a 2 s interval hold 450. One run; the first plan is cold.
 | 1,296,000 | 88 | 2,193 | 1,049 | 1,045 | 39 ms | 1.7 s |
 
 The rows themselves are 1,037 MB. A table with a log retention of 30 days would keep all 1.3 million log files, and was not measured.
+
+## Sharing the table with other engines
+
+The table properties of 15 minutes were a mistake. Another engine's `VACUUM` applies `delta.deletedFileRetentionDuration` to uncommitted files too, so it
+deleted the files of a commit that had waited 16 minutes for another sink. We also vacuumed other engines' files, and swept a job's directory by
+a snapshot whose protocol we had not checked.
+
+| Option | Verdict |
+|---|---|
+| Keep everything for 7 days | 300,000 copies of an upserted table |
+| Stage files outside the table and copy them at the commit | Doubles the writes on S3, and delays the commit |
+| Keep the short retention, but only for Keelson and only for its own superseded files | Chosen |
+
+A stream's upsert or compaction tags its `remove` actions, and only those expire after 15 minutes. Files that an overwrite or a `RESTORE` removed stay for 7
+days, so that it can be undone. An engine that drops the tag from its checkpoint only makes a file stay longer. A stream alone therefore
+deletes the same files at the same times as before, which is what lets storage level off. The next commit to an older table removes the two properties.
+
+The log is deleted oldest first, so it cannot skip another engine's commit, and by default it stops there. Such a log grows until that engine cleans it or
+a log retention is set. We accepted that over deleting history that is not ours.
