@@ -12,6 +12,7 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.fun.SqlBetweenOperator;
 import org.apache.calcite.sql.fun.SqlInOperator;
+import org.apache.calcite.sql.fun.SqlQuantifyOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  * pass.
  */
 public final class ExpansionLimit {
-  private static final int MAX_REPEATED_CALL_COUNT = 100_000;
+  private static final int BASE_CALL_LIMIT = 50_000;
+
+  /** Allows a long IN list, whose expansion is linear. */
+  private static final int CALL_LIMIT_PER_LEAF = 4;
 
   /** The number of calls in an expression after expansion, and whether one of them is random. */
   private record Summary(long callCount, boolean isRandom) {}
@@ -29,6 +33,7 @@ public final class ExpansionLimit {
   private final IdentityHashMap<SqlNode, Summary> summaries = new IdentityHashMap<>();
 
   private long repeatedCallCount;
+  private long callLimit = BASE_CALL_LIMIT;
 
   private ExpansionLimit() {}
 
@@ -43,6 +48,7 @@ public final class ExpansionLimit {
             ? call.getOperandList()
             : node instanceof SqlNodeList list ? list.getList() : null;
     if (node == null || children == null) {
+      callLimit += CALL_LIMIT_PER_LEAF;
       return new Summary(0, false);
     }
     Summary shared = summaries.get(node);
@@ -52,6 +58,7 @@ public final class ExpansionLimit {
       return shared;
     }
     long callCount = 1;
+    long addedCallCount = 0;
     boolean isRandom =
         node instanceof SqlCall call
             && BuiltInScalar.getBySqlName(call.getOperator().getName())
@@ -63,10 +70,11 @@ public final class ExpansionLimit {
       if (useCount > 1 && children.getLast() instanceof SqlNodeList) {
         checkRepeatable(node, child);
       }
-      addRepeatedCalls(node, (useCount - 1) * child.callCount());
+      addedCallCount += (useCount - 1) * child.callCount();
       callCount += useCount * child.callCount();
       isRandom |= child.isRandom();
     }
+    addRepeatedCalls(node, addedCallCount);
     Summary summary = new Summary(callCount, isRandom);
     // The parser shares one empty list among unrelated clauses.
     if (node instanceof SqlCall) {
@@ -81,9 +89,16 @@ public final class ExpansionLimit {
           * (between.flag == SqlBetweenOperator.Flag.SYMMETRIC ? 2 : 1);
     }
     if (call.getOperator() instanceof SqlInOperator
-        && operandIndex == 0
         && call.operand(1) instanceof SqlNodeList candidates) {
-      return Math.max(1, candidates.size());
+      if (candidates.size() != 1 || !(call.getOperator() instanceof SqlQuantifyOperator)) {
+        return operandIndex == 0 ? Math.max(1, candidates.size()) : 1;
+      }
+      if (candidates.getFirst() instanceof SqlCall array
+          && array.getKind() == SqlKind.ARRAY_VALUE_CONSTRUCTOR) {
+        return operandIndex == 0 ? Math.max(1, array.operandCount()) : 1;
+      }
+      // Any other array is tested for NULL and then searched.
+      return operandIndex == 0 ? 1 : 2;
     }
     return call.getKind() == SqlKind.ROW && call.operand(operandIndex).getKind() == SqlKind.ROW
         ? 3
@@ -100,11 +115,11 @@ public final class ExpansionLimit {
 
   private void addRepeatedCalls(SqlNode node, long callCount) {
     repeatedCallCount += callCount;
-    if (repeatedCallCount > MAX_REPEATED_CALL_COUNT) {
+    if (repeatedCallCount > callLimit) {
       throw new KeelsonException(
           ErrorCode.LIMIT_EXCEEDED,
           "CASE, IN and BETWEEN repeat %d calls in their operands, the last in %s; expected at most %d"
-              .formatted(repeatedCallCount, node.getKind(), MAX_REPEATED_CALL_COUNT));
+              .formatted(repeatedCallCount, node.getKind(), callLimit));
     }
   }
 }

@@ -231,10 +231,11 @@ public final class JobCompiler {
     JobPlan.Builder job =
         JobPlan.newBuilder().setSettings(settings).addAllResults(outputs.getResults());
     outputs.applyPrimaryKeys();
-    outputs.applyColumnConstraints();
+
     boolean isStream =
         plan.listNodes().stream()
             .anyMatch(node -> scanSources.get(node) instanceof TableSource.Unbounded);
+    outputs.applyColumnConstraints(isStream);
     if (analyzedStatement != null && (isStream || plan.roots().size() > 1)) {
       throw analyzedStatement.createError(
           ErrorCode.UNSUPPORTED,

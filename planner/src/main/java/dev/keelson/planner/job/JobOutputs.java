@@ -212,14 +212,17 @@ final class JobOutputs {
   /**
    * In an optimized plan, makes a value that violates NOT NULL or a declared length fail the job.
    */
-  void applyColumnConstraints() {
+  void applyColumnConstraints(boolean isStream) {
     for (Sink sink : sinks.values()) {
       TableDefinition table = sink.getDefinition().getTable();
       LogicalNode rows = sink.node().getInput(0);
+      // The database rejects a stream's over-long value itself, which makes it a dead letter.
+      boolean checksLengths =
+          !(isStream && table.getOptionsOrDefault("connector", "").equals("jdbc"));
       List<Expression> checks = new ArrayList<>();
       for (int index = 0; index < table.getColumnsCount(); index++) {
         String name = table.getColumns(index).getName();
-        if (table.containsMaxLengths(name)) {
+        if (checksLengths && table.containsMaxLengths(name)) {
           checks.add(
               Expressions.createCall(
                   BuiltInScalar.REQUIRE_MAX_LENGTH,
