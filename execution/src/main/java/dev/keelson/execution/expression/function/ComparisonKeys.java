@@ -46,7 +46,7 @@ final class ComparisonKeys {
       return 0;
     }
     long magnitude = Math.clamp(bits & Long.MAX_VALUE, MIN_MAGNITUDE_BITS, MAX_MAGNITUDE_BITS);
-    return Long.signum(bits) * 2 * (magnitude - MIN_MAGNITUDE_BITS + 1);
+    return Long.signum(bits) * 2L * (magnitude - MIN_MAGNITUDE_BITS + 1);
   }
 
   /** The result has 38 digits, and the other operand of the comparison is within its range. */

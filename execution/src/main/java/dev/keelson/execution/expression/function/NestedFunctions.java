@@ -1,5 +1,7 @@
 package dev.keelson.execution.expression.function;
 
+import dev.keelson.columnar.ByteReader;
+import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnBuilder;
@@ -26,12 +28,7 @@ final class NestedFunctions {
           call.getKind(0) == TypeKind.MAP
               ? NestedKernels.readNested(call, "Ma", NestedFunctions::writeMapValue)
               : NestedKernels.readNested(call, "Ai", NestedFunctions::writeElement);
-      case CARDINALITY ->
-          NestedKernels.readNested(
-              call,
-              call.getKind(0) == TypeKind.MAP ? "M" : "A",
-              (nested, _, row, output) ->
-                  ((LongColumnBuilder) output).appendLong(nested.getLength(row)));
+      case CARDINALITY -> bindCardinality(call);
       case MAP_CONTAINS_KEY ->
           NestedKernels.readNested(
               call,
@@ -64,7 +61,11 @@ final class NestedFunctions {
     return -1;
   }
 
-  private static void writeArguments(Column[] arguments, int row, ByteWriter output) {
+  private static Kernel bindCardinality(CallSignature call) { DataType type = call.getType(0);
+Slice value = new Slice();
+return call.bindLongs(type.kind() == TypeKind.MAP ? "M" : "A", (arguments, row) -> { value.readRow(arguments[0], row); return NestedValues.countEntries(type, new ByteReader(value.data, value.start, value.end)); }); }
+
+private static void writeArguments(Column[] arguments, int row, ByteWriter output) {
     for (Column argument : arguments) {
       NestedValues.writeComponent(argument, row, output);
     }
