@@ -71,12 +71,25 @@ public final class NestedValues {
   }
 
   /** Counts the elements of an ARRAY or the entries of a MAP without decoding them. */
-public static int countEntries(DataType type, ByteReader input) { List<Field> fields = type.fields(); int entryCount = 0;
-for (; input.hasRemaining(); entryCount++) { for (int index = 0; index < fields.size(); index++) { if (input.readUnsignedByte() != 0) {
-input.skipBytes(switch (fields.get(index).type().getLayout()) { case LONG -> Long.BYTES; case INT128 -> 2 * Long.BYTES; case BYTES -> input.readVarint(); }); } } }
-return entryCount; }
+  public static int countEntries(DataType type, ByteReader input) {
+    List<Field> fields = type.fields();
+    int entryCount = 0;
+    for (; input.hasRemaining(); entryCount++) {
+      for (int index = 0; index < fields.size(); index++) {
+        if (input.readUnsignedByte() != 0) {
+          input.skipBytes(
+              switch (fields.get(index).type().getLayout()) {
+                case LONG -> Long.BYTES;
+                case INT128 -> 2 * Long.BYTES;
+                case BYTES -> input.readVarint();
+              });
+        }
+      }
+    }
+    return entryCount;
+  }
 
-/** Encodes a {@link List} as an ARRAY or a ROW, or a {@link Map} as a MAP. */
+  /** Encodes a {@link List} as an ARRAY or a ROW, or a {@link Map} as a MAP. */
   static byte[] encodeObject(DataType type, Object value) {
     ByteWriter output = new ByteWriter(64);
     if (value instanceof Map<?, ?> map) {

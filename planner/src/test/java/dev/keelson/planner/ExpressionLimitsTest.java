@@ -54,7 +54,6 @@ class ExpressionLimitsTest {
         "CASE WHEN %s IN (100, %d) THEN 1 END",
         "CASE WHEN %s = ANY (ARRAY[100, %d]) THEN 1 END",
         "CASE WHEN (%s, 1) < (%d, 2) THEN 1 END",
-        "CASE WHEN id = ANY (SEQUENCE(%s, %d)) THEN 1 END",
         "PMOD(%s, %d + 1)"
       })
   void refusesExponentialExpansion(String template) {

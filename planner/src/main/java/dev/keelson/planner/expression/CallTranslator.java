@@ -68,8 +68,8 @@ final class CallTranslator {
       case CASE -> translateCase(type, arguments);
       case COALESCE, NVL ->
           createCall(BuiltInScalar.COALESCE, type, Coercions.castAll(arguments, type));
-      case LEAST, LEAST_PG -> translateExtremum(BuiltInScalar.LEAST, type, arguments);
-      case GREATEST, GREATEST_PG -> translateExtremum(BuiltInScalar.GREATEST, type, arguments);
+      case LEAST -> translateExtremum(BuiltInScalar.LEAST, type, arguments);
+      case GREATEST -> translateExtremum(BuiltInScalar.GREATEST, type, arguments);
       case NULLIF -> Comparisons.createNullIf(arguments.getFirst(), arguments.getLast());
       case TRIM -> translateTrim(type, arguments);
       case POSIX_REGEX_CASE_SENSITIVE, POSIX_REGEX_CASE_INSENSITIVE ->
@@ -257,7 +257,8 @@ final class CallTranslator {
     List<Expression> castArguments = new ArrayList<>();
     for (int index = 0; index < arguments.size(); index++) {
       boolean isCondition = index % 2 == 0 && index < arguments.size() - 1;
-      castArguments.add(createCast(arguments.get(index), isCondition ? BOOLEAN : type));
+      castArguments.add(
+          Coercions.castImplicitly(arguments.get(index), isCondition ? BOOLEAN : type));
     }
     return createCall(BuiltInScalar.CASE, type, castArguments);
   }

@@ -15,16 +15,18 @@ public final class CastTargets {
   private CastTargets() {}
 
   public static SqlDataTypeSpec requireSupported(SqlDataTypeSpec type) {
-    checkTypeName(type.getTypeNameSpec());
+    checkTypeName(type.getTypeNameSpec(), false);
     return type;
   }
 
-  private static void checkTypeName(SqlTypeNameSpec name) {
+  private static void checkTypeName(SqlTypeNameSpec name, boolean isNested) {
     switch (name) {
-      case SqlCollectionTypeNameSpec array -> checkTypeName(array.getElementTypeName());
-      case SqlRowTypeNameSpec row -> row.getFieldTypes().forEach(CastTargets::requireSupported);
+      case SqlCollectionTypeNameSpec array -> checkTypeName(array.getElementTypeName(), true);
+      case SqlRowTypeNameSpec row ->
+          row.getFieldTypes().forEach(type -> checkTypeName(type.getTypeNameSpec(), true));
       case SqlMapTypeNameSpec map ->
-          List.of(map.getKeyType(), map.getValType()).forEach(CastTargets::requireSupported);
+          List.of(map.getKeyType(), map.getValType())
+              .forEach(type -> checkTypeName(type.getTypeNameSpec(), true));
       case SqlBasicTypeNameSpec scalar
           when scalar.getTypeName().getSimple().equals(SqlTypeName.DECIMAL.name())
               && (scalar.getPrecision() < Math.max(1, scalar.getScale())
@@ -33,6 +35,13 @@ public final class CastTargets {
               name.getParserPos(),
               "A cast needs DECIMAL(precision, scale), with 0 <= scale <= precision <= "
                   + DataType.MAX_DECIMAL_PRECISION);
+      case SqlBasicTypeNameSpec scalar
+          when isNested
+              && scalar.getPrecision() >= 0
+              && SqlTypeName.STRING_TYPES.contains(
+                  SqlTypeName.get(scalar.getTypeName().getSimple())) ->
+          throw Signatures.createError(
+              name.getParserPos(), "A length is not supported inside an ARRAY, MAP or ROW");
       default -> {}
     }
   }

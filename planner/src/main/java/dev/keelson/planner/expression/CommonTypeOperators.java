@@ -3,12 +3,17 @@ package dev.keelson.planner.expression;
 import java.util.List;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.ExplicitOperatorBinding;
+import org.apache.calcite.sql.SqlCallBinding;
+import org.apache.calcite.sql.SqlFunction;
+import org.apache.calcite.sql.SqlFunctionCategory;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlOperatorBinding;
 import org.apache.calcite.sql.fun.SqlArrayValueConstructor;
 import org.apache.calcite.sql.fun.SqlLeadLagAggFunction;
 import org.apache.calcite.sql.fun.SqlMapValueConstructor;
+import org.apache.calcite.sql.type.OperandTypes;
+import org.apache.calcite.sql.type.SqlTypeUtil;
 
 /** Replaces the Calcite operators that cast their operands by rules of their own. */
 final class CommonTypeOperators {
@@ -19,7 +24,21 @@ final class CommonTypeOperators {
         new ArrayConstructor(),
         new MapConstructor(),
         new LeadOrLag(SqlKind.LEAD),
-        new LeadOrLag(SqlKind.LAG));
+        new LeadOrLag(SqlKind.LAG),
+        createSelection(SqlKind.COALESCE),
+        createSelection(SqlKind.LEAST),
+        createSelection(SqlKind.GREATEST));
+  }
+
+  /** Creates a function that returns one of its arguments. */
+  private static SqlOperator createSelection(SqlKind kind) {
+    return new SqlFunction(
+        kind.name(),
+        kind,
+        binding -> ResultTypes.getCommonType(binding, binding.collectOperandTypes()),
+        null,
+        OperandTypes.ONE_OR_MORE,
+        SqlFunctionCategory.SYSTEM);
   }
 
   /** Calcite adds casts only to a binding that has the syntax of the call. */
@@ -44,6 +63,12 @@ final class CommonTypeOperators {
   private static final class LeadOrLag extends SqlLeadLagAggFunction {
     LeadOrLag(SqlKind kind) {
       super(kind);
+    }
+
+    @Override
+    public boolean checkOperandTypes(SqlCallBinding binding, boolean throwsOnFailure) {
+      return (binding.getOperandCount() == 3 && SqlTypeUtil.isNumeric(binding.getOperandType(1)))
+          || super.checkOperandTypes(binding, throwsOnFailure);
     }
 
     @Override

@@ -16,6 +16,7 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlSpecialOperator;
 import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.fun.SqlLibraryOperators;
 import org.apache.calcite.sql.fun.SqlOverlapsOperator;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.fun.SqlSumAggFunction;
@@ -51,10 +52,13 @@ public final class Convertlets implements SqlRexConvertletTable {
     }
     boolean isKept =
         switch (call.getKind()) {
-          case COALESCE, NULLIF, NVL, LEAST, LEAST_PG, GREATEST, GREATEST_PG -> true;
+          case COALESCE, NULLIF, NVL, LEAST, GREATEST -> true;
           case IS_DISTINCT_FROM, IS_NOT_DISTINCT_FROM, TIMESTAMP_ADD, TIMESTAMP_DIFF, MOD -> true;
           case ARRAY_VALUE_CONSTRUCTOR, MAP_VALUE_CONSTRUCTOR -> true;
-          default -> operator.isAggregator() || operator instanceof LibraryFunction;
+          default ->
+              operator.isAggregator()
+                  || operator instanceof LibraryFunction
+                  || operator.equals(SqlLibraryOperators.DATE);
         };
     if (isKept && !operator.equals(SqlStdOperatorTable.COUNT)) {
       return (context, keptCall) -> convertCall(context, keptCall, operator);

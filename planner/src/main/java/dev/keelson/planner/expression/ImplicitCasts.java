@@ -34,8 +34,10 @@ public final class ImplicitCasts extends TypeCoercionImpl {
   @Override
   public boolean binaryComparisonCoercion(SqlCallBinding binding) {
     // The validator finds a DATE and a timestamp incomparable unless the DATE is cast.
-    return hasMixedDateTimes(binding.collectOperandTypes())
-        && super.binaryComparisonCoercion(binding);
+    List<RelDataType> types = binding.collectOperandTypes();
+    RelDataType commonType = hasMixedDateTimes(types) ? factory.leastRestrictive(types) : null;
+    return commonType != null
+        && coerceOperandsType(binding.getScope(), binding.getCall(), commonType);
   }
 
   @Override

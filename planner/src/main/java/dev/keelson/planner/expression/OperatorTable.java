@@ -21,6 +21,8 @@ import org.apache.calcite.sql.SqlTableFunction;
 import org.apache.calcite.sql.fun.SqlLibraryOperators;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.type.OperandTypes;
+import org.apache.calcite.sql.type.ReturnTypes;
+import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.util.SqlOperatorTables;
 
 /** The operators that the validator knows. Of Calcite's functions, it knows the registered ones. */
@@ -31,11 +33,9 @@ public final class OperatorTable {
           SqlLibraryOperators.BOOL_AND,
           SqlLibraryOperators.BOOL_OR,
           SqlLibraryOperators.DATE,
-          SqlLibraryOperators.GREATEST_PG,
           SqlLibraryOperators.IF,
           SqlLibraryOperators.IFNULL,
           SqlLibraryOperators.ILIKE,
-          SqlLibraryOperators.LEAST_PG,
           SqlLibraryOperators.RLIKE,
           SqlLibraryOperators.NOT_RLIKE,
           SqlLibraryOperators.NOT_ILIKE,
@@ -75,6 +75,23 @@ public final class OperatorTable {
             null,
             SqlStdOperatorTable.TIMESTAMP_DIFF.getOperandTypeChecker(),
             SqlFunctionCategory.TIMEDATE));
+    // Calcite's own check of these operands fails with an assertion.
+    for (SqlBinaryOperator regex :
+        List.of(
+            SqlStdOperatorTable.POSIX_REGEX_CASE_SENSITIVE,
+            SqlStdOperatorTable.POSIX_REGEX_CASE_INSENSITIVE,
+            SqlStdOperatorTable.NEGATED_POSIX_REGEX_CASE_SENSITIVE,
+            SqlStdOperatorTable.NEGATED_POSIX_REGEX_CASE_INSENSITIVE)) {
+      operators.add(
+          new SqlBinaryOperator(
+              regex.getName(),
+              regex.getKind(),
+              regex.getLeftPrec(),
+              true,
+              ReturnTypes.BOOLEAN_NULLABLE,
+              null,
+              OperandTypes.STRING_STRING));
+    }
     for (BuiltInScalar function : BuiltInScalar.values()) {
       if (function.getDeclaration().getSyntax() == FunctionDeclaration.Syntax.CALL) {
         function.getSqlNames().forEach(name -> operators.add(new LibraryFunction(name, function)));
@@ -95,6 +112,10 @@ public final class OperatorTable {
    * Calcite's INTEGER result overflows at 36 minutes of microseconds or 25 days of milliseconds.
    */
   private static RelDataType inferDifferenceType(SqlOperatorBinding binding) {
+    if ((binding.getOperandType(1).getSqlTypeName() == SqlTypeName.TIME)
+        != (binding.getOperandType(2).getSqlTypeName() == SqlTypeName.TIME)) {
+      throw Signatures.createError(binding, "TIMESTAMPDIFF has one TIME; expected two or none");
+    }
     boolean isSubsecond =
         binding instanceof SqlCallBinding call
             && call.operand(0) instanceof SqlIntervalQualifier unit

@@ -81,9 +81,10 @@ final class Signatures {
       case NUMBER -> Coercions.isNumeric(type);
       case STRING -> kind == TypeKind.VARCHAR || kind == TypeKind.VARBINARY;
       case TEXT -> type.fields().isEmpty();
-      case DATETIME -> Coercions.hasDate(type) || kind == TypeKind.TIME || kind == TypeKind.VARCHAR;
+      case DATETIME -> Coercions.hasDate(type) || kind == TypeKind.VARCHAR;
       case TEMPORAL ->
           isAccepted(ParameterType.DATETIME, type)
+              || kind == TypeKind.TIME
               || kind == TypeKind.INTERVAL_DAY
               || kind == TypeKind.INTERVAL_MONTH;
       case ANY_ARRAY -> kind == TypeKind.ARRAY;

@@ -238,7 +238,7 @@ public enum BuiltInScalar implements BuiltInFunction {
   SECOND(declareCall(ResultType.BIGINT, TEMPORAL)),
 
   DAYOFWEEK(declareCall(ResultType.BIGINT, DATETIME)),
-  DATE_TRUNC(declareCall(ResultType.SECOND_ARGUMENT, ANY, DATETIME)),
+  DATE_TRUNC(declareCall(ResultType.SECOND_ARGUMENT, ANY, TEMPORAL)),
   /** Takes a stride, a timestamp and an origin. */
   DATE_BIN(declareInternal()),
   TIMESTAMPADD(declareStandard()),
@@ -257,8 +257,8 @@ public enum BuiltInScalar implements BuiltInFunction {
   TO_DATE(declareCall(ResultType.DATE, ANY, STRING).makeLastOptional().setProperties(PARTIAL)),
   TO_TIMESTAMP(
       declareCall(ResultType.TIMESTAMP, ANY, STRING).makeLastOptional().setProperties(PARTIAL)),
-  TO_CHAR(declareCall(ResultType.VARCHAR, DATETIME, STRING)),
-  DATE_FORMAT(declareCall(ResultType.VARCHAR, DATETIME, STRING)),
+  TO_CHAR(declareCall(ResultType.VARCHAR, TEMPORAL, STRING)),
+  DATE_FORMAT(declareCall(ResultType.VARCHAR, TEMPORAL, STRING)),
   DAYNAME(declareCall(ResultType.VARCHAR, DATETIME).setPlanName("dayname_v2")),
   MONTHNAME(declareCall(ResultType.VARCHAR, DATETIME).setPlanName("monthname_v2")),
   UNIX_SECONDS(declareCall(ResultType.BIGINT, DATETIME).setAliases("unix_timestamp")),

@@ -11,9 +11,9 @@ public enum ParameterType {
   STRING,
   /** Any scalar, which is converted to its text. */
   TEXT,
-  /** A date, a time, a timestamp, or text that is converted to a timestamp. */
+  /** A date, a timestamp, or text that is converted to a timestamp. */
   DATETIME,
-  /** What {@link #DATETIME} accepts, or an interval. */
+  /** What {@link #DATETIME} accepts, a time, or an interval. */
   TEMPORAL,
   ANY_ARRAY,
   ANY_MAP,

@@ -1,6 +1,8 @@
 package dev.keelson.execution.expression.function;
 
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,7 +83,14 @@ final class DateTimeArithmetic {
         (left, right) -> {
           long base = Math.multiplyExact(baseIndex == 0 ? left : right, scale);
           long count = Math.multiplyExact(baseIndex == 0 ? right : left, sign);
-          return fromMicros(unit.addUnits(base, count), resultKind);
+          long micros = unit.addUnits(base, count);
+          if (resultKind == TypeKind.DATE && micros % TimeUnit.MICROS_PER_DAY != 0) {
+            throw new KeelsonException(
+                ErrorCode.INVALID_ARGUMENT,
+                "A DATE is shifted by %d microseconds; expected whole days, or a cast to TIMESTAMP"
+                    .formatted(count));
+          }
+          return fromMicros(micros, resultKind);
         });
   }
 
@@ -108,7 +117,17 @@ final class DateTimeArithmetic {
         CastFunctions.castArguments(
             numericCall, DataType.DOUBLE, new FloatArithmeticKernel(operator, DataType.DOUBLE)),
         isInMonths
-            ? ExactCasts.bindCast(DataType.DOUBLE, DataType.INTEGER)
+            ? RowKernels.mapLongs(DateTimeArithmetic::toWholeMonths)
             : CastFunctions.bindCast(DataType.DOUBLE, DataType.BIGINT));
+  }
+
+  private static long toWholeMonths(long bits) {
+    double monthCount = Double.longBitsToDouble(bits);
+    if (monthCount != Math.rint(monthCount)) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_ARGUMENT,
+          "An interval has %s months; expected a whole number".formatted(monthCount));
+    }
+    return Math.toIntExact((long) monthCount);
   }
 }

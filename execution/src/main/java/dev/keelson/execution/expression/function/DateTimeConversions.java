@@ -69,8 +69,10 @@ final class DateTimeConversions {
   private static Kernel bindFormatter(
       CallSignature call, Function<String, DateTimeFormatter> compiler) {
     ArgumentCache<DateTimeFormatter> formatters = new ArgumentCache<>(call, 1, compiler);
+    boolean hasDate = call.getKind(0) != TypeKind.TIME;
     DigitFormat digits =
-        call.function() == BuiltInScalar.DATE_FORMAT
+        hasDate
+                && call.function() == BuiltInScalar.DATE_FORMAT
                 && call.findConstant(1) instanceof BytesColumn pattern
             ? DigitFormat.compileFormat(pattern.getString(0))
             : null;
@@ -79,7 +81,10 @@ final class DateTimeConversions {
         (arguments, row, output) -> {
           long micros = getMicros(call, arguments, 0, row);
           if (digits == null || !digits.tryAppend(micros, output)) {
-            output.appendString(formatters.getValue(arguments, row).format(toDateTime(micros)));
+            output.appendString(
+                formatters
+                    .getValue(arguments, row)
+                    .format(hasDate ? toDateTime(micros) : toDateTime(micros).toLocalTime()));
           }
         });
   }

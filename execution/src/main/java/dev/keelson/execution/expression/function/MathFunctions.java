@@ -5,6 +5,7 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.TypeKind;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.function.DoubleBinaryOperator;
@@ -67,8 +68,10 @@ final class MathFunctions {
       case BITXOR -> bindIntegers(call, (left, right) -> left ^ right);
       case BITNOT -> bindInteger(call, value -> ~value);
       case BIT_COUNT -> bindInteger(call, Long::bitCount);
-      case SHIFTLEFT -> bindIntegers(call, (value, distance) -> value << checkShift(distance));
-      case SHIFTRIGHT -> bindIntegers(call, (value, distance) -> value >> checkShift(distance));
+      case SHIFTLEFT ->
+          bindIntegers(call, (value, distance) -> value << checkShift(call, distance));
+      case SHIFTRIGHT ->
+          bindIntegers(call, (value, distance) -> value >> checkShift(call, distance));
       default -> null;
     };
   }
@@ -146,11 +149,12 @@ final class MathFunctions {
     return StrictMath.pow(base, nearest) == value ? nearest : result;
   }
 
-  private static long checkShift(long distance) {
-    if (distance < 0 || distance >= Long.SIZE) {
+  private static long checkShift(CallSignature call, long distance) {
+    int bitCount = call.getKind(0) == TypeKind.BIGINT ? Long.SIZE : Integer.SIZE;
+    if (distance < 0 || distance >= bitCount) {
       throw new KeelsonException(
           ErrorCode.INVALID_ARGUMENT,
-          "The shift distance is %d; expected 0 to 63".formatted(distance));
+          "The shift distance is %d; expected 0 to %d".formatted(distance, bitCount - 1));
     }
     return distance;
   }

@@ -44,12 +44,16 @@ public final class NestedColumn {
     BytesColumn bytes = (BytesColumn) column;
     int rowCount = column.getRowCount();
     List<DataType> fieldTypes = type.fields().stream().map(Field::type).toList();
-    long byteCount = 0; for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) { byteCount += bytes.getLength(rowIndex); }
-ExpressionMemory.reserveRowBuffer(byteCount); ExpressionMemory.reserveBytes(byteCount);
-RowBatchBuilder entries = RowBatchBuilder.forTypes(fieldTypes, rowCount);
+    long byteCount = 0;
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      byteCount += bytes.getLength(rowIndex);
+    }
+    ExpressionMemory.reserveRowBuffer(byteCount);
+    ExpressionMemory.reserveBytes(byteCount);
+    RowBatchBuilder entries = RowBatchBuilder.forTypes(fieldTypes, rowCount);
     int[] offsets = new int[rowCount + 1];
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      
+
       ByteReader input =
           new ByteReader(bytes.getData(), bytes.getStart(rowIndex), bytes.getEnd(rowIndex));
       while (input.hasRemaining()) {

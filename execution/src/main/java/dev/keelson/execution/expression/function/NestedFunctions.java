@@ -1,10 +1,10 @@
 package dev.keelson.execution.expression.function;
 
 import dev.keelson.columnar.ByteReader;
-import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnBuilder;
+import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LongColumnBuilder;
@@ -61,11 +61,19 @@ final class NestedFunctions {
     return -1;
   }
 
-  private static Kernel bindCardinality(CallSignature call) { DataType type = call.getType(0);
-Slice value = new Slice();
-return call.bindLongs(type.kind() == TypeKind.MAP ? "M" : "A", (arguments, row) -> { value.readRow(arguments[0], row); return NestedValues.countEntries(type, new ByteReader(value.data, value.start, value.end)); }); }
+  private static Kernel bindCardinality(CallSignature call) {
+    DataType type = call.getType(0);
+    Slice value = new Slice();
+    return call.bindLongs(
+        type.kind() == TypeKind.MAP ? "M" : "A",
+        (arguments, row) -> {
+          value.readRow(arguments[0], row);
+          return NestedValues.countEntries(
+              type, new ByteReader(value.data, value.start, value.end));
+        });
+  }
 
-private static void writeArguments(Column[] arguments, int row, ByteWriter output) {
+  private static void writeArguments(Column[] arguments, int row, ByteWriter output) {
     for (Column argument : arguments) {
       NestedValues.writeComponent(argument, row, output);
     }

@@ -20,7 +20,8 @@ final class OverlapsKernel implements Kernel {
       Period earlier = firstStart < secondStart ? first : second;
       if (first.countNullEnds(rowIndex) == 2
           || second.countNullEnds(rowIndex) == 2
-          || (firstStart != secondStart && earlier.countNullEnds(rowIndex) == 1)) {
+          || (firstStart <= secondStart && first.countNullEnds(rowIndex) == 1)
+          || (secondStart <= firstStart && second.countNullEnds(rowIndex) == 1)) {
         output.appendNull();
       } else {
         output.appendLong(

@@ -26,7 +26,14 @@ final class SubstringFunctions {
           call.bindLongs("s", (arguments, row) -> ((BytesColumn) arguments[0]).getLength(row));
       case BIT_LENGTH ->
           call.bindLongs("s", (arguments, row) -> 8L * ((BytesColumn) arguments[0]).getLength(row));
-      case POSITION, LOCATE ->
+      case LOCATE ->
+          call.bindLongs(
+              "ss[i",
+              (arguments, row) ->
+                  arguments.length > 2 && RowKernels.getLong(arguments[2], row) < 1
+                      ? 0
+                      : functions.findPosition(arguments, row, 1));
+      case POSITION ->
           call.bindLongs("ss[i", (arguments, row) -> functions.findPosition(arguments, row, 1));
       case STRPOS ->
           call.bindLongs("ss", (arguments, row) -> functions.findPosition(arguments, row, 0));
