@@ -16,6 +16,7 @@ import dev.keelson.storage.ObjectStores;
 import dev.keelson.worker.batch.BatchRuntime;
 import dev.keelson.worker.control.LeaderSession;
 import dev.keelson.worker.control.WorkerStateFile;
+import dev.keelson.worker.publish.PublishRuntime;
 import dev.keelson.worker.runtime.EventLoop;
 import dev.keelson.worker.runtime.JobClassLoaders;
 import dev.keelson.worker.runtime.LocalDisk;
@@ -46,6 +47,7 @@ public final class WorkerNode implements AutoCloseable {
   private final LeaderSession session;
   private final StreamRuntime streamRuntime;
   private final BatchRuntime batchRuntime;
+  private final PublishRuntime publishRuntime;
   private final WorkerDescriptor descriptor;
   private @Nullable MonitoringServer monitoringServer;
 
@@ -82,6 +84,14 @@ public final class WorkerNode implements AutoCloseable {
                 report ->
                     session.sendMessage(
                         WorkerMessage.newBuilder().setBatchReport(report).build())));
+    publishRuntime =
+        addResource(
+            new PublishRuntime(
+                services,
+                configuration.credentials().clusterId(),
+                response ->
+                    session.sendMessage(
+                        WorkerMessage.newBuilder().setPublishResponse(response).build())));
     addResource(services.eventLoop());
     addResource(session);
     TransportServer server =
@@ -231,10 +241,12 @@ public final class WorkerNode implements AutoCloseable {
     @Override
     public Registration createRegistration() {
       services.workers().clearIndexes();
+      publishRuntime.stopPublishers();
       return Registration.newBuilder()
           .setWorker(descriptor)
           .setBatchState(batchRuntime.createState())
           .addAllStreamState(streamRuntime.getState())
+          .addAllLocalStateJobIds(streamRuntime.getLocalStateJobIds())
           .setKnownWorkerCount(services.workers().listAliveWorkers().size())
           .build();
     }
@@ -245,6 +257,8 @@ public final class WorkerNode implements AutoCloseable {
         case DIRECTORY_UPDATE -> services.workers().applyUpdate(message.getDirectoryUpdate());
         case BATCH_COMMAND -> batchRuntime.handleCommand(message.getBatchCommand());
         case STREAM_COMMAND -> streamRuntime.handleCommand(message.getStreamCommand());
+        case PUBLISH_COMMAND ->
+            publishRuntime.handleCommand(message.getEpoch(), message.getPublishCommand());
         case JOB_RETENTION ->
             removeJobs(Set.copyOf(message.getJobRetention().getEndedJobIdsList()));
         default -> logger.debug("Ignoring a message of kind {}", message.getKindCase());

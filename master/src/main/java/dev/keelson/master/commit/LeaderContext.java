@@ -6,12 +6,11 @@ import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.TableSink;
-import dev.keelson.spi.publish.FencingToken;
 import java.util.function.Function;
 
 /** What the blocking work of one leader epoch shares. The end of the epoch interrupts that work. */
 public record LeaderContext(
-    FencingToken fencingToken,
+    long epoch,
     ReplicatedState state,
     DecisionLog log,
     BlobStore blobs,

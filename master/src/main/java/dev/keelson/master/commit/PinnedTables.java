@@ -5,13 +5,12 @@ import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.spi.TablePins;
 import java.time.InstantSource;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 
 /**
  * The tables that jobs have pinned, from their planning until no job can read them any more.
@@ -40,17 +39,8 @@ public final class PinnedTables {
 
     @Override
     public OptionalLong findOldestPinMillis(String tableIdentity) {
-      // Pins move from a session to the log, so reading in this order misses none.
-      List<Map<String, Long>> pins = new ArrayList<>();
-      sessions.forEach(session -> pins.add(session.pinMillisByTable));
-      state.listJobs().stream()
-          .filter(PinnedTables::holdsPins)
-          .forEach(job -> pins.add(job.getSubmission().getPinMillisMap()));
-      return pins.stream()
-          .map(jobPins -> jobPins.get(tableIdentity))
-          .filter(Objects::nonNull)
-          .mapToLong(Long::longValue)
-          .min();
+      Long pinMillis = getOldestPinMillisByTable().get(tableIdentity);
+      return pinMillis == null ? OptionalLong.empty() : OptionalLong.of(pinMillis);
     }
 
     public Map<String, Long> getPinMillisByTable() {
@@ -61,6 +51,19 @@ public final class PinnedTables {
     public void close() {
       sessions.remove(this);
     }
+  }
+
+  /** Returns the earliest time at which each table was pinned. */
+  Map<String, Long> getOldestPinMillisByTable() {
+    Map<String, Long> pins = new HashMap<>();
+    BiConsumer<String, Long> collector =
+        (table, pinMillis) -> pins.merge(table, pinMillis, Math::min);
+    // Pins move from a session to the log, so reading in this order misses none.
+    sessions.forEach(session -> session.pinMillisByTable.forEach(collector));
+    state.listJobs().stream()
+        .filter(PinnedTables::holdsPins)
+        .forEach(job -> job.getSubmission().getPinMillisMap().forEach(collector));
+    return pins;
   }
 
   private static boolean holdsPins(JobRecord job) {

@@ -85,11 +85,10 @@ public final class ReadIsolation {
     return session;
   }
 
-  /** Blocks until no session has read the job's tables, and then blocks their reads. Idempotent. */
-  public synchronized void beginPublication(JobRecord job, Runnable waitListener)
-      throws InterruptedException {
+  /** Blocks reads of the job's tables, or returns false if a session has read one. Idempotent. */
+  public synchronized boolean tryBeginPublication(JobRecord job) {
     if (job.getSubmission().getSinksCount() < 2) {
-      return;
+      return true;
     }
     List<String> paths =
         Stream.concat(
@@ -99,16 +98,16 @@ public final class ReadIsolation {
                     .filter(option -> ConnectorRegistry.isPathOption(option.getKey()))
                     .map(Map.Entry::getValue))
             .toList();
-    while (sessions.stream()
+    if (sessions.stream()
         .flatMap(session -> session.readUris.stream())
         .anyMatch(uri -> isInTable(uri, paths))) {
-      waitListener.run();
-      wait();
+      return false;
     }
     publishingPathsByJobId.put(job.getJobId(), paths);
+    return true;
   }
 
-  synchronized void endPublication(String jobId) {
+  public synchronized void endPublication(String jobId) {
     if (publishingPathsByJobId.remove(jobId) != null) {
       notifyAll();
     }

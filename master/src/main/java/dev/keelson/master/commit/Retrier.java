@@ -2,21 +2,17 @@ package dev.keelson.master.commit;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.protocol.FailureCodec;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
-import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Repeats a job's call to storage or to a sink with exponential backoff, and shows the last error
- * as the job's wait cause meanwhile. Throws {@link CancellationException} once the result is no
- * longer needed.
+ * Repeats a job's call to storage with exponential backoff, and shows the last error as the job's
+ * wait cause meanwhile. Throws {@link CancellationException} once the result is no longer needed.
  */
 public final class Retrier {
   private static final Logger logger = LoggerFactory.getLogger(Retrier.class);
@@ -26,31 +22,20 @@ public final class Retrier {
 
   private final LeaderContext context;
   private final String jobId;
-  private final Predicate<RuntimeException> isRetryable;
-  private final BooleanSupplier isNeeded;
 
-  /** {@code isNeeded} depends only on the replicated state. */
-  Retrier(
-      LeaderContext context,
-      String jobId,
-      Predicate<RuntimeException> isRetryable,
-      BooleanSupplier isNeeded) {
+  private Retrier(LeaderContext context, String jobId) {
     this.context = context;
     this.jobId = jobId;
-    this.isRetryable = isRetryable;
-    this.isNeeded = isNeeded;
   }
 
   /** Returns a retrier that waits out unavailable services for as long as the job is live. */
   public static Retrier createForOutages(LeaderContext context, String jobId) {
-    return new Retrier(context, jobId, Retrier::isOutage, () -> context.state().isJobLive(jobId));
+    return new Retrier(context, jobId);
   }
 
   private static boolean isOutage(RuntimeException error) {
-    // A sink reports a stale epoch to a deposed leader, which must not fail the job for it.
     return error instanceof KeelsonException known
-        && (known.getErrorCode().getCategory() == ErrorCode.Category.EXTERNAL
-            || known.getErrorCode() == ErrorCode.STALE_EPOCH);
+        && known.getErrorCode().getCategory() == ErrorCode.Category.EXTERNAL;
   }
 
   public void run(String description, Runnable action) throws InterruptedException {
@@ -63,11 +48,10 @@ public final class Retrier {
             });
   }
 
-  /** {@code description} starts the wait cause, as in "Publishing to table t". */
+  /** {@code description} starts the wait cause, as in "Storing the commit". */
   public <T> T call(String description, Supplier<T> action) throws InterruptedException {
     try (WaitCauses.Wait wait = context.waitCauses().startWait(jobId)) {
-      wait.setCause(
-          description + " is slow: storage or the sink has not answered", SLOW_CALL_DURATION);
+      wait.setCause(description + " is slow: storage has not answered", SLOW_CALL_DURATION);
       for (long delayMillis = INITIAL_DELAY_MILLIS;
           ;
           delayMillis = Math.min(2 * delayMillis, MAX_DELAY_MILLIS)) {
@@ -77,7 +61,7 @@ public final class Retrier {
           if (Thread.interrupted()) {
             throw new InterruptedException();
           }
-          if (e instanceof LeadershipLostException || !isRetryable.test(e)) {
+          if (!isOutage(e)) {
             throw e;
           }
           String cause =
@@ -91,7 +75,7 @@ public final class Retrier {
         }
         if (context
             .state()
-            .waitUntil(() -> !isNeeded.getAsBoolean(), Duration.ofMillis(delayMillis))) {
+            .waitUntil(() -> !context.state().isJobLive(jobId), Duration.ofMillis(delayMillis))) {
           throw new CancellationException(description + " is no longer needed");
         }
       }

@@ -2,12 +2,15 @@ package dev.keelson.master.commit;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
-/** Why the leader's blocking work for a job is not advancing, for the job's status. Thread-safe. */
+/** Why the leader's work for a job is not advancing, for the job's status. Thread-safe. */
 public final class WaitCauses {
   private final Set<Wait> waits = ConcurrentHashMap.newKeySet();
+  private volatile Map<String, String> commitCausesByJobId = Map.of();
 
   /** One wait of one thread. It is invisible until it has a cause, and again once it is closed. */
   final class Wait implements AutoCloseable {
@@ -40,10 +43,19 @@ public final class WaitCauses {
     return new Wait(jobId);
   }
 
+  /** Replaces the causes that {@link CommitCoordinator#getWaitCauses} returned earlier. */
+  public void setCommitCauses(Map<String, String> causesByJobId) {
+    commitCausesByJobId = causesByJobId;
+  }
+
   public List<String> listCauses(String jobId) {
-    return waits.stream()
-        .filter(wait -> wait.jobId.equals(jobId) && System.nanoTime() - wait.visibleFromNanos >= 0)
-        .map(wait -> wait.cause)
+    return Stream.concat(
+            Stream.ofNullable(commitCausesByJobId.get(jobId)),
+            waits.stream()
+                .filter(
+                    wait ->
+                        wait.jobId.equals(jobId) && System.nanoTime() - wait.visibleFromNanos >= 0)
+                .map(wait -> wait.cause))
         .sorted()
         .toList();
   }

@@ -1,7 +1,6 @@
 package dev.keelson.master.leader;
 
 import com.google.protobuf.ByteString;
-import dev.keelson.master.commit.BatchCommitter;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.Retrier;
 import dev.keelson.master.planning.PlanningSupervisor;
@@ -59,7 +58,7 @@ final class BatchJobManager {
   private final StreamCoordinator coordinator;
   private final WorkerSessions sessions;
   private final JobExecutor executor;
-  private final BatchCommitter committer;
+  private final CommitManager commits;
   private final int maxRunningJobCount;
   private final Map<String, AdmittedJob> admittedJobs = new HashMap<>();
   private final LinkedHashMap<String, BatchJob> queuedJobs = new LinkedHashMap<>();
@@ -68,7 +67,7 @@ final class BatchJobManager {
       LeaderContext context,
       StateMachines machines,
       JobExecutor executor,
-      BatchCommitter committer,
+      CommitManager commits,
       int maxRunningJobCount) {
     this.context = context;
     this.loop = machines.loop();
@@ -76,7 +75,7 @@ final class BatchJobManager {
     this.coordinator = machines.coordinator();
     this.sessions = machines.sessions();
     this.executor = executor;
-    this.committer = committer;
+    this.commits = commits;
     this.maxRunningJobCount = maxRunningJobCount;
   }
 
@@ -236,13 +235,7 @@ final class BatchJobManager {
         .ifPresent(
             job ->
                 executor.executeSequentially(
-                    job.getJobId(),
-                    () ->
-                        committer.commitJob(
-                            job,
-                            completion.sinkOutputs(),
-                            completion.resultOutputs(),
-                            summary.encode())));
+                    job.getJobId(), () -> commits.commitBatchJob(job, completion, summary)));
   }
 
   private void failJob(SchedulerCommand.FailJob failure) {

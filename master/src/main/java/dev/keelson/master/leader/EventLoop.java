@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -57,10 +58,15 @@ final class EventLoop implements Executor {
 
   /** Blocks another thread until the loop has evaluated {@code query}, which must not throw. */
   <T> T call(Supplier<T> query) {
+    return awaitResult(result -> result.complete(query.get()));
+  }
+
+  /** Blocks another thread until the future that the loop gives to {@code request} is completed. */
+  <T> T awaitResult(Consumer<CompletableFuture<T>> request) {
     CompletableFuture<T> result = new CompletableFuture<>();
     pendingCalls.put(Thread.currentThread(), result);
     try {
-      execute(() -> result.complete(query.get()));
+      execute(() -> request.accept(result));
       if (stopped) {
         result.cancel(false);
       }

@@ -1,9 +1,6 @@
 package dev.keelson.master.leader;
 
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.master.commit.BatchCommitter;
-import dev.keelson.master.commit.CommitPublisher;
-import dev.keelson.master.commit.JobSinks;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.ReadIsolation;
 import dev.keelson.master.commit.Retrier;
@@ -20,7 +17,8 @@ import java.util.concurrent.CancellationException;
 import java.util.stream.Gatherers;
 
 /**
- * Starts logged jobs, new or inherited, in the batch or stream host. Only the event loop calls it.
+ * Starts logged jobs, new or inherited, in the batch or stream manager. Only the event loop calls
+ * it.
  */
 final class JobManager {
   private static final int MAX_CONCURRENT_READ_COUNT = 16;
@@ -29,7 +27,7 @@ final class JobManager {
   private final JobExecutor executor;
   private final WorkerSessions sessions;
   private final ReadIsolation readIsolation;
-  private final CommitPublisher publisher;
+  private final CommitManager commits;
   private final BatchJobManager batchJobs;
   private final StreamJobManager streamJobs;
 
@@ -43,15 +41,13 @@ final class JobManager {
     this.executor = executor;
     this.sessions = machines.sessions();
     this.readIsolation = readIsolation;
-    publisher = new CommitPublisher(context, readIsolation);
-    batchJobs =
-        new BatchJobManager(
-            context,
-            machines,
-            executor,
-            new BatchCommitter(context, publisher),
-            maxRunningJobCount);
-    streamJobs = new StreamJobManager(context, machines, executor, publisher);
+    streamJobs = new StreamJobManager(context, machines, executor);
+    commits = new CommitManager(context, machines, executor, readIsolation, streamJobs);
+    batchJobs = new BatchJobManager(context, machines, executor, commits, maxRunningJobCount);
+  }
+
+  CommitManager getCommits() {
+    return commits;
   }
 
   /** Continues the jobs of earlier epochs. Blocks on storage, and precedes all events. */
@@ -59,7 +55,8 @@ final class JobManager {
     List<JobRecord> jobs = context.state().listUnfinishedJobs();
     for (JobRecord job : jobs) {
       if (job.getPendingCommitsCount() > 0) {
-        readIsolation.beginPublication(job, () -> {});
+        // No submission has started, so this succeeds.
+        var _ = readIsolation.tryBeginPublication(job);
       }
     }
     for (JobRecord job : jobs) {
@@ -67,14 +64,12 @@ final class JobManager {
         if (JobRecords.isLive(job)) {
           Retrier.createForOutages(context, job.getJobId())
               .run("Reading the job's plan", () -> recoverLiveJob(job));
-          continue;
         }
       } catch (CancellationException _) {
         // The job was cancelled during a storage outage.
       } catch (KeelsonException e) {
         executor.failJob(job.getJobId(), e);
       }
-      publishRemainingCommits(job);
     }
   }
 
@@ -104,16 +99,6 @@ final class JobManager {
                   .map(decision -> blobs.readBlob(decision, SchedulerDecision.parser()))
                   .toList()));
     }
-  }
-
-  private void publishRemainingCommits(JobRecord job) {
-    executor.executeConcurrently(
-        job.getJobId(),
-        () -> {
-          try (JobSinks sinks = new JobSinks(context, job.getSubmission())) {
-            publisher.publishCommits(job.getJobId(), sinks, _ -> {});
-          }
-        });
   }
 
   /** Starts a job that this leader has logged, unless it was cancelled meanwhile. */
@@ -153,8 +138,8 @@ final class JobManager {
   }
 
   /** Runs on the stream loop. Returns the longest time in milliseconds until the next call. */
-  long runStreamCoordinator() {
-    return streamJobs.runCoordinator();
+  long runCoordinators() {
+    return Math.min(commits.runCoordinator(), streamJobs.runCoordinator());
   }
 
   JobSummary getSummary(JobRecord job) {

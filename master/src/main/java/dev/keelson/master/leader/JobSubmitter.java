@@ -1,7 +1,6 @@
 package dev.keelson.master.leader;
 
 import dev.keelson.api.client.SubmitJobRequest;
-import dev.keelson.master.commit.JobSinks;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.PinnedTables;
 import dev.keelson.master.commit.ReadIsolation;
@@ -24,7 +23,6 @@ import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanStep;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.TablePins;
-import dev.keelson.spi.publish.SinkCommit;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -199,6 +197,7 @@ public final class JobSubmitter {
       submission
           .setScriptDigest(digests.computeScriptDigest(request))
           .setHasRetainedTables(plan.getStream().getSettings().getRetainedTableNamesCount() > 0);
+      StreamAdmission.addRejectedRowPolicy(plan, submission);
     }
     context.blobs().writeSinks(plan.getSinksList(), submission);
     plan.getSinksList()
@@ -212,7 +211,7 @@ public final class JobSubmitter {
       plan = plan.toBuilder().setStream(resumed.plan()).build();
       checkpoint = resumed.checkpoint();
     }
-    verifySinks(jobId, submission.build(), checkpoint);
+    jobs.getCommits().verifySinks(jobId, submission.build(), checkpoint);
     logAndStartJob(jobId, submission, plan, steps, checkpoint);
     logger.info(
         "Job {} is submitted after {} ms", jobId, ChronoUnit.MILLIS.between(now, Instant.now()));
@@ -256,23 +255,6 @@ public final class JobSubmitter {
           script,
           new ConnectorContext(
               store, shared.storageUri(), shared.environment(), session.observePins(pins)));
-    }
-  }
-
-  /** Refuses a job whose first commit could not be published, before it does any work. */
-  private void verifySinks(String jobId, Submission submission, StreamCheckpoint checkpoint) {
-    String ownerId = checkpoint.getOwnerId().isEmpty() ? jobId : checkpoint.getOwnerId();
-    try (JobSinks sinks = new JobSinks(context, submission)) {
-      for (int sinkIndex = 0; sinkIndex < submission.getSinksCount(); sinkIndex++) {
-        long commitCount =
-            sinkIndex < checkpoint.getSinksCount()
-                ? checkpoint.getSinks(sinkIndex).getSequenceNumber()
-                : 0;
-        sinks
-            .getCommitter(sinkIndex)
-            .verifyCommit(
-                new SinkCommit(ownerId, commitCount + 1, submission.getIsStream(), List.of()));
-      }
     }
   }
 }

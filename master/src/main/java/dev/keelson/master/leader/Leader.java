@@ -9,6 +9,8 @@ import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.transport.Transport;
 import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +21,7 @@ import org.slf4j.LoggerFactory;
 public final class Leader {
   private static final Logger logger = LoggerFactory.getLogger(Leader.class);
   private static final long IDLE_TICK_MILLIS = Membership.TICK_INTERVAL_MILLIS / 4;
+  private static final int DELETION_THREAD_COUNT = 16;
   private static final Duration GARBAGE_INTERVAL = Duration.ofMillis(500);
   private static final Duration ISOLATED_READ_TIMEOUT = Duration.ofSeconds(20);
 
@@ -33,6 +36,8 @@ public final class Leader {
           .unstarted(() -> runLoop(this::runStreamLoop));
   private final Thread garbageThread =
       Thread.ofPlatform().name("leader-garbage").daemon().unstarted(this::collectGarbage);
+  private final ExecutorService garbageDeletionThreads = createDeletionThreads();
+  private final ExecutorService jobDeletionThreads = createDeletionThreads();
   private final EventLoop loop;
   private final EventLoop streamLoop;
   private final JobExecutor executor;
@@ -50,19 +55,25 @@ public final class Leader {
       LeaderContext context, LeaderSettings settings, Transport transport, Runnable resignation) {
     this.context = context;
     this.resignation = resignation;
-    long epoch = context.fencingToken().epoch();
+    long epoch = context.epoch();
     loop = new EventLoop(epoch, loopThread);
     streamLoop = new EventLoop(epoch, streamThread);
     executor = new JobExecutor(context.log(), new PlanningSupervisor(settings.planningLimits()));
     StateMachines machines =
-        StateMachines.createForEpoch(epoch, loop, streamLoop, settings.membership());
+        StateMachines.createForEpoch(context, loop, streamLoop, settings.membership());
     ClusterTimeline timeline = new ClusterTimeline();
 
     ReadIsolation readIsolation = new ReadIsolation(ISOLATED_READ_TIMEOUT);
     jobs =
         new JobManager(context, machines, executor, readIsolation, settings.maxRunningJobCount());
     garbageCollector =
-        new GarbageCollector(context, settings.maxHistoryJobCount(), loop.getNowMillis());
+        new GarbageCollector(
+            context,
+            garbageDeletionThreads,
+            jobDeletionThreads,
+            jobs.getCommits()::deleteStagedData,
+            settings.maxHistoryJobCount(),
+            loop.getNowMillis());
     workers =
         new WorkerManager(
             machines,
@@ -88,6 +99,7 @@ public final class Leader {
 
   void start() {
     context.state().setOutcomeListener(job -> loop.execute(() -> retireJob(job)));
+    context.state().setChangeListener(jobs.getCommits()::handleJobChange);
     loopThread.start();
     garbageThread.start();
   }
@@ -121,7 +133,7 @@ public final class Leader {
   }
 
   private void runStreamLoop() {
-    streamLoop.runEvents(jobs::runStreamCoordinator);
+    streamLoop.runEvents(jobs::runCoordinators);
   }
 
   private void runLoop(JobExecutor.JobTask body) {
@@ -147,6 +159,11 @@ public final class Leader {
     return IDLE_TICK_MILLIS;
   }
 
+  private static ExecutorService createDeletionThreads() {
+    return Executors.newFixedThreadPool(
+        DELETION_THREAD_COUNT, Thread.ofVirtual().name("leader-deletion-", 0).factory());
+  }
+
   private void collectGarbage() {
     try {
       while (true) {
@@ -155,6 +172,9 @@ public final class Leader {
       }
     } catch (InterruptedException | LeadershipLostException _) {
       // The epoch has ended.
+    } finally {
+      garbageDeletionThreads.shutdownNow();
+      jobDeletionThreads.shutdownNow();
     }
   }
 
@@ -163,7 +183,7 @@ public final class Leader {
   }
 
   public long getEpoch() {
-    return context.fencingToken().epoch();
+    return context.epoch();
   }
 
   public JobSubmitter getSubmitter() {

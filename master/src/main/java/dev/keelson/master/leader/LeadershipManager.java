@@ -15,7 +15,6 @@ import dev.keelson.protocol.log.LeaderDescriptor;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.transport.Transport;
 import dev.keelson.spi.ConnectorContext;
-import dev.keelson.spi.publish.FencingToken;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -83,13 +82,12 @@ public final class LeadershipManager implements LeadershipListener, AutoCloseabl
     PinnedTables pinnedTables = new PinnedTables(state, InstantSource.system());
     LeaderContext context =
         new LeaderContext(
-            new FencingToken(clusterId, leaderLog.getEpoch()),
+            leaderLog.getEpoch(),
             state,
             log,
             blobs,
             connectorContext,
-            new ConnectorRegistry(connectorContext.withPins(pinnedTables.openSession()))
-                ::createSink,
+            new ConnectorRegistry(connectorContext)::createSink,
             pinnedTables,
             new WaitCauses(),
             new JobIds(clusterId));

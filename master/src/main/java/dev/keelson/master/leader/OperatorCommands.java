@@ -3,6 +3,7 @@ package dev.keelson.master.leader;
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.columnar.ErrorCode;
+import dev.keelson.master.commit.CommitRecords;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.leader.RequestRefusedException.Reason;
 import dev.keelson.master.membership.Member;
@@ -15,6 +16,7 @@ import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.MasterReplacement;
 import dev.keelson.protocol.log.WorkerDrain;
+import dev.keelson.protocol.plan.Failure;
 import java.time.Duration;
 
 /**
@@ -73,9 +75,20 @@ public final class OperatorCommands {
   public JobStatus resolveJob(String jobId) throws InterruptedException {
     JobRecord job = statusReporter.getJob(jobId);
     JobState state = JobRecords.getState(job);
-    if (state != JobState.COMMITTING && !job.getIsResolved()) {
+    if (state != JobState.COMMITTING
+        && !job.getIsResolved()
+        && job.getUnpublishedCommitsCount() == 0) {
       throw new RequestRefusedException(
           Reason.INVALID_STATE, "Job %s is %s; expected COMMITTING".formatted(jobId, state));
+    }
+    if (JobRecords.isStream(job)) {
+      Failure failure =
+          FailureCodec.createFailure(
+              ErrorCode.CANCELLED, "The operator has stopped the publication");
+      context
+          .log()
+          .appendRecord(CommitRecords.createStreamEnd(jobId, JobOutcome.CANCELLED, failure));
+      return statusReporter.awaitJobStatus(jobId, Duration.ZERO);
     }
     String message =
         "The operator gave up the job's decided commit, so only some of %s may have changed. %s"

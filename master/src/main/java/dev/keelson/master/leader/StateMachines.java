@@ -1,5 +1,7 @@
 package dev.keelson.master.leader;
 
+import dev.keelson.master.commit.CommitCoordinator;
+import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.membership.Membership;
 import dev.keelson.master.membership.MembershipSettings;
 import dev.keelson.master.scheduler.BatchScheduler;
@@ -7,7 +9,8 @@ import dev.keelson.master.stream.StreamCoordinator;
 
 /**
  * The soft state of one epoch. Only {@code loop} accesses the other components, except that {@code
- * streamLoop} also calls {@code coordinator} and sends its commands.
+ * streamLoop} also calls {@code coordinator} and sends its commands. Only {@code streamLoop}
+ * accesses {@code commits}.
  */
 record StateMachines(
     EventLoop loop,
@@ -15,16 +18,19 @@ record StateMachines(
     WorkerSessions sessions,
     Membership membership,
     BatchScheduler scheduler,
-    StreamCoordinator coordinator) {
+    StreamCoordinator coordinator,
+    CommitCoordinator commits) {
 
   static StateMachines createForEpoch(
-      long epoch, EventLoop loop, EventLoop streamLoop, MembershipSettings settings) {
+      LeaderContext context, EventLoop loop, EventLoop streamLoop, MembershipSettings settings) {
+    long epoch = context.epoch();
     return new StateMachines(
         loop,
         streamLoop,
         new WorkerSessions(epoch, settings.suspectTimeoutMillis()),
         new Membership(settings, loop.getNowMillis()),
         new BatchScheduler(epoch, loop.getNowMillis()),
-        new StreamCoordinator(epoch));
+        new StreamCoordinator(epoch),
+        new CommitCoordinator(context.state().listUnfinishedJobs(), loop.getNowMillis()));
   }
 }

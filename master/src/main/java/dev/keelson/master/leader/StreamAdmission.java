@@ -18,8 +18,10 @@ import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.JobPlan;
+import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.StreamPlan;
 import java.util.Collections;
+import java.util.Map;
 import java.util.Optional;
 
 /** Checks a stream job against the job that it resumes and the other stream jobs. Thread-safe. */
@@ -79,16 +81,54 @@ final class StreamAdmission {
     if (keepsTableRows(plan)) {
       resumed.getSubmission().getPinMillisMap().forEach(submission::putPinMillis);
     }
-    submission
-        .setResumedJobId(resumedJobId)
-        .setResumedCommit(
-            Commit.newBuilder()
-                .setCheckpointId(checkpoint.getCheckpointId())
-                .setContent(
-                    context
-                        .blobs()
-                        .writeBlob(jobId, checkpoint, BlobStore.MAX_TRANSIENT_INLINE_BYTES)));
+    submission.setResumedJobId(resumedJobId).setResumedCommit(createCommit(jobId, checkpoint));
+    if (resumed.getUnpublishedCommitsCount() > 0) {
+      checkSinkColumns(resumed, submission);
+    }
+    for (Commit commit : resumed.getUnpublishedCommitsList()) {
+      submission.addUnpublishedCommits(
+          commit.getCheckpointId() == checkpoint.getCheckpointId()
+              ? submission.getResumedCommit()
+              : createCommit(
+                  jobId, context.blobs().readBlob(commit.getContent(), StreamCheckpoint.parser())));
+    }
     return stream;
+  }
+
+  private Commit createCommit(String jobId, StreamCheckpoint checkpoint) {
+    return Commit.newBuilder()
+        .setCheckpointId(checkpoint.getCheckpointId())
+        .setContent(
+            context.blobs().writeBlob(jobId, checkpoint, BlobStore.MAX_TRANSIENT_INLINE_BYTES / 2))
+        .build();
+  }
+
+  /** The new job's committers read the rows that the resumed job has staged. */
+  private static void checkSinkColumns(JobRecord resumed, Submission.Builder submission) {
+    for (int sinkIndex = 0; sinkIndex < resumed.getSubmission().getSinksCount(); sinkIndex++) {
+      SinkDefinition sink = submission.getSinks(sinkIndex);
+      if (!removeOptions(sink).equals(removeOptions(resumed.getSubmission().getSinks(sinkIndex)))) {
+        throw new RequestRefusedException(
+            Reason.INVALID_REQUEST,
+            "Job %s has unpublished rows for table %s; resume it with that table's columns and keys unchanged, and change them afterwards"
+                .formatted(resumed.getJobId(), sink.getTable().getName()));
+      }
+    }
+  }
+
+  private static SinkDefinition removeOptions(SinkDefinition sink) {
+    return SinkDefinition.newBuilder()
+        .setMode(sink.getMode())
+        .setTable(sink.getTable().toBuilder().clearOptions())
+        .build();
+  }
+
+  /** Records where rejected rows go, which a publication needs also after the plan is deleted. */
+  static void addRejectedRowPolicy(JobPlan plan, Submission.Builder submission) {
+    Map<String, String> options = plan.getSettings().getOptionsMap();
+    submission
+        .setHasDeadLetterSink(options.containsKey(JobOptions.DEAD_LETTER_TABLE))
+        .setSkipsRejectedRows("skip".equals(options.get(JobOptions.REJECTED_ROWS)));
   }
 
   private ResumedStream adaptStream(

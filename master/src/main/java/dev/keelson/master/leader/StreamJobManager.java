@@ -2,8 +2,6 @@ package dev.keelson.master.leader;
 
 import dev.keelson.api.client.StreamStatus;
 import dev.keelson.api.client.TaskTotals;
-import dev.keelson.master.commit.CommitPublisher;
-import dev.keelson.master.commit.JobSinks;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.Retrier;
 import dev.keelson.master.raft.LeaderLog;
@@ -12,6 +10,7 @@ import dev.keelson.master.stream.StreamAction;
 import dev.keelson.master.stream.StreamCoordinator;
 import dev.keelson.master.stream.StreamJobDefinition;
 import dev.keelson.master.stream.StreamJobStatus;
+import dev.keelson.protocol.control.MasterMessage;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Blob;
 import dev.keelson.protocol.log.Commit;
@@ -40,8 +39,10 @@ final class StreamJobManager {
 
   private static final long IDLE_TICK_MILLIS = 100;
 
-  /** The figures that the host keeps beside the coordinator's, which end with its last action. */
-  private static final class HostedJob {
+  /**
+   * The figures that the manager keeps beside the coordinator's, which end with its last action.
+   */
+  private static final class ManagedJob {
     long publicationTimeMillis;
     int loggedRestartCount;
     JobSummary lastSummary = JobSummary.EMPTY;
@@ -53,21 +54,15 @@ final class StreamJobManager {
   private final StreamCoordinator coordinator;
   private final WorkerSessions sessions;
   private final JobExecutor executor;
-  private final CommitPublisher publisher;
-  private final Map<String, HostedJob> jobs = new HashMap<>();
+  private final Map<String, ManagedJob> jobs = new HashMap<>();
 
-  StreamJobManager(
-      LeaderContext context,
-      StateMachines machines,
-      JobExecutor executor,
-      CommitPublisher publisher) {
+  StreamJobManager(LeaderContext context, StateMachines machines, JobExecutor executor) {
     this.context = context;
     this.loop = machines.loop();
     this.streamLoop = machines.streamLoop();
     this.coordinator = machines.coordinator();
     this.sessions = machines.sessions();
     this.executor = executor;
-    this.publisher = publisher;
   }
 
   /** Starts a live job. {@code checkpoint} is the content of its last commit. */
@@ -76,7 +71,7 @@ final class StreamJobManager {
     String jobId = job.getJobId();
     String directory = context.connectorContext().getJobDirectory(jobId);
     long publishedCheckpointId = checkpoint.getCheckpointId() - job.getPendingCommitsCount();
-    jobs.put(jobId, new HostedJob());
+    jobs.put(jobId, new ManagedJob());
     coordinator.addJob(
         new StreamJobDefinition(
             jobId, plan, directory, checkpoint, publishedCheckpointId, isRecovered),
@@ -88,16 +83,6 @@ final class StreamJobManager {
       requestStop(jobId);
     }
     streamLoop.execute(this::runCoordinator);
-    executor.executeConcurrently(
-        jobId,
-        () -> {
-          try (JobSinks sinks = new JobSinks(context, job.getSubmission())) {
-            publisher.publishCommits(
-                jobId,
-                sinks,
-                checkpointId -> streamLoop.execute(() -> handlePublication(jobId, checkpointId)));
-          }
-        });
   }
 
   private void warnAboutUnboundedState(String jobId, JobPlan plan) {
@@ -132,9 +117,9 @@ final class StreamJobManager {
     coordinator.requestStop(jobId, loop.getNowMillis());
   }
 
-  private synchronized void handlePublication(String jobId, long checkpointId) {
+  synchronized void handlePublication(String jobId, long checkpointId) {
     coordinator.handlePublication(jobId, checkpointId, loop.getNowMillis());
-    HostedJob job = jobs.get(jobId);
+    ManagedJob job = jobs.get(jobId);
     if (job == null) {
       return;
     }
@@ -154,7 +139,7 @@ final class StreamJobManager {
   }
 
   synchronized JobSummary getSummary(String jobId) {
-    HostedJob job = jobs.get(jobId);
+    ManagedJob job = jobs.get(jobId);
     return job == null
         ? JobSummary.EMPTY
         : coordinator
@@ -163,7 +148,7 @@ final class StreamJobManager {
             .orElse(job.lastSummary);
   }
 
-  private static JobSummary createSummary(HostedJob job, StreamJobStatus status) {
+  private static JobSummary createSummary(ManagedJob job, StreamJobStatus status) {
     StreamStatus stream =
         new StreamStatus(
             status.publishedCheckpointId(),
@@ -194,7 +179,8 @@ final class StreamJobManager {
     for (StreamAction action : coordinator.advanceTime(loop.getNowMillis())) {
       switch (action) {
         case StreamAction.SendCommand send ->
-            sessions.sendStreamCommand(send.workerId(), send.command());
+            sessions.sendWithoutDirectory(
+                send.workerId(), MasterMessage.newBuilder().setStreamCommand(send.command()));
         case StreamAction.DecideCheckpoint decision ->
             executor.executeSequentially(decision.jobId(), () -> decideCheckpoint(decision));
         case StreamAction.FailJob failure ->

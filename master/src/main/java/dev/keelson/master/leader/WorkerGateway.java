@@ -95,6 +95,10 @@ public final class WorkerGateway {
     @Override
     public void handleFrame(Connection connection, WorkerMessage message, ByteBuf payload) {
       Receiver target = owner;
+      if (target != null && isRegistered && message.hasPublishResponse()) {
+        target.workers().handlePublishResponse(message.getPublishResponse());
+        return;
+      }
       if (target != null && isRegistered && message.hasStreamReport()) {
         target
             .streamLoop()

@@ -1,6 +1,7 @@
 package dev.keelson.master.leader;
 
 import dev.keelson.api.client.NodeStatus;
+import dev.keelson.master.commit.CommitCoordinator;
 import dev.keelson.master.membership.Member;
 import dev.keelson.master.membership.Membership;
 import dev.keelson.master.scheduler.BatchScheduler;
@@ -10,6 +11,7 @@ import dev.keelson.planner.ClusterShape;
 import dev.keelson.protocol.control.AttemptFailure;
 import dev.keelson.protocol.control.BatchReport;
 import dev.keelson.protocol.control.Heartbeat;
+import dev.keelson.protocol.control.PublishResponse;
 import dev.keelson.protocol.control.Registration;
 import dev.keelson.protocol.control.StreamReport;
 import dev.keelson.protocol.control.WorkerDescriptor;
@@ -24,7 +26,7 @@ import java.util.stream.Stream;
 
 /**
  * Turns the workers' messages into events of the failure detector, the batch scheduler and the
- * stream coordinator. Only the event loop calls it.
+ * stream and commit coordinators. Only the event loop calls it.
  */
 final class WorkerManager {
   private final EventLoop loop;
@@ -33,6 +35,8 @@ final class WorkerManager {
   private final WorkerSessions sessions;
   private final BatchScheduler scheduler;
   private final StreamCoordinator coordinator;
+  private final EventLoop streamLoop;
+  private final CommitCoordinator commits;
   private final ClusterTimeline timeline;
   private final BiConsumer<String, AttemptFailure> failureListener;
   private final Consumer<List<String>> endedJobListener;
@@ -53,6 +57,8 @@ final class WorkerManager {
     this.sessions = machines.sessions();
     this.scheduler = machines.scheduler();
     this.coordinator = machines.coordinator();
+    this.streamLoop = machines.streamLoop();
+    this.commits = machines.commits();
     this.state = state;
     this.timeline = timeline;
     this.exitProbe = exitProbe;
@@ -74,7 +80,14 @@ final class WorkerManager {
       scheduler.applyReport(session.workerIndex, message.getBatchReport());
     } else if (message.hasStreamReport()) {
       handleStreamReport(connection, message.getStreamReport());
+    } else if (message.hasPublishResponse()) {
+      handlePublishResponse(message.getPublishResponse());
     }
+  }
+
+  /** Thread-safe. */
+  void handlePublishResponse(PublishResponse response) {
+    streamLoop.execute(() -> commits.handleResponse(response, loop.getNowMillis()));
   }
 
   /** Thread-safe. Ignores a connection that a later registration has replaced. */
@@ -111,6 +124,7 @@ final class WorkerManager {
     }
     scheduler.registerWorker(member, registration);
     coordinator.handleRegistration(worker, registration.getStreamStateList(), loop.getNowMillis());
+    streamLoop.execute(() -> commits.handleRegistration(worker.getWorkerId()));
     updateDraining(member);
   }
 
@@ -122,7 +136,8 @@ final class WorkerManager {
             batchState.getResultsList().stream()
                 .map(result -> result.getAttempt().getStage().getJobId()),
             registration.getStreamStateList().stream()
-                .map(report -> report.getExecution().getJobId()))
+                .map(report -> report.getExecution().getJobId()),
+            registration.getLocalStateJobIdsList().stream())
         .flatMap(jobIds -> jobIds);
   }
 
@@ -141,6 +156,7 @@ final class WorkerManager {
     WorkerDescriptor worker =
         membership.findMember(connection.getPeerId()).orElseThrow().descriptor();
     sessions.closeSession(worker.getWorkerId());
+    streamLoop.execute(() -> commits.handleDisconnection(worker.getWorkerId()));
     coordinator.handleDisconnection(worker.getWorkerId(), loop.getNowMillis());
     membership
         .recordDisconnection(worker.getWorkerId(), worker.getIncarnation(), loop.getNowMillis())
@@ -172,6 +188,7 @@ final class WorkerManager {
     }
     sessions.addDirectoryChange(member);
     scheduler.updateWorker(member);
+    streamLoop.execute(() -> commits.handleWorkerState(member.getWorkerId(), member.state()));
     coordinator.handleWorkerState(member.getWorkerId(), member.state(), loop.getNowMillis());
   }
 
@@ -190,6 +207,7 @@ final class WorkerManager {
   /** Applies the log's drain request for the worker's current incarnation, or its absence. */
   void updateDraining(Member member) {
     boolean isDraining = isDraining(member);
+    streamLoop.execute(() -> commits.setWorkerDraining(member.getWorkerId(), isDraining));
     coordinator.setWorkerDraining(member.getWorkerId(), isDraining);
     if (isDraining) {
       scheduler.drainWorker(member.index());

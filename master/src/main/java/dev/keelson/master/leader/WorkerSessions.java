@@ -6,7 +6,6 @@ import dev.keelson.protocol.control.DirectoryUpdate;
 import dev.keelson.protocol.control.JobRetention;
 import dev.keelson.protocol.control.MasterMessage;
 import dev.keelson.protocol.control.StageDefinition;
-import dev.keelson.protocol.control.StreamCommand;
 import dev.keelson.protocol.transport.Connection;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -84,12 +83,11 @@ final class WorkerSessions {
     directoryChanges.add(member.toDirectoryEntry());
   }
 
-  /** Sends {@code command}, which needs no directory, if the worker has a session. Thread-safe. */
-  void sendStreamCommand(String workerId, StreamCommand command) {
+  /** Sends {@code message}, which needs no directory, if the worker has a session. Thread-safe. */
+  void sendWithoutDirectory(String workerId, MasterMessage.Builder message) {
     Session session = sessionsByWorkerId.get(workerId);
     if (session != null) {
-      session.connection.send(
-          MasterMessage.newBuilder().setEpoch(epoch).setStreamCommand(command).build());
+      session.connection.send(message.setEpoch(epoch).build());
     }
   }
 

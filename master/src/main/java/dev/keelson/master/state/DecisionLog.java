@@ -41,10 +41,13 @@ public final class DecisionLog {
 
   /** Adds a line to the job's log without blocking. */
   public void appendWarning(String jobId, String message) {
-    startAppend(
-        LogRecord.newBuilder()
-            .setJobId(jobId)
-            .setJobEvent(JobEvent.newBuilder().setLevel("WARN").setMessage(message)));
+    startAppend(createWarning(jobId, message));
+  }
+
+  public static LogRecord.Builder createWarning(String jobId, String message) {
+    return LogRecord.newBuilder()
+        .setJobId(jobId)
+        .setJobEvent(JobEvent.newBuilder().setLevel("WARN").setMessage(message));
   }
 
   /** Blocks until a quorum has confirmed that the state was up to date at the time of the call. */

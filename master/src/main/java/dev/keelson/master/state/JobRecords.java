@@ -1,9 +1,11 @@
 package dev.keelson.master.state;
 
 import dev.keelson.api.client.JobState;
+import dev.keelson.protocol.log.Commit;
 import dev.keelson.protocol.log.JobOutcome;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.Submission;
+import java.util.List;
 import java.util.stream.Collectors;
 
 /** Properties that derive from a {@link JobRecord}. */
@@ -18,6 +20,13 @@ public final class JobRecords {
   /** Returns whether the job has an outcome and nothing left to publish. */
   public static boolean isFinished(JobRecord job) {
     return !isLive(job) && job.getPendingCommitsCount() == 0;
+  }
+
+  /** Returns the commits whose content a finished job keeps, of which the last is its latest. */
+  public static List<Commit> listRetainedCommits(JobRecord job) {
+    return job.getUnpublishedCommitsCount() > 0
+        ? job.getUnpublishedCommitsList()
+        : List.of(job.getLastCommit());
   }
 
   public static String getName(JobRecord job) {

@@ -21,6 +21,7 @@ import java.util.List;
  * <pre>
  * live       batch commit decision, job end  -> ended
  * ended      last publication, resolution    -> finished (at once if nothing is pending)
+ * any        job end that abandons commits   -> finished
  * </pre>
  */
 final class JobTransitions {
@@ -28,12 +29,20 @@ final class JobTransitions {
 
   private JobTransitions() {}
 
-  static JobRecord createJob(LogRecord record) {
+  static JobRecord createJob(LogRecord record, long sequenceNumber) {
     Submission submission = record.getSubmission();
     JobRecord.Builder job =
         JobRecord.newBuilder()
             .setJobId(record.getJobId())
-            .setSubmission(submission.toBuilder().clearResumedCommit().clearPlanSteps())
+            .setSubmission(
+                submission.toBuilder()
+                    .clearResumedCommit()
+                    .clearPlanSteps()
+                    .clearUnpublishedCommits())
+            .addAllPendingCommits(
+                submission.getUnpublishedCommitsList().stream()
+                    .map(commit -> commit.toBuilder().setOrder(sequenceNumber).build())
+                    .toList())
             .addAllPlanSteps(submission.getPlanStepsList())
             .setSubmitTimeMillis(record.getTimeMillis());
     addEvent(job, record, "INFO", "Submitted with request id " + submission.getRequestId());
@@ -107,6 +116,10 @@ final class JobTransitions {
                   == job.getLastCommit().getCheckpointId() + 1;
       case IS_STOP_REQUESTED -> JobRecords.isLive(job) && !job.getIsStopRequested();
       case PUBLISHED_CHECKPOINT_ID, JOB_EVENT, LEADER -> !JobRecords.isFinished(job);
+      case JOB_END ->
+          record.getJobEnd().getAbandonsPublication()
+              ? !JobRecords.isFinished(job)
+              : JobRecords.isLive(job);
       case RESOLUTION -> !JobRecords.isLive(job) && !JobRecords.isFinished(job);
       default -> JobRecords.isLive(job);
     };
@@ -128,10 +141,17 @@ final class JobTransitions {
 
   private static void endJob(JobRecord.Builder job, LogRecord record) {
     JobEnd end = record.getJobEnd();
-    setOutcome(job, end.getOutcome(), end.getSummaryJson());
+    if (job.getOutcome() == JobOutcome.UNDECIDED) {
+      setOutcome(job, end.getOutcome(), end.getSummaryJson());
+    }
+    if (end.getAbandonsPublication()) {
+      abandonPublication(job);
+    }
     if (end.hasFailure()) {
       Failure failure = end.getFailure();
-      job.setFailure(failure.toBuilder().clearStackTrace());
+      if (!job.hasFailure()) {
+        job.setFailure(failure.toBuilder().clearStackTrace());
+      }
       // Viewers read the log, and the causes of a connector's error are a library's unfiltered
       // text.
       ErrorCode code = FailureCodec.getErrorCode(failure);
@@ -145,6 +165,15 @@ final class JobTransitions {
           "ERROR",
           "%s: %s\n%s".formatted(failure.getCode(), failure.getMessage(), stackTrace).strip());
     }
+  }
+
+  private static void abandonPublication(JobRecord.Builder job) {
+    if (job.getSubmission().getIsStream()) {
+      job.addAllUnpublishedCommits(job.getPendingCommitsList());
+    } else {
+      job.setOutcome(JobOutcome.FAILED).clearLastCommit();
+    }
+    job.clearPendingCommits();
   }
 
   private static void setOutcome(

@@ -38,7 +38,7 @@ import java.util.stream.Stream;
  * records in the same way. Thread-safe; all returned values are immutable.
  */
 public final class ReplicatedState implements LogApplication {
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
 
   private static final int MIN_FORMAT_VERSION = 2;
   private static final int MAX_LARGE_PLANNING_COUNT = 100;
@@ -58,6 +58,12 @@ public final class ReplicatedState implements LogApplication {
   // Numbers commits and garbage in log order.
   private long lastSequenceNumber;
   private Consumer<JobRecord> outcomeListener = _ -> {};
+  private Consumer<String> changeListener = _ -> {};
+
+  /** Sets the listener that gets the id of each job that is added or changed. It must not block. */
+  public synchronized void setChangeListener(Consumer<String> listener) {
+    changeListener = listener;
+  }
 
   /** Sets the listener that gets each job whose outcome is decided. It must not block. */
   public synchronized void setOutcomeListener(Consumer<JobRecord> listener) {
@@ -172,7 +178,7 @@ public final class ReplicatedState implements LogApplication {
     if (jobIdsByRequestId.containsKey(record.getSubmission().getRequestId())) {
       return;
     }
-    JobRecord job = JobTransitions.createJob(record);
+    JobRecord job = JobTransitions.createJob(record, lastSequenceNumber);
     JobRecord predecessor = jobs.get(record.getSubmission().getResumedJobId());
     if (predecessor != null) {
       putJob(predecessor.toBuilder().setSuccessorJobId(job.getJobId()).build());
@@ -185,6 +191,7 @@ public final class ReplicatedState implements LogApplication {
       return; // The resumed job has expired, so its state files are garbage.
     }
     putJob(job);
+    changeListener.accept(job.getJobId());
   }
 
   @SuppressWarnings("ReferenceEquality") // JobTransitions returns its argument for no change.
@@ -194,6 +201,7 @@ public final class ReplicatedState implements LogApplication {
       return;
     }
     putJob(next);
+    changeListener.accept(job.getJobId());
     addGarbage(
         record.getCommitDecision().getGarbage().toBuilder().setTimeMillis(record.getTimeMillis()));
     addGarbage(record.getObsoleteCheckpoints().toBuilder().setTimeMillis(record.getTimeMillis()));
@@ -206,7 +214,8 @@ public final class ReplicatedState implements LogApplication {
   }
 
   private static Set<String> listCommitUris(JobRecord job) {
-    return Stream.concat(Stream.of(job.getLastCommit()), job.getPendingCommitsList().stream())
+    return Stream.concat(
+            JobRecords.listRetainedCommits(job).stream(), job.getPendingCommitsList().stream())
         .map(Commit::getContent)
         .map(Blob::getUri)
         .filter(uri -> !uri.isEmpty())

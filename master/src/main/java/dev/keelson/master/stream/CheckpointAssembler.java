@@ -141,7 +141,8 @@ public final class CheckpointAssembler {
       for (TaskSnapshot snapshot : snapshots) {
         for (SinkWrites part : snapshot.getSinksList()) {
           if (part.getSinkIndex() == sinkIndex) {
-            sink.addAllPendingWrites(part.getPendingWritesList());
+            sink.addAllPendingWrites(part.getPendingWritesList())
+                .addAllManifests(part.getManifestsList());
           }
         }
       }
@@ -149,7 +150,8 @@ public final class CheckpointAssembler {
           sinkIndex < previous.getSinksCount()
               ? previous.getSinks(sinkIndex).getSequenceNumber()
               : 0;
-      boolean hasCommit = commitCount == 0 || sink.getPendingWritesCount() > 0;
+      boolean hasCommit =
+          commitCount == 0 || sink.getPendingWritesCount() + sink.getManifestsCount() > 0;
       sinks.add(
           sink.setHasCommit(hasCommit)
               .setSequenceNumber(commitCount + (hasCommit ? 1 : 0))

@@ -3,14 +3,19 @@ package dev.keelson.master.commit;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.DecisionLog;
 import dev.keelson.master.state.EncryptionKey;
 import dev.keelson.master.state.ReplicatedState;
-import dev.keelson.protocol.control.SinkOutput;
+import dev.keelson.protocol.FailureCodec;
+import dev.keelson.protocol.control.PublishRequest;
+import dev.keelson.protocol.control.PublishResponse;
 import dev.keelson.protocol.control.SinkWrites;
 import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.log.BatchCommit;
+import dev.keelson.protocol.log.Blob;
 import dev.keelson.protocol.log.Commit;
 import dev.keelson.protocol.log.CommitDecision;
 import dev.keelson.protocol.log.Garbage;
@@ -22,28 +27,23 @@ import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.ConnectorContext;
-import dev.keelson.spi.TableSink;
-import dev.keelson.spi.publish.FencingToken;
-import dev.keelson.spi.publish.SinkCommit;
-import dev.keelson.spi.publish.SinkCommitter;
-import dev.keelson.spi.write.SinkWriter;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
-/**
- * A leader's commit classes on an in-memory log and in-memory tables, with a hook at every step.
- */
+/** A commit coordinator on an in-memory log and in-memory tables, with a hook at every step. */
 final class CommitFixture {
   /** Applies each commit once, in order per owner, and rejects stale epochs. */
   static final class FakeTable {
@@ -59,15 +59,15 @@ final class CommitFixture {
       epoch = leaderEpoch;
     }
 
-    synchronized void publish(long leaderEpoch, SinkCommit commit) {
+    synchronized void publish(long leaderEpoch, String ownerId, SinkWrites commit) {
       fence(leaderEpoch);
-      long lastSequenceNumber = sequenceNumbers.getOrDefault(commit.ownerId(), 0L);
-      if (commit.sequenceNumber() > lastSequenceNumber + 1) {
+      long lastSequenceNumber = sequenceNumbers.getOrDefault(ownerId, 0L);
+      if (commit.getSequenceNumber() > lastSequenceNumber + 1) {
         throw new AssertionError("commit %s precedes its predecessor".formatted(commit));
       }
-      if (commit.sequenceNumber() > lastSequenceNumber) {
-        sequenceNumbers.put(commit.ownerId(), commit.sequenceNumber());
-        commit.pendingWrites().forEach(write -> writes.add(write.toStringUtf8()));
+      if (commit.getSequenceNumber() > lastSequenceNumber) {
+        sequenceNumbers.put(ownerId, commit.getSequenceNumber());
+        commit.getPendingWritesList().forEach(write -> writes.add(write.toStringUtf8()));
       }
     }
   }
@@ -80,8 +80,14 @@ final class CommitFixture {
 
   LeaderContext context;
   ReadIsolation readIsolation;
-  private CommitPublisher publisher;
-  private BatchCommitter committer;
+  CommitCoordinator coordinator;
+  long nowMillis;
+
+  /** The publisher of each operation that was started, in order. */
+  final List<PublisherAssignment> publishers = new ArrayList<>();
+
+  /** The workers that do not execute their requests. */
+  final Set<String> pausedWorkerIds = new HashSet<>();
 
   CommitFixture(Path storageDirectory) {
     connectorContext =
@@ -95,7 +101,7 @@ final class CommitFixture {
     ReplicatedState state = new ReplicatedState();
     state.restoreSnapshot(context.state().createSnapshot());
     stepHook = _ -> {};
-    startLeader(context.fencingToken().epoch() + 1, state);
+    startLeader(context.epoch() + 1, state);
   }
 
   private void startLeader(long epoch, ReplicatedState state) {
@@ -113,18 +119,18 @@ final class CommitFixture {
             new EncryptionKey("key"));
     context =
         new LeaderContext(
-            new FencingToken("cluster", epoch),
+            epoch,
             state,
             log,
             blobs,
             connectorContext,
-            sink -> new FakeSink(sink.getTable().getName()),
+            new ConnectorRegistry(connectorContext)::createSink,
             new PinnedTables(state, InstantSource.system()),
             new WaitCauses(),
             new JobIds("cluster"));
     readIsolation = new ReadIsolation(Duration.ofMillis(50));
-    publisher = new CommitPublisher(context, readIsolation);
-    committer = new BatchCommitter(context, publisher);
+    coordinator = new CommitCoordinator(state.listUnfinishedJobs(), nowMillis);
+    List.of("worker-1", "worker-2").forEach(coordinator::handleRegistration);
   }
 
   private void runStep(String name, Runnable step) {
@@ -139,7 +145,7 @@ final class CommitFixture {
     stepHook =
         _ -> {
           if (stepCount[0]++ >= stepIndex) {
-            throw new LeadershipLostException(context.fencingToken().epoch());
+            throw new LeadershipLostException(context.epoch());
           }
         };
   }
@@ -180,19 +186,31 @@ final class CommitFixture {
   }
 
   /** Commits the job's id as the only write to each of its tables. */
-  Void commitBatchJob(String jobId) throws InterruptedException {
-    JobRecord job = getJob(jobId);
-    List<SinkOutput> outputs =
-        IntStream.range(0, job.getSubmission().getSinksCount())
-            .mapToObj(
-                index ->
-                    SinkOutput.newBuilder()
-                        .setSinkIndex(index)
-                        .addPendingWrites(ByteString.copyFromUtf8(jobId))
-                        .build())
-            .toList();
-    committer.commitJob(job, outputs, List.of(), ByteString.EMPTY);
-    return null;
+  void commitBatchJob(String jobId) {
+    Submission submission = getJob(jobId).getSubmission();
+    BatchCommit.Builder commit = BatchCommit.newBuilder();
+    for (int index = 0; index < submission.getSinksCount(); index++) {
+      commit
+          .addSinksBuilder()
+          .setSinkIndex(index)
+          .setSequenceNumber(1)
+          .addPendingWrites(ByteString.copyFromUtf8(jobId));
+    }
+    CommitDecision decision =
+        CommitDecision.newBuilder()
+            .setCommit(
+                Commit.newBuilder()
+                    .setCheckpointId(1)
+                    .setContent(Blob.newBuilder().setContent(commit.build().toByteString())))
+            .build();
+    if (submission.getSinksCount() == 0) {
+      context
+          .log()
+          .appendRecord(LogRecord.newBuilder().setJobId(jobId).setCommitDecision(decision));
+    } else {
+      coordinator.addOperation(new SinkOperation.Verification(jobId, submission, decision));
+      runCoordinator();
+    }
   }
 
   /**
@@ -223,56 +241,69 @@ final class CommitFixture {
                     CommitDecision.newBuilder().setCommit(commit).setGarbage(garbage)));
   }
 
-  Void publishCommits(String jobId) throws InterruptedException {
-    try (JobSinks sinks = new JobSinks(context, getJob(jobId).getSubmission())) {
-      publisher.publishCommits(jobId, sinks, _ -> {});
+  void advanceTime(long durationMillis) {
+    for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; ) {
+      runCoordinator();
+      nowMillis += 100;
     }
-    return null;
+    runCoordinator();
   }
 
-  private final class FakeSink implements TableSink {
-    private final String name;
+  /** Performs the coordinator's commands until it has none. */
+  void runCoordinator() {
+    List<CommitCommand> commands;
+    do {
+      context.state().listJobs().forEach(job -> coordinator.updateJob(job, nowMillis));
+      commands =
+          coordinator.advanceTime(
+              nowMillis, jobId -> readIsolation.tryBeginPublication(getJob(jobId)));
+      commands.forEach(this::performCommand);
+    } while (!commands.isEmpty());
+  }
 
-    FakeSink(String name) {
-      this.name = name;
+  void deleteStagedData(JobRecord job) {
+    for (String name : job.getSubmission().getTableIdentitiesList()) {
+      runStep("delete " + name, () -> getTable(name).sweptJobIds.add(job.getJobId()));
     }
+  }
 
-    @Override
-    public String getTableIdentity() {
-      return name;
-    }
-
-    @Override
-    public SinkWriter createWriter(String jobId, String writerName) {
-      throw new AssertionError("the leader writes no rows");
-    }
-
-    @Override
-    public SinkCommitter createCommitter(FencingToken token) {
-      return new SinkCommitter() {
-        @Override
-        public void fenceTable() {
-          runStep("fence " + name, () -> getTable(name).fence(token.epoch()));
+  private void performCommand(CommitCommand command) {
+    switch (command) {
+      case CommitCommand.StartOperation(PublisherAssignment publisher, SinkOperation operation) -> {
+        publishers.add(publisher);
+        if (!pausedWorkerIds.contains(publisher.workerId())) {
+          PublishResponse.Builder response =
+              executeRequest(PublishRequests.createRequest(context, operation));
+          coordinator.handleResponse(
+              response.setPublisherId(publisher.publisherId()).build(), nowMillis);
         }
+      }
+      case CommitCommand.AppendRecord(LogRecord record) ->
+          context.log().appendRecord(record.toBuilder());
+      case CommitCommand.UnblockReads(String jobId) -> readIsolation.endPublication(jobId);
+      default -> {}
+    }
+  }
 
-        @Override
-        public void verifyCommit(SinkCommit commit) {
+  private PublishResponse.Builder executeRequest(PublishRequest request) {
+    PublishResponse.Builder response = PublishResponse.newBuilder();
+    try {
+      for (SinkWrites writes : request.getWritesList()) {
+        response.setSinkIndex(writes.getSinkIndex());
+        String name = request.getSinks(writes.getSinkIndex()).getTable().getName();
+        if (request.getOperation() == PublishRequest.Operation.VERIFY) {
           stepHook.accept("verify " + name);
+        } else {
+          runStep("fence " + name, () -> getTable(name).fence(context.epoch()));
+          runStep(
+              "publish " + name,
+              () -> getTable(name).publish(context.epoch(), request.getOwnerId(), writes));
         }
-
-        @Override
-        public void publishCommit(SinkCommit commit) {
-          runStep("publish " + name, () -> getTable(name).publish(token.epoch(), commit));
-        }
-
-        @Override
-        public void deleteStagedData(String jobId, Iterable<ByteString> decidedWrites) {
-          runStep("delete " + name, () -> getTable(name).sweptJobIds.add(jobId));
-        }
-
-        @Override
-        public void close() {}
-      };
+        response.addCompletedSinkIndexes(writes.getSinkIndex());
+      }
+    } catch (KeelsonException e) {
+      response.setFailure(FailureCodec.encodeFailure(e));
     }
+    return response;
   }
 }

@@ -10,44 +10,37 @@ import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.control.WorkerState;
 import dev.keelson.protocol.log.Garbage;
 import dev.keelson.protocol.log.JobOutcome;
 import dev.keelson.protocol.log.LogRecord;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(30)
 class CommitProtocolTest {
   // Two verifications, then before and after each of: decision, two fences, two publications, end.
   private static final int BATCH_STEP_COUNT = 14;
   private static final int LAST_UNDECIDED_BATCH_STEP = 2;
-  // Before and after each of: two fences, and twice two publications and their record.
-  private static final int STREAM_STEP_COUNT = 16;
+  // Before and after each of, twice: two fences, two publications and their record.
+  private static final int STREAM_STEP_COUNT = 20;
 
-  private final ExecutorService threads = Executors.newCachedThreadPool();
   private CommitFixture fixture;
 
   @BeforeEach
   void createFixture(@TempDir Path directory) {
     fixture = new CommitFixture(directory);
-  }
-
-  @AfterEach
-  void stopThreads() {
-    threads.shutdownNow();
   }
 
   static IntStream listBatchSteps() {
@@ -60,7 +53,7 @@ class CommitProtocolTest {
 
   @ParameterizedTest
   @MethodSource("listBatchSteps")
-  void nextLeaderCompletesABatchCommitThatCrashedAtAnyStep(int stepIndex) throws Exception {
+  void nextLeaderCompletesABatchCommitThatCrashedAtAnyStep(int stepIndex) {
     fixture.submitJob("job", false, "a", "b");
     fixture.crashAtStep(stepIndex);
     assertThatThrownBy(() -> fixture.commitBatchJob("job"))
@@ -72,7 +65,7 @@ class CommitProtocolTest {
       assertWrites(List.of());
       fixture.commitBatchJob("job");
     } else {
-      fixture.publishCommits("job");
+      fixture.runCoordinator();
     }
 
     assertState("job", JobState.SUCCEEDED);
@@ -81,8 +74,7 @@ class CommitProtocolTest {
 
   @ParameterizedTest
   @MethodSource("listStreamSteps")
-  void nextLeaderPublishesTheDecidedCheckpointsOfACancelledStreamInOrder(int stepIndex)
-      throws Exception {
+  void nextLeaderPublishesTheDecidedCheckpointsOfACancelledStreamInOrder(int stepIndex) {
     fixture.submitJob("job", true, "a", "b");
     decideCheckpoint();
     decideCheckpoint();
@@ -90,11 +82,10 @@ class CommitProtocolTest {
     decideCheckpoint();
     assertState("job", JobState.COMMITTING);
     fixture.crashAtStep(stepIndex);
-    assertThatThrownBy(() -> fixture.publishCommits("job"))
-        .isInstanceOf(LeadershipLostException.class);
+    assertThatThrownBy(() -> fixture.runCoordinator()).isInstanceOf(LeadershipLostException.class);
 
     fixture.failOver();
-    fixture.publishCommits("job");
+    fixture.runCoordinator();
 
     assertState("job", JobState.CANCELLED);
     assertWrites(List.of("1", "2"));
@@ -102,7 +93,7 @@ class CommitProtocolTest {
 
   @ParameterizedTest
   @MethodSource("listBatchSteps")
-  void cancellationAtAnyStepLeavesAllOutputsOrNone(int stepIndex) throws Exception {
+  void cancellationAtAnyStepLeavesAllOutputsOrNone(int stepIndex) {
     fixture.submitJob("job", false, "a", "b");
     AtomicInteger stepCount = new AtomicInteger();
     fixture.stepHook =
@@ -120,7 +111,7 @@ class CommitProtocolTest {
   }
 
   @Test
-  void lostReplyIsRetriedAndAppliesOnce() throws Exception {
+  void lostReplyIsRetriedAndAppliesOnce() {
     fixture.submitJob("job", false, "a", "b");
     AtomicBoolean isReplyLost = new AtomicBoolean();
     fixture.stepHook =
@@ -142,25 +133,26 @@ class CommitProtocolTest {
     fixture.submitJob("job", false, "a", "b");
     refuseStep("verify b");
 
-    assertThatThrownBy(() -> fixture.commitBatchJob("job")).hasMessage("refused");
+    fixture.commitBatchJob("job");
+    fixture.advanceTime(1000);
 
-    assertState("job", JobState.RUNNING);
+    assertState("job", JobState.FAILED);
+    assertThat(getErrorMessage()).isEqualTo("refused");
     assertWrites(List.of());
   }
 
   @Test
-  void refusalAfterTheDecisionHoldsBackReadersAndLaterWritersUntilTheJobIsResolved()
-      throws Exception {
+  void refusalAfterTheDecisionHoldsBackReadersAndLaterWritersUntilTheJobIsResolved() {
     fixture.submitJob("first", false, "a", "b");
     fixture.submitJob("second", false, "a");
     fixture.submitJob("unrelated", false, "c");
     refuseStep("before publish b");
 
-    Future<Void> first = threads.submit(() -> fixture.commitBatchJob("first"));
-    assertThat(waitForCause("first"))
+    fixture.commitBatchJob("first");
+    assertThat(getWaitCause("first"))
         .isEqualTo("Publishing to table b failed and is being retried: refused");
-    Future<Void> second = threads.submit(() -> fixture.commitBatchJob("second"));
-    assertThat(waitForCause("second"))
+    fixture.commitBatchJob("second");
+    assertThat(getWaitCause("second"))
         .isEqualTo("Job first has an earlier commit to the same table");
     fixture.commitBatchJob("unrelated");
     assertState("first", JobState.COMMITTING);
@@ -177,33 +169,31 @@ class CommitProtocolTest {
             LogRecord.newBuilder()
                 .setJobId("first")
                 .setResolution(FailureCodec.createFailure(ErrorCode.SINK_CONFLICT, "given up")));
-    first.get();
-    second.get();
+    fixture.runCoordinator();
 
     assertState("first", JobState.FAILED);
     assertThat(fixture.getTable("a").writes).containsExactly("first", "second");
-    assertThat(fixture.context.waitCauses().listCauses("first")).isEmpty();
+    assertThat(fixture.coordinator.getWaitCauses(fixture.nowMillis)).isEmpty();
   }
 
   @Test
-  void publicationWaitsForAReaderThatHasPinnedOneOfItsTables() throws Exception {
+  void publicationWaitsForAReaderThatHasPinnedOneOfItsTables() {
     fixture.submitJob("job", false, "a", "b");
-    Future<Void> commit;
     try (ReadIsolation.ReadSession session = fixture.readIsolation.openSession()) {
       session.beginRead("file:///a/_delta_log");
-      commit = threads.submit(() -> fixture.commitBatchJob("job"));
-      assertThat(waitForCause("job")).contains("pinning");
+      fixture.commitBatchJob("job");
+      assertThat(getWaitCause("job")).contains("pinning");
 
       session.beginRead("file:///b/_delta_log");
       assertWrites(List.of());
     }
 
-    commit.get();
+    fixture.runCoordinator();
     assertWrites(List.of("job"));
   }
 
   @Test
-  void inheritedCommitsToOneTableArePublishedInLogOrder() throws Exception {
+  void inheritedCommitsToOneTableArePublishedInLogOrder() {
     fixture.submitJob("batch", false, "a");
     fixture.submitJob("job", true, "a");
     decideCheckpoint();
@@ -213,12 +203,127 @@ class CommitProtocolTest {
         .isInstanceOf(LeadershipLostException.class);
     fixture.failOver();
 
-    Future<Void> batch = threads.submit(() -> fixture.publishCommits("batch"));
-    assertThat(waitForCause("batch")).contains("earlier commit");
-    fixture.publishCommits("job");
-    batch.get();
+    refuseStep("before publish a");
+    fixture.runCoordinator();
+    assertThat(getWaitCause("batch")).contains("earlier commit");
+    fixture.stepHook = _ -> {};
+    fixture.advanceTime(1000);
 
     assertThat(fixture.getTable("a").writes).containsExactly("1", "batch");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"suspect", "disconnected", "restarted", "draining"})
+  void replacesAPublisherAtOnceWithAHigherAttempt(String fault) {
+    fixture.submitJob("job", true, "a", "b");
+    fixture.pausedWorkerIds.add("worker-1");
+    decideCheckpoint();
+    fixture.runCoordinator();
+    fixture.pausedWorkerIds.clear();
+
+    switch (fault) {
+      case "suspect" -> fixture.coordinator.handleWorkerState("worker-1", WorkerState.SUSPECT);
+      case "disconnected" -> fixture.coordinator.handleDisconnection("worker-1");
+      case "restarted" -> fixture.coordinator.handleRegistration("worker-1");
+      default -> fixture.coordinator.setWorkerDraining("worker-1", true);
+    }
+    fixture.runCoordinator();
+
+    assertWrites(List.of("1"));
+    assertThat(fixture.publishers).map(PublisherAssignment::attempt).containsExactly(0L, 1L);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SERVICE_UNAVAILABLE", "ACCESS_DENIED", "OUT_OF_MEMORY"})
+  void streamLeavesTheOnlyWorkerThatFailsAndKeepsItsNextPublisher(ErrorCode code) {
+    fixture.submitJob("job", true, "a", "b");
+    fixture.stepHook =
+        step -> {
+          if (step.equals("before publish b")
+              && fixture.publishers.getLast().workerId().equals("worker-1")) {
+            throw new KeelsonException(code, "injected");
+          }
+        };
+
+    for (int count = 0; count < 3; count++) {
+      decideCheckpoint();
+      fixture.runCoordinator();
+    }
+
+    assertWrites(List.of("1", "2", "3"));
+    assertThat(fixture.publishers.stream().distinct())
+        .map(PublisherAssignment::workerId)
+        .containsExactly("worker-1", "worker-2");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"STOPPED", "CANCELLED"})
+  void streamEndsWhileItsSinkIsDownAndKeepsItsCheckpoints(JobState endState) {
+    fixture.submitJob("job", true, "a", "b");
+    failStep("before publish a", ErrorCode.SERVICE_UNAVAILABLE);
+    decideCheckpoint();
+    decideCheckpoint();
+    fixture.advanceTime(2 * OperationFailures.REPAIR_TIMEOUT_MILLIS);
+    assertState("job", JobState.RUNNING);
+
+    if (endState == JobState.STOPPED) {
+      fixture
+          .context
+          .log()
+          .appendRecord(LogRecord.newBuilder().setJobId("job").setIsStopRequested(true));
+    } else {
+      fixture.endJob("job", JobOutcome.CANCELLED);
+    }
+    fixture.advanceTime(CommitCoordinator.FINAL_PUBLICATION_TIMEOUT_MILLIS);
+
+    assertState("job", endState);
+    assertThat(fixture.getJob("job").getUnpublishedCommitsCount()).isEqualTo(2);
+    assertThat(JobRecords.isResumable(fixture.getJob("job"))).isTrue();
+    assertThat(getErrorMessage()).contains("table a", "--resume job");
+  }
+
+  @Test
+  void batchJobFailsAtOnceIfItsFirstTableRejectsTheDecidedCommit() {
+    fixture.submitJob("job", false, "a", "b");
+    failStep("before publish a", ErrorCode.SINK_CONFLICT);
+
+    fixture.commitBatchJob("job");
+
+    assertState("job", JobState.FAILED);
+    assertWrites(List.of());
+    assertThat(getErrorMessage()).contains("No table has changed");
+    assertThat(
+            PublishRequests.createDeletionRequest(fixture.context, fixture.getJob("job"))
+                .getWritesList())
+        .isEmpty();
+  }
+
+  @Test
+  void partlyPublishedBatchJobFailsAfterTheRepairTimeout() {
+    fixture.submitJob("job", false, "a", "b");
+    failStep("before publish b", ErrorCode.SINK_CONFLICT);
+    fixture.commitBatchJob("job");
+
+    fixture.advanceTime(OperationFailures.REPAIR_TIMEOUT_MILLIS - 1000);
+    assertState("job", JobState.COMMITTING);
+    fixture.advanceTime(3000);
+
+    assertState("job", JobState.FAILED);
+    assertThat(getErrorMessage()).contains("Publishing to table b", "Only [a]");
+  }
+
+  @Test
+  void commitThatEndsEveryWorkerFailsItsJob() {
+    fixture.submitJob("job", false, "a", "b");
+    fixture.pausedWorkerIds.addAll(List.of("worker-1", "worker-2"));
+    fixture.commitBatchJob("job");
+
+    for (int crashCount = 0; crashCount < 10; crashCount++) {
+      fixture.coordinator.handleRegistration(fixture.publishers.getLast().workerId());
+      fixture.runCoordinator();
+    }
+
+    assertThat(fixture.getJob("job").getFailure().getCode()).isEqualTo("WORKER_CRASHED");
   }
 
   private void decideCheckpoint() {
@@ -226,21 +331,24 @@ class CommitProtocolTest {
   }
 
   private void refuseStep(String refusedStep) {
+    failStep(refusedStep, ErrorCode.ACCESS_DENIED);
+  }
+
+  private void failStep(String refusedStep, ErrorCode code) {
     fixture.stepHook =
         step -> {
           if (step.equals(refusedStep)) {
-            throw new KeelsonException(ErrorCode.ACCESS_DENIED, "refused");
+            throw new KeelsonException(code, "refused");
           }
         };
   }
 
-  private String waitForCause(String jobId) throws InterruptedException {
-    List<String> causes = List.of();
-    while (causes.isEmpty()) {
-      Thread.sleep(2);
-      causes = fixture.context.waitCauses().listCauses(jobId);
-    }
-    return causes.getFirst();
+  private String getWaitCause(String jobId) {
+    return fixture.coordinator.getWaitCauses(fixture.nowMillis).get(jobId);
+  }
+
+  private String getErrorMessage() {
+    return fixture.getJob("job").getFailure().getMessage();
   }
 
   private void assertState(String jobId, JobState expected) {

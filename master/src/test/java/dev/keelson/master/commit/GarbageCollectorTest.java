@@ -7,17 +7,22 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.protocol.control.OperatorSnapshot;
+import dev.keelson.protocol.control.SinkWrites;
 import dev.keelson.protocol.control.StateFile;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Commit;
 import dev.keelson.protocol.log.Garbage;
+import dev.keelson.protocol.log.JobEnd;
 import dev.keelson.protocol.log.JobOutcome;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.storage.ObjectMetadata;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,11 +39,11 @@ class GarbageCollectorTest {
   @BeforeEach
   void createFixture(@TempDir Path directory) {
     fixture = new CommitFixture(directory);
-    collector = new GarbageCollector(fixture.context, MAX_HISTORY_JOB_COUNT, nowMillis);
+    collector = createCollector(Runnable::run, nowMillis);
   }
 
   @Test
-  void deletesOnlyTheDataOfFinishedJobsIncludingLateWrites() throws Exception {
+  void deletesOnlyTheDataOfFinishedJobsIncludingLateWrites() {
     fixture.submitJob("live", false, "a");
     fixture.submitJob("cancelled", false, "a");
     fixture.submitJob("committing", true, "b");
@@ -62,7 +67,7 @@ class GarbageCollectorTest {
   }
 
   @Test
-  void keepsAJobInTheHistoryUntilItsFilesAreDeleted() throws Exception {
+  void keepsAJobInTheHistoryUntilItsFilesAreDeleted() {
     for (String jobId : List.of("old", "new")) {
       fixture.submitJob(jobId, false, jobId);
       fixture.commitBatchJob(jobId);
@@ -88,7 +93,7 @@ class GarbageCollectorTest {
   }
 
   @Test
-  void deletesSupersededStateButNotAnUnpublishedCheckpoint() throws Exception {
+  void deletesSupersededStateButNotAnUnpublishedCheckpoint() {
     fixture.submitJob("stream", true, "a");
     String supersededUri = writeFile("stream", "state/1/old");
     String retainedUri = writeFile("stream", "state/1/base");
@@ -118,7 +123,7 @@ class GarbageCollectorTest {
   }
 
   @Test
-  void keepsTheStateOfAResumedJobUntilItsSuccessorLeavesTheHistory() throws Exception {
+  void keepsTheStateOfAResumedJobUntilItsSuccessorLeavesTheHistory() {
     String stateUri = writeFile("first", "state/base");
     runStreamJob("first", stateUri);
     runBatchJobs("batch-1", "batch-2");
@@ -154,7 +159,7 @@ class GarbageCollectorTest {
   }
 
   @Test
-  void sweepsAgainWhenAWorkerReturnsAndWhenTheJobLeavesTheHistory() throws Exception {
+  void sweepsAgainWhenAWorkerReturnsAndWhenTheJobLeavesTheHistory() {
     fixture.submitJob("cancelled", false, "a");
     fixture.endJob("cancelled", JobOutcome.CANCELLED);
     sweep(4);
@@ -172,7 +177,7 @@ class GarbageCollectorTest {
   }
 
   @Test
-  void deletesOrphansButNoFilesOfJobsSubmissionsOrOtherClusters() throws Exception {
+  void deletesOrphansButNoFilesOfJobsSubmissionsOrOtherClusters() {
     JobIds jobIds = fixture.context.jobIds();
     String liveId = jobIds.reserveId(Instant.EPOCH);
     String failedId = jobIds.reserveId(Instant.EPOCH);
@@ -210,7 +215,7 @@ class GarbageCollectorTest {
   }
 
   @Test
-  void completesItsSweepsWhenEveryEpochIsShorterThanTheirDelay() throws Exception {
+  void completesItsSweepsWhenEveryEpochIsShorterThanTheirDelay() {
     runBatchJobs("old", "new");
     fixture.submitJob("stream", true, "a");
     fixture.decideCheckpoint(
@@ -232,20 +237,73 @@ class GarbageCollectorTest {
     assertThat(fixture.context.state().listGarbage()).isEmpty();
   }
 
-  private void runShortEpoch(long timeMillis) throws InterruptedException {
-    fixture.failOver();
-    new GarbageCollector(fixture.context, MAX_HISTORY_JOB_COUNT, timeMillis)
-        .collectGarbage(timeMillis);
+  @Test
+  void deletesGarbageWhileASinkDoesNotRespond() {
+    List<Runnable> blockedDeletions = new ArrayList<>();
+    collector = createCollector(blockedDeletions::add, nowMillis);
+    fixture.submitJob("cancelled", false, "a");
+    fixture.endJob("cancelled", JobOutcome.CANCELLED);
+    sweep(1);
+    fixture.submitJob("stream", true, "b");
+    Garbage.Builder garbage = Garbage.newBuilder();
+    IntStream.range(0, 200)
+        .forEach(index -> garbage.addFileUris(writeFile("stream", "state/" + index)));
+    fixture.decideCheckpoint("stream", StreamCheckpoint.newBuilder(), garbage.build());
+
+    sweep(2);
+
+    assertThat(listFiles("jobs")).isEmpty();
+    assertThat(fixture.context.state().listGarbage()).isEmpty();
+    assertThat(blockedDeletions).hasSize(1);
   }
 
-  private void runStreamJob(String jobId, String stateUri) throws InterruptedException {
+  @Test
+  void keepsTheUnpublishedCheckpointsOfAFinishedStream() {
+    fixture.submitJob("stream", true, "a");
+    String rowsUri = writeFile("stream", "staged-rows/1");
+    fixture.decideCheckpoint("stream", StreamCheckpoint.newBuilder(), Garbage.getDefaultInstance());
+    fixture.decideCheckpoint("stream", StreamCheckpoint.newBuilder(), Garbage.getDefaultInstance());
+    fixture
+        .context
+        .log()
+        .appendJobEnd(
+            "stream",
+            JobEnd.newBuilder().setOutcome(JobOutcome.FAILED).setAbandonsPublication(true));
+
+    sweep(4);
+
+    assertThat(fixture.getJob("stream").getIsSwept()).isTrue();
+    assertThat(listFiles("jobs")).containsExactly(rowsUri);
+    assertThat(
+            PublishRequests.createDeletionRequest(fixture.context, fixture.getJob("stream"))
+                .getWritesList())
+        .map(SinkWrites::getSequenceNumber)
+        .containsExactly(1L, 2L);
+  }
+
+  private GarbageCollector createCollector(Executor jobExecutor, long timeMillis) {
+    return new GarbageCollector(
+        fixture.context,
+        Runnable::run,
+        jobExecutor,
+        fixture::deleteStagedData,
+        MAX_HISTORY_JOB_COUNT,
+        timeMillis);
+  }
+
+  private void runShortEpoch(long timeMillis) {
+    fixture.failOver();
+    createCollector(Runnable::run, timeMillis).collectGarbage(timeMillis);
+  }
+
+  private void runStreamJob(String jobId, String stateUri) {
     fixture.submitJob(jobId, true, jobId);
     fixture.decideCheckpoint(jobId, createCheckpoint(stateUri), Garbage.getDefaultInstance());
     fixture.endJob(jobId, JobOutcome.STOPPED);
-    fixture.publishCommits(jobId);
+    fixture.runCoordinator();
   }
 
-  private void runBatchJobs(String... jobIds) throws InterruptedException {
+  private void runBatchJobs(String... jobIds) {
     for (String jobId : jobIds) {
       fixture.submitJob(jobId, false);
       fixture.commitBatchJob(jobId);
@@ -258,7 +316,7 @@ class GarbageCollectorTest {
             OperatorSnapshot.newBuilder().addFiles(StateFile.newBuilder().setUri(stateUri)));
   }
 
-  private void sweep(int count) throws InterruptedException {
+  private void sweep(int count) {
     for (int index = 0; index < count; index++) {
       nowMillis += SWEEP_INTERVAL_MILLIS;
       collector.collectGarbage(nowMillis);

@@ -24,13 +24,13 @@ class StoredFormatTest {
     assertThatThrownBy(
             () ->
                 state.applyRecord(
-                    LogRecord.newBuilder().setFormatVersion(3).build().toByteString()))
-        .hasMessage("the log has format version 3; this build reads versions 2 to 2");
+                    LogRecord.newBuilder().setFormatVersion(4).build().toByteString()))
+        .hasMessage("the log has format version 4; this build reads versions 2 to 3");
     assertThatThrownBy(
             () ->
                 state.restoreSnapshot(
-                    StateSnapshot.newBuilder().setFormatVersion(3).build().toByteString()))
-        .hasMessage("the log has format version 3; this build reads versions 2 to 2");
+                    StateSnapshot.newBuilder().setFormatVersion(4).build().toByteString()))
+        .hasMessage("the log has format version 4; this build reads versions 2 to 3");
   }
 
   @Test

@@ -29,6 +29,7 @@ public final class JobOptions {
   public static final String DEAD_LETTER_TABLE = "stream.dead-letter-table";
   public static final String MAX_CLOCK_SKEW = "stream.watermark.max-clock-skew";
   public static final String WATERMARK_RESET = "stream.watermark.reset-to";
+  public static final String REJECTED_ROWS = "stream.rejected-rows";
   private static final String SCAN_MAX_TASK_ROWS = "batch.scan.max-task-rows";
   private static final String SKEW_MIN_ROWS = "batch.skew.min-rows";
 
@@ -62,6 +63,7 @@ public final class JobOptions {
               new Rule(
                   "a timestamp such as 2024-01-31 12:00:00",
                   value -> parseTimestampMicros(value).isPresent())),
+          Map.entry(REJECTED_ROWS, requireChoice("fail", "skip")),
           Map.entry(DEAD_LETTER_TABLE, new Rule("the name of a table", value -> !value.isBlank())));
 
   private JobOptions() {}

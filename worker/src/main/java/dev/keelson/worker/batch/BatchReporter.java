@@ -1,5 +1,7 @@
 package dev.keelson.worker.batch;
 
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.control.AttemptFailure;
 import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.AttemptResult;
@@ -34,6 +36,7 @@ final class BatchReporter {
 
   // A new leader needs these even after the task's exchanges are deleted.
   private final Map<AttemptId, AttemptResult> sinkResults = new HashMap<>();
+  private long pendingResultBytes;
   private boolean isReportScheduled;
 
   BatchReporter(WorkerDirectory workers, EventLoop eventLoop, Consumer<BatchReport> sender) {
@@ -42,7 +45,21 @@ final class BatchReporter {
     this.sender = sender;
   }
 
+  /** Reports an oversized result as a failure, because its frame would close the connection. */
   void reportResult(AttemptResult result) {
+    if (result.getSerializedSize() > MAX_RESULT_BYTES) {
+      reportFailure(
+          result.getAttempt(),
+          FailureCodec.createFailure(
+              ErrorCode.LIMIT_EXCEEDED,
+              "The task's report has %d bytes; expected at most %d"
+                  .formatted(result.getSerializedSize(), MAX_RESULT_BYTES)));
+      return;
+    }
+    if (pendingResultBytes >= MAX_RESULT_BYTES) {
+      sendReport();
+    }
+    pendingResultBytes += result.getSerializedSize();
     pendingReport.addResults(result);
     retainSinkResult(result);
   }
@@ -103,6 +120,7 @@ final class BatchReporter {
 
   void sendReport() {
     BatchReport report = pendingReport.build();
+    pendingResultBytes = 0;
     if (report.getSerializedSize() > 0) {
       pendingReport.clear();
       sender.accept(report);

@@ -14,9 +14,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Stores a task's rows for the client: in the report if they are few, otherwise in storage. */
 final class ResultWriter implements Operator {
-  private static final int MAX_INLINE_BYTES = 32 << 10;
+  /** The rows that all tasks of a stage together send to the leader. */
+  private static final int MAX_INLINE_STAGE_BYTES = 4 << 20;
+
+  private static final int MIN_INLINE_TASK_BYTES = 256;
+  private static final int MAX_INLINE_TASK_BYTES = 32 << 10;
 
   private final int resultIndex;
+  private final int maxInlineBytes;
   private final ObjectStore objectStore;
   private final String uri;
   private final Consumer<ResultOutput> outputConsumer;
@@ -25,10 +30,17 @@ final class ResultWriter implements Operator {
   private @Nullable ObjectUpload upload;
 
   ResultWriter(
-      int resultIndex, ObjectStore objectStore, String uri, Consumer<ResultOutput> outputConsumer) {
+      int resultIndex,
+      int taskCount,
+      ObjectStore objectStore,
+      String uri,
+      Consumer<ResultOutput> outputConsumer) {
     this.resultIndex = resultIndex;
     this.objectStore = objectStore;
     this.uri = uri;
+    this.maxInlineBytes =
+        Math.clamp(
+            MAX_INLINE_STAGE_BYTES / taskCount, MIN_INLINE_TASK_BYTES, MAX_INLINE_TASK_BYTES);
     this.outputConsumer = outputConsumer;
   }
 
@@ -65,7 +77,7 @@ final class ResultWriter implements Operator {
 
     @Override
     public void write(byte[] bytes, int offset, int length) {
-      if (upload == null && inlineContent.size() + length > MAX_INLINE_BYTES) {
+      if (upload == null && inlineContent.size() + length > maxInlineBytes) {
         upload = objectStore.createUpload(uri);
         upload.write(inlineContent.toByteArray(), 0, inlineContent.size());
       }

@@ -3,12 +3,24 @@ package dev.keelson.worker.batch;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.Operator;
 import dev.keelson.protocol.control.SinkOutput;
+import dev.keelson.protocol.control.SinkWrites;
+import dev.keelson.protocol.control.StageDefinition;
+import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.WriteManifests;
 import dev.keelson.spi.write.SinkWriter;
 import java.util.function.Consumer;
 
 /** Stages a task's rows with a connector, and passes on the pending writes at the end. */
-record SinkOperator(int sinkIndex, SinkWriter writer, Consumer<SinkOutput> outputConsumer)
+record SinkOperator(
+    ConnectorContext context,
+    StageDefinition stage,
+    int sinkIndex,
+    SinkWriter writer,
+    Consumer<SinkOutput> outputConsumer)
     implements Operator {
+  /** The pending writes that all tasks of a stage together send to the leader for one sink. */
+  private static final int MAX_INLINE_STAGE_BYTES = 16 << 10;
+
   @Override
   public void addBatch(int inputIndex, RowBatch batch) {
     writer.addBatch(batch);
@@ -16,10 +28,17 @@ record SinkOperator(int sinkIndex, SinkWriter writer, Consumer<SinkOutput> outpu
 
   @Override
   public void finishInput(int inputIndex) {
+    SinkWrites writes =
+        WriteManifests.storeWrites(
+            context,
+            stage.getStage().getJobId(),
+            writer.prepareCommit(),
+            MAX_INLINE_STAGE_BYTES / stage.getTaskCount());
     outputConsumer.accept(
         SinkOutput.newBuilder()
             .setSinkIndex(sinkIndex)
-            .addAllPendingWrites(writer.prepareCommit())
+            .addAllPendingWrites(writes.getPendingWritesList())
+            .addAllManifests(writes.getManifestsList())
             .build());
   }
 

@@ -182,11 +182,17 @@ final class TaskExecution implements AttemptBody {
                 .createSink(node.getSink().getSink())
                 .createWriter(getJobId(), name);
         writer.setMemoryReservation(specification.context().createReservation("Table writer"));
-        yield new SinkOperator(node.getSink().getSinkIndex(), writer, result::addSinkOutputs);
+        yield new SinkOperator(
+            services.connectorContext(),
+            stage,
+            node.getSink().getSinkIndex(),
+            writer,
+            result::addSinkOutputs);
       }
       case RESULT ->
           new ResultWriter(
               node.getResult().getResultIndex(),
+              stage.getTaskCount(),
               services.connectorContext().objectStore(),
               services.connectorContext().getJobDirectory(getJobId()) + "/results/" + name,
               result::addResultOutputs);

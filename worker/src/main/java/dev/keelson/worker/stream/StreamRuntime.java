@@ -14,6 +14,7 @@ import dev.keelson.worker.runtime.WorkerServices;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,6 +41,8 @@ public final class StreamRuntime implements AutoCloseable {
   /** By job id. I/O threads read it. */
   private final Map<String, LocalExecution> executions = new ConcurrentHashMap<>();
 
+  private final Set<String> localStateJobIds = new HashSet<>();
+
   /** Creates a runtime. {@code reports} sends to the leader, or drops if there is none. */
   public StreamRuntime(WorkerServices services, Consumer<StreamReport> reports) {
     this.services = services;
@@ -60,6 +63,11 @@ public final class StreamRuntime implements AutoCloseable {
   /** Returns the reports for a registration. */
   public List<StreamReport> getState() {
     return executions.values().stream().map(LocalExecution::getState).toList();
+  }
+
+  /** Returns the jobs whose local state {@link #removeJob} has yet to delete. */
+  public Set<String> getLocalStateJobIds() {
+    return Set.copyOf(localStateJobIds);
   }
 
   public void handleCommand(StreamCommand command) {
@@ -83,12 +91,14 @@ public final class StreamRuntime implements AutoCloseable {
   /** Stops the tasks of an ended job and deletes its local state. */
   public void removeJob(String jobId) {
     cancelExecution(jobId);
+    localStateJobIds.remove(jobId);
     stateExecutor.execute(() -> LocalDisk.deleteRecursively(getLocalDirectory(jobId)));
   }
 
   private void deployExecution(ExecutionId id, StreamDeployment deployment) {
     cancelExecution(id.getJobId());
     StreamTopology topology = new StreamTopology(deployment.getPlan(), deployment.getPlacement());
+    localStateJobIds.add(id.getJobId());
     Path localDirectory = getLocalDirectory(id.getJobId());
     ExecutionContext context =
         new ExecutionContext(

@@ -103,8 +103,7 @@ final class StreamTask {
   private void runTask() {
     WorkerServices services = execution.services();
     try (TaskContext context = createContext(services);
-        TaskOutputs outputs =
-            new TaskOutputs(execution.id(), id, execution.network(), services.connectors());
+        TaskOutputs outputs = new TaskOutputs(execution, id);
         StreamFragment fragment =
             new StreamFragment(stage.getFragment(), context, createStateEnvironment(), outputs);
         TaskInput input = openInput(fragment)) {

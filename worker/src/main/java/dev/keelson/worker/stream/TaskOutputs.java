@@ -8,34 +8,41 @@ import dev.keelson.execution.OperatorSpecification;
 import dev.keelson.execution.stream.PartitionOperator;
 import dev.keelson.protocol.control.Barrier;
 import dev.keelson.protocol.control.ExecutionId;
+import dev.keelson.protocol.control.SinkWrites;
 import dev.keelson.protocol.control.StreamTaskId;
 import dev.keelson.protocol.control.TaskSnapshot;
 import dev.keelson.protocol.plan.SinkNode;
+import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.WriteManifests;
 import dev.keelson.spi.write.SinkWriter;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The exchanges and sinks that one stream task writes. Only the task's thread calls it. */
 final class TaskOutputs implements OperatorFactory, AutoCloseable {
+  /** The pending writes that all tasks together send to the leader for one sink and checkpoint. */
+  private static final int MAX_INLINE_CHECKPOINT_BYTES = 1 << 20;
+
   private record Sink(int sinkIndex, SinkWriter writer) {}
 
   private final ExecutionId execution;
   private final StreamTaskId task;
   private final ChannelNetwork network;
   private final ConnectorRegistry connectors;
+  private final ConnectorContext connectorContext;
+  private final int maxInlineBytes;
   private final List<OutputChannel> channels = new ArrayList<>();
   private final List<Sink> sinks = new ArrayList<>();
   private long sinkRowCount;
 
-  TaskOutputs(
-      ExecutionId execution,
-      StreamTaskId task,
-      ChannelNetwork network,
-      ConnectorRegistry connectors) {
-    this.execution = execution;
+  TaskOutputs(ExecutionContext context, StreamTaskId task) {
+    this.execution = context.id();
     this.task = task;
-    this.network = network;
-    this.connectors = connectors;
+    this.network = context.network();
+    this.connectors = context.services().connectors();
+    this.connectorContext = context.services().connectorContext();
+    this.maxInlineBytes =
+        MAX_INLINE_CHECKPOINT_BYTES / context.deployment().getPlacement().getSlotsCount();
   }
 
   @Override
@@ -73,7 +80,11 @@ final class TaskOutputs implements OperatorFactory, AutoCloseable {
     sinkRowCount = 0;
     for (Sink sink : sinks) {
       List<ByteString> writes = sink.writer().prepareCommit();
-      snapshot.addSinksBuilder().setSinkIndex(sink.sinkIndex()).addAllPendingWrites(writes);
+      SinkWrites stored =
+          WriteManifests.storeWrites(
+              connectorContext, execution.getJobId(), writes, maxInlineBytes);
+      snapshot.addSinks(stored.toBuilder().setSinkIndex(sink.sinkIndex()));
+      stored.getManifestsList().forEach(manifest -> snapshot.addTemporaryUris(manifest.getUri()));
       snapshot.addAllTemporaryUris(sink.writer().listTemporaryFiles(writes));
     }
   }

@@ -11,11 +11,35 @@ import dev.keelson.protocol.transport.Transport;
 import dev.keelson.worker.runtime.EventLoop;
 import dev.keelson.worker.runtime.WorkerDirectory;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class BatchReporterTest {
+  @Test
+  void reportsAnOversizedResultAsAFailureAndDividesLargeOnes() {
+    List<BatchReport> reports = new ArrayList<>();
+    try (EventLoop loop = new EventLoop("test")) {
+      BatchReporter reporter = new BatchReporter(new WorkerDirectory(), loop, reports::add);
+      reporter.reportResult(createResult(Transport.MAX_FRAME_BYTES));
+      Collections.nCopies(20, createResult(4 << 20)).forEach(reporter::reportResult);
+      reporter.sendReport();
+    }
+
+    assertThat(reports).allMatch(report -> report.getSerializedSize() < Transport.MAX_FRAME_BYTES);
+    assertThat(reports.getFirst().getFailures(0).getFailure().getCode())
+        .isEqualTo("LIMIT_EXCEEDED");
+    assertThat(reports.stream().mapToInt(BatchReport::getResultsCount).sum()).isEqualTo(20);
+  }
+
+  private static AttemptResult createResult(int byteCount) {
+    return AttemptResult.newBuilder()
+        .addSinkOutputs(
+            SinkOutput.newBuilder().addPendingWrites(ByteString.copyFrom(new byte[byteCount])))
+        .build();
+  }
+
   @Test
   void dividesStateThatExceedsOneFrame() {
     int taskCount = 200;

@@ -1,0 +1,72 @@
+package dev.keelson.master.commit;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.protocol.FailureCodec;
+import dev.keelson.protocol.control.PublishResponse;
+import dev.keelson.protocol.log.JobEnd;
+import dev.keelson.protocol.log.JobOutcome;
+import dev.keelson.protocol.log.LogRecord;
+import dev.keelson.protocol.plan.Failure;
+import java.util.List;
+
+/** Creates the log records that end a {@link SinkOperation}, with their messages for the user. */
+public final class CommitRecords {
+  private CommitRecords() {}
+
+  /** Returns the record that ends the job of an operation that has failed permanently. */
+  static LogRecord.Builder createFailure(QueuedOperation queued, PublishResponse response) {
+    SinkOperation operation = queued.operation;
+    Failure failure = response.getFailure();
+    LogRecord.Builder record = LogRecord.newBuilder().setJobId(operation.jobId());
+    JobEnd.Builder end = JobEnd.newBuilder().setOutcome(JobOutcome.FAILED);
+    if (operation instanceof SinkOperation.Verification verification) {
+      return record.setJobEnd(
+          end.setFailure(failure).setSummaryJson(verification.decision().getSummaryJson()));
+    }
+    String cause = "%s failed: %s".formatted(queued.describeStep(response), failure.getMessage());
+    if (operation.submission().getIsStream()) {
+      return createStreamEnd(
+          operation.jobId(), JobOutcome.FAILED, failure.toBuilder().setMessage(cause).build());
+    }
+    if (OperationFailures.isRejection(failure) && response.getCompletedSinkIndexesCount() == 0) {
+      return record.setJobEnd(
+          end.setAbandonsPublication(true)
+              .setFailure(
+                  failure.toBuilder()
+                      .setMessage(cause + ". No table has changed, so the job can run again")));
+    }
+    List<String> tables = operation.submission().getTableIdentitiesList();
+    String effect =
+        OperationFailures.isRejection(failure)
+            ? "Only %s of the job's tables have changed"
+                .formatted(
+                    response.getCompletedSinkIndexesList().stream().map(tables::get).toList())
+            : "Only some of %s may have changed".formatted(tables);
+    return record.setResolution(
+        failure.toBuilder().clearStackTrace().setMessage(cause + ". " + effect));
+  }
+
+  /**
+   * Returns the record that finishes a stream job and leaves its pending commits to the job that
+   * resumes it.
+   *
+   * @param outcome applies only if the job has none yet
+   */
+  public static LogRecord.Builder createStreamEnd(
+      String jobId, JobOutcome outcome, Failure failure) {
+    String message =
+        "%s. The job keeps its unpublished checkpoints. To publish them and continue, repair the sink and run the script with --resume %s"
+            .formatted(failure.getMessage(), jobId);
+    if (FailureCodec.getErrorCode(failure) == ErrorCode.ROW_REJECTED) {
+      message +=
+          ". To continue without the rejected rows, resume with a 'stream.dead-letter-table' or with -D stream.rejected-rows=skip";
+    }
+    return LogRecord.newBuilder()
+        .setJobId(jobId)
+        .setJobEnd(
+            JobEnd.newBuilder()
+                .setOutcome(outcome)
+                .setAbandonsPublication(true)
+                .setFailure(failure.toBuilder().setMessage(message)));
+  }
+}

@@ -1,0 +1,134 @@
+package dev.keelson.master.commit;
+
+import com.google.common.collect.Maps;
+import dev.keelson.master.state.JobRecords;
+import dev.keelson.protocol.control.PublishRequest;
+import dev.keelson.protocol.control.SinkWrites;
+import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.log.Commit;
+import dev.keelson.protocol.log.JobRecord;
+import dev.keelson.protocol.log.Submission;
+import dev.keelson.protocol.transport.Transport;
+import dev.keelson.spi.WriteManifests;
+import java.util.Comparator;
+import java.util.List;
+
+/** Creates the requests for publishers. Blocks if a commit's content is in storage. */
+public final class PublishRequests {
+  private static final int MAX_INLINE_BYTES = Transport.MAX_FRAME_BYTES / 4;
+
+  private PublishRequests() {}
+
+  public static PublishRequest createRequest(LeaderContext context, SinkOperation operation) {
+    return switch (operation) {
+      case SinkOperation.Call call -> call.request();
+      case SinkOperation.Verification verification ->
+          createCommitRequest(
+              context,
+              operation,
+              verification.decision().getCommit(),
+              PublishRequest.Operation.VERIFY);
+      case SinkOperation.Publication publication ->
+          createCommitRequest(
+              context, operation, publication.commit(), PublishRequest.Operation.PUBLISH);
+    };
+  }
+
+  /** Returns the verification of an empty commit that follows {@code resumedCheckpoint}. */
+  public static PublishRequest createSubmissionRequest(
+      LeaderContext context,
+      String jobId,
+      Submission submission,
+      StreamCheckpoint resumedCheckpoint) {
+    PublishRequest.Builder request =
+        createBuilder(context, submission)
+            .setOperation(PublishRequest.Operation.VERIFY)
+            .setJobId(jobId)
+            .setOwnerId(
+                resumedCheckpoint.getOwnerId().isEmpty() ? jobId : resumedCheckpoint.getOwnerId())
+            .setUnpublishedCommitCount(submission.getUnpublishedCommitsCount());
+    for (int sinkIndex = 0; sinkIndex < submission.getSinksCount(); sinkIndex++) {
+      long commitCount =
+          sinkIndex < resumedCheckpoint.getSinksCount()
+              ? resumedCheckpoint.getSinks(sinkIndex).getSequenceNumber()
+              : 0;
+      request.addWritesBuilder().setSinkIndex(sinkIndex).setSequenceNumber(commitCount + 1);
+    }
+    return request.build();
+  }
+
+  /** Returns the deletion of what a finished job has staged for commits that were never decided. */
+  public static PublishRequest createDeletionRequest(LeaderContext context, JobRecord job) {
+    PublishRequest.Builder request =
+        createBuilder(context, job.getSubmission())
+            .setOperation(PublishRequest.Operation.DELETE_STAGED_DATA)
+            .setJobId(job.getJobId());
+    for (Commit commit : JobRecords.listRetainedCommits(job)) {
+      request.addAllWrites(
+          CommitContent.readCommit(context.blobs(), job.getJobId(), job.getSubmission(), commit)
+              .sinks());
+    }
+    return request.build();
+  }
+
+  private static PublishRequest createCommitRequest(
+      LeaderContext context,
+      SinkOperation operation,
+      Commit commit,
+      PublishRequest.Operation kind) {
+    CommitContent content =
+        CommitContent.readCommit(
+            context.blobs(), operation.jobId(), operation.submission(), commit);
+    // An outside writer can invalidate a table that the job has read. Such tables come first, so
+    // that their rejection leaves the other tables unchanged.
+    List<SinkWrites> sinks =
+        content.sinks().stream()
+            .sorted(
+                Comparator.comparing(
+                    writes -> !operation.submission().getSinks(writes.getSinkIndex()).hasReadSet()))
+            .toList();
+    return createBuilder(context, operation.submission())
+        .setOperation(kind)
+        .setJobId(content.stagingJobId())
+        .setOwnerId(content.ownerId())
+        .setCheckpointId(commit.getCheckpointId())
+        .addAllWrites(moveLargeWritesToStorage(context, operation.jobId(), sinks))
+        .build();
+  }
+
+  /** A commit in log format 2 can hold more rows than fit in a frame. */
+  private static List<SinkWrites> moveLargeWritesToStorage(
+      LeaderContext context, String jobId, List<SinkWrites> sinks) {
+    return sinks.stream()
+        .map(
+            writes ->
+                writes.toBuilder()
+                    .clearPendingWrites()
+                    .mergeFrom(
+                        WriteManifests.storeWrites(
+                            context.connectorContext(),
+                            jobId,
+                            writes.getPendingWritesList(),
+                            MAX_INLINE_BYTES / sinks.size()))
+                    .build())
+        .toList();
+  }
+
+  private static PublishRequest.Builder createBuilder(
+      LeaderContext context, Submission submission) {
+    PublishRequest.Builder request =
+        PublishRequest.newBuilder()
+            .setIsStream(submission.getIsStream())
+            .setHasDeadLetterSink(submission.getHasDeadLetterSink())
+            .setSkipsRejectedRows(submission.getSkipsRejectedRows());
+    for (int sinkIndex = 0; sinkIndex < submission.getSinksCount(); sinkIndex++) {
+      request.addSinks(context.blobs().readSink(submission, sinkIndex));
+    }
+    // A connector may pin a table under several names, which start with its identity.
+    request.putAllOldestPinMillis(
+        Maps.filterKeys(
+            context.pinnedTables().getOldestPinMillisByTable(),
+            name -> submission.getTableIdentitiesList().stream().anyMatch(name::startsWith)));
+    return request;
+  }
+}

@@ -1,0 +1,135 @@
+package dev.keelson.master.commit;
+
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Places publishers on workers and gives them their attempt numbers.
+ *
+ * <p>Invariant: a publisher that starts after another was abandoned has a higher attempt number, so
+ * its first write makes the table reject the abandoned one. All jobs share the counter, because
+ * several can write one table, also under different names.
+ */
+final class PublisherPool {
+  /** Publishers gather on a few workers, whose connector code is then loaded and compiled. */
+  private static final int PUBLISHERS_PER_WORKER = 4;
+
+  /** One registration of a worker. Its publishers end with it. */
+  private static final class RegisteredWorker {
+    final String workerId;
+    final Set<Long> publisherIds = new HashSet<>();
+    boolean isAlive = true;
+    boolean isDraining;
+    long lastFailedAttempt = -1;
+
+    RegisteredWorker(String workerId) {
+      this.workerId = workerId;
+    }
+  }
+
+  private final Consumer<CommitCommand> commands;
+  private final Map<String, RegisteredWorker> workers = new LinkedHashMap<>();
+  private Set<String> streamWorkerIds = Set.of();
+  private long publisherCount;
+  private long attempt;
+
+  PublisherPool(Consumer<CommitCommand> commands) {
+    this.commands = commands;
+  }
+
+  void registerWorker(String workerId) {
+    workers.put(workerId, new RegisteredWorker(workerId));
+  }
+
+  void removeWorker(String workerId) {
+    workers.remove(workerId);
+  }
+
+  void setWorkerAlive(String workerId, boolean isAlive) {
+    Optional.ofNullable(workers.get(workerId)).ifPresent(worker -> worker.isAlive = isAlive);
+  }
+
+  void setWorkerDraining(String workerId, boolean isDraining) {
+    Optional.ofNullable(workers.get(workerId)).ifPresent(worker -> worker.isDraining = isDraining);
+  }
+
+  void setStreamWorkers(Set<String> workerIds) {
+    streamWorkerIds = workerIds;
+  }
+
+  /**
+   * Returns nothing if no worker is alive. A stream's publisher prefers the workers of stream
+   * tasks, which run the fewest batch tasks, and other publishers avoid them.
+   */
+  Optional<PublisherAssignment> startPublisher(boolean isForStream) {
+    return workers.values().stream()
+        .filter(worker -> worker.isAlive)
+        .min(
+            Comparator.<RegisteredWorker, Boolean>comparing(worker -> worker.isDraining)
+                .thenComparingLong(worker -> worker.lastFailedAttempt)
+                .thenComparingInt(worker -> worker.publisherIds.size() / PUBLISHERS_PER_WORKER)
+                .thenComparing(worker -> streamWorkerIds.contains(worker.workerId) != isForStream))
+        .map(
+            worker -> {
+              worker.publisherIds.add(++publisherCount);
+              return new PublisherAssignment(publisherCount, worker.workerId, attempt);
+            });
+  }
+
+  /** Returns whether the registration in which the publisher started has ended. */
+  boolean isLost(PublisherAssignment publisher) {
+    return findWorker(publisher).isEmpty();
+  }
+
+  /**
+   * Returns whether the publisher is lost, or is suspect or draining while a better worker exists.
+   */
+  boolean needsReplacement(PublisherAssignment publisher) {
+    RegisteredWorker worker = findWorker(publisher).orElse(null);
+    if (worker == null) {
+      return true;
+    }
+    if (!worker.isAlive) {
+      return workers.values().stream().anyMatch(other -> other.isAlive);
+    }
+    return worker.isDraining
+        && workers.values().stream().anyMatch(other -> other.isAlive && !other.isDraining);
+  }
+
+  /** Returns whether the publisher of another job may have fenced this one. */
+  boolean isOutdated(PublisherAssignment publisher) {
+    return publisher.attempt() < attempt;
+  }
+
+  /** Closes a publisher that has failed, and makes its worker the last choice for a new one. */
+  void failPublisher(PublisherAssignment publisher) {
+    findWorker(publisher).ifPresent(worker -> worker.lastFailedAttempt = attempt);
+    abandonPublisher(publisher);
+  }
+
+  /** Closes a publisher that may still write. */
+  void abandonPublisher(PublisherAssignment publisher) {
+    attempt++;
+    closePublisher(publisher);
+  }
+
+  void closePublisher(PublisherAssignment publisher) {
+    findWorker(publisher).ifPresent(worker -> worker.publisherIds.remove(publisher.publisherId()));
+    commands.accept(new CommitCommand.ClosePublisher(publisher));
+  }
+
+  /** Restores the usual placement. */
+  void clearFailures() {
+    workers.values().forEach(worker -> worker.lastFailedAttempt = -1);
+  }
+
+  private Optional<RegisteredWorker> findWorker(PublisherAssignment publisher) {
+    return Optional.ofNullable(workers.get(publisher.workerId()))
+        .filter(worker -> worker.publisherIds.contains(publisher.publisherId()));
+  }
+}

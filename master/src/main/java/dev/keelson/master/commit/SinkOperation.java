@@ -1,0 +1,34 @@
+package dev.keelson.master.commit;
+
+import dev.keelson.protocol.control.PublishRequest;
+import dev.keelson.protocol.log.Commit;
+import dev.keelson.protocol.log.CommitDecision;
+import dev.keelson.protocol.log.Submission;
+
+/** Work on a job's sinks that a publisher does for the leader. */
+public sealed interface SinkOperation {
+  String jobId();
+
+  Submission submission();
+
+  /** Checks that the sinks would accept the commit of a batch job, before it is decided. */
+  record Verification(String jobId, Submission submission, CommitDecision decision)
+      implements SinkOperation {}
+
+  /**
+   * Publishes a decided commit.
+   *
+   * @param isInherited whether an earlier leader may have published it to some of the sinks
+   */
+  record Publication(String jobId, Submission submission, Commit commit, boolean isInherited)
+      implements SinkOperation {}
+
+  /**
+   * A request that changes no rows and whose result goes back to a waiting caller.
+   *
+   * @param deadlineMillis after this time, the call does not wait for a worker to register
+   */
+  record Call(
+      String jobId, Submission submission, long callId, PublishRequest request, long deadlineMillis)
+      implements SinkOperation {}
+}

@@ -1,0 +1,255 @@
+package dev.keelson.master.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.master.commit.CommitCommand;
+import dev.keelson.master.commit.CommitCoordinator;
+import dev.keelson.master.commit.LeaderContext;
+import dev.keelson.master.commit.PublishRequests;
+import dev.keelson.master.commit.PublisherAssignment;
+import dev.keelson.master.commit.ReadIsolation;
+import dev.keelson.master.commit.Retrier;
+import dev.keelson.master.commit.SinkOperation;
+import dev.keelson.master.scheduler.SchedulerCommand;
+import dev.keelson.master.state.BlobStore;
+import dev.keelson.master.stream.StreamCoordinator;
+import dev.keelson.protocol.FailureCodec;
+import dev.keelson.protocol.control.MasterMessage;
+import dev.keelson.protocol.control.PublishCommand;
+import dev.keelson.protocol.control.PublishRequest;
+import dev.keelson.protocol.control.PublishResponse;
+import dev.keelson.protocol.control.SinkOutput;
+import dev.keelson.protocol.control.SinkWrites;
+import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.control.WriteManifest;
+import dev.keelson.protocol.log.BatchCommit;
+import dev.keelson.protocol.log.Blob;
+import dev.keelson.protocol.log.Commit;
+import dev.keelson.protocol.log.CommitDecision;
+import dev.keelson.protocol.log.JobRecord;
+import dev.keelson.protocol.log.LogRecord;
+import dev.keelson.protocol.log.Submission;
+import dev.keelson.protocol.plan.Failure;
+import dev.keelson.spi.WriteManifests;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/**
+ * Gives the changes of the log to the {@link CommitCoordinator} and performs its commands. It runs
+ * on the stream loop, so a main loop that is busy with batch tasks does not delay publications.
+ * Other threads may call all methods but {@link #runCoordinator}.
+ */
+final class CommitManager {
+  /** A batch job that gets no worker in this time is verified only before its commit. */
+  private static final Duration BATCH_WORKER_TIMEOUT = Duration.ofSeconds(3);
+
+  private static final Duration WORKER_TIMEOUT = Duration.ofSeconds(15);
+  private static final long POLL_INTERVAL_MILLIS = 10;
+
+  private final LeaderContext context;
+  private final EventLoop streamLoop;
+  private final CommitCoordinator commits;
+  private final StreamCoordinator streams;
+  private final WorkerSessions sessions;
+  private final JobExecutor executor;
+  private final ReadIsolation readIsolation;
+  private final StreamJobManager streamJobs;
+  private final Map<Long, CompletableFuture<Optional<PublishResponse>>> resultsByCallId =
+      new HashMap<>();
+  private long callCount;
+
+  CommitManager(
+      LeaderContext context,
+      StateMachines machines,
+      JobExecutor executor,
+      ReadIsolation readIsolation,
+      StreamJobManager streamJobs) {
+    this.context = context;
+    this.streamLoop = machines.streamLoop();
+    this.commits = machines.commits();
+    this.streams = machines.coordinator();
+    this.sessions = machines.sessions();
+    this.executor = executor;
+    this.readIsolation = readIsolation;
+    this.streamJobs = streamJobs;
+  }
+
+  void handleJobChange(String jobId) {
+    streamLoop.execute(
+        () ->
+            context
+                .state()
+                .findJob(jobId)
+                .ifPresent(job -> commits.updateJob(job, streamLoop.getNowMillis())));
+  }
+
+  /** Stores the commit of a batch job whose tasks have finished, and has it verified. Blocks. */
+  void commitBatchJob(JobRecord job, SchedulerCommand.CompleteJob completion, JobSummary summary)
+      throws InterruptedException {
+    String jobId = job.getJobId();
+    Blob content =
+        Retrier.createForOutages(context, jobId)
+            .call(
+                "Storing the commit",
+                () ->
+                    context
+                        .blobs()
+                        .writeBlob(
+                            jobId,
+                            createBatchCommit(job, completion),
+                            BlobStore.MAX_RETAINED_INLINE_BYTES));
+    CommitDecision decision =
+        CommitDecision.newBuilder()
+            .setCommit(Commit.newBuilder().setCheckpointId(1).setContent(content))
+            .setSummaryJson(summary.encode())
+            .build();
+    if (job.getSubmission().getSinksCount() == 0) {
+      context
+          .log()
+          .appendRecord(LogRecord.newBuilder().setJobId(jobId).setCommitDecision(decision));
+      return;
+    }
+    streamLoop.execute(
+        () -> {
+          if (context.state().isJobLive(jobId)) {
+            commits.addOperation(
+                new SinkOperation.Verification(jobId, job.getSubmission(), decision));
+          }
+        });
+  }
+
+  private BatchCommit createBatchCommit(JobRecord job, SchedulerCommand.CompleteJob completion) {
+    BatchCommit.Builder commit = BatchCommit.newBuilder().addAllResults(completion.resultOutputs());
+    Map<Integer, List<SinkOutput>> outputsBySinkIndex =
+        completion.sinkOutputs().stream().collect(Collectors.groupingBy(SinkOutput::getSinkIndex));
+    for (int sinkIndex = 0; sinkIndex < job.getSubmission().getSinksCount(); sinkIndex++) {
+      SinkWrites.Builder writes =
+          commit.addSinksBuilder().setSinkIndex(sinkIndex).setSequenceNumber(1).setHasCommit(true);
+      List<WriteManifest> manifests = new ArrayList<>();
+      for (SinkOutput output : outputsBySinkIndex.getOrDefault(sinkIndex, List.of())) {
+        writes.addAllPendingWrites(output.getPendingWritesList());
+        manifests.addAll(output.getManifestsList());
+      }
+      writes.addAllManifests(
+          WriteManifests.groupManifests(context.connectorContext(), job.getJobId(), manifests));
+    }
+    return commit.build();
+  }
+
+  /** Refuses a job whose first commit could not be published, before it does any work. Blocks. */
+  void verifySinks(String jobId, Submission submission, StreamCheckpoint resumedCheckpoint) {
+    if (submission.getSinksCount() == 0) {
+      return;
+    }
+    PublishRequest request =
+        PublishRequests.createSubmissionRequest(context, jobId, submission, resumedCheckpoint);
+    if (submission.getIsStream()) {
+      callPublisher(submission, request);
+    } else {
+      var _ = tryCallPublisher(submission, request, BATCH_WORKER_TIMEOUT);
+    }
+  }
+
+  /** Deletes what a finished job has staged in its sinks. Blocks. */
+  void deleteStagedData(JobRecord job) {
+    callPublisher(job.getSubmission(), PublishRequests.createDeletionRequest(context, job));
+  }
+
+  private void callPublisher(Submission submission, PublishRequest request) {
+    if (!tryCallPublisher(submission, request, WORKER_TIMEOUT)) {
+      throw new KeelsonException(
+          ErrorCode.SERVICE_UNAVAILABLE,
+          "Cannot access %s: no worker was alive for %d s"
+              .formatted(submission.getTableIdentitiesList(), WORKER_TIMEOUT.toSeconds()));
+    }
+  }
+
+  /** Throws the request's failure, or returns false if no worker was available in time. */
+  private boolean tryCallPublisher(
+      Submission submission, PublishRequest request, Duration workerTimeout) {
+    long deadlineMillis = streamLoop.getNowMillis() + workerTimeout.toMillis();
+    Optional<PublishResponse> response =
+        streamLoop.awaitResult(
+            result -> {
+              resultsByCallId.put(++callCount, result);
+              commits.addOperation(
+                  new SinkOperation.Call(
+                      request.getJobId(), submission, callCount, request, deadlineMillis));
+            });
+    if (response.isPresent() && response.get().hasFailure()) {
+      Failure failure = response.get().getFailure();
+      throw new KeelsonException(FailureCodec.getErrorCode(failure), failure.getMessage());
+    }
+    return response.isPresent();
+  }
+
+  /** Returns the longest time in milliseconds until the next call. */
+  long runCoordinator() {
+    commits.setStreamWorkers(streams.getReservedWorkerIds());
+    for (CommitCommand command :
+        commits.advanceTime(streamLoop.getNowMillis(), this::tryBlockReads)) {
+      switch (command) {
+        case CommitCommand.StartOperation(PublisherAssignment publisher, SinkOperation operation) ->
+            executor.executeConcurrently(
+                operation.jobId(), () -> startOperation(publisher, operation));
+        case CommitCommand.ClosePublisher(PublisherAssignment publisher) ->
+            sendCommand(publisher, PublishCommand.newBuilder().setIsClosed(true));
+        case CommitCommand.AppendRecord(LogRecord record) -> appendRecord(record.toBuilder());
+        case CommitCommand.ReportPublication(String jobId, long checkpointId) ->
+            streamJobs.handlePublication(jobId, checkpointId);
+        case CommitCommand.UnblockReads(String jobId) -> readIsolation.endPublication(jobId);
+        case CommitCommand.CompleteCall(long callId, Optional<PublishResponse> response) ->
+            requireNonNull(resultsByCallId.remove(callId)).complete(response);
+      }
+    }
+    context.waitCauses().setCommitCauses(commits.getWaitCauses(streamLoop.getNowMillis()));
+    return commits.hasWaitingOperations() ? POLL_INTERVAL_MILLIS : Long.MAX_VALUE;
+  }
+
+  private boolean tryBlockReads(String jobId) {
+    return context.state().findJob(jobId).filter(readIsolation::tryBeginPublication).isPresent();
+  }
+
+  private void startOperation(PublisherAssignment publisher, SinkOperation operation) {
+    try {
+      PublishRequest request = PublishRequests.createRequest(context, operation);
+      streamLoop.execute(
+          () -> {
+            if (commits.isAwaitingResponse(publisher)) {
+              sendCommand(publisher, PublishCommand.newBuilder().setRequest(request));
+            }
+          });
+    } catch (RuntimeException | OutOfMemoryError e) {
+      PublishResponse response =
+          PublishResponse.newBuilder()
+              .setPublisherId(publisher.publisherId())
+              .setFailure(FailureCodec.encodeFailure(e))
+              .build();
+      streamLoop.execute(() -> commits.handleResponse(response, streamLoop.getNowMillis()));
+    }
+  }
+
+  private void sendCommand(PublisherAssignment publisher, PublishCommand.Builder command) {
+    sessions.sendWithoutDirectory(
+        publisher.workerId(),
+        MasterMessage.newBuilder()
+            .setPublishCommand(
+                command.setPublisherId(publisher.publisherId()).setAttempt(publisher.attempt())));
+  }
+
+  private void appendRecord(LogRecord.Builder record) {
+    if (record.hasJobEnd() && record.getJobEnd().getSummaryJson().isEmpty()) {
+      record.getJobEndBuilder().setSummaryJson(streamJobs.getSummary(record.getJobId()).encode());
+    }
+    // Not in sequence with the job's checkpoints, whose decision may be waiting for storage.
+    executor.executeConcurrently(record.getJobId(), () -> context.log().appendRecord(record));
+  }
+}
