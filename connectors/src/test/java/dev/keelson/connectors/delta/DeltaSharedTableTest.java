@@ -1,5 +1,6 @@
 package dev.keelson.connectors.delta;
 
+import static dev.keelson.connectors.TestTables.TOKEN;
 import static dev.keelson.connectors.TestTables.assertFailure;
 import static dev.keelson.connectors.TestTables.createRow;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -11,6 +12,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.connectors.delta.metadata.DeltaJson;
 import dev.keelson.connectors.delta.metadata.DeltaSchema;
+import dev.keelson.connectors.delta.metadata.FileAction;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableDefinition;
@@ -21,6 +23,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -170,6 +173,36 @@ class DeltaSharedTableTest extends DeltaTableFixture {
     writeIds(Mode.OVERWRITE, 3);
     assertThat(store.getMetadata(foreignUri)).isEmpty();
     assertThat(store.getMetadata(getCommitUri(1))).isEmpty();
+  }
+
+  @Test
+  void expiresSupersededFilesOfStreamEarlyAndKeepsOverwrittenOnes() {
+    table = table.toBuilder().addPrimaryKey("id").build();
+    createCommitter(Mode.UPSERT).publishCommit(stageStreamCommit(Mode.UPSERT, 1, 100, 200));
+    List<FileAction> firstFiles = listLiveFiles();
+    createCommitter(Mode.UPSERT).publishCommit(stageStreamCommit(Mode.UPSERT, 2, 100));
+    writeIds(Mode.OVERWRITE, 201);
+    String hourAgoMillis = Long.toString(System.currentTimeMillis() - 3_600_000);
+    for (String uri : List.of(getCommitUri(1), getCommitUri(2))) {
+      String content = new String(store.readObject(uri).orElseThrow(), UTF_8);
+      store.writeObject(
+          uri, content.replaceAll("(?<=deletionTimestamp\":)\\d+", hourAgoMillis).getBytes(UTF_8));
+    }
+    // A job with a longer retention carries both tombstones into a checkpoint.
+    try (SinkCommitter stream =
+        tables
+            .createSink(
+                table.toBuilder().putOptions("vacuum.retention", "1 d").build(), Mode.UPSERT)
+            .createCommitter(TOKEN)) {
+      LongStream.rangeClosed(3, 100)
+          .forEach(number -> stream.publishCommit(stageStreamCommit(Mode.UPSERT, number)));
+    }
+    assertThat(store.getMetadata(firstFiles.getFirst().uri())).isPresent();
+
+    writeIds(Mode.APPEND, 300);
+
+    assertThat(store.getMetadata(firstFiles.getFirst().uri())).isEmpty();
+    assertThat(store.getMetadata(firstFiles.getLast().uri())).isPresent();
   }
 
   @Test

@@ -5,6 +5,7 @@ import static dev.keelson.connectors.TestTables.createRow;
 import static dev.keelson.connectors.TestTables.defineFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ColumnValues;
@@ -33,6 +34,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class DirectoryTest {
@@ -95,8 +98,9 @@ class DirectoryTest {
     assertThat(directory.toFile().list()).containsExactly("table");
   }
 
-  @Test
-  void successorRemovesTheSourceOfAPendingRename() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"2,0", "1,1"})
+  void successorRemovesTheSourceOfAPendingRename(long epoch, long attempt) throws IOException {
     DirectorySink sink =
         (DirectorySink) tables.createSink(defineFiles(COLUMNS, path, "csv"), Mode.APPEND);
     DirectoryFence staleFence = new DirectoryFence(sink.target(), TestTables.TOKEN);
@@ -106,8 +110,11 @@ class DirectoryTest {
 
     new DirectoryFence(sink.target(), new FencingToken("other", 9)).fenceEarlierTokens();
     assertThat(assembled).exists();
-    new DirectoryFence(sink.target(), new FencingToken("cluster", 2)).fenceEarlierTokens();
+    new DirectoryFence(sink.target(), new FencingToken("cluster", epoch, attempt))
+        .fenceEarlierTokens();
     assertThat(assembled).doesNotExist();
+    assertThatThrownBy(staleFence::checkToken)
+        .hasMessageContaining("has seen epoch %d, attempt %d", epoch, attempt);
   }
 
   @Test
