@@ -1,5 +1,8 @@
 package dev.keelson.parser;
 
+import java.io.IOException;
+import java.util.concurrent.CancellationException;
+
 import dev.keelson.parser.generated.GeneratedParser;
 import dev.keelson.parser.generated.GeneratedParserConstants;
 import dev.keelson.parser.generated.ParseException;
@@ -26,7 +29,22 @@ public final class QueryParser {
     SqlNode parseNode(GeneratedParser parser) throws ParseException;
   }
 
-  private QueryParser() {}
+  /** Ends the parse of a long text when its planning is cancelled. */
+private static final class InterruptibleReader extends SourceStringReader {
+InterruptibleReader(String text) {
+super(text);
+}
+
+@Override
+public int read(char[] buffer, int offset, int length) throws IOException {
+if (Thread.currentThread().isInterrupted()) {
+throw new CancellationException("The parser was interrupted");
+}
+return super.read(buffer, offset, length);
+}
+}
+
+private QueryParser() {}
 
   public static SqlNode parseQuery(String text) {
     return parseText(text, GeneratedParser::SqlStmtEof);
@@ -43,7 +61,7 @@ public final class QueryParser {
 
   private static SqlNode parseText(String text, Production production) {
     GeneratedParser parser =
-        (GeneratedParser) GeneratedParser.FACTORY.getParser(new SourceStringReader(text));
+        (GeneratedParser) GeneratedParser.FACTORY.getParser(new InterruptibleReader(text));
     parser.setTabSize(1);
     parser.setQuotedCasing(Casing.UNCHANGED);
     parser.setUnquotedCasing(Casing.UNCHANGED);

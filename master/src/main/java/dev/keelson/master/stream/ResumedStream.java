@@ -43,7 +43,7 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint) {
     }
     if (previousPlan.isEmpty()) {
       return matchesPairwise(
-              storedIds, newIds, (storedId, newId) -> canRename(storedId, newId, newIds))
+              storedIds, newIds, (storedId, newId) -> canRename(storedId, newId, newIds)) && StatefulOperator.listOperators(plan).stream().allMatch(operator -> storedIds.contains(operator.getId()) || !ChangedTypeRules.mayAffectInput(plan, operator))
           ? new ResumedStream(plan, renameStores(storedIds, newIds))
           : this;
     }

@@ -1,5 +1,7 @@
 package dev.keelson.planner.expression;
 
+import dev.keelson.columnar.Cancellation;
+
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.execution.expression.ExpressionCompiler;
@@ -108,6 +110,7 @@ public final class RexTranslator {
   }
 
   private Expression translateNode(RexNode node, Scope scope, List<TranslatedCall> calls) {
+Cancellation.checkInterrupt();
     return switch (node) {
       case RexLiteral literal -> LiteralTranslator.translateLiteral(literal);
       case RexInputRef _ -> scope.resolveReference(node);

@@ -1,5 +1,9 @@
 package dev.keelson.planner.expression;
 
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+
+import org.apache.calcite.rel.type.StructKind;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -16,11 +20,36 @@ import org.jspecify.annotations.Nullable;
 
 /** Calcite's type factory, with the common types of {@link Coercions}. */
 final class SqlTypeFactory extends SqlTypeFactoryImpl {
+private static final int MAX_TYPE_LENGTH = 1 << 20;
+
   SqlTypeFactory() {
     super(new SqlTypeSystem());
   }
 
   @Override
+protected RelDataType canonize(StructKind kind, List<String> names, List<RelDataType> types, boolean isNullable) {
+checkLength(types);
+return super.canonize(kind, names, types, isNullable);
+}
+
+@Override
+protected RelDataType canonize(RelDataType type) {
+checkLength(List.of(type));
+return super.canonize(type);
+}
+
+/** Calcite keeps the text of each type, which is exponential in the depth of ROW(x, x). */
+private static void checkLength(List<RelDataType> types) {
+long length = 0;
+for (RelDataType type : types) {
+length += type.getFullTypeString().length();
+}
+if (length > MAX_TYPE_LENGTH) {
+throw new KeelsonException(ErrorCode.LIMIT_EXCEEDED, "The definition of a nested type has %d characters; expected at most %d".formatted(length, MAX_TYPE_LENGTH));
+}
+}
+
+@Override
   public Charset getDefaultCharset() {
     return StandardCharsets.UTF_8;
   }

@@ -1,0 +1,65 @@
+package dev.keelson.master.stream;
+
+import dev.keelson.columnar.DataType;
+
+import dev.keelson.columnar.TypeKind;
+import dev.keelson.protocol.plan.ExchangeId;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.StreamPlan;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Finds expressions whose result type f316c2a may have derived differently. State files do not
+ * record their types, so a DECIMAL with another scale would be misread without an error.
+ */
+final class ChangedTypeRules {
+  private ChangedTypeRules() {}
+
+  /** Returns whether such an expression precedes {@code operator} in {@code plan}. */
+  static boolean mayAffectInput(StreamPlan plan, StatefulOperator operator) {
+    record Location(int stageId, int nodeIndex) {}
+    Set<Location> visited = new HashSet<>();
+    Deque<Location> pending = new ArrayDeque<>(List.of(new Location(operator.stage().getStageId(), operator.nodeIndex())));
+    while (!pending.isEmpty()) {
+      Location location = pending.remove();
+      if (!visited.add(location)) {
+        continue;
+      }
+      PlanNode node = plan.getStages(location.stageId()).getFragment().getNodes(location.nodeIndex());
+      if (node.getProject().getProjectionsList().stream().anyMatch(ChangedTypeRules::mayHaveOtherType)) {
+        return true;
+      }
+      node.getInputNodesList().forEach(input -> pending.add(new Location(location.stageId(), input)));
+      if (node.hasExchangeRead()) {
+        ExchangeId exchange = node.getExchangeRead().getExchange();
+        pending.add(new Location(exchange.getStageId(), exchange.getNodeIndex()));
+      }
+    }
+    return false;
+  }
+
+  private static boolean mayHaveOtherType(Expression expression) {
+    if (hasKind(expression, TypeKind.BOOLEAN)) {
+      return false;
+    }
+    List<Expression> arguments = expression.getCall().getArgumentsList();
+    boolean isChanged =
+        switch (expression.getCall().getFunctionName()) {
+          case "number_key", "array_remove" -> true;
+          case "cast", "exact_cast" -> hasKind(expression, TypeKind.DECIMAL) && expression.getType().getPrecision() == DataType.MAX_DECIMAL_PRECISION;
+          default -> false;
+        };
+    return isChanged
+        || (hasKind(expression, TypeKind.DOUBLE) && arguments.stream().anyMatch(argument -> hasKind(argument, TypeKind.REAL)))
+        || arguments.stream().anyMatch(ChangedTypeRules::mayHaveOtherType);
+  }
+
+  private static boolean hasKind(Expression expression, TypeKind kind) {
+    return expression.getType().getKind().equals(kind.name());
+  }
+}
