@@ -137,3 +137,17 @@ Ratis's source against our use of it. "Read" means that no test produces the fau
 
 Seen once and not fixed: a leader that steps down holds the server's lock while it waits for its appenders, and an appender that has
 just seen the later term waits for that lock. Ratis gives up after 5 s, during which that master answers no append.
+
+## The vote gate in a group of five
+
+With one master dead, a restarted one waited for its report forever, so a second restart ended the quorum.
+
+| Rule | Model check, five members and two terms |
+|---|---|
+| Open with any three reports | Violation. For example, the missing member may be a leader that still counts a forgotten replica. |
+| Open with three reports, one from the leader of the highest term | Violation. The missing member may be a candidate that holds a forgotten vote in a term that no other member knows. |
+| The same, and a candidate counts a vote only after two members have stored its term | No violation. Chosen; it adds one round trip to an election in a group of five. |
+
+The model sorts the members that do not restart, which makes five members feasible: about 23 s on a busy machine. Three terms were not explored.
+
+A replacement master that started before its predecessor was removed kept the first reports, whose membership named the dead master. The gate now repeats all queries until it opens.

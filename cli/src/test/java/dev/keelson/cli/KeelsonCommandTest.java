@@ -1,6 +1,7 @@
 package dev.keelson.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.cli.security.CredentialsDirectory;
 import io.netty.handler.ssl.ClientAuth;
@@ -63,6 +64,20 @@ class KeelsonCommandTest {
     assertThat(execute(arguments)).isEqualTo(2);
     assertThat(errorOutput.toString()).contains(expectedText).doesNotContain("\tat ");
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void doesNotUseTheNodeTokenAsEncryptionKey(@TempDir Path credentialsDirectory)
+      throws IOException {
+    CredentialsDirectory credentials = new CredentialsDirectory(credentialsDirectory);
+    credentials.createMissingSecrets();
+    Files.delete(credentialsDirectory.resolve("encryption.key"));
+
+    assertThatThrownBy(credentials::readEncryptionKey)
+        .hasMessageContaining("has no encryption.key");
+
+    credentials.createMissingSecrets();
+    assertThat(credentials.readEncryptionKey()).isNotEqualTo(credentials.readNodeToken());
   }
 
   @Test

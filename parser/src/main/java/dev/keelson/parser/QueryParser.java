@@ -1,16 +1,15 @@
 package dev.keelson.parser;
 
-import java.io.IOException;
-import java.util.concurrent.CancellationException;
-
 import dev.keelson.parser.generated.GeneratedParser;
 import dev.keelson.parser.generated.GeneratedParserConstants;
 import dev.keelson.parser.generated.ParseException;
 import dev.keelson.parser.generated.Token;
 import dev.keelson.parser.generated.TokenMgrError;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import org.apache.calcite.avatica.util.Casing;
 import org.apache.calcite.runtime.CalciteContextException;
 import org.apache.calcite.sql.SqlNode;
@@ -30,21 +29,21 @@ public final class QueryParser {
   }
 
   /** Ends the parse of a long text when its planning is cancelled. */
-private static final class InterruptibleReader extends SourceStringReader {
-InterruptibleReader(String text) {
-super(text);
-}
+  private static final class InterruptibleReader extends SourceStringReader {
+    InterruptibleReader(String text) {
+      super(text);
+    }
 
-@Override
-public int read(char[] buffer, int offset, int length) throws IOException {
-if (Thread.currentThread().isInterrupted()) {
-throw new CancellationException("The parser was interrupted");
-}
-return super.read(buffer, offset, length);
-}
-}
+    @Override
+    public int read(char[] buffer, int offset, int length) throws IOException {
+      if (Thread.currentThread().isInterrupted()) {
+        throw new CancellationException("The parser was interrupted");
+      }
+      return super.read(buffer, offset, length);
+    }
+  }
 
-private QueryParser() {}
+  private QueryParser() {}
 
   public static SqlNode parseQuery(String text) {
     return parseText(text, GeneratedParser::SqlStmtEof);

@@ -1,7 +1,6 @@
 package dev.keelson.master.stream;
 
 import dev.keelson.columnar.DataType;
-
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.protocol.plan.ExchangeId;
 import dev.keelson.protocol.plan.Expression;
@@ -24,17 +23,22 @@ final class ChangedTypeRules {
   static boolean mayAffectInput(StreamPlan plan, StatefulOperator operator) {
     record Location(int stageId, int nodeIndex) {}
     Set<Location> visited = new HashSet<>();
-    Deque<Location> pending = new ArrayDeque<>(List.of(new Location(operator.stage().getStageId(), operator.nodeIndex())));
+    Deque<Location> pending =
+        new ArrayDeque<>(
+            List.of(new Location(operator.stage().getStageId(), operator.nodeIndex())));
     while (!pending.isEmpty()) {
       Location location = pending.remove();
       if (!visited.add(location)) {
         continue;
       }
-      PlanNode node = plan.getStages(location.stageId()).getFragment().getNodes(location.nodeIndex());
-      if (node.getProject().getProjectionsList().stream().anyMatch(ChangedTypeRules::mayHaveOtherType)) {
+      PlanNode node =
+          plan.getStages(location.stageId()).getFragment().getNodes(location.nodeIndex());
+      if (node.getProject().getProjectionsList().stream()
+          .anyMatch(ChangedTypeRules::mayHaveOtherType)) {
         return true;
       }
-      node.getInputNodesList().forEach(input -> pending.add(new Location(location.stageId(), input)));
+      node.getInputNodesList()
+          .forEach(input -> pending.add(new Location(location.stageId(), input)));
       if (node.hasExchangeRead()) {
         ExchangeId exchange = node.getExchangeRead().getExchange();
         pending.add(new Location(exchange.getStageId(), exchange.getNodeIndex()));
@@ -51,12 +55,24 @@ final class ChangedTypeRules {
     boolean isChanged =
         switch (expression.getCall().getFunctionName()) {
           case "number_key", "array_remove" -> true;
-          case "cast", "exact_cast" -> hasKind(expression, TypeKind.DECIMAL) && expression.getType().getPrecision() == DataType.MAX_DECIMAL_PRECISION;
+          case "cast", "exact_cast" -> losesIntegerDigits(arguments.getFirst(), expression);
           default -> false;
         };
     return isChanged
-        || (hasKind(expression, TypeKind.DOUBLE) && arguments.stream().anyMatch(argument -> hasKind(argument, TypeKind.REAL)))
+        || (hasKind(expression, TypeKind.DOUBLE)
+            && arguments.stream().anyMatch(argument -> hasKind(argument, TypeKind.REAL)))
         || arguments.stream().anyMatch(ChangedTypeRules::mayHaveOtherType);
+  }
+
+  /** To fit a common type into 38 digits, f316c2a gave up fractional digits instead. */
+  private static boolean losesIntegerDigits(Expression value, Expression cast) {
+    int integerDigitCount =
+        hasKind(value, TypeKind.DECIMAL)
+            ? value.getType().getPrecision() - value.getType().getScale()
+            : DataType.MAX_LONG_DECIMAL_PRECISION + 1;
+    return hasKind(cast, TypeKind.DECIMAL)
+        && cast.getType().getPrecision() == DataType.MAX_DECIMAL_PRECISION
+        && integerDigitCount + cast.getType().getScale() > DataType.MAX_DECIMAL_PRECISION;
   }
 
   private static boolean hasKind(Expression expression, TypeKind kind) {

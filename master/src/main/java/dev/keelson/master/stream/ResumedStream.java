@@ -1,5 +1,7 @@
 package dev.keelson.master.stream;
 
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.control.OperatorSnapshot;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.plan.FieldDescriptor;
@@ -42,10 +44,14 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint) {
       return this;
     }
     if (previousPlan.isEmpty()) {
-      return matchesPairwise(
-              storedIds, newIds, (storedId, newId) -> canRename(storedId, newId, newIds)) && StatefulOperator.listOperators(plan).stream().allMatch(operator -> storedIds.contains(operator.getId()) || !ChangedTypeRules.mayAffectInput(plan, operator))
-          ? new ResumedStream(plan, renameStores(storedIds, newIds))
-          : this;
+      if (!matchesPairwise(
+          storedIds, newIds, (storedId, newId) -> canRename(storedId, newId, newIds))) {
+        return this;
+      }
+      StatefulOperator.listOperators(plan).stream()
+          .filter(operator -> !storedIds.contains(operator.getId()))
+          .forEach(this::checkStoredTypes);
+      return new ResumedStream(plan, renameStores(storedIds, newIds));
     }
     StreamPlan previous = previousPlan.get();
     StreamPlan.Builder adapted = copySplits(plan, previous, _ -> true);
@@ -85,6 +91,15 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint) {
   /** Makes the plan read the rows of its retained tables that {@code previousPlan} pinned. */
   public ResumedStream retainTables(StreamPlan previousPlan) {
     return new ResumedStream(copySplits(previousPlan, plan, this::isRetained).build(), checkpoint);
+  }
+
+  private void checkStoredTypes(StatefulOperator operator) {
+    if (ChangedTypeRules.mayAffectInput(plan, operator)) {
+      throw new KeelsonException(
+          ErrorCode.SCHEMA_MISMATCH,
+          "The release f316c2a may have stored the state of the %s with other numeric types than this version derives. Cast its inputs to the earlier types; see the changelog"
+              .formatted(operator.formatDescription()));
+    }
   }
 
   private boolean isRetained(String tableName) {

@@ -1,5 +1,6 @@
 package dev.keelson.planner.binder;
 
+import dev.keelson.columnar.Cancellation;
 import dev.keelson.columnar.DataType;
 import dev.keelson.planner.expression.Convertlets;
 import dev.keelson.planner.expression.ExactRexBuilder;
@@ -124,6 +125,7 @@ final class ScalarConverter {
           @Override
           protected @Nullable RexNode convertExtendedExpression(
               SqlNode node, Blackboard blackboard) {
+            Cancellation.checkInterrupt();
             return node instanceof BoundValue bound ? bound.getValue() : null;
           }
         };

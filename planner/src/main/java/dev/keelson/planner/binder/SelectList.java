@@ -1,7 +1,6 @@
 package dev.keelson.planner.binder;
 
 import dev.keelson.columnar.Cancellation;
-
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -80,7 +79,7 @@ final class SelectList {
   /** A repeated name gets a numeric suffix, so that a view can select all columns of a join. */
   private void addStarColumns(List<Column> columns) {
     for (Column column : columns) {
-Cancellation.checkInterrupt();
+      Cancellation.checkInterrupt();
       String name =
           SqlValidatorUtil.uniquify(column.name(), usedNames, SqlValidatorUtil.EXPR_SUGGESTER);
       outputs.add(new Column(name, column.value()));

@@ -1,7 +1,6 @@
 package dev.keelson.planner.expression;
 
 import dev.keelson.columnar.Cancellation;
-
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.execution.expression.ExpressionCompiler;
@@ -110,7 +109,7 @@ public final class RexTranslator {
   }
 
   private Expression translateNode(RexNode node, Scope scope, List<TranslatedCall> calls) {
-Cancellation.checkInterrupt();
+    Cancellation.checkInterrupt();
     return switch (node) {
       case RexLiteral literal -> LiteralTranslator.translateLiteral(literal);
       case RexInputRef _ -> scope.resolveReference(node);

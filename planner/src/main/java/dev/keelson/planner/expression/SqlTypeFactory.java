@@ -2,8 +2,6 @@ package dev.keelson.planner.expression;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-
-import org.apache.calcite.rel.type.StructKind;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -12,6 +10,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeField;
+import org.apache.calcite.rel.type.StructKind;
 import org.apache.calcite.sql.type.SqlTypeFactoryImpl;
 import org.apache.calcite.sql.type.SqlTypeMappingRule;
 import org.apache.calcite.sql.type.SqlTypeName;
@@ -20,36 +19,40 @@ import org.jspecify.annotations.Nullable;
 
 /** Calcite's type factory, with the common types of {@link Coercions}. */
 final class SqlTypeFactory extends SqlTypeFactoryImpl {
-private static final int MAX_TYPE_LENGTH = 1 << 20;
+  private static final int MAX_TYPE_LENGTH = 1 << 20;
 
   SqlTypeFactory() {
     super(new SqlTypeSystem());
   }
 
   @Override
-protected RelDataType canonize(StructKind kind, List<String> names, List<RelDataType> types, boolean isNullable) {
-checkLength(types);
-return super.canonize(kind, names, types, isNullable);
-}
+  protected RelDataType canonize(
+      StructKind kind, List<String> names, List<RelDataType> types, boolean isNullable) {
+    checkLength(types);
+    return super.canonize(kind, names, types, isNullable);
+  }
 
-@Override
-protected RelDataType canonize(RelDataType type) {
-checkLength(List.of(type));
-return super.canonize(type);
-}
+  @Override
+  protected RelDataType canonize(RelDataType type) {
+    checkLength(List.of(type));
+    return super.canonize(type);
+  }
 
-/** Calcite keeps the text of each type, which is exponential in the depth of ROW(x, x). */
-private static void checkLength(List<RelDataType> types) {
-long length = 0;
-for (RelDataType type : types) {
-length += type.getFullTypeString().length();
-}
-if (length > MAX_TYPE_LENGTH) {
-throw new KeelsonException(ErrorCode.LIMIT_EXCEEDED, "The definition of a nested type has %d characters; expected at most %d".formatted(length, MAX_TYPE_LENGTH));
-}
-}
+  /** Calcite keeps the text of each type, which is exponential in the depth of ROW(x, x). */
+  private static void checkLength(List<RelDataType> types) {
+    long length = 0;
+    for (RelDataType type : types) {
+      length += type.getFullTypeString().length();
+    }
+    if (length > MAX_TYPE_LENGTH) {
+      throw new KeelsonException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The definition of a nested type has %d characters; expected at most %d"
+              .formatted(length, MAX_TYPE_LENGTH));
+    }
+  }
 
-@Override
+  @Override
   public Charset getDefaultCharset() {
     return StandardCharsets.UTF_8;
   }

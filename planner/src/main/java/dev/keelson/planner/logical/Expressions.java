@@ -31,7 +31,7 @@ public final class Expressions {
   private Expressions() {}
 
   public static Expression createColumn(int columnIndex, TypeDescriptor type) {
-Cancellation.checkInterrupt();
+    Cancellation.checkInterrupt();
     return Expression.newBuilder().setType(type).setColumnIndex(columnIndex).build();
   }
 

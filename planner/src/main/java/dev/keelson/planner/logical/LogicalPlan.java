@@ -2,7 +2,6 @@ package dev.keelson.planner.logical;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-
 import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.plan.PlanNode;
 import java.util.ArrayDeque;
@@ -23,12 +22,11 @@ import java.util.function.BiConsumer;
  * and every aggregation is in the SINGLE step.
  */
 public record LogicalPlan(List<LogicalNode> roots) {
-/**
- * Encoding copies a shared expression for each use, and decoding takes up to twelve times the bytes.
- * Neither can be interrupted.
- */
-private static final long MAX_ENCODED_BYTES = Runtime.getRuntime().maxMemory() / 40;
-
+  /**
+   * Encoding copies a shared expression for each use, and decoding takes up to twelve times the
+   * bytes. Neither can be interrupted.
+   */
+  private static final long MAX_ENCODED_BYTES = Runtime.getRuntime().maxMemory() / 40;
 
   public LogicalPlan {
     roots = List.copyOf(roots);
@@ -96,12 +94,15 @@ private static final long MAX_ENCODED_BYTES = Runtime.getRuntime().maxMemory() /
   public Fragment encodeFragment() {
     Fragment.Builder fragment = Fragment.newBuilder();
     Map<LogicalNode, Integer> nodeIndexes = new HashMap<>();
-long byteCount = 0;
-for (LogicalNode node : listNodes()) {
-byteCount += Integer.toUnsignedLong(node.getOperator().getSerializedSize());
-if (byteCount > MAX_ENCODED_BYTES) {
-throw new KeelsonException(ErrorCode.LIMIT_EXCEEDED, "The plan's operators exceed the %d bytes that the leader's --memory allows".formatted(MAX_ENCODED_BYTES));
-}
+    long byteCount = 0;
+    for (LogicalNode node : listNodes()) {
+      byteCount += Integer.toUnsignedLong(node.getOperator().getSerializedSize());
+      if (byteCount > MAX_ENCODED_BYTES) {
+        throw new KeelsonException(
+            ErrorCode.LIMIT_EXCEEDED,
+            "The plan's operators exceed the %d bytes that the leader's --memory allows"
+                .formatted(MAX_ENCODED_BYTES));
+      }
       PlanNode.Builder operator = node.getOperator().toBuilder();
       for (LogicalNode input : node.getInputs()) {
         operator.addInputNodes(Objects.requireNonNull(nodeIndexes.get(input)));

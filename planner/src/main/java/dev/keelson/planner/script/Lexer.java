@@ -17,7 +17,7 @@ final class Lexer {
   private static final char BYTE_ORDER_MARK = '\uFEFF';
   private static final int MAX_NESTING_DEPTH = 200;
   private static final int MAX_NUMBER_LENGTH = 2000;
-private static final int MAX_OPERATOR_COUNT = 20_000;
+  private static final int MAX_OPERATOR_COUNT = 20_000;
   private static final Pattern EXPRESSION_START = Pattern.compile("(?i)[(,;]|SELECT|WHEN|THEN");
   private static final Pattern OPERATOR = Pattern.compile("(?i)[-+*/%|<>=:]|AND|OR|NOT|IS|IN|LIKE");
 
@@ -83,10 +83,12 @@ private static final int MAX_OPERATOR_COUNT = 20_000;
           "Parentheses are nested more than %d deep".formatted(MAX_NESTING_DEPTH));
     }
     // The time to convert a number is quadratic in its length.
-if (Character.isDigit(first) && end - offset > MAX_NUMBER_LENGTH) {
-throw createError(ErrorCode.LIMIT_EXCEEDED, "A number has more than %d digits".formatted(MAX_NUMBER_LENGTH));
-}
-String text = script.substring(offset, end);
+    if (Character.isDigit(first) && end - offset > MAX_NUMBER_LENGTH) {
+      throw createError(
+          ErrorCode.LIMIT_EXCEEDED,
+          "A number has more than %d digits".formatted(MAX_NUMBER_LENGTH));
+    }
+    String text = script.substring(offset, end);
     countOperator(text);
     return consumeToken(isWordPart(first) ? Kind.WORD : Kind.SYMBOL, text, text, end);
   }

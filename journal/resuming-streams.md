@@ -1,0 +1,29 @@
+# Resuming a stream job across versions
+
+**Problem.** An operator's id is a digest of its planned expressions, and it also covered the splits of a joined table. An unchanged script was
+refused after a PostgreSQL join, whose splits name a new copy each time. Any change to the planning of a cast would have refused it too.
+
+| Option for identity | Outcome |
+|---|---|
+| Digest normalized expressions | Each planner change needs a new normalization, and equal ids would hide a changed DECIMAL scale. |
+| Digest only types and source columns | It accepts a changed window size. |
+| Match by position and run the new plan | A corrected comparison would retract rows that the old one never inserted. |
+| Keep the plan of an ended job, and run it if the script is unchanged but the ids differ | Chosen. Running jobs already need old plans to stay executable, and nothing has to be proved about the new plan. |
+
+The first release cleared the plan of an ended job. For those checkpoints only, the request digest shows that the script is unchanged, and
+operators are matched by kind and position. State files have no types, so `ChangedTypeRules` refuses the match where a numeric type rule has changed. It cannot
+see that a string literal beside a number used to make a VARCHAR, because the literal is converted before the plan exists.
+
+| Option for a table that is joined with updated rows | Outcome |
+|---|---|
+| Drop the splits from the id, and read the current rows | A retraction then subtracts another amount than was added. |
+| Store the joined values with each row | Exact, and new rates would apply to new events, but the join gets as much state as its input. Not built. |
+| Take over the predecessor's splits and keep their files | Chosen. It costs nothing while the job runs. New rates need an explicit option. |
+
+**The fixture.** Plans hold absolute URIs and file versions, and are encrypted, so a local directory cannot be moved. The fixture uses S3, whose URIs name no
+server and whose versions are content digests. As a ZIP file it had 922 kB; compressing its many small files together gives 628 kB. It has no Kafka source, because
+a new broker cannot create a topic with a given id.
+
+**Corrupt local state.** A damaged copy was deleted when a read found it, one file per restart, and the tenth restart failed the job. Now the first one discards all
+of the job's copies on that worker. Verifying every copy at each restore would have made recovery read all state. A copy could also be damaged before its upload, so an
+upload now completes only after the file's checksums have been verified.

@@ -1,0 +1,77 @@
+package dev.keelson.master.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.protocol.control.OperatorSnapshot;
+import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.Fragment;
+import dev.keelson.protocol.plan.StreamPlan;
+import dev.keelson.protocol.plan.TypeDescriptor;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+final class ResumedStreamTest {
+  private static final String OLD_ID = "aggregate-" + "0".repeat(16);
+  private static final String NEW_ID = "aggregate-" + "1".repeat(16);
+  private static final StreamCheckpoint CHECKPOINT =
+      StreamCheckpoint.newBuilder()
+          .setCheckpointId(7)
+          .addOperators(OperatorSnapshot.newBuilder().setOperatorId(OLD_ID + "/0"))
+          .build();
+
+  @Test
+  void runsPreviousPlanUnderNewIdsIfLayoutsAgree() {
+    ResumedStream resumed =
+        adaptPlan(createPlan(NEW_ID, "exact_cast", 2), Optional.of(createPlan(OLD_ID, "cast", 2)));
+
+    assertThat(resumed.plan().getStagesList())
+        .isEqualTo(createPlan(NEW_ID, "cast", 2).getStagesList());
+    assertThat(StatefulOperator.listIds(resumed.checkpoint())).containsExactly(NEW_ID);
+  }
+
+  @Test
+  void keepsOldIdsIfStateHasOtherTypes() {
+    StreamPlan previous = createPlan(OLD_ID, "cast", 2);
+
+    ResumedStream resumed = adaptPlan(createPlan(NEW_ID, "cast", 3), Optional.of(previous));
+
+    assertThat(resumed.plan().getStagesList()).isEqualTo(previous.getStagesList());
+    assertThat(resumed.checkpoint()).isEqualTo(CHECKPOINT);
+  }
+
+  @Test
+  void matchesByPositionWithoutPreviousPlanUnlessKindOrScaleDiffers() {
+    String joinId = "join-" + "1".repeat(16);
+
+    assertThat(
+            StatefulOperator.listIds(
+                adaptPlan(createPlan(NEW_ID, "cast", 2), Optional.empty()).checkpoint()))
+        .containsExactly(NEW_ID);
+    assertThat(adaptPlan(createPlan(joinId, "cast", 2), Optional.empty()).checkpoint())
+        .isEqualTo(CHECKPOINT);
+    assertThatThrownBy(() -> adaptPlan(createPlan(NEW_ID, "cast", 3), Optional.empty()))
+        .hasMessageContaining("aggregation with other numeric types");
+  }
+
+  private static ResumedStream adaptPlan(StreamPlan plan, Optional<StreamPlan> previousPlan) {
+    return new ResumedStream(plan, CHECKPOINT).adaptToUnchangedScript(previousPlan);
+  }
+
+  /** Returns a plan whose operator stores a DECIMAL(38, 2) that is converted to {@code scale}. */
+  private static StreamPlan createPlan(String operatorId, String castName, int scale) {
+    TypeDescriptor.Builder type = TypeDescriptor.newBuilder().setKind("DECIMAL").setPrecision(38);
+    Expression.Builder cast = Expression.newBuilder().setType(type.setScale(scale));
+    cast.getCallBuilder().setFunctionName(castName).addArgumentsBuilder().setType(type.setScale(2));
+    StreamPlan.Builder plan = StreamPlan.newBuilder();
+    Fragment.Builder fragment = plan.addStagesBuilder().getFragmentBuilder();
+    fragment
+        .addNodesBuilder()
+        .addOutputTypes(cast.getType())
+        .getProjectBuilder()
+        .addProjections(cast);
+    fragment.addNodesBuilder().addInputNodes(0).getStreamBuilder().setOperatorId(operatorId);
+    return plan.build();
+  }
+}
