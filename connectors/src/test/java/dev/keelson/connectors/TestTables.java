@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
@@ -26,6 +27,7 @@ import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.SinkCommitter;
 import dev.keelson.spi.read.SplitReader;
+import dev.keelson.spi.read.TableCopier;
 import dev.keelson.spi.write.SinkWriter;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectStores;
@@ -114,6 +116,15 @@ public final class TestTables {
     int[] indexes = IntStream.range(0, columns.size()).toArray();
     List<List<Object>> rows = new ArrayList<>();
     List<Split> splits = planningSource.listSplits(indexes, List.of(conditions));
+    if (planningSource instanceof TableSource.Copied copied) {
+      try (TableCopier copier =
+          ((TableSource.Copied) workerSource)
+              .createCopier(
+                  copied.describeCopy().toBuilder().addAllColumns(Ints.asList(indexes)).build())) {
+        copier.openSnapshot();
+        copier.copyRows(new FixedReservation());
+      }
+    }
     try (SplitReader reader =
         workerSource.openSplits(
             Lists.transform(splits, Split::descriptor), indexes, new FixedReservation())) {

@@ -5,9 +5,11 @@ import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.TableCopy;
 import dev.keelson.spi.read.MalformedRecordHandler;
 import dev.keelson.spi.read.SplitReader;
 import dev.keelson.spi.read.StreamReader;
+import dev.keelson.spi.read.TableCopier;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +76,21 @@ public sealed interface TableSource {
      * the read fails.
      */
     void readSplit(ByteString split, int[] columns, BatchConsumer output);
+  }
+
+  /**
+   * A table that keeps no old versions, so that only a copy can pin it. Its splits refer to a copy
+   * in storage, which a worker makes after planning and before the submission is logged.
+   */
+  interface Copied extends Bounded {
+    /**
+     * Returns, after planning, the connector's fields of the copy. Its URI is unique to this
+     * instance.
+     */
+    TableCopy describeCopy();
+
+    /** Creates a copier on a worker, without I/O. */
+    TableCopier createCopier(TableCopy copy);
   }
 
   /** A table that grows, as a set of named partitions that each have a position. */

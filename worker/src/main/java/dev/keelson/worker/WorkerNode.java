@@ -16,6 +16,7 @@ import dev.keelson.storage.ObjectStores;
 import dev.keelson.worker.batch.BatchRuntime;
 import dev.keelson.worker.control.LeaderSession;
 import dev.keelson.worker.control.WorkerStateFile;
+import dev.keelson.worker.copy.TableCopyRuntime;
 import dev.keelson.worker.publish.PublishRuntime;
 import dev.keelson.worker.runtime.EventLoop;
 import dev.keelson.worker.runtime.JobClassLoaders;
@@ -45,6 +46,7 @@ public final class WorkerNode implements AutoCloseable {
   private final Deque<AutoCloseable> resources;
   private final WorkerServices services;
   private final LeaderSession session;
+  private final TableCopyRuntime copyRuntime;
   private final StreamRuntime streamRuntime;
   private final BatchRuntime batchRuntime;
   private final PublishRuntime publishRuntime;
@@ -68,6 +70,13 @@ public final class WorkerNode implements AutoCloseable {
             configuration.masters(),
             stateFile,
             services.eventLoop());
+    copyRuntime =
+        addResource(
+            new TableCopyRuntime(
+                services,
+                report ->
+                    session.sendMessage(
+                        WorkerMessage.newBuilder().setTableCopyReport(report).build())));
     streamRuntime =
         addResource(
             new StreamRuntime(
@@ -240,6 +249,7 @@ public final class WorkerNode implements AutoCloseable {
   private final class ControlHandler implements LeaderSession.Handler {
     @Override
     public Registration createRegistration() {
+      copyRuntime.cancelAllCopies();
       services.workers().clearIndexes();
       publishRuntime.stopPublishers();
       return Registration.newBuilder()
@@ -255,6 +265,7 @@ public final class WorkerNode implements AutoCloseable {
     public void handleMessage(MasterMessage message) {
       switch (message.getKindCase()) {
         case DIRECTORY_UPDATE -> services.workers().applyUpdate(message.getDirectoryUpdate());
+        case TABLE_COPY_COMMAND -> copyRuntime.handleCommand(message.getTableCopyCommand());
         case BATCH_COMMAND -> batchRuntime.handleCommand(message.getBatchCommand());
         case STREAM_COMMAND -> streamRuntime.handleCommand(message.getStreamCommand());
         case PUBLISH_COMMAND ->

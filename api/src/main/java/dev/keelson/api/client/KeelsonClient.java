@@ -28,6 +28,10 @@ public final class KeelsonClient implements AutoCloseable {
   public static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(20);
 
   private static final Duration RESPONSE_TIMEOUT = Duration.ofMinutes(5);
+
+  /** A submission lasts until its PostgreSQL inputs have been copied. */
+  private static final Duration SUBMISSION_TIMEOUT = Duration.ofDays(1);
+
   private static final Duration POLL_DURATION = Duration.ofMillis(250);
 
   private final LeaderConnection connection;
@@ -51,7 +55,7 @@ public final class KeelsonClient implements AutoCloseable {
   /** Submits a job and returns its id once the submission is durable. */
   public String submitJob(SubmitJobRequest request) {
     try {
-      return connection.send("/jobs", request, RESPONSE_TIMEOUT, SubmitJobResponse.class).jobId();
+      return connection.send("/jobs", request, SUBMISSION_TIMEOUT, SubmitJobResponse.class).jobId();
     } catch (ClientException e) {
       if (e.getKind() != ClientException.Kind.OUTCOME_UNKNOWN) {
         throw e;

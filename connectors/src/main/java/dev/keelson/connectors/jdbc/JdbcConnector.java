@@ -4,12 +4,9 @@ import com.google.common.primitives.Ints;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.connectors.file.FileTableSource;
 import dev.keelson.connectors.jdbc.metadata.PostgresDatabase;
 import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
 import dev.keelson.connectors.jdbc.metadata.PostgresTypes;
-import dev.keelson.connectors.jdbc.read.PostgresSnapshot;
-import dev.keelson.formats.csv.CsvFormat;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
@@ -23,15 +20,6 @@ import java.util.List;
 
 /** PostgreSQL tables. */
 public final class JdbcConnector implements Connector {
-  /** How COPY writes CSV. */
-  private static final TableDefinition SNAPSHOT_FORMAT =
-      TableDefinition.newBuilder()
-          .putOptions("csv.header", "true")
-          .putOptions("csv.skip-initial-space", "false")
-          .putOptions("csv.allow-quoted-nulls", "false")
-          .putOptions("csv.skip-empty-records", "false")
-          .build();
-
   private record Options(PostgresDatabase database, String tableName) {}
 
   @Override
@@ -42,12 +30,11 @@ public final class JdbcConnector implements Connector {
   @Override
   public TableSource createSource(TableDefinition table, ConnectorContext context) {
     Options options = parseOptions(table, context);
-    context.pins().pinTable(options.database.describeTable(options.tableName));
-    List<Field> columns = TypeCodec.decodeFields(table.getColumnsList());
-    return new FileTableSource(
-        columns,
-        new CsvFormat(context.objectStore(), new TableOptions(SNAPSHOT_FORMAT, context), columns),
-        () -> new PostgresSnapshot(context, options.database, options.tableName, columns));
+    return new PostgresSource(
+        context,
+        options.database,
+        options.tableName,
+        TypeCodec.decodeFields(table.getColumnsList()));
   }
 
   @Override
@@ -69,7 +56,8 @@ public final class JdbcConnector implements Connector {
             columns,
             keyIndexes,
             hasNullableKey,
-            sink.getMode()));
+            sink.getMode(),
+            sink.getReadSet()));
   }
 
   private static Options parseOptions(TableDefinition table, ConnectorContext context) {

@@ -11,6 +11,7 @@ import dev.keelson.connectors.kafka.read.RangeReader;
 import dev.keelson.protocol.connector.KafkaRange;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.spi.Split;
+import dev.keelson.spi.TablePins;
 import dev.keelson.spi.TableSource;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,6 +33,7 @@ final class KafkaBoundedSource implements TableSource.Bounded {
 
   KafkaBoundedSource(
       KafkaTable table,
+      TablePins pins,
       List<Field> columns,
       OffsetSelector start,
       OffsetSelector end,
@@ -42,9 +44,11 @@ final class KafkaBoundedSource implements TableSource.Bounded {
     this.isCompacted = Suppliers.memoize(table::mayBeCompacted);
     this.ranges =
         Suppliers.memoize(
-            () ->
-                divideOffsets(
-                    table.readTopicId(), start.resolveOffsets(table), end.resolveOffsets(table)));
+            () -> {
+              pins.pinTable(table.readCanonicalIdentity());
+              return divideOffsets(
+                  table.readTopicId(), start.resolveOffsets(table), end.resolveOffsets(table));
+            });
   }
 
   @Override

@@ -12,6 +12,7 @@ import dev.keelson.spi.Connector;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.TableOptions;
+import dev.keelson.spi.TablePins;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.read.DataLossPolicy;
@@ -34,7 +35,7 @@ public final class KafkaConnector implements Connector {
     TableOptions options = new TableOptions(table, context);
     KafkaTable topic = new KafkaTable(options);
     context.pins().pinTable(topic.toString());
-    return parseSource(topic, TableColumns.getDeclaredColumns(table), options);
+    return parseSource(topic, TableColumns.getDeclaredColumns(table), options, context.pins());
   }
 
   @Override
@@ -44,7 +45,7 @@ public final class KafkaConnector implements Connector {
     KafkaTable topic = new KafkaTable(options);
     List<Field> columns = TableColumns.getDeclaredColumns(table);
     // One definition may serve as a source and as a sink, so the scan options are valid here too.
-    parseSource(topic, columns, options);
+    parseSource(topic, columns, options, context.pins());
     if (sink.getMode() == SinkDefinition.Mode.REPLACE
         || sink.getMode() == SinkDefinition.Mode.OVERWRITE) {
       throw new KeelsonException(
@@ -61,7 +62,7 @@ public final class KafkaConnector implements Connector {
   }
 
   private static TableSource parseSource(
-      KafkaTable table, List<Field> columns, TableOptions options) {
+      KafkaTable table, List<Field> columns, TableOptions options, TablePins pins) {
     options.getChoice("format", "json");
     options.getChoice("value.format", "json");
     var _ = options.findLong(LAST_APPLIED_COMMIT);
@@ -88,6 +89,7 @@ public final class KafkaConnector implements Connector {
     options.rejectUnknownOptions();
     return boundedMode.equals("unbounded")
         ? new KafkaStreamSource(table, columns, start, discoveryInterval, dataLossPolicy)
-        : new KafkaBoundedSource(table, columns, start, end, boundedMode.equals("latest-offset"));
+        : new KafkaBoundedSource(
+            table, pins, columns, start, end, boundedMode.equals("latest-offset"));
   }
 }

@@ -6,11 +6,13 @@ import static dev.keelson.connectors.TestTables.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
+import dev.keelson.columnar.FixedReservation;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.RandomRows;
 import dev.keelson.connectors.SinkContract;
@@ -23,6 +25,7 @@ import dev.keelson.spi.TableSource;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.SinkCommitter;
+import dev.keelson.spi.read.TableCopier;
 import dev.keelson.testservices.LoopbackPorts;
 import dev.keelson.testservices.PostgresServer;
 import java.io.IOException;
@@ -141,18 +144,34 @@ class PostgresSinkTest extends SinkContract {
   }
 
   @Test
-  void readsRowsOfPlanningTime() throws SQLException {
-    tables.writeRows(table, Mode.CREATE, List.of(createRow(1L, "a")));
-    TableSource.Bounded source = (TableSource.Bounded) tables.createSource(table);
-    int[] columns = {0};
-    Split split = source.listSplits(columns, List.of()).getFirst();
+  void readsRowsOfSnapshotFromSeveralSplits() throws SQLException {
+    execute(
+        "CREATE TABLE %s AS SELECT id, repeat('\\\"x' || chr(10), 25) AS name FROM generate_series(1, 100000) id; ANALYZE %s");
+    TableSource.Copied source = (TableSource.Copied) tables.createSource(table);
+    int[] columns = {0, 1};
+    List<Split> splits = source.listSplits(columns, List.of());
+    try (TableCopier copier =
+        source.createCopier(
+            source.describeCopy().toBuilder().addAllColumns(Ints.asList(columns)).build())) {
+      copier.openSnapshot();
+      execute("DELETE FROM %s");
+      assertThatThrownBy(() -> execute("SET lock_timeout = 1; TRUNCATE %s"))
+          .hasMessageContaining("lock timeout");
+      copier.copyRows(new FixedReservation());
+    }
     execute("DROP TABLE %s");
-    List<Long> ids = new ArrayList<>();
 
-    source.readSplit(
-        split.descriptor(), columns, batch -> ids.add(batch.getLongColumn(0).getLong(0)));
+    List<List<Object>> rows = new ArrayList<>();
+    for (Split split : splits) {
+      source.readSplit(
+          split.descriptor(),
+          columns,
+          batch -> rows.addAll(ColumnValues.getRows(TestTables.getTypes(COLUMNS), batch)));
+    }
 
-    assertThat(ids).containsExactly(1L);
+    assertThat(splits).hasSizeGreaterThan(1);
+    assertThat(rows).extracting(List::getFirst).hasSize(100_000).doesNotHaveDuplicates();
+    assertThat(rows.stream().map(List::getLast).distinct()).containsExactly("\\\"x\n".repeat(25));
   }
 
   @Test

@@ -17,6 +17,7 @@ import dev.keelson.connectors.TestTables;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.TablePins;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.RejectedRow;
@@ -24,6 +25,8 @@ import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.SinkCommitter;
 import dev.keelson.spi.read.ReaderStatus;
 import dev.keelson.spi.read.StreamReader;
+import dev.keelson.storage.ObjectStores;
+import dev.keelson.storage.ObjectUris;
 import dev.keelson.testservices.KafkaServer;
 import dev.keelson.testservices.LoopbackPorts;
 import java.io.IOException;
@@ -35,6 +38,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -598,6 +602,34 @@ class KafkaTest extends SinkContract {
     committer.publishCommit(stageAppend("job", 2, 2));
 
     assertThat(readCommittedRows()).hasSize(expectedRowCount);
+  }
+
+  @Test
+  void pinsIdentityOfSinkUnderAnotherAddress() {
+    List<String> pinnedIdentities = new ArrayList<>();
+    TablePins pins =
+        new TablePins() {
+          @Override
+          public void pinTable(String tableIdentity) {
+            pinnedIdentities.add(tableIdentity);
+          }
+
+          @Override
+          public OptionalLong findOldestPinMillis(String tableIdentity) {
+            return OptionalLong.empty();
+          }
+        };
+    String otherAddress = server.getBootstrapServers().replace("127.0.0.1", "localhost");
+
+    new TestTables(new ObjectStores(Map.of()), ObjectUris.toUri(directory), pins)
+        .readRows(
+            table.toBuilder()
+                .putOptions("scan.bounded.mode", "latest-offset")
+                .putOptions("properties.bootstrap.servers", otherAddress)
+                .build());
+
+    assertThat(pinnedIdentities)
+        .contains(tables.createSink(table, Mode.APPEND).resolveCanonicalIdentity());
   }
 
   @Test

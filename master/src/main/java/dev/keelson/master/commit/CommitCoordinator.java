@@ -263,7 +263,9 @@ public final class CommitCoordinator {
         replacePublisher(queued, running.publisher(), nowMillis);
       }
       List<String> tables =
-          queued.isCall() ? List.of() : queued.operation.submission().getTableIdentitiesList();
+          queued.isCall()
+              ? List.of()
+              : JobRecords.listTableIdentities(queued.operation.submission());
       Optional<String> earlierJobId =
           tables.stream().map(firstJobIdsByTable::get).filter(Objects::nonNull).findFirst();
       tables.forEach(table -> firstJobIdsByTable.putIfAbsent(table, queued.operation.jobId()));

@@ -1,11 +1,14 @@
 package dev.keelson.master.commit;
 
+import com.google.common.collect.Maps;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.protocol.log.JobRecord;
+import dev.keelson.protocol.log.Submission;
 import dev.keelson.spi.TablePins;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -13,30 +16,90 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
+import java.util.function.LongSupplier;
 
 /**
  * Lets a job that is pinning its inputs see all of another job's tables change, or none.
+ * Thread-safe.
  *
- * <p>Invariant: a publication to several tables never overlaps a session that has read one of them.
- * A started publication waits for no session, so there is no deadlock. Thread-safe.
+ * <p>Concurrency control is optimistic, so that a slow read delays no commit. A read waits for a
+ * publication that has begun. A publication that begins later does not wait, but invalidates a
+ * session that reads two of its tables. The session is then repeated with a {@link Priority}, which
+ * defers that job's next publication for a bounded time.
  */
 public final class ReadIsolation {
+  private static final Duration MIN_DEFERRAL = Duration.ofMillis(500);
+  private static final Duration MAX_DEFERRAL = Duration.ofSeconds(30);
+
   private final Duration readTimeout;
-  private final Map<String, List<String>> publishingPathsByJobId = new HashMap<>();
+  private final LongSupplier nanoClock;
+  private final Map<String, SinkNames> publicationsByJobId = new HashMap<>();
+  private final Map<String, Long> deferralStartNanosByJobId = new HashMap<>();
   private final Set<ReadSession> sessions = new HashSet<>();
+
+  /**
+   * The publications of {@code jobIds} wait for a session, each for at most {@code maxDeferral}.
+   */
+  public record Priority(Set<String> jobIds, Duration maxDeferral) {
+    public static final Priority NONE = new Priority(Set.of(), Duration.ZERO);
+  }
+
+  /** The identities and paths of each sink of one job. */
+  private record SinkNames(List<List<String>> namesBySink) {
+    static SinkNames ofSubmission(Submission submission) {
+      List<List<String>> namesBySink = new ArrayList<>();
+      for (int index = 0; index < submission.getSinksCount(); index++) {
+        List<String> names = new ArrayList<>(List.of(submission.getTableIdentities(index)));
+        if (index < submission.getCanonicalTableIdentitiesCount()) {
+          names.add(submission.getCanonicalTableIdentities(index));
+        }
+        names.addAll(
+            Maps.filterKeys(
+                    submission.getSinks(index).getTable().getOptionsMap(),
+                    ConnectorRegistry::isPathOption)
+                .values());
+        namesBySink.add(names);
+      }
+      return new SinkNames(namesBySink);
+    }
+
+    long countReadSinks(Set<String> uris) {
+      return namesBySink.stream()
+          .filter(names -> uris.stream().anyMatch(uri -> isInTable(uri, names)))
+          .count();
+    }
+
+    private static boolean isInTable(String uri, List<String> names) {
+      return names.stream()
+          .anyMatch(
+              name ->
+                  uri.startsWith(name)
+                      && (uri.length() == name.length() || uri.charAt(name.length()) == '/'));
+    }
+  }
 
   /** {@code readTimeout} limits how long a read waits for a publication. */
   public ReadIsolation(Duration readTimeout) {
-    this.readTimeout = readTimeout;
+    this(readTimeout, System::nanoTime);
   }
 
-  /** The reads with which one job pins its inputs. */
-  public final class ReadSession implements AutoCloseable {
-    private final Set<String> readUris = new HashSet<>();
+  ReadIsolation(Duration readTimeout, LongSupplier nanoClock) {
+    this.readTimeout = readTimeout;
+    this.nanoClock = nanoClock;
+  }
 
-    private ReadSession() {}
+  /** The reads with which one job pins its inputs. The enclosing instance guards its fields. */
+  public final class ReadSession implements AutoCloseable {
+    private final Priority priority;
+    private final Set<String> readUris = new HashSet<>();
+    private final Map<String, SinkNames> overlapsByJobId = new HashMap<>();
+    private long firstReadNanos;
+
+    private ReadSession(Priority priority) {
+      this.priority = priority;
+    }
 
     /** Returns {@code pins}, except that pinning a table begins a read of it. */
     public TablePins observePins(TablePins pins) {
@@ -60,13 +123,39 @@ public final class ReadIsolation {
      */
     public void beginRead(String uri) {
       synchronized (ReadIsolation.this) {
-        long deadlineNanos = System.nanoTime() + readTimeout.toNanos();
+        long deadlineNanos = nanoClock.getAsLong() + readTimeout.toNanos();
         for (Optional<String> jobId = findPublisher(uri);
             jobId.isPresent();
             jobId = findPublisher(uri)) {
-          awaitPublication(jobId.get(), uri, deadlineNanos - System.nanoTime());
+          awaitPublication(jobId.get(), uri, deadlineNanos - nanoClock.getAsLong());
+        }
+        if (readUris.isEmpty()) {
+          firstReadNanos = nanoClock.getAsLong();
         }
         readUris.add(uri);
+      }
+    }
+
+    /**
+     * Ends the session, whose inputs must all be pinned. If it may have seen a part of a commit,
+     * returns the priority with which to repeat it.
+     */
+    public Optional<Priority> validateReads() {
+      synchronized (ReadIsolation.this) {
+        close();
+        // One table changes in one step, so the reader of only one of a job's tables is unaffected.
+        Set<String> jobIds =
+            new TreeSet<>(
+                Maps.filterValues(overlapsByJobId, sinks -> sinks.countReadSinks(readUris) > 1)
+                    .keySet());
+        if (jobIds.isEmpty()) {
+          return Optional.empty();
+        }
+        jobIds.addAll(priority.jobIds);
+        long deferralNanos = MIN_DEFERRAL.toNanos() + 2 * (nanoClock.getAsLong() - firstReadNanos);
+        return Optional.of(
+            new Priority(
+                jobIds, Duration.ofNanos(Math.min(deferralNanos, MAX_DEFERRAL.toNanos()))));
       }
     }
 
@@ -74,48 +163,54 @@ public final class ReadIsolation {
     public void close() {
       synchronized (ReadIsolation.this) {
         sessions.remove(this);
-        ReadIsolation.this.notifyAll();
       }
     }
   }
 
-  public synchronized ReadSession openSession() {
-    ReadSession session = new ReadSession();
+  public synchronized ReadSession openSession(Priority priority) {
+    ReadSession session = new ReadSession(priority);
     sessions.add(session);
     return session;
   }
 
-  /** Blocks reads of the job's tables, or returns false if a session has read one. Idempotent. */
+  /**
+   * Makes reads of the job's tables wait until {@link #endPublication}. Idempotent.
+   *
+   * @return false if a session with priority defers the publication; the caller then tries again
+   */
   public synchronized boolean tryBeginPublication(JobRecord job) {
-    if (job.getSubmission().getSinksCount() < 2) {
+    String jobId = job.getJobId();
+    if (job.getSubmission().getSinksCount() < 2 || publicationsByJobId.containsKey(jobId)) {
       return true;
     }
-    List<String> paths =
-        Stream.concat(
-                job.getSubmission().getTableIdentitiesList().stream(),
-                job.getSubmission().getSinksList().stream()
-                    .flatMap(sink -> sink.getTable().getOptionsMap().entrySet().stream())
-                    .filter(option -> ConnectorRegistry.isPathOption(option.getKey()))
-                    .map(Map.Entry::getValue))
-            .toList();
-    if (sessions.stream()
-        .flatMap(session -> session.readUris.stream())
-        .anyMatch(uri -> isInTable(uri, paths))) {
+    SinkNames sinks = SinkNames.ofSubmission(job.getSubmission());
+    List<ReadSession> readers =
+        sessions.stream().filter(session -> sinks.countReadSinks(session.readUris) > 0).toList();
+    long nowNanos = nanoClock.getAsLong();
+    long deferredNanos = nowNanos - deferralStartNanosByJobId.computeIfAbsent(jobId, _ -> nowNanos);
+    if (readers.stream()
+        .map(session -> session.priority)
+        .anyMatch(
+            priority ->
+                priority.jobIds.contains(jobId)
+                    && deferredNanos < priority.maxDeferral.toNanos())) {
       return false;
     }
-    publishingPathsByJobId.put(job.getJobId(), paths);
+    readers.forEach(session -> session.overlapsByJobId.put(jobId, sinks));
+    publicationsByJobId.put(jobId, sinks);
     return true;
   }
 
   public synchronized void endPublication(String jobId) {
-    if (publishingPathsByJobId.remove(jobId) != null) {
+    deferralStartNanosByJobId.remove(jobId);
+    if (publicationsByJobId.remove(jobId) != null) {
       notifyAll();
     }
   }
 
   private Optional<String> findPublisher(String uri) {
-    return publishingPathsByJobId.entrySet().stream()
-        .filter(entry -> isInTable(uri, entry.getValue()))
+    return publicationsByJobId.entrySet().stream()
+        .filter(entry -> entry.getValue().countReadSinks(Set.of(uri)) > 0)
         .map(Map.Entry::getKey)
         .findAny();
   }
@@ -133,9 +228,5 @@ public final class ReadIsolation {
         ErrorCode.SERVICE_UNAVAILABLE,
         "Cannot read %s: job %s has not finished publishing its tables; see its status"
             .formatted(uri, jobId));
-  }
-
-  private static boolean isInTable(String uri, List<String> tablePaths) {
-    return tablePaths.stream().anyMatch(path -> uri.equals(path) || uri.startsWith(path + "/"));
   }
 }

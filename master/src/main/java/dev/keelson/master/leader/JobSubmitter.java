@@ -1,6 +1,8 @@
 package dev.keelson.master.leader;
 
 import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.PinnedTables;
 import dev.keelson.master.commit.ReadIsolation;
@@ -21,8 +23,10 @@ import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanStep;
+import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.TablePins;
+import dev.keelson.spi.TableSink;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -43,7 +47,7 @@ public final class JobSubmitter {
   private final EventLoop loop;
   private final WorkerManager workers;
   private final JobManager jobs;
-  private final ReadIsolation readIsolation;
+  private final InputPinner inputPinner;
   private final int maxUnfinishedJobCount;
   private final PlanningSupervisor planning;
   private final RequestDigests digests;
@@ -68,7 +72,7 @@ public final class JobSubmitter {
     this.jobs = jobs;
     this.planBudget = new PlanBudget(context.state(), Runtime.getRuntime().maxMemory());
     this.streamAdmission = new StreamAdmission(context);
-    this.readIsolation = readIsolation;
+    this.inputPinner = new InputPinner(loop, workers.getTableCopies(), readIsolation);
     this.maxUnfinishedJobCount = maxUnfinishedJobCount;
   }
 
@@ -173,7 +177,8 @@ public final class JobSubmitter {
             Objects.requireNonNullElse(request.baseDirectory(), "/"),
             ChronoUnit.MICROS.between(Instant.EPOCH, now),
             StatefulOperator.listIds(checkpoint));
-    JobPlan plan = planning.runPlanner(() -> planJob(script, pins), requester);
+    JobPlan plan =
+        inputPinner.pinInputs(session -> planJob(script, session, pins, requester), requester);
     PlanSizes.checkPlan(plan, shape.map(ClusterShape::workerCount).orElse(1));
     List<PlanStep> steps =
         plan.hasStream() || shape.isEmpty()
@@ -200,11 +205,7 @@ public final class JobSubmitter {
       StreamAdmission.addRejectedRowPolicy(plan, submission);
     }
     context.blobs().writeSinks(plan.getSinksList(), submission);
-    plan.getSinksList()
-        .forEach(
-            sink ->
-                submission.addTableIdentities(
-                    context.sinkFactory().apply(sink).getTableIdentity()));
+    plan.getSinksList().forEach(sink -> addTableIdentities(sink, submission));
     if (request.resumeJobId() != null) {
       ResumedStream resumed =
           streamAdmission.addResumedCommit(jobId, request, plan, checkpoint, submission);
@@ -247,14 +248,33 @@ public final class JobSubmitter {
     loop.execute(() -> jobs.startJob(jobId, plan, steps, checkpoint));
   }
 
-  private JobPlan planJob(ScriptRequest script, TablePins pins) {
-    ConnectorContext shared = context.connectorContext();
-    try (ReadIsolation.ReadSession session = readIsolation.openSession()) {
-      ObservedObjectStore store = new ObservedObjectStore(shared.objectStore(), session::beginRead);
-      return ScriptPlanner.planScript(
-          script,
-          new ConnectorContext(
-              store, shared.storageUri(), shared.environment(), session.observePins(pins)));
+  private void addTableIdentities(SinkDefinition definition, Submission.Builder submission) {
+    TableSink sink = context.sinkFactory().apply(definition);
+    String canonicalIdentity = sink.resolveCanonicalIdentity();
+    if (submission.getCanonicalTableIdentitiesList().contains(canonicalIdentity)) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_SQL,
+          "The script writes %s under two names; expected one definition of the table"
+              .formatted(sink.getTableIdentity()));
     }
+    submission
+        .addTableIdentities(sink.getTableIdentity())
+        .addCanonicalTableIdentities(canonicalIdentity);
+  }
+
+  private JobPlan planJob(
+      ScriptRequest script,
+      ReadIsolation.ReadSession session,
+      TablePins pins,
+      PlanningSupervisor.Requester requester)
+      throws InterruptedException {
+    ConnectorContext shared = context.connectorContext();
+    ConnectorContext observed =
+        new ConnectorContext(
+            new ObservedObjectStore(shared.objectStore(), session::beginRead),
+            shared.storageUri(),
+            shared.environment(),
+            session.observePins(pins));
+    return planning.runPlanner(() -> ScriptPlanner.planScript(script, observed), requester);
   }
 }

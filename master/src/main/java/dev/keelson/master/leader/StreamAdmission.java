@@ -205,8 +205,8 @@ final class StreamAdmission {
     for (JobRecord other : context.state().listUnfinishedJobs()) {
       if (JobRecords.isStream(other)
           && !Collections.disjoint(
-              other.getSubmission().getTableIdentitiesList(),
-              submission.getTableIdentitiesList())) {
+              JobRecords.listTableIdentities(other.getSubmission()),
+              JobRecords.listTableIdentities(submission))) {
         throw new KeelsonException(
             ErrorCode.SINK_CONFLICT,
             "Stream job %s is writing %s; stop it, and resume it to take over its sinks"

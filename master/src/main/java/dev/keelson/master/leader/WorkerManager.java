@@ -41,6 +41,7 @@ final class WorkerManager {
   private final BiConsumer<String, AttemptFailure> failureListener;
   private final Consumer<List<String>> endedJobListener;
   private final ExitProbe exitProbe;
+  private final TableCopyTracker tableCopies;
   private long nextTickMillis;
 
   WorkerManager(
@@ -62,6 +63,20 @@ final class WorkerManager {
     this.state = state;
     this.timeline = timeline;
     this.exitProbe = exitProbe;
+    tableCopies =
+        new TableCopyTracker(this::listAvailableWorkerIds, sessions::sendWithoutDirectory);
+  }
+
+  TableCopyTracker getTableCopies() {
+    return tableCopies;
+  }
+
+  private List<String> listAvailableWorkerIds() {
+    return membership.getMembers().stream()
+        .filter(member -> member.state() == WorkerState.ALIVE && !isDraining(member))
+        .map(Member::getWorkerId)
+        .filter(sessions::hasSession)
+        .toList();
   }
 
   void handleControlMessage(Connection connection, WorkerMessage message) {
@@ -72,6 +87,8 @@ final class WorkerManager {
     WorkerSessions.Session session = sessions.findSession(connection);
     if (session == null) {
       connection.close();
+    } else if (message.hasTableCopyReport()) {
+      tableCopies.handleReport(message.getTableCopyReport());
     } else if (message.hasBatchReport()) {
       message
           .getBatchReport()
@@ -109,6 +126,7 @@ final class WorkerManager {
       return;
     }
     Member member = registered.get();
+    tableCopies.abandonCopies(worker.getWorkerId());
     if (previous.isPresent()) {
       boolean hasRestarted =
           previous.get().descriptor().getIncarnation() != worker.getIncarnation();
@@ -161,6 +179,7 @@ final class WorkerManager {
     membership
         .recordDisconnection(worker.getWorkerId(), worker.getIncarnation(), loop.getNowMillis())
         .ifPresent(this::applyChange);
+    tableCopies.abandonCopies(worker.getWorkerId());
     exitProbe.probeWorker(worker, () -> loop.execute(() -> handleExit(worker)));
   }
 
@@ -183,6 +202,9 @@ final class WorkerManager {
         member,
         member.state() == WorkerState.ALIVE || isDraining(member) ? "INFO" : "WARN",
         "is " + member.state() + (member.hasExited() ? ": its process has ended" : ""));
+    if (member.state() != WorkerState.ALIVE) {
+      tableCopies.abandonCopies(member.getWorkerId());
+    }
     if (member.state() == WorkerState.LOST) {
       sessions.closeSession(member.getWorkerId());
     }

@@ -7,6 +7,7 @@ import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.Submission;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Properties that derive from a {@link JobRecord}. */
 public final class JobRecords {
@@ -35,6 +36,15 @@ public final class JobRecords {
         : job.getSubmission().getSinksList().stream()
             .map(sink -> sink.getTable().getName())
             .collect(Collectors.joining(", "));
+  }
+
+  /** Returns all names of a job's sinks. Two jobs write the same table if they share one. */
+  public static List<String> listTableIdentities(Submission submission) {
+    return Stream.concat(
+            submission.getTableIdentitiesList().stream(),
+            submission.getCanonicalTableIdentitiesList().stream())
+        .distinct()
+        .toList();
   }
 
   public static boolean isStream(JobRecord job) {

@@ -15,7 +15,9 @@ import dev.keelson.protocol.log.Garbage;
 import dev.keelson.protocol.log.JobOutcome;
 import dev.keelson.protocol.log.LogRecord;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -156,7 +158,8 @@ class CommitProtocolTest {
         .isEqualTo("Job first has an earlier commit to the same table");
     fixture.commitBatchJob("unrelated");
     assertState("first", JobState.COMMITTING);
-    try (ReadIsolation.ReadSession session = fixture.readIsolation.openSession()) {
+    try (ReadIsolation.ReadSession session =
+        fixture.readIsolation.openSession(ReadIsolation.Priority.NONE)) {
       session.beginRead("file:///ab/_delta_log");
       assertThatThrownBy(() -> session.beginRead("file:///a/_delta_log"))
           .hasMessageContaining("job first has not finished publishing");
@@ -177,9 +180,11 @@ class CommitProtocolTest {
   }
 
   @Test
-  void publicationWaitsForAReaderThatHasPinnedOneOfItsTables() {
+  void publicationWaitsForAPrioritizedReaderThatHasPinnedOneOfItsTables() {
     fixture.submitJob("job", false, "a", "b");
-    try (ReadIsolation.ReadSession session = fixture.readIsolation.openSession()) {
+    try (ReadIsolation.ReadSession session =
+        fixture.readIsolation.openSession(
+            new ReadIsolation.Priority(Set.of("job"), Duration.ofHours(1)))) {
       session.beginRead("file:///a/_delta_log");
       fixture.commitBatchJob("job");
       assertThat(getWaitCause("job")).contains("pinning");

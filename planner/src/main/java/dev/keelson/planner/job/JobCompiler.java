@@ -245,6 +245,7 @@ public final class JobCompiler {
       if (plan.listNodes().stream().anyMatch(node -> node.getOperator().hasRecursion())) {
         throw new KeelsonException(ErrorCode.UNSUPPORTED, "A stream job cannot use WITH RECURSIVE");
       }
+      job.addAllTableCopies(SplitListing.listTableCopies(splits.keySet(), scanSources, isStream));
       StreamPlanner planner =
           new StreamPlanner(
               plan, scanSources, splits, settings.getOptionsMap(), addDeadLetterSink());
@@ -257,6 +258,7 @@ public final class JobCompiler {
       TableSink table = connectors.createSink(sink);
       job.addSinks(readSets.addReadSet(sink, table)).addAllWarnings(table.listWarnings());
     }
+    job.addAllTableCopies(SplitListing.listTableCopies(splits.keySet(), scanSources, isStream));
     Optimizer.closeRecursions(plan);
     RemainingPlan state =
         new RemainingPlan(plan, splits, JobOptions.getStageOptions(settings.getOptionsMap()));

@@ -8,12 +8,17 @@ import dev.keelson.planner.logical.Nodes;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.ScanNode;
 import dev.keelson.protocol.plan.ScanSplit;
+import dev.keelson.protocol.plan.TableCopy;
+import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.planner.PinnedSplit;
 import dev.keelson.spi.Split;
 import dev.keelson.spi.TableSource;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Pins the input of a job. */
 final class SplitListing {
@@ -50,6 +55,37 @@ final class SplitListing {
         .filter(conjunct -> !consumers.isShared(node) && Expressions.isDeterministic(conjunct))
         .map(conjunct -> Expressions.remapColumns(conjunct, scan::getColumns))
         .toList();
+  }
+
+  /**
+   * Returns one copy of each table that needs one, with the columns of all its {@code scans}. A
+   * stream job copies all columns, because an edited script may resume with its copy.
+   */
+  static List<TableCopy> listTableCopies(
+      Collection<LogicalNode> scans, Map<LogicalNode, TableSource> scanSources, boolean isStream) {
+    Map<TableCopy, List<ScanNode>> scansByCopy = new HashMap<>();
+    for (LogicalNode node : scans) {
+      if (scanSources.get(node) instanceof TableSource.Copied source) {
+        scansByCopy
+            .computeIfAbsent(source.describeCopy(), _ -> new ArrayList<>())
+            .add(node.getOperator().getScan());
+      }
+    }
+    return scansByCopy.entrySet().stream()
+        .map(entry -> createCopy(entry.getKey(), entry.getValue(), isStream))
+        .toList();
+  }
+
+  private static TableCopy createCopy(
+      TableCopy description, List<ScanNode> scans, boolean isStream) {
+    TableDefinition table = scans.getFirst().getTable();
+    TableCopy.Builder copy = description.toBuilder().setTable(table);
+    IntStream.range(0, table.getColumnsCount())
+        .filter(
+            column ->
+                isStream || scans.stream().anyMatch(scan -> scan.getColumnsList().contains(column)))
+        .forEach(copy::addColumns);
+    return copy.build();
   }
 
   private static PinnedSplit pinSplit(Split split, boolean isDeterministic) {

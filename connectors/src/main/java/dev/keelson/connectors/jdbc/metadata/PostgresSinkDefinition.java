@@ -1,6 +1,7 @@
 package dev.keelson.connectors.jdbc.metadata;
 
 import dev.keelson.columnar.Field;
+import dev.keelson.protocol.plan.ReadSet;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.spi.ConnectorContext;
 import java.util.List;
@@ -13,7 +14,8 @@ public record PostgresSinkDefinition(
     List<Field> columns,
     List<Integer> keyIndexes,
     boolean hasNullableKey,
-    SinkDefinition.Mode mode) {
+    SinkDefinition.Mode mode,
+    ReadSet readSet) {
   public String getTableIdentity() {
     return database.describeTable(tableName);
   }

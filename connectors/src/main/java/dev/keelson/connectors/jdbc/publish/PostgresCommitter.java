@@ -2,15 +2,18 @@ package dev.keelson.connectors.jdbc.publish;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.jdbc.metadata.PostgresDatabase;
 import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
 import dev.keelson.connectors.jdbc.metadata.SqlSession;
+import dev.keelson.connectors.jdbc.read.TableFingerprint;
 import dev.keelson.connectors.publish.CommitMarker;
 import dev.keelson.connectors.publish.FencingChecks;
 import dev.keelson.connectors.publish.RejectedRows;
+import dev.keelson.protocol.plan.ReadSet;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.RejectedRowHandler;
@@ -20,6 +23,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLWarning;
@@ -170,6 +174,12 @@ public final class PostgresCommitter implements SinkCommitter {
       throw new KeelsonException(
           ErrorCode.SINK_CONFLICT,
           sink.getTableIdentity() + " already exists; use CREATE OR REPLACE TABLE or INSERT INTO");
+    }
+    for (String uri :
+        Set.copyOf(
+            Lists.transform(sink.readSet().getScansList(), ReadSet.Scan::getFingerprintUri))) {
+      new TableFingerprint(sink.context().objectStore(), uri)
+          .checkRows(session, target.getQualifiedName(), sink.getTableIdentity());
     }
     RowStatements statements = new RowStatements(session, sink, target.getQualifiedName());
     statements.checkTable(commit.isStream());

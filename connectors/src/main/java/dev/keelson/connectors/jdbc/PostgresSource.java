@@ -1,0 +1,196 @@
+package dev.keelson.connectors.jdbc;
+
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.FixedReservation;
+import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.connectors.Messages;
+import dev.keelson.connectors.jdbc.metadata.PostgresDatabase;
+import dev.keelson.connectors.jdbc.metadata.SourceTable;
+import dev.keelson.connectors.jdbc.metadata.TableName;
+import dev.keelson.connectors.jdbc.read.CopyDirectory;
+import dev.keelson.connectors.jdbc.read.PostgresCopier;
+import dev.keelson.formats.FileRead;
+import dev.keelson.formats.csv.CsvFormat;
+import dev.keelson.protocol.connector.FileSplit;
+import dev.keelson.protocol.connector.TableCopySplit;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.TableCopy;
+import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.Split;
+import dev.keelson.spi.TableOptions;
+import dev.keelson.spi.TableSource;
+import dev.keelson.spi.read.SplitReader;
+import dev.keelson.spi.read.TableCopier;
+import dev.keelson.storage.ObjectMetadata;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A PostgreSQL table or view. The planner reads only its catalog entry and estimates. Tasks read a
+ * copy, because the table may change at any time and a repeated task must read the same rows.
+ */
+final class PostgresSource implements TableSource.Copied {
+  /** How COPY writes CSV. */
+  private static final TableDefinition COPY_FORMAT =
+      TableDefinition.newBuilder()
+          .putOptions("csv.header", "true")
+          .putOptions("csv.field-delimiter", ",")
+          .putOptions("csv.escape-character", "\"")
+          .putOptions("csv.skip-initial-space", "false")
+          .putOptions("csv.allow-quoted-nulls", "false")
+          .putOptions("csv.skip-empty-records", "false")
+          .build();
+
+  private static final long SPLIT_BYTES = 4 << 20;
+  private static final int MAX_SPLIT_COUNT = 10_000;
+
+  private final ConnectorContext context;
+  private final PostgresDatabase database;
+  private final String tableName;
+  private final List<Field> declaredColumns;
+  private final String copyName = UUID.randomUUID().toString();
+  private final Set<String> identities = new HashSet<>();
+  private final Set<String> trackedTableNames = new TreeSet<>();
+  private @Nullable SourceTable catalog;
+
+  PostgresSource(
+      ConnectorContext context,
+      PostgresDatabase database,
+      String tableName,
+      List<Field> declaredColumns) {
+    this.context = context;
+    this.database = database;
+    this.tableName = tableName;
+    this.declaredColumns = declaredColumns;
+  }
+
+  @Override
+  public List<Field> getColumns() {
+    if (!declaredColumns.isEmpty()) {
+      return declaredColumns;
+    }
+    if (catalog == null) {
+      catalog = runQuery(session -> SourceTable.readCatalog(session, database, tableName));
+    }
+    return catalog.columns();
+  }
+
+  @Override
+  public List<Split> listSplits(int[] columns, List<Expression> conditions) {
+    List<Field> selectedColumns = selectColumns(columns);
+    identities.add(database.describeTable(tableName));
+    SourceTable.SizeEstimate size =
+        runQuery(
+            session -> {
+              SourceTable table = SourceTable.readCatalog(session, database, tableName);
+              identities.addAll(table.name().listRelatedIdentities(session));
+              return table.estimateSize(session, selectedColumns);
+            });
+    identities.forEach(context.pins()::pinTable);
+    int splitCount = Math.clamp(Math.ceilDiv(size.byteCount(), SPLIT_BYTES), 1, MAX_SPLIT_COUNT);
+    TableCopySplit.Builder split =
+        TableCopySplit.newBuilder().setDirectoryUri(getCopyUri()).setSplitCount(splitCount);
+    return IntStream.range(0, splitCount)
+        .mapToObj(
+            index ->
+                new Split(
+                    split.setSplitIndex(index).build().toByteString(),
+                    Math.ceilDiv(size.rowCount(), splitCount),
+                    Math.ceilDiv(size.byteCount(), splitCount),
+                    database.describeTable(tableName)))
+        .toList();
+  }
+
+  /**
+   * If this source's scans read {@code table}, makes the copy record its fingerprint, and returns
+   * the URI of that.
+   */
+  Optional<String> trackTable(TableName table, String canonicalIdentity) {
+    if (!identities.contains(canonicalIdentity)) {
+      return Optional.empty();
+    }
+    trackedTableNames.add(table.getQualifiedName());
+    return Optional.of(
+        new CopyDirectory(context.objectStore(), getCopyUri())
+            .locateFingerprint(table.getQualifiedName())
+            .uri());
+  }
+
+  @Override
+  public TableCopy describeCopy() {
+    return TableCopy.newBuilder()
+        .setUri(getCopyUri())
+        .addAllTrackedTableNames(trackedTableNames)
+        .build();
+  }
+
+  @Override
+  public TableCopier createCopier(TableCopy copy) {
+    return new PostgresCopier(
+        database,
+        tableName,
+        selectColumns(Ints.toArray(copy.getColumnsList())),
+        copy.getTrackedTableNamesList(),
+        new CopyDirectory(context.objectStore(), copy.getUri()));
+  }
+
+  private String getCopyUri() {
+    return context.getJobDirectory(context.plannedJobId().orElseThrow()) + "/snapshots/" + copyName;
+  }
+
+  @Override
+  public void readSplit(ByteString descriptor, int[] columns, BatchConsumer output) {
+    readFiles(descriptor, columns, new FixedReservation(), output);
+  }
+
+  @Override
+  public SplitReader openSplits(List<ByteString> splits, int[] columns, MemoryReservation memory) {
+    Iterator<ByteString> remainingSplits = splits.iterator();
+    return output -> readFiles(remainingSplits.next(), columns, memory, output);
+  }
+
+  private void readFiles(
+      ByteString descriptor, int[] columns, MemoryReservation memory, BatchConsumer output) {
+    TableCopySplit split = Messages.parseMessage(TableCopySplit.parser(), descriptor);
+    List<Field> fields = selectColumns(columns);
+    List<FileRead> reads = new ArrayList<>();
+    if (split.getDirectoryUri().isEmpty()) {
+      // In a plan that the first release stored, the descriptor is a range of the only file.
+      FileSplit range = Messages.parseMessage(FileSplit.parser(), descriptor);
+      ObjectMetadata file =
+          new ObjectMetadata(range.getUri(), range.getLength(), range.getVersion());
+      reads.add(new FileRead(file, range.getStart(), range.getEnd(), fields, Optional.empty()));
+    } else {
+      new CopyDirectory(context.objectStore(), split.getDirectoryUri())
+          .listFiles(split.getSplitIndex(), split.getSplitCount())
+          .forEach(
+              file -> reads.add(new FileRead(file, 0, file.length(), fields, Optional.empty())));
+    }
+    CsvFormat format =
+        new CsvFormat(context.objectStore(), new TableOptions(COPY_FORMAT, context), fields);
+    try (SplitReader reader = format.openReader(reads, memory)) {
+      reads.forEach(_ -> reader.readNextSplit(output));
+    }
+  }
+
+  private List<Field> selectColumns(int[] columns) {
+    return Arrays.stream(columns).mapToObj(getColumns()::get).toList();
+  }
+
+  private <T> T runQuery(PostgresDatabase.Query<T> query) {
+    return database.runQuery("read " + database.describeTable(tableName), query);
+  }
+}

@@ -1,0 +1,175 @@
+package dev.keelson.connectors.jdbc.read;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.connectors.jdbc.metadata.PostgresDatabase;
+import dev.keelson.connectors.jdbc.metadata.SourceTable;
+import dev.keelson.connectors.jdbc.metadata.SqlSession;
+import dev.keelson.connectors.jdbc.metadata.TableName;
+import dev.keelson.spi.read.TableCopier;
+import java.io.ByteArrayOutputStream;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Savepoint;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Copies the rows of one PostgreSQL snapshot to CSV files, and holds one file in memory. */
+public final class PostgresCopier implements TableCopier {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PostgresCopier.class);
+  private static final int MIN_FILE_BYTES = 256 << 10;
+  private static final int MAX_FILE_BYTES = 4_000_000;
+
+  /** The buffer doubles as it grows, and is copied when it is written. */
+  private static final int BUFFER_COPY_COUNT = 3;
+
+  /**
+   * LOCK TABLE refuses materialized views and foreign tables, and needs a table-level privilege.
+   */
+  private static final Set<String> UNLOCKABLE_STATES = Set.of("42809", "42501");
+
+  private final PostgresDatabase database;
+  private final String tableName;
+  private final List<Field> columns;
+  private final List<String> trackedTableNames;
+  private final CopyDirectory directory;
+  private volatile @Nullable Connection connection;
+  private volatile boolean isCancelled;
+
+  public PostgresCopier(
+      PostgresDatabase database,
+      String tableName,
+      List<Field> columns,
+      List<String> trackedTableNames,
+      CopyDirectory directory) {
+    this.database = database;
+    this.tableName = tableName;
+    this.columns = columns;
+    this.trackedTableNames = trackedTableNames;
+    this.directory = directory;
+  }
+
+  @Override
+  public void openSnapshot() {
+    try {
+      SqlSession session = new SqlSession(database.openConnection());
+      connection = session.connection();
+      checkCancellation();
+      String qualifiedName = TableName.resolveName(session, tableName).getQualifiedName();
+      session.connection().commit();
+      session.beginTransaction("ISOLATION LEVEL REPEATABLE READ, READ ONLY");
+      lockTable(session, qualifiedName);
+      // The transaction's first query takes its snapshot.
+      session.execute("SELECT 1");
+    } catch (SQLException e) {
+      throw translateFailure(e);
+    }
+  }
+
+  /** A table that TRUNCATE or ALTER TABLE rewrites after the snapshot would appear empty in it. */
+  private static void lockTable(SqlSession session, String qualifiedName) throws SQLException {
+    Savepoint savepoint = session.connection().setSavepoint();
+    try {
+      session.execute("LOCK TABLE %s IN ACCESS SHARE MODE".formatted(qualifiedName));
+    } catch (SQLException e) {
+      if (!UNLOCKABLE_STATES.contains(String.valueOf(e.getSQLState()))) {
+        throw e;
+      }
+      session.connection().rollback(savepoint);
+    }
+  }
+
+  @Override
+  public void copyRows(MemoryReservation memory) {
+    SqlSession session = new SqlSession(requireNonNull(connection));
+    try {
+      String query = SourceTable.readCatalog(session, database, tableName).createTextQuery(columns);
+      session.extendSocketTimeout();
+      // The server is idle once it has sent the last row, while a write to storage may be slow.
+      session.execute("SET LOCAL idle_in_transaction_session_timeout = '10min'");
+      CopyOut rows =
+          session
+              .connection()
+              .unwrap(PGConnection.class)
+              .getCopyAPI()
+              .copyOut("COPY (%s) TO STDOUT (FORMAT csv, HEADER)".formatted(query));
+      writeFiles(rows, memory);
+      for (String name : trackedTableNames) {
+        directory.locateFingerprint(name).recordRows(session, name);
+      }
+      session.connection().commit();
+    } catch (SQLException e) {
+      throw translateFailure(e);
+    }
+  }
+
+  private void writeFiles(CopyOut rows, MemoryReservation memory) throws SQLException {
+    byte[] header = rows.readFromCopy();
+    int fileCount = 0;
+    byte[] row = rows.readFromCopy();
+    while (row != null) {
+      checkCancellation();
+      // Most tables are small, so the first file reserves little.
+      int fileBytes =
+          fileCount > 0 && memory.tryResize((long) BUFFER_COPY_COUNT * MAX_FILE_BYTES)
+              ? MAX_FILE_BYTES
+              : MIN_FILE_BYTES;
+      memory.resize((long) BUFFER_COPY_COUNT * Math.max(fileBytes, row.length));
+      ByteArrayOutputStream content = new ByteArrayOutputStream();
+      content.writeBytes(header);
+      do {
+        content.writeBytes(row);
+        row = rows.readFromCopy();
+      } while (row != null && content.size() + row.length <= fileBytes);
+      directory.writeFile(fileCount++, content.toByteArray());
+    }
+    directory.writeFileCount(fileCount);
+  }
+
+  @Override
+  public void cancel() {
+    isCancelled = true;
+    Connection current = connection;
+    try {
+      if (current != null && !current.isClosed()) {
+        current.unwrap(PGConnection.class).cancelQuery();
+        current.abort(Runnable::run);
+      }
+    } catch (SQLException e) {
+      LOGGER.debug("Cannot cancel the query on {}", database, e);
+    }
+  }
+
+  @Override
+  public void close() {
+    Connection current = connection;
+    try {
+      if (current != null) {
+        current.close();
+      }
+    } catch (SQLException e) {
+      LOGGER.warn("Cannot close the connection to {}", database, e);
+    }
+  }
+
+  private void checkCancellation() {
+    if (isCancelled) {
+      throw new KeelsonException(
+          ErrorCode.CANCELLED,
+          "The read of %s is cancelled".formatted(database.describeTable(tableName)));
+    }
+  }
+
+  private KeelsonException translateFailure(SQLException failure) {
+    return PostgresDatabase.translateFailure("read " + database.describeTable(tableName), failure);
+  }
+}

@@ -1,0 +1,87 @@
+package dev.keelson.master.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.master.commit.ReadIsolation.Priority;
+import dev.keelson.master.commit.ReadIsolation.ReadSession;
+import dev.keelson.protocol.log.JobRecord;
+import dev.keelson.protocol.log.Submission;
+import dev.keelson.protocol.plan.SinkDefinition;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReadIsolationTest {
+  private static final JobRecord JOB =
+      JobRecord.newBuilder()
+          .setJobId("job")
+          .setSubmission(
+              Submission.newBuilder()
+                  .addAllSinks(Collections.nCopies(2, SinkDefinition.getDefaultInstance()))
+                  .addAllTableIdentities(List.of("file:///a", "b at host"))
+                  .addAllCanonicalTableIdentities(List.of("file:///a", "b")))
+          .build();
+
+  private long nowNanos;
+  private final ReadIsolation isolation = new ReadIsolation(Duration.ZERO, () -> nowNanos);
+
+  @Test
+  void readWaitsForPublicationOfItsTable() {
+    assertThat(isolation.tryBeginPublication(JOB)).isTrue();
+
+    assertThatThrownBy(() -> beginReads(Priority.NONE, "b"))
+        .hasMessageContaining("has not finished publishing");
+    assertThat(beginReads(Priority.NONE, "file:///ab").validateReads()).isEmpty();
+    isolation.endPublication("job");
+    assertThat(beginReads(Priority.NONE, "file:///a", "b").validateReads()).isEmpty();
+  }
+
+  @Test
+  void readerOfOneTableNeitherDefersNorConflicts() {
+    ReadSession session = beginReads(Priority.NONE, "b", "b at host", "unrelated");
+
+    assertThat(isolation.tryBeginPublication(JOB)).isTrue();
+    assertThat(session.validateReads()).isEmpty();
+  }
+
+  @Test
+  void repeatedSessionDefersPublicationUntilItIsValidated() {
+    ReadSession session = beginReads(causeConflict(), "file:///a");
+
+    assertThat(isolation.tryBeginPublication(JOB)).isFalse();
+    session.beginRead("b");
+    assertThat(session.validateReads()).isEmpty();
+    assertThat(isolation.tryBeginPublication(JOB)).isTrue();
+  }
+
+  @Test
+  void laterSessionsDoNotExtendDeferral() {
+    Priority priority = causeConflict();
+    ReadSession first = beginReads(priority, "file:///a", "b");
+    assertThat(isolation.tryBeginPublication(JOB)).isFalse();
+
+    nowNanos += priority.maxDeferral().toNanos();
+    ReadSession second = beginReads(priority, "file:///a", "b");
+
+    assertThat(isolation.tryBeginPublication(JOB)).isTrue();
+    assertThat(first.validateReads()).isPresent();
+    assertThat(second.validateReads()).isPresent();
+  }
+
+  private Priority causeConflict() {
+    ReadSession session = beginReads(Priority.NONE, "file:///a/_delta_log");
+    assertThat(isolation.tryBeginPublication(JOB)).isTrue();
+    isolation.endPublication("job");
+    session.beginRead("b");
+    return session.validateReads().orElseThrow();
+  }
+
+  private ReadSession beginReads(Priority priority, String... uris) {
+    ReadSession session = isolation.openSession(priority);
+    Arrays.stream(uris).forEach(session::beginRead);
+    return session;
+  }
+}
