@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * <p>Memory that cannot be spilled is granted up to {@code capacityBytes}. A request that does not
- * fit revokes the spillable memory of batch tasks, and waits for them to spill or finish. It never
- * waits for the unspillable memory of a task that is waiting too, so tasks cannot deadlock.
+ * fit revokes the spillable memory of batch tasks, and waits for them to spill or finish. Among
+ * tasks that wait for each other, the one that holds the most fails.
  */
 public final class MemoryManager {
   /** The scheduling class of a task. */
@@ -134,7 +134,8 @@ public final class MemoryManager {
             .sorted(Comparator.comparingLong(TaskMemory::getRevocableBytes).reversed())
             .toList();
     if (holders.stream().mapToLong(TaskMemory::getRevocableBytes).sum() < missingBytes) {
-      return sumBytes(holders.stream().filter(task -> !task.isWaiting).toList()) >= missingBytes;
+      return sumBytes(holders.stream().filter(task -> canWaitFor(requester, task)).toList())
+          >= missingBytes;
     }
     for (TaskMemory task : holders) {
       long revokedBytes = Math.min(missingBytes, task.getRevocableBytes());
@@ -144,6 +145,16 @@ public final class MemoryManager {
       }
     }
     return true;
+  }
+
+  /**
+   * Of two batch tasks that need each other's memory, only the smaller waits, so the larger fails.
+   */
+  private static boolean canWaitFor(@Nullable TaskMemory requester, TaskMemory holder) {
+    return !holder.isWaiting
+        || requester == null
+        || requester.kind == TaskKind.STREAM
+        || requester.reservedBytes < holder.reservedBytes;
   }
 
   private long computeEqualShareBytes() {

@@ -5,10 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.execution.memory.MemoryManager.TaskKind;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
@@ -77,26 +73,19 @@ class MemoryRevocationTest {
   }
 
   @Test
-  void failsExactlyOneOfTwoTasksThatNeedEachOthersMemory() {
-    Map<TaskMemory, MemoryReservation> reservations = new HashMap<>();
-    for (TaskMemory task : List.of(firstTask, manager.createTaskMemory(TaskKind.BATCH))) {
-      reservations.put(task, task.createReservation("Array"));
-      reservations.get(task).resize(1500);
-    }
-    List<CompletableFuture<Boolean>> outcomes = new ArrayList<>();
-    reservations.forEach(
-        (task, reservation) ->
-            outcomes.add(
-                CompletableFuture.runAsync(
-                        () -> {
-                          try (task) {
-                            reservation.resize(3000);
-                          }
-                        },
-                        Thread::startVirtualThread)
-                    .handle((_, error) -> error == null)));
+  void failsTheLargerOfTwoTasksThatNeedEachOthersMemory() {
+    TaskMemory secondTask = manager.createTaskMemory(TaskKind.BATCH);
+    MemoryReservation larger = firstTask.createReservation("Array");
+    MemoryReservation smaller = secondTask.createReservation("Join");
+    larger.resize(2000);
+    smaller.resize(1500);
+    CompletableFuture<Void> request = CompletableFuture.runAsync(() -> smaller.resize(3000));
 
-    assertThat(outcomes).map(CompletableFuture::join).containsExactlyInAnyOrder(true, false);
+    assertThatThrownBy(() -> larger.resize(3000)).hasMessageContaining("Array needs 3000 bytes");
+    firstTask.close();
+
+    request.join();
+    assertThat(smaller.getReservedBytes()).isEqualTo(3000);
   }
 
   private MemoryReservation createSpillableReservation(long byteCount, BooleanSupplier isIdle) {

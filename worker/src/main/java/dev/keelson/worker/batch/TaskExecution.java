@@ -126,14 +126,8 @@ final class TaskExecution implements AttemptBody {
   }
 
   private void runFragment(@Nullable OutputFileWriter file) {
-    ClassLoader classLoader =
-        services.classLoaders().getClassLoader(getJobId(), stage.getSettings());
     try (TaskContext taskContext =
-        new TaskContext(
-            stage.getSettings(),
-            classLoader,
-            services.memoryManager().createTaskMemory(MemoryManager.TaskKind.BATCH),
-            services.temporaryDirectory())) {
+        services.createTaskContext(getJobId(), stage.getSettings(), MemoryManager.TaskKind.BATCH)) {
       setContext(taskContext);
       try (FragmentRunner runner =
           new FragmentRunner(

@@ -1,7 +1,9 @@
 package dev.keelson.worker.runtime;
 
 import dev.keelson.connectors.ConnectorRegistry;
+import dev.keelson.execution.TaskContext;
 import dev.keelson.execution.memory.MemoryManager;
+import dev.keelson.protocol.plan.JobSettings;
 import dev.keelson.protocol.transport.Transport;
 import dev.keelson.spi.ConnectorContext;
 import java.nio.file.Path;
@@ -24,4 +26,14 @@ public record WorkerServices(
     ConnectorContext connectorContext,
     ConnectorRegistry connectors,
     MemoryManager memoryManager,
-    JobClassLoaders classLoaders) {}
+    JobClassLoaders classLoaders) {
+  /** Creates the context of one batch or stream task. It may download the job's JARs. */
+  public TaskContext createTaskContext(
+      String jobId, JobSettings settings, MemoryManager.TaskKind kind) {
+    return new TaskContext(
+        settings,
+        classLoaders.getClassLoader(jobId, settings),
+        memoryManager.createTaskMemory(kind),
+        temporaryDirectory);
+  }
+}

@@ -5,8 +5,8 @@ import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the indexes of the most recently written segments in memory, because the next stage reads
- * those. Other indexes are read from their files. Thread-safe; a lookup takes no lock.
+ * Keeps the segment indexes that were most recently written or read from their files. Thread-safe;
+ * a lookup takes no lock.
  */
 final class IndexCache {
   private static final int ENTRY_OVERHEAD_BYTES = 128;

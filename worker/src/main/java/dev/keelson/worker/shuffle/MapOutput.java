@@ -24,13 +24,14 @@ public final class MapOutput {
   private volatile boolean isApproved;
 
   /** Creates an output whose indexes are only on disk. */
-  MapOutput(Chunk.InFile content, OutputFooter footer) {
-    this(content, footer, _ -> null);
+  MapOutput(Chunk.InFile content, OutputFooter footer, IndexCache indexCache) {
+    this(content, footer, indexCache, _ -> null);
   }
 
   MapOutput(
       Chunk.InFile content,
       OutputFooter footer,
+      IndexCache indexCache,
       IntFunction<IndexCache.@Nullable Entry> cacheEntries) {
     this.content = content;
     this.result = footer.getResult();
@@ -43,6 +44,7 @@ public final class MapOutput {
               description,
               content.file(),
               content.position() + position,
+              indexCache,
               cacheEntries.apply(segments.size()));
       segments.add(segment);
       position += segment.getFileBytes();

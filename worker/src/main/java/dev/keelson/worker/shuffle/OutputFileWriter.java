@@ -80,8 +80,8 @@ public final class OutputFileWriter implements AutoCloseable {
   private MapOutput createOutput(Chunk.InFile content) {
     isFinished = true;
     return cacheEntries.isEmpty()
-        ? new MapOutput(content, footer.build())
-        : new MapOutput(content, footer.build(), cacheEntries::get);
+        ? new MapOutput(content, footer.build(), indexCache)
+        : new MapOutput(content, footer.build(), indexCache, cacheEntries::get);
   }
 
   /** Treats the appended bytes as a copy of an output, verifies it and gives it a new owner. */
@@ -90,7 +90,7 @@ public final class OutputFileWriter implements AutoCloseable {
     Chunk.InFile content = new Chunk.InFile(new SharedFile(path), 0, fileBytes);
     try {
       OutputFooter original = OutputFiles.readFooter(content);
-      MapOutput copy = new MapOutput(content, original);
+      MapOutput copy = new MapOutput(content, original, indexCache);
       copy.verifyFile();
       fileBytes = copy.getDataBytes();
       openChannel.truncate(fileBytes);

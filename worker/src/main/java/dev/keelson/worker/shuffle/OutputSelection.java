@@ -44,8 +44,12 @@ final class OutputSelection {
     return outputs;
   }
 
-  boolean needsDiskAccess() {
-    return groupedSegments != null || ungroupedSegments.stream().anyMatch(Segment::needsDiskAccess);
+  boolean needsDiskAccess(SliceRead read) {
+    return groupedSegments != null
+        || ungroupedSegments.stream()
+            .anyMatch(
+                segment ->
+                    segment.needsDiskAccess(read.getPartitionStart(), read.getPartitionEnd()));
   }
 
   /** Returns the mean size that one map contributes to the partitions of {@code read}. */

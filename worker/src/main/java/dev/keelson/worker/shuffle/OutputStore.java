@@ -79,7 +79,7 @@ public final class OutputStore implements AutoCloseable {
             : List.of(new Chunk.InFile(file, 0, Files.size(path)));
     for (Chunk.InFile content : contents) {
       try {
-        MapOutput output = new MapOutput(content, OutputFiles.readFooter(content));
+        MapOutput output = new MapOutput(content, OutputFiles.readFooter(content), indexCache);
         if ((!verifiesBlocks || isIntact(output, output::verifyFile)) && file.tryRetain()) {
           addOutput(output);
         }
@@ -184,7 +184,7 @@ public final class OutputStore implements AutoCloseable {
 
   /** Returns whether {@link #selectData} would read files. */
   boolean needsDiskAccess(SliceRead read) {
-    return read.getVerifiesChecksums() || selectOutputs(read).needsDiskAccess();
+    return read.getVerifiesChecksums() || selectOutputs(read).needsDiskAccess(read);
   }
 
   synchronized OutputSelection selectOutputs(SliceRead read) {

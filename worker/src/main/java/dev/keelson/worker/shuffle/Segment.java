@@ -14,16 +14,21 @@ final class Segment {
   private final OutputFooter.Segment description;
   private final SharedFile file;
   private final long position;
-  private final IndexCache.@Nullable Entry cacheEntry;
+  private final IndexCache indexCache;
+
+  // The whole index from the writer or, after its eviction, the pages that were read last.
+  private volatile IndexCache.@Nullable Entry cacheEntry;
 
   Segment(
       OutputFooter.Segment description,
       SharedFile file,
       long position,
+      IndexCache indexCache,
       IndexCache.@Nullable Entry cacheEntry) {
     this.description = description;
     this.file = file;
     this.position = position;
+    this.indexCache = indexCache;
     this.cacheEntry = cacheEntry;
   }
 
@@ -58,13 +63,14 @@ final class Segment {
   }
 
   /** Returns whether {@link #appendPartitions} may have to read the file. */
-  boolean needsDiskAccess() {
-    return getPartitionCount() > 1 && findCachedIndex() == null;
+  boolean needsDiskAccess(int start, int end) {
+    return !isWholeSegment(start, end) && findCachedIndex(start, end) == null;
   }
 
   void evictIndex() {
-    if (cacheEntry != null) {
-      cacheEntry.evictIndex();
+    IndexCache.Entry entry = cacheEntry;
+    if (entry != null) {
+      entry.evictIndex();
     }
   }
 
@@ -72,7 +78,7 @@ final class Segment {
    * Appends the partitions {@code [start, end)}, which must not divide an entry, to {@code target}.
    */
   void appendPartitions(int start, int end, SliceData target) {
-    if (start == 0 && end >= getPartitionCount()) {
+    if (isWholeSegment(start, end)) {
       appendRange(0, getByteCount(), getRowCount(), target);
     } else {
       SegmentIndex index = getIndex(start, end);
@@ -97,10 +103,15 @@ final class Segment {
     }
   }
 
-  /** Like {@link #readIndex}, but returns the cached index if there is one. */
+  /** Like {@link #readIndex}, but uses the cache. Consecutive tasks read the same pages. */
   SegmentIndex getIndex(int startPartition, int endPartition) {
-    SegmentIndex index = findCachedIndex();
-    return index != null ? index : readIndex(startPartition, endPartition);
+    SegmentIndex index = findCachedIndex(startPartition, endPartition);
+    if (index == null) {
+      index = readIndex(startPartition, endPartition);
+      evictIndex();
+      cacheEntry = indexCache.addIndex(index);
+    }
+    return index;
   }
 
   /**
@@ -132,7 +143,15 @@ final class Segment {
     return index >= 0 ? index : -index - 2;
   }
 
-  private @Nullable SegmentIndex findCachedIndex() {
-    return cacheEntry == null ? null : cacheEntry.findIndex();
+  private boolean isWholeSegment(int start, int end) {
+    return start == 0 && end >= getPartitionCount();
+  }
+
+  private @Nullable SegmentIndex findCachedIndex(int start, int end) {
+    IndexCache.Entry entry = cacheEntry;
+    SegmentIndex index = entry == null ? null : entry.findIndex();
+    return index != null && index.coversPartitions(start, Math.min(end, getPartitionCount()))
+        ? index
+        : null;
   }
 }

@@ -117,6 +117,10 @@ final class SegmentIndex {
     return byteOffsets.length - 1;
   }
 
+  boolean coversPartitions(int start, int end) {
+    return getPartitionStart(0) <= start && end <= getPartitionStart(getEntryCount());
+  }
+
   /** Returns the entry that holds {@code partition}, or the entry count for a later partition. */
   int findEntry(int partition) {
     if (partitionStarts == null) {

@@ -128,11 +128,7 @@ final class StreamTask {
 
   private TaskContext createContext(WorkerServices services) {
     JobSettings settings = execution.deployment().getSettings();
-    return new TaskContext(
-        settings,
-        services.classLoaders().getClassLoader(execution.id().getJobId(), settings),
-        services.memoryManager().createTaskMemory(TaskKind.STREAM),
-        services.temporaryDirectory());
+    return services.createTaskContext(execution.id().getJobId(), settings, TaskKind.STREAM);
   }
 
   private StateEnvironment createStateEnvironment() {

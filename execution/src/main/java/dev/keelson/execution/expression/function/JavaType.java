@@ -9,6 +9,8 @@ import dev.keelson.columnar.TypeKind;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -24,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +54,27 @@ record JavaType(Class<?> javaClass, DataType sqlType, List<JavaType> components)
           Map.entry(Instant.class, DataType.TIMESTAMP_TZ),
           Map.entry(Duration.class, DataType.INTERVAL_DAY),
           Map.entry(Period.class, DataType.INTERVAL_MONTH));
+
+  /** Looking these up takes many times as long as converting a value. */
+  private record RecordMembers(List<Method> accessors, Constructor<?> constructor) {}
+
+  private static final ClassValue<RecordMembers> RECORD_MEMBERS =
+      new ClassValue<>() {
+        @Override
+        protected RecordMembers computeValue(Class<?> recordClass) {
+          List<Method> accessors =
+              Stream.of(recordClass.getRecordComponents())
+                  .map(RecordComponent::getAccessor)
+                  .toList();
+          Class<?>[] parameterTypes =
+              accessors.stream().map(Method::getReturnType).toArray(Class<?>[]::new);
+          try {
+            return new RecordMembers(accessors, recordClass.getDeclaredConstructor(parameterTypes));
+          } catch (NoSuchMethodException e) {
+            throw new IllegalStateException(recordClass + " has no canonical constructor", e);
+          }
+        }
+      };
 
   static JavaType resolveType(AnnotatedType type) {
     return resolveType(type, 0);
@@ -128,8 +152,8 @@ record JavaType(Class<?> javaClass, DataType sqlType, List<JavaType> components)
     if (value instanceof List<?> list) {
       elements.addAll(list);
     } else {
-      for (RecordComponent component : javaClass.getRecordComponents()) {
-        elements.add(component.getAccessor().invoke(value));
+      for (Method accessor : RECORD_MEMBERS.get(javaClass).accessors()) {
+        elements.add(accessor.invoke(value));
       }
     }
     for (int index = 0; index < elements.size(); index++) {
@@ -140,8 +164,6 @@ record JavaType(Class<?> javaClass, DataType sqlType, List<JavaType> components)
     if (!isToRecord || !javaClass.isRecord()) {
       return elements;
     }
-    return javaClass
-        .getConstructor(components.stream().map(JavaType::javaClass).toArray(Class<?>[]::new))
-        .newInstance(elements.toArray());
+    return RECORD_MEMBERS.get(javaClass).constructor().newInstance(elements.toArray());
   }
 }
