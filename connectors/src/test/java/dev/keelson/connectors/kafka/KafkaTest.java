@@ -532,6 +532,28 @@ class KafkaTest extends SinkContract {
   }
 
   @Test
+  void continuesInRecreatedTopicWithFewerPartitionsOnRequest() throws Exception {
+    table = table.toBuilder().putOptions("scan.on-data-loss", "skip").build();
+    sendKeyedRecords(0, 2);
+    Map<String, ByteString> positions;
+    try (StreamReader reader = openReader(0, 1, Map.of())) {
+      pollUntil(reader, 2);
+      positions = reader.getPositions();
+    }
+    admin.deleteTopics(List.of(topic)).all().get();
+    server.createTopic(topic, 1);
+    sendKeyedRecords(5, 8);
+
+    try (StreamReader reader = openReader(0, 1, positions)) {
+      pollUntil(reader, 5);
+      assertThat(reader.getPositions()).containsEntry(topic + "-1", ByteString.EMPTY);
+      assertThat(reader.pollStatus().partitions()).containsOnlyKeys(topic + "-0");
+    }
+    assertThat(rows).extracting(List::getFirst).containsExactly(0L, 1L, 5L, 6L, 7L);
+    assertThat(malformedRecords).containsExactlyInAnyOrder(topic + "-0@2: ", topic + "-1@0: ");
+  }
+
+  @Test
   void failsWhenTopicWasRecreatedBeforeRestore() throws Exception {
     Map<String, ByteString> positions = createSource().resolveStartPositions();
     recreateTopic();

@@ -43,16 +43,9 @@ public final class KafkaStreamReader implements StreamReader {
         (partition, offset) ->
             positions.put(
                 partition.toString(),
-                createPosition(topicId, partition, offset).build().toByteString()));
+                PartitionCursor.createPosition(topicId, partition.partition(), offset)
+                    .toByteString()));
     return positions;
-  }
-
-  private static KafkaRange.Builder createPosition(
-      Uuid topicId, TopicPartition partition, long offset) {
-    return KafkaRange.newBuilder()
-        .setPartition(partition.partition())
-        .setStartOffset(offset)
-        .setTopicId(topicId.toString());
   }
 
   @Override
@@ -68,7 +61,7 @@ public final class KafkaStreamReader implements StreamReader {
       if (isAssigned.test(knownPartitionCount)
           && !reader.getCursors().containsKey(knownPartitionCount)) {
         // Offset 0, not the earliest one: records that retention has deleted are lost input.
-        reader.addPartition(KafkaRange.newBuilder().setPartition(knownPartitionCount).build());
+        reader.addPartition(PartitionCursor.createPosition(Uuid.ZERO_UUID, knownPartitionCount, 0));
       }
     }
   }
@@ -86,11 +79,9 @@ public final class KafkaStreamReader implements StreamReader {
   @Override
   public Map<String, ByteString> getPositions() {
     Map<String, ByteString> positions = new HashMap<>();
+    reader.removeObsoletePartitions().forEach(name -> positions.put(name, ByteString.EMPTY));
     for (PartitionCursor cursor : reader.getCursors().values()) {
-      KafkaRange.Builder position =
-          createPosition(reader.getTopicId(), cursor.getPartition(), cursor.getNextOffset());
-      cursor.getLeaderEpoch().ifPresent(position::setLeaderEpoch);
-      positions.put(cursor.getName(), position.build().toByteString());
+      positions.put(cursor.getName(), cursor.getPosition().toByteString());
     }
     return positions;
   }
@@ -121,7 +112,7 @@ public final class KafkaStreamReader implements StreamReader {
           "The checkpoint has a position in %s, which is not a partition of %s"
               .formatted(name, table));
     }
-    reader.requireTopic(position);
+
     if (isAssigned.test(partition.partition())) {
       reader.addPartition(position);
     }

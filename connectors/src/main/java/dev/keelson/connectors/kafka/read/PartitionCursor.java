@@ -1,10 +1,12 @@
 package dev.keelson.connectors.kafka.read;
 
+import dev.keelson.protocol.connector.KafkaRange;
 import dev.keelson.spi.read.ReaderStatus;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchResponseData;
 
 /** How far one partition has been emitted, and what its leader has said about its end. */
@@ -14,6 +16,10 @@ final class PartitionCursor {
 
   private final TopicPartition partition;
   private final String name;
+
+  /** The topic in which {@code nextOffset} counts; the zero UUID if that is not known. */
+  private Uuid topicId;
+
   private long nextOffset;
 
   /**
@@ -32,11 +38,36 @@ final class PartitionCursor {
   private long responseTimeNanos = System.nanoTime();
   private boolean hasOffsetGap;
 
-  PartitionCursor(TopicPartition partition, long nextOffset, Optional<Integer> leaderEpoch) {
-    this.partition = partition;
-    this.name = partition.toString();
-    this.nextOffset = nextOffset;
-    this.leaderEpoch = leaderEpoch;
+  PartitionCursor(String topic, KafkaRange position) {
+    partition = new TopicPartition(topic, position.getPartition());
+    name = partition.toString();
+    topicId = Uuid.fromString(position.getTopicId());
+    nextOffset = position.getStartOffset();
+    leaderEpoch =
+        position.hasLeaderEpoch() ? Optional.of(position.getLeaderEpoch()) : Optional.empty();
+  }
+
+  static KafkaRange createPosition(Uuid topicId, int partitionIndex, long offset) {
+    return KafkaRange.newBuilder()
+        .setPartition(partitionIndex)
+        .setStartOffset(offset)
+        .setTopicId(topicId.toString())
+        .build();
+  }
+
+  KafkaRange getPosition() {
+    KafkaRange.Builder position =
+        createPosition(topicId, partition.partition(), nextOffset).toBuilder();
+    leaderEpoch.ifPresent(position::setLeaderEpoch);
+    return position.build();
+  }
+
+  boolean belongsToTopic(Uuid currentId) {
+    return topicId.equals(Uuid.ZERO_UUID) || topicId.equals(currentId);
+  }
+
+  void setTopicId(Uuid topicId) {
+    this.topicId = topicId;
   }
 
   TopicPartition getPartition() {

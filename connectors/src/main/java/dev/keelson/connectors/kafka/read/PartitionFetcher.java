@@ -6,7 +6,6 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.metadata.OffsetSelector;
-import dev.keelson.protocol.connector.KafkaRange;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -62,7 +61,7 @@ final class PartitionFetcher implements AutoCloseable {
    */
   @FunctionalInterface
   interface LossHandler {
-    void handleLoss(PartitionCursor cursor, String reason);
+    void handleLoss(PartitionCursor cursor, ErrorCode code, String reason);
   }
 
   private static final class PartitionState {
@@ -80,6 +79,12 @@ final class PartitionFetcher implements AutoCloseable {
       this.partition = cursor.getPartition();
       this.fetchOffset = cursor.getNextOffset();
       this.lastFetchedEpoch = cursor.getLeaderEpoch();
+    }
+
+    void skipToOffset(long offset) {
+      cursor.skipToOffset(offset);
+      fetchOffset = offset;
+      lastFetchedEpoch = Optional.empty();
     }
   }
 
@@ -114,15 +119,8 @@ final class PartitionFetcher implements AutoCloseable {
     partitions.put(cursor.getPartition().partition(), new PartitionState(cursor));
   }
 
-  /** Makes the fetcher fail on another topic than that of {@code range}. */
-  void requireTopic(KafkaRange range) {
-    if (topicId.equals(Uuid.ZERO_UUID)) {
-      topicId = Uuid.fromString(range.getTopicId());
-    }
-  }
-
-  Uuid getTopicId() {
-    return topicId;
+  void removePartition(int partitionIndex) {
+    partitions.remove(partitionIndex);
   }
 
   /** Returns the partition count in the latest metadata, or 0 before there is any. */
@@ -178,6 +176,7 @@ final class PartitionFetcher implements AutoCloseable {
     boolean isFull =
         fetched.stream().mapToLong(FetchedBatches::getByteCount).sum()
             >= configuration.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG);
+    checkTopicId();
     Map<Node, List<PartitionState>> partitionsByLeader = new HashMap<>();
     for (PartitionState state : partitions.values()) {
       if (!state.isInFlight) {
@@ -209,7 +208,6 @@ final class PartitionFetcher implements AutoCloseable {
   }
 
   private void sendRequest(Node leader, BrokerState broker, List<PartitionState> states) {
-    checkTopicId();
     // A broker fills the response in request order, so a fixed order could starve a partition.
     Collections.rotate(states, broker.requestCount++);
     Map<TopicPartition, FetchRequest.PartitionData> offsets = new LinkedHashMap<>();
@@ -257,11 +255,24 @@ final class PartitionFetcher implements AutoCloseable {
   private void checkTopicId() {
     Uuid currentId = client.getMetadata().topicIds().getOrDefault(table.getTopic(), topicId);
     if (!topicId.equals(Uuid.ZERO_UUID) && !topicId.equals(currentId)) {
-      throw new KeelsonException(
-          ErrorCode.INPUT_CHANGED,
-          table + " was deleted and created again since the job first read it");
+      throw new KeelsonException(ErrorCode.INPUT_CHANGED, describeRecreation());
     }
     topicId = currentId;
+    if (topicId.equals(Uuid.ZERO_UUID)) {
+      return;
+    }
+    // A restored position is checked before its first request.
+    for (PartitionState state : partitions.values()) {
+      if (!state.cursor.belongsToTopic(topicId)) {
+        lossHandler.handleLoss(state.cursor, ErrorCode.INPUT_CHANGED, describeRecreation());
+        state.skipToOffset(0);
+      }
+      state.cursor.setTopicId(topicId);
+    }
+  }
+
+  private String describeRecreation() {
+    return table + " was deleted and created again since the job first read it";
   }
 
   private void handleResponse(BrokerState broker) {
@@ -375,6 +386,7 @@ final class PartitionFetcher implements AutoCloseable {
     if (state.fetchOffset != startOffset) {
       lossHandler.handleLoss(
           state.cursor,
+          ErrorCode.OFFSET_OUT_OF_RANGE,
           "%s: partition %d cannot continue at offset %d; it has offsets %d to %d. %s"
               .formatted(
                   table,
@@ -387,8 +399,6 @@ final class PartitionFetcher implements AutoCloseable {
                           .formatted(state.fetchOffset, startOffset - 1)
                       : "The log was truncated to offset " + nextOffset));
     }
-    state.cursor.skipToOffset(nextOffset);
-    state.fetchOffset = nextOffset;
-    state.lastFetchedEpoch = Optional.empty();
+    state.skipToOffset(nextOffset);
   }
 }

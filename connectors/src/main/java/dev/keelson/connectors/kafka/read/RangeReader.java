@@ -51,7 +51,7 @@ public record RangeReader(KafkaTable table, List<Field> columns) {
         new TopicReader(
             table, columns, this::rejectRecord, PROGRESS_TIMEOUT, DataLossPolicy.FAIL)) {
       reader.ignoreTombstones();
-      reader.requireTopic(range);
+
       PartitionCursor cursor = reader.addPartition(range);
       readToOffset(reader, cursor, range.getEndOffset(), output);
       return cursor;

@@ -15,6 +15,7 @@ import dev.keelson.spi.read.ReaderStatus;
 import dev.keelson.spi.read.ReaderStatus.PartitionState;
 import dev.keelson.spi.read.RecordLocation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
@@ -24,8 +25,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 
 /** Decodes the committed records of some partitions, and tracks their next offsets. */
 public final class TopicReader implements AutoCloseable {
@@ -46,6 +45,7 @@ public final class TopicReader implements AutoCloseable {
   private final JsonDecoder decoder;
   private final MalformedRecordHandler handler;
   private final Map<Integer, PartitionCursor> cursors = new TreeMap<>();
+  private final List<PartitionCursor> obsoleteCursors = new ArrayList<>();
   private boolean ignoresTombstones;
   private int polledRecordCount;
 
@@ -62,9 +62,13 @@ public final class TopicReader implements AutoCloseable {
         new PartitionFetcher(
             table,
             discoveryInterval,
-            (cursor, reason) -> {
-              dataLossPolicy.checkCanSkip(ErrorCode.OFFSET_OUT_OF_RANGE, reason);
+            (cursor, code, reason) -> {
+              dataLossPolicy.checkCanSkip(code, reason);
               handler.handleLostInput(cursor.getName(), cursor.getNextOffset(), reason);
+              if (code == ErrorCode.INPUT_CHANGED
+                  && cursor.getPartition().partition() >= getTopicPartitionCount()) {
+                obsoleteCursors.add(cursor);
+              }
             });
   }
 
@@ -95,27 +99,30 @@ public final class TopicReader implements AutoCloseable {
     return fetcher.getTopicPartitionCount();
   }
 
-  /** Makes this reader fail on another topic than that of {@code range}. */
-  void requireTopic(KafkaRange range) {
-    fetcher.requireTopic(range);
-  }
-
-  public Uuid getTopicId() {
-    return fetcher.getTopicId();
-  }
-
   PartitionCursor addPartition(KafkaRange position) {
-    PartitionCursor cursor =
-        new PartitionCursor(
-            new TopicPartition(table.getTopic(), position.getPartition()),
-            position.getStartOffset(),
-            position.hasLeaderEpoch() ? Optional.of(position.getLeaderEpoch()) : Optional.empty());
+    PartitionCursor cursor = new PartitionCursor(table.getTopic(), position);
     cursors.put(position.getPartition(), cursor);
     fetcher.addPartition(cursor);
     return cursor;
   }
 
-  public RecordLocation locateRow(int rowIndex) {
+  public
+  /**
+   * Drops the partitions that only an earlier topic with this name had, and returns their names.
+   */
+  List<String> removeObsoletePartitions() {
+    List<String> names = new ArrayList<>();
+    for (PartitionCursor cursor : obsoleteCursors) {
+      int index = cursor.getPartition().partition();
+      cursors.remove(index);
+      fetcher.removePartition(index);
+      names.add(cursor.getName());
+    }
+    obsoleteCursors.clear();
+    return names;
+  }
+
+  RecordLocation locateRow(int rowIndex) {
     return decoder.locateEvent(rowIndex);
   }
 
