@@ -23,6 +23,8 @@ a growing file again after each restore.
 ## Cases that cannot be decided
 
 A copy whose original is about to be deleted looks like a new file with equal text. Skipping it could lose rows, and a batch
-query would count both. The copy therefore waits, and is new input if the original outlasts the wait. Files under 1 KiB are often
-equal by chance, so they wait for 10 s instead of 60 s, and count as moved only if the old name vanished just then or the
-modification time is the same.
+query would count both. The copy therefore waits, and is new input if the original outlasts the wait.
+
+The first version made every equal file under 1 KiB wait for 10 s. That was wrong: a producer that wrote `{"id": 1}` to a new
+file twice a second saw its count stall for 11 s and then lag by 10 s, and deleting its old files would have made new ones look
+moved. A short file now needs more evidence: the same modification time, a related name, or a text that has never repeated.

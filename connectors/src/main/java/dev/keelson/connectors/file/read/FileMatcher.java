@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /**
  * Decides which listed files continue a known position and which are new. Files are identified by
@@ -30,10 +31,10 @@ final class FileMatcher {
   /** How long an incomplete file may stay unchanged, or a partly read one missing. */
   private static final Duration INCOMPLETE_FILE_TIMEOUT = Duration.ofMinutes(1);
 
-  /**
-   * How long a short copy waits for its original's deletion. Short files are often equal by chance.
-   */
-  private static final Duration SHORT_COPY_TIMEOUT = Duration.ofSeconds(10);
+  /** How long a short copy with an unrelated name waits for its original's deletion. */
+  private static final Duration SHORT_COPY_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Pattern EXTENSIONS = Pattern.compile("(\\.[a-zA-Z]+)+$");
 
   /** A file with unread text. It has no key if it matches no position. */
   record UnreadFile(String name, ObjectMetadata metadata, Optional<String> key) {}
@@ -156,8 +157,10 @@ final class FileMatcher {
   private void matchByContent(
       String name, ObjectMetadata file, Set<String> absentKeys, List<UnreadFile> unreadFiles) {
     FileHead head = FileHead.readHead(directory, file);
-    for (String key : positions.findKeys(head)) {
-      if (absentKeys.contains(key) && isMovedFile(name, file, positions.getPosition(key))) {
+    List<String> keys = positions.findKeys(head);
+    for (String key : keys) {
+      if (absentKeys.contains(key)
+          && isMovedFile(name, file, positions.getPosition(key), keys.size())) {
         absentKeys.remove(key);
         attachFile(key, name, file, head, unreadFiles);
         return;
@@ -191,18 +194,40 @@ final class FileMatcher {
     }
   }
 
-  private boolean isMovedFile(String name, ObjectMetadata file, FilePosition position) {
-    // A new file may equal a short one by chance, so that needs evidence besides its text. A move
-    // keeps the version of a local file, whereas the version of an S3 object only reflects its
-    // text.
+  /**
+   * Returns for how long equal text suggests that {@code file} is a copy of {@code original}; zero
+   * if it does not. Short files are often equal by chance, especially once their text has repeated.
+   *
+   * @param matchCount the number of known files that begin like {@code file}
+   */
+  private static Duration getCopyTimeout(
+      ObjectMetadata file, FilePosition original, int matchCount) {
+    if (original.getOffset() >= FileHead.MAX_LENGTH) {
+      return INCOMPLETE_FILE_TIMEOUT;
+    }
+    String baseName = original.getName().substring(original.getName().lastIndexOf('/') + 1);
+    String stem = EXTENSIONS.matcher(baseName).replaceFirst("");
+    if ((ObjectUris.getFileName(file.uri()) + ".").startsWith(stem + ".")) {
+      return INCOMPLETE_FILE_TIMEOUT;
+    }
+    return matchCount == 1 ? SHORT_COPY_TIMEOUT : Duration.ZERO;
+  }
+
+  private boolean isMovedFile(
+      String name, ObjectMetadata file, FilePosition position, int matchCount) {
+    // A move keeps the version of a local file. The version of an S3 object only reflects its text.
+    boolean hasSameVersion =
+        position.getCompletedVersion().equals(FilePositions.getVersion(file))
+            && (ObjectUris.isFileUri(file.uri()) || name.equals(position.getName()));
+    boolean wasJustDeleted =
+        !position.hasMissingSinceMillis()
+            || clock.millis() - position.getMissingSinceMillis()
+                <= 2 * directory.interval().toMillis();
     boolean hasEvidence =
         position.getOffset() >= FileHead.MAX_LENGTH
             || position.getCompletedVersion().isEmpty()
-            || !position.hasMissingSinceMillis()
-            || (position.getCompletedVersion().equals(FilePositions.getVersion(file))
-                && (ObjectUris.isFileUri(file.uri()) || name.equals(position.getName())))
-            || clock.millis() - position.getMissingSinceMillis()
-                <= 2 * directory.interval().toMillis();
+            || hasSameVersion
+            || (wasJustDeleted && getCopyTimeout(file, position, matchCount).isPositive());
     if (!hasEvidence) {
       return false;
     }
@@ -215,14 +240,14 @@ final class FileMatcher {
    * move by copy and deletion. If its original outlasts the timeout, both files are input.
    */
   boolean deferIfCopy(ObjectMetadata file, FileHead head) {
-    for (String key : positions.findKeys(head)) {
+    List<String> keys = positions.findKeys(head);
+    for (String key : keys) {
       FilePosition original = positions.getPosition(key);
-      if (suspectedCopies.contains(file) || isPossibleCopy(file, original)) {
+      Duration timeout = getCopyTimeout(file, original, keys.size());
+      if (timeout.isPositive()
+          && !hasTimedOut(file, timeout)
+          && (suspectedCopies.contains(file) || isPossibleCopy(file, original))) {
         suspectedCopies.add(file);
-        boolean isShort = original.getOffset() < FileHead.MAX_LENGTH;
-        if (hasTimedOut(file, isShort ? SHORT_COPY_TIMEOUT : INCOMPLETE_FILE_TIMEOUT)) {
-          return false;
-        }
         deferralCause =
             Optional.of("%s may be a copy of %s".formatted(file.uri(), original.getName()));
         return true;

@@ -160,10 +160,36 @@ final class DirectoryReaderTest {
         .contains("b.json may be a copy of a.json");
     assertThat(readers.getFirst().pollStatus().backlogRecordCount())
         .isNotEqualTo(OptionalLong.of(0));
-    nowMillis.addAndGet(11_000);
+    nowMillis.addAndGet(2001);
     waitForScans();
 
     assertThat(ids).containsExactly(0L, 0L);
+  }
+
+  @Test
+  void readsRepeatedShortTextAtOnceWhileOldFilesAreDeleted() throws IOException {
+    startReaders(2);
+    for (int index = 0; index < 12; index++) {
+      Path file = Files.writeString(outsideDirectory.resolve("next"), "{\"id\":1}\n");
+      Files.setLastModifiedTime(file, FileTime.fromMillis(index));
+      Files.deleteIfExists(directory.resolve((index - 2) + ".json"));
+      Files.move(file, directory.resolve(index + ".json"));
+      waitForScans();
+      if (index == 1) {
+        nowMillis.addAndGet(2001);
+        waitForScans();
+      }
+      assertThat(ids).hasSize(index + 1);
+    }
+    Files.move(directory.resolve("10.json"), directory.resolve("renamed.json"));
+    Files.write(directory.resolve("11.json.gz"), compressFile(directory.resolve("11.json")));
+    waitForScans();
+    Files.delete(directory.resolve("11.json"));
+    waitForScans();
+    nowMillis.addAndGet(61_000);
+    waitForScans();
+
+    assertThat(ids).hasSize(12);
   }
 
   @Test
