@@ -60,6 +60,8 @@ final class GenerateParser {
     collectReachableNames(header, productions, reachableNames);
     productions.keySet().retainAll(reachableNames);
     String rules = String.join("\n\n", productions.values());
+    // CUBE is not reserved, so only a parenthesis makes it a grouping operator.
+    rules = replaceRequired(rules, "<CUBE> { s = span(); }", "LOOKAHEAD(2) <CUBE> { s = span(); }");
 
     Set<String> usedTokens = findNames(TOKEN_REFERENCE, rules);
     String tokens =

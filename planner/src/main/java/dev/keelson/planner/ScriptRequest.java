@@ -10,6 +10,7 @@ import java.util.Map;
  * @param definitions the client's {@code -D} arguments: job options and values of {@code ${key}}
  * @param baseDirectory the absolute path against which relative paths are resolved
  * @param resumedOperatorIds the operators in the checkpoint that the job resumes, if any
+ * @param resumesUnchangedScript whether the job resumes one that had the same script
  */
 public record ScriptRequest(
     String jobId,
@@ -17,7 +18,7 @@ public record ScriptRequest(
     Map<String, String> definitions,
     String baseDirectory,
     long submissionTimeMicros,
-    List<String> resumedOperatorIds) {
+    List<String> resumedOperatorIds, boolean resumesUnchangedScript) {
   /** Creates a request that resumes no job. */
   public ScriptRequest(
       String jobId,
@@ -25,7 +26,7 @@ public record ScriptRequest(
       Map<String, String> definitions,
       String baseDirectory,
       long submissionTimeMicros) {
-    this(jobId, script, definitions, baseDirectory, submissionTimeMicros, List.of());
+    this(jobId, script, definitions, baseDirectory, submissionTimeMicros, List.of(), false);
   }
 
   public ScriptRequest {

@@ -20,6 +20,7 @@ class ModuleOrderTest {
           "execution",
           "formats",
           "connectors",
+          "parser",
           "planner",
           "worker",
           "master",

@@ -204,13 +204,9 @@ final class StreamFaultTest extends ServiceClusterFixture {
     assertThat(getStatus().parallelism()).isEqualTo(5);
   }
 
-  /** The time of submission in the second query gives each resumed job other operator ids. */
   @ParameterizedTest
-  @CsvSource({
-    "jdbc, n",
-    "delta, 'LEAST(n, CAST(EXTRACT(EPOCH FROM CURRENT_TIMESTAMP) AS BIGINT))'"
-  })
-  void resumesWithTheBoundedRowsThatItsStateWasJoinedWith(String connector, String count)
+  @CsvSource({"jdbc", "delta"})
+  void resumesWithTheBoundedRowsThatItsStateWasJoinedWith(String connector)
       throws Exception {
     String table =
         "CREATE TABLE lanes (lane INT) WITH ('connector' = '%s', %s);"
@@ -231,9 +227,10 @@ final class StreamFaultTest extends ServiceClusterFixture {
     String script =
         table
             + """
-            INSERT INTO totals SELECT p, g, SUM(%s), SUM(total), SUM(d)
+            SET 'stream.snapshot-tables' = 'lanes';
+            INSERT INTO totals SELECT p, g, SUM(n), SUM(total), SUM(d)
             FROM (%s) t(p, g, n, total, d) JOIN lanes ON p = lane GROUP BY p, g"""
-                .formatted(count, PrefixCheckedStream.TOTALS_QUERY.formatted("events"));
+                .formatted(PrefixCheckedStream.TOTALS_QUERY.formatted("events"));
     cluster.getRunner().runJob(SubmitJobRequest.forScript(insertLanes));
     startJob(stream.createRequest(script));
 

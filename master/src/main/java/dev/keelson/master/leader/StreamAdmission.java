@@ -50,6 +50,11 @@ final class StreamAdmission {
                 StreamCheckpoint.parser());
   }
 
+  boolean resumesUnchangedScript(SubmitJobRequest request) {
+    String resumedJobId = request.resumeJobId();
+    return resumedJobId != null && new RequestDigests(context.blobs().getKey()).hasSameScript(request, getResumableJob(resumedJobId).getSubmission());
+  }
+
   /** Adds {@code lastCheckpoint} to {@code submission}, and returns what the job is to run. */
   ResumedStream addResumedCommit(
       String jobId,
@@ -140,8 +145,7 @@ final class StreamAdmission {
                 previous ->
                     context.blobs().readBlob(previous.getPlan(), JobPlan.parser()).getStream());
     ResumedStream stream = new ResumedStream(plan.getStream(), checkpoint);
-    if (new RequestDigests(context.blobs().getKey())
-        .hasSameScript(request, resumed.getSubmission())) {
+    if (resumesUnchangedScript(request)) {
       stream = stream.adaptToUnchangedScript(previousPlan);
     }
     Optional<String> incompatibility =

@@ -1,5 +1,6 @@
 package dev.keelson.planner.binder;
 
+import dev.keelson.columnar.Cancellation;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.parser.SyntaxNodes;
 import dev.keelson.planner.expression.CastTargets;
@@ -29,7 +30,7 @@ import org.apache.calcite.sql.type.SqlTypeName;
  * functions itself, and passes the scalar expression around them to {@link ScalarConverter}.
  */
 final class ExpressionBinder {
-  private static final Pattern FUNCTION_WITHOUT_PARENTHESES =
+  private static final Pattern CURRENT_TIME_KEYWORD =
       Pattern.compile("(?i)CURRENT_(DATE|TIME|TIMESTAMP)|LOCALTIME(STAMP)?");
 
   /** Calcite would truncate these digits. */
@@ -78,6 +79,7 @@ final class ExpressionBinder {
    * changes that copy in place and records a type for each of its nodes.
    */
   SqlNode bindLeaves(SqlNode node) {
+    Cancellation.checkInterrupt();
     return switch (node) {
       case BoundValue _, SqlIntervalQualifier _ -> node;
       case SqlDataTypeSpec type -> CastTargets.requireSupported(type);
@@ -85,7 +87,7 @@ final class ExpressionBinder {
       case SqlLiteral literal -> bindLiteral(literal);
       case SqlNodeList list -> new SqlNodeList(bindOperands(list), list.getParserPosition());
       case SqlCall call -> bindCall(call);
-      default -> throw BindException.createUnsupported(node, "A dynamic parameter");
+      default -> throw BindException.createUnsupported(node, node.getKind().name());
     };
   }
 
@@ -106,8 +108,9 @@ final class ExpressionBinder {
     }
     if (name.isSimple()
         && !name.isComponentQuoted(0)
-        && FUNCTION_WITHOUT_PARENTHESES.matcher(name.getSimple()).matches()) {
-      return SyntaxNodes.createCall(name.getSimple(), name.getParserPosition(), List.of());
+        && CURRENT_TIME_KEYWORD.matcher(name.getSimple()).matches()) {
+      return bindCall(
+          SyntaxNodes.createCall(name.getSimple(), name.getParserPosition(), List.of()));
     }
     return new BoundValue(scope.resolveName(name), name.getParserPosition());
   }
@@ -139,6 +142,10 @@ final class ExpressionBinder {
       return new BoundValue(new SubqueryBinder(scope, position).bindCall(call), position);
     }
     refuseUnsupportedCall(call);
+    String name = call.getOperator().getName();
+    if (name.equalsIgnoreCase("NOW") || CURRENT_TIME_KEYWORD.matcher(name).matches()) {
+      scope.context().currentTimeCalls().accept(call);
+    }
     if (call.getKind() == SqlKind.DOT) {
       return new BoundValue(
           ScalarConverter.selectField(bindExpression(call.operand(0)), call.operand(1)), position);

@@ -1,5 +1,7 @@
 package dev.keelson.planner.binder;
 
+import dev.keelson.planner.relational.Operation;
+import dev.keelson.planner.relational.RexNodes;
 import dev.keelson.parser.SyntaxOperators;
 import dev.keelson.planner.relational.Operation.Bound;
 import dev.keelson.planner.relational.Operation.Frame;
@@ -51,7 +53,9 @@ final class FrameBinder {
 
   /** As in PostgreSQL, the frame has no effect on a ranking function, LAG or LEAD. */
   Frame bindFrame(SqlAggFunction function) {
-    Bound start = bindBound(window.getLowerBound(), PARTITION_START);
+    Bound start =
+        bindBound(
+            window.getLowerBound(), window.getUpperBound() == null ? PARTITION_START : CURRENT_ROW);
     Bound end = bindBound(window.getUpperBound(), CURRENT_ROW);
     if (start.equals(PARTITION_END)
         || end.equals(PARTITION_START)
@@ -93,13 +97,9 @@ final class FrameBinder {
   }
 
   private RexNode bindOffset(SqlNode node) {
-    if (!(expressions.bindExpression(node) instanceof RexLiteral offset)) {
-      throw BindException.createUnsupported(node, "A frame offset that is not a literal");
-    }
-    if (!(offset.getValue() instanceof Number number) || number.doubleValue() < 0) {
-      throw new BindException(
-          node,
-          "The frame offset is %s; expected a number or an interval of at least 0".formatted(node));
+    RexNode offset = expressions.bindExpression(node);
+    if (RexNodes.hasCall(offset, Operation.class) || !RexNodes.findFields(List.of(offset)).isEmpty()) {
+      throw BindException.createUnsupported(node, "A frame offset that is not a constant");
     }
     if (unit != FrameUnit.RANGE) {
       if (!SqlTypeUtil.isIntType(offset.getType())) {
@@ -118,6 +118,6 @@ final class FrameBinder {
   private static boolean isDistance(RelDataType offsetType, RelDataType keyType) {
     return SqlTypeUtil.isNumeric(offsetType)
         ? SqlTypeUtil.isNumeric(keyType)
-        : SqlTypeUtil.isDatetime(keyType);
+        : SqlTypeUtil.isInterval(offsetType) && SqlTypeUtil.isDatetime(keyType);
   }
 }

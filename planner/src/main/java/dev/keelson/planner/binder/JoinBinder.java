@@ -75,7 +75,8 @@ final class JoinBinder {
             : exists;
     return new FromItem(
         new BoundRelation.Filter(left.relation(), bindCondition(condition, left.namespace())),
-        left.namespace());
+        left.namespace(),
+        left.firstJoinedField());
   }
 
   private FromItem joinInputs(JoinNode.Type type) {
@@ -101,10 +102,29 @@ final class JoinBinder {
         parameters.getArguments().isEmpty()
             ? new BoundRelation.Join(type, left.relation(), right.relation(), condition)
             : createLateralJoin(type, right.relation(), condition, parameters),
-        namespace);
+        namespace,
+        join.getJoinType() == JoinType.COMMA
+            ? left.namespace().fieldCount()
+            : left.firstJoinedField());
   }
 
+  /**
+   * In standard SQL, ON does not see the tables before a comma. They become visible only if the
+   * condition is invalid without them.
+   */
   private RexNode bindCondition(SqlNode condition, Namespace namespace) {
+    if (left.firstJoinedField() > 0) {
+      Runnable rollback = from.context().parameters().createRollback();
+      try {
+        return bindInNamespace(condition, namespace.hideFieldsBefore(left.firstJoinedField()));
+      } catch (BindException e) {
+        rollback.run();
+      }
+    }
+    return bindInNamespace(condition, namespace);
+  }
+
+  private RexNode bindInNamespace(SqlNode condition, Namespace namespace) {
     return ExpressionBinder.requireScalar(
         new ExpressionBinder(from.context().createScope(namespace)).bindCondition(condition, "ON"),
         "ON");

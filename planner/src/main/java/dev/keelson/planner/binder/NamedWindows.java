@@ -1,5 +1,6 @@
 package dev.keelson.planner.binder;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +23,16 @@ final class NamedWindows {
         throw new BindException(name, "Window '%s' is defined twice".formatted(name));
       }
     }
+  }
+
+  /** Returns the partition keys and the sort keys of all definitions. */
+  List<SqlNode> listKeys() {
+    List<SqlNode> keys = new ArrayList<>();
+    for (SqlWindow window : windowsByName.values()) {
+      keys.addAll(window.getPartitionList());
+      SortItem.parseItems(window.getOrderList()).forEach(item -> keys.add(item.key()));
+    }
+    return keys;
   }
 
   /** Returns a window that has the clauses of {@code windowOrName} and of the window it extends. */

@@ -1,10 +1,12 @@
 package dev.keelson.planner.binder;
 
+import java.util.stream.Stream;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.relational.RexNodes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,10 @@ record Namespace(List<Column> columns, List<Table> tables, int fieldCount) {
   static Namespace createTable(@Nullable SqlIdentifier name, List<Column> columns) {
     return new Namespace(
         columns, name == null ? List.of() : List.of(new Table(name, columns)), columns.size());
+  }
+
+  List<Column> listAllColumns() {
+    return Stream.concat(columns.stream(), tables.stream().flatMap(table -> table.columns().stream())).toList();
   }
 
   Optional<Table> findTable(String name) {
@@ -46,6 +52,16 @@ record Namespace(List<Column> columns, List<Table> tables, int fieldCount) {
         Nodes.concatenate(columns, shiftColumns(right.columns)),
         allTables,
         fieldCount + right.fieldCount);
+  }
+
+  /** Returns the names of the fields from {@code firstField} on. */
+  Namespace hideFieldsBefore(int firstField) {
+    Predicate<Column> isVisible =
+        column -> RexNodes.findFields(List.of(column.value())).getFirst() >= firstField;
+    return new Namespace(
+        columns.stream().filter(isVisible).toList(),
+        tables.stream().filter(table -> isVisible.test(table.columns().getFirst())).toList(),
+        fieldCount);
   }
 
   private List<Column> shiftColumns(List<Column> rightColumns) {

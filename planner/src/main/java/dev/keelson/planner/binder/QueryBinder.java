@@ -1,5 +1,6 @@
 package dev.keelson.planner.binder;
 
+import dev.keelson.columnar.Cancellation;
 import dev.keelson.parser.SyntaxNodes;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.relational.BoundRelation;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,12 +35,18 @@ import org.jspecify.annotations.Nullable;
 public final class QueryBinder {
   private QueryBinder() {}
 
-  /** Binds the query of a statement. An error is a {@link BindException} or one of Calcite's. */
-  public static BoundQuery bindStatement(SqlNode query, Environment environment) {
-    return bindQuery(query, QueryContext.createRoot(environment));
+  /**
+   * Binds the query of a statement. An error is a {@link BindException} or one of Calcite's.
+   *
+   * @param currentTimeCalls receives each call of a function such as CURRENT_TIMESTAMP
+   */
+  public static BoundQuery bindStatement(
+      SqlNode query, Environment environment, Consumer<SqlCall> currentTimeCalls) {
+    return bindQuery(query, QueryContext.createRoot(environment, currentTimeCalls));
   }
 
   static BoundQuery bindQuery(SqlNode query, QueryContext context) {
+    Cancellation.checkInterrupt();
     return switch (query.getKind()) {
       case SELECT -> new SelectBinder((SqlSelect) query, context).bindSelect(null);
       case ORDER_BY -> bindOrderedQuery(((SqlOrderBy) query).query, (SqlOrderBy) query, context);

@@ -3,6 +3,8 @@ package dev.keelson.planner.binder;
 import dev.keelson.planner.logical.Nodes;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
+import org.apache.calcite.sql.SqlCall;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,13 +17,15 @@ import org.jspecify.annotations.Nullable;
 record QueryContext(
     Environment environment,
     ScalarConverter converter,
+    Consumer<SqlCall> currentTimeCalls,
     @Nullable Scope outerScope,
     Parameters parameters,
     List<CommonTable> commonTables) {
-  static QueryContext createRoot(Environment environment) {
+  static QueryContext createRoot(Environment environment, Consumer<SqlCall> currentTimeCalls) {
     return new QueryContext(
         environment,
         new ScalarConverter(environment.getOperators()),
+        currentTimeCalls,
         null,
         new Parameters(null),
         List.of());
@@ -31,6 +35,7 @@ record QueryContext(
     return new QueryContext(
         environment,
         converter,
+        currentTimeCalls,
         outerScope,
         parameters,
         Nodes.concatenate(commonTables, List.of(table)));
@@ -43,6 +48,6 @@ record QueryContext(
   }
 
   Scope createScope(Namespace namespace) {
-    return new Scope(this, namespace, new NamedWindows(List.of()), List.of(), _ -> true);
+    return new Scope(this, namespace, new NamedWindows(List.of()), List.of(), _ -> true, false);
   }
 }

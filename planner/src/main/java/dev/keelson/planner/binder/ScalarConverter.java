@@ -94,6 +94,7 @@ final class ScalarConverter {
 
     @Override
     public RelDataType deriveType(SqlValidatorScope scope, SqlNode node) {
+      Cancellation.checkInterrupt();
       return node instanceof BoundValue bound
           ? bound.getValue().getType()
           : super.deriveType(scope, node);

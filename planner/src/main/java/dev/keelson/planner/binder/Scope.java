@@ -3,6 +3,7 @@ package dev.keelson.planner.binder;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.sql.SqlIdentifier;
 
@@ -11,19 +12,27 @@ import org.apache.calcite.sql.SqlIdentifier;
  *
  * @param aliases the outputs of the select list, if the clause may read them
  * @param hidesAlias whether an input column takes precedence over an alias of the same name
+ * @param aliasHidesOuterColumn whether an alias takes precedence over a column of an outer query
  */
 record Scope(
     QueryContext context,
     Namespace namespace,
     NamedWindows windows,
     List<Column> aliases,
-    Predicate<Column> hidesAlias) {
+    Predicate<Column> hidesAlias,
+    boolean aliasHidesOuterColumn) {
+  /** Returns the scope of ORDER BY and QUALIFY, which follow the select list. */
+  Scope preferAliases(List<Column> outputs) {
+    return new Scope(context, namespace, windows, outputs, _ -> false, true);
+  }
+
+  /** Returns a scope in which a name that is valid in standard SQL never refers to an alias. */
   Scope addAliases(List<Column> outputs, Predicate<Column> inputHidesAlias) {
-    return new Scope(context, namespace, windows, outputs, inputHidesAlias);
+    return new Scope(context, namespace, windows, outputs, inputHidesAlias, false);
   }
 
   Scope addWindows(NamedWindows definitions) {
-    return new Scope(context, namespace, definitions, aliases, hidesAlias);
+    return new Scope(context, namespace, definitions, aliases, hidesAlias, aliasHidesOuterColumn);
   }
 
   /** Returns the context of a query that is nested in this clause. */
@@ -33,24 +42,38 @@ record Scope(
 
   QueryContext createInnerContext(Parameters parameters) {
     return new QueryContext(
-        context.environment(), context.converter(), this, parameters, context.commonTables());
+        context.environment(),
+        context.converter(),
+        context.currentTimeCalls(),
+        this,
+        parameters,
+        context.commonTables());
   }
 
   /**
    * In {@code a.b}, {@code a} is a table if there is one with that column, or else a ROW column.
    */
   RexNode resolveName(SqlIdentifier name) {
-    return findValue(name, /* isQualified= */ true)
-        .or(() -> findValue(name, /* isQualified= */ false))
+    return Stream.of(Lookup.values())
+        .flatMap(lookup -> findValue(name, lookup).stream())
+        .findFirst()
         .orElseThrow(() -> Column.createNotFoundError(name));
   }
 
-  private Optional<RexNode> findValue(SqlIdentifier name, boolean isQualified) {
+  /** The meanings of a name, in the order in which each is tried on all enclosing scopes. */
+  private enum Lookup {
+    QUALIFIED_COLUMN,
+    COLUMN,
+    COLUMN_OR_ALIAS
+  }
+
+  private Optional<RexNode> findValue(SqlIdentifier name, Lookup lookup) {
+    boolean isQualified = lookup == Lookup.QUALIFIED_COLUMN;
     Optional<Column> column =
-        isQualified ? findQualifiedColumn(name) : findColumn(name.getComponent(0));
+        isQualified ? findQualifiedColumn(name) : findColumn(name.getComponent(0), lookup);
     if (column.isEmpty()) {
       return Optional.ofNullable(context.outerScope())
-          .flatMap(outerScope -> outerScope.findValue(name, isQualified))
+          .flatMap(outerScope -> outerScope.findValue(name, lookup))
           .map(context.parameters()::addParameter);
     }
     RexNode value = ColumnReference.attachIdentifier(column.get().value(), name);
@@ -67,9 +90,12 @@ record Scope(
         .flatMap(table -> Column.findColumn(table.columns(), name.getComponent(1)));
   }
 
-  private Optional<Column> findColumn(SqlIdentifier name) {
+  private Optional<Column> findColumn(SqlIdentifier name, Lookup lookup) {
     List<Column> inputs =
         namespace.columns().stream().filter(column -> column.hasName(name.getSimple())).toList();
+    if (inputs.isEmpty() && lookup == Lookup.COLUMN && !aliasHidesOuterColumn) {
+      return Optional.empty();
+    }
     return inputs.size() == 1 && hidesAlias.test(inputs.getFirst())
         ? Optional.of(inputs.getFirst())
         : Column.findColumn(aliases, name).or(() -> Column.findColumn(inputs, name));

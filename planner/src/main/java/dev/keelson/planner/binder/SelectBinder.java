@@ -51,8 +51,7 @@ final class SelectBinder {
           ExpressionBinder.requireScalar(
               new ExpressionBinder(scope).bindCondition(where, "WHERE"), "WHERE"));
     }
-    ExpressionBinder outputExpressions =
-        new ExpressionBinder(scope.addAliases(outputs, _ -> false));
+    ExpressionBinder outputExpressions = new ExpressionBinder(scope.preferAliases(outputs));
     List<SortItem> sortItems = orderBy == null ? List.of() : SortItem.parseItems(orderBy.orderList);
     List<Integer> sortFields =
         sortItems.stream().map(item -> addSortKey(item.key(), outputExpressions)).toList();
@@ -60,9 +59,7 @@ final class SelectBinder {
     if (qualify != null) {
       values.add(outputExpressions.bindCondition(qualify, "QUALIFY"));
     }
-    if (select.getGroup() != null
-        || select.getHaving() != null
-        || !RexNodes.findCalls(values, Operation.Aggregation.class).isEmpty()) {
+    if (isAggregation()) {
       addAggregate();
     }
     if (qualify != null) {
@@ -101,6 +98,18 @@ final class SelectBinder {
           key, "With SELECT DISTINCT, each key of ORDER BY must be in the select list");
     }
     return index;
+  }
+
+  /** An aggregate in the WINDOW clause counts even if no function uses its window. */
+  private boolean isAggregation() {
+    List<RexNode> windowKeys =
+        scope.windows().listKeys().stream()
+            .map(new ExpressionBinder(scope)::bindExpression)
+            .toList();
+    return select.getGroup() != null
+        || select.getHaving() != null
+        || !RexNodes.findCalls(Nodes.concatenate(values, windowKeys), Operation.Aggregation.class)
+            .isEmpty();
   }
 
   private void addAggregate() {

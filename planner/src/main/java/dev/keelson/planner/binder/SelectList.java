@@ -1,6 +1,7 @@
 package dev.keelson.planner.binder;
 
 import dev.keelson.columnar.Cancellation;
+import org.apache.calcite.rex.RexFieldAccess;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -69,11 +70,22 @@ final class SelectList {
           addStarColumns(
               replaceColumns(expandStar(replace.getStarIdentifier()), replace.getReplaceList()));
       default -> {
+        RexNode value = expressions.bindExpression(SqlUtil.stripAs(item));
         String name = SqlValidatorUtil.alias(item, outputs.size());
-        usedNames.add(name);
-        outputs.add(new Column(name, expressions.bindExpression(SqlUtil.stripAs(item))));
+        outputs.add(new Column(item instanceof SqlIdentifier ? findDeclaredName(name, value) : name, value));
+        usedNames.add(outputs.getLast().name());
       }
     }
+  }
+
+  /** An output without an alias has the letter case of its column's declaration. */
+  private String findDeclaredName(String name, RexNode value) {
+    if (value instanceof RexFieldAccess access) {
+      return access.getField().getName();
+    }
+    return scope.namespace().listAllColumns().stream()
+        .filter(column -> column.hasName(name) && column.value().equals(value))
+        .map(Column::name).findFirst().orElse(name);
   }
 
   /** A repeated name gets a numeric suffix, so that a view can select all columns of a join. */

@@ -109,7 +109,7 @@ final class SubqueryBinder {
       }
       RexNode candidate = expressions.bindExpression(candidates.getFirst());
       if (SqlTypeUtil.isArray(candidate.getType())) {
-        return compareWithArray(comparison, value, new BoundValue(candidate, position));
+        return compareWithArray(comparison, value, candidates.getFirst());
       }
     }
     return compareWithList(comparison, value, candidates);
@@ -134,7 +134,7 @@ final class SubqueryBinder {
             List.of(SqlIdentifier.star(position)),
             SqlStdOperatorTable.UNNEST.createCall(position, array),
             null);
-    return converter.convertExpression(
+    return expressions.bindExpression(
         SqlCase.createSwitched(
             position,
             null,

@@ -1,5 +1,6 @@
 package dev.keelson.planner.job;
 
+import com.google.common.base.Splitter;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
@@ -7,6 +8,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.execution.stream.SourceFilter;
 import dev.keelson.planner.ScriptRequest;
+import dev.keelson.planner.SqlException;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
@@ -34,6 +36,7 @@ import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.planner.PinnedSplit;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.TableSink;
+import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.TableSource;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -41,9 +44,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the statements of one script in order, and plans the job that they define. */
@@ -57,7 +63,16 @@ public final class JobCompiler {
   private final JobSettings.Builder settings = JobSettings.newBuilder();
   private final JobOutputs outputs;
   private final UserJars jars;
+  private final StaleReadCheck staleReads = new StaleReadCheck(scanSources);
+  private final ScriptOptions options = new ScriptOptions();
+
+  /** The errors to report if the job turns out to be a stream job. */
+  private final List<SqlException> streamErrors = new ArrayList<>();
+
   private @Nullable Token analyzedStatement;
+
+  /** EXPLAIN is a batch job even if its statement would be a stream job. */
+  private boolean hasExplain;
 
   public JobCompiler(ScriptRequest request, ConnectorContext context) {
     this.request = request;
@@ -78,23 +93,29 @@ public final class JobCompiler {
             });
     Map<String, String> overrides = new TreeMap<>(request.definitions());
     overrides.keySet().removeIf(key -> variableKeys.contains(key) && !JobOptions.isOption(key));
-    overrides.forEach(JobOptions::validateOption);
+    overrides.forEach(options::addOverride);
 
     statements.forEach(statement -> applyStatement(statement, outputs));
     tables.forEach(Table::validateIfUnused);
-    settings.putAllOptions(overrides).setSubmissionTimeMicros(request.submissionTimeMicros());
+    settings
+        .putAllOptions(options.getValues())
+        .setSubmissionTimeMicros(request.submissionTimeMicros());
     return planJob();
   }
 
   private void applyStatement(Statement statement, JobOutputs target) {
     Token subject = statement.subject();
     switch (statement) {
-      case Statement.SetOption(Token key, String value) ->
-          settings.putOptions(
-              key.value(), key.reportErrors(() -> JobOptions.validateOption(key.value(), value)));
+      case Statement.SetOption option -> options.addStatement(option);
       case Statement.CreateTable declaration -> {
         if (acceptName(subject, declaration.conflictPolicy())) {
-          Table table = new Table(subject, resolvePaths(declaration), connectors, scanSources);
+          Table table =
+              new Table(
+                  subject,
+                  resolvePaths(declaration),
+                  declaration.conflictPolicy() == ConflictPolicy.REPLACE && !request.resumesUnchangedScript(),
+                  connectors,
+                  scanSources);
           tables.add(table);
           catalog.putRelation(subject.value(), table);
         }
@@ -102,7 +123,8 @@ public final class JobCompiler {
       case Statement.CreateTableAs create -> createTableAs(create, target);
       case Statement.CreateView view -> createView(view);
       case Statement.Insert insert -> insertRows(insert, target);
-      case Statement.Select select -> target.addResult(compileQuery(select.query(), "query"));
+      case Statement.Select select ->
+          target.addResult(compileOutput(subject, select.query(), "query"));
       case Statement.Explain explain when explain.isAnalysis() -> {
         analyzedStatement = subject;
         applyStatement(explain.statement(), target);
@@ -138,6 +160,13 @@ public final class JobCompiler {
   }
 
   private TableDefinition resolvePaths(Statement.CreateTable declaration) {
+    if (declaration.table().getPartitionColumnsCount() > 0
+        && !declaration.table().containsOptions(TableOptions.PATH)) {
+      throw declaration
+          .subject()
+          .createError(
+              ErrorCode.UNSUPPORTED, "PARTITIONED BY applies only to a table that has a 'path'");
+    }
     return declaration
         .subject()
         .reportErrors(
@@ -147,7 +176,15 @@ public final class JobCompiler {
   }
 
   private View compileQuery(QueryText query, String name) {
-    return QueryCompiler.compileQuery(query, name, catalog, request.submissionTimeMicros());
+    return QueryCompiler.compileQuery(
+        query, name, catalog, request.submissionTimeMicros(), streamErrors::add);
+  }
+
+  /** Compiles the query of a statement that returns or writes rows. */
+  private View compileOutput(Token statement, QueryText query, String name) {
+    View rows = compileQuery(query, name);
+    staleReads.checkQuery(statement, rows.node());
+    return rows;
   }
 
   private void createView(Statement.CreateView statement) {
@@ -174,9 +211,11 @@ public final class JobCompiler {
             resolvePaths(statement.declaration()),
             policy == ConflictPolicy.REPLACE ? Mode.REPLACE : Mode.CREATE,
             List.of(),
-            compileQuery(statement.query(), name.value()));
+            compileOutput(name, statement.query(), name.value()));
     if (target.equals(outputs)) {
       catalog.putRelation(name.value(), rows);
+      staleReads.addWrite(name, resolvePaths(statement.declaration()));
+      staleReads.addCreatedTable(rows.node());
     }
   }
 
@@ -187,15 +226,22 @@ public final class JobCompiler {
           ErrorCode.INVALID_SQL,
           "%s is not a table that CREATE TABLE ... WITH has declared".formatted(name.value()));
     }
+    Mode mode = table.getSinkMode(insert.isOverwrite());
+    TableDefinition definition = table.getSinkDefinition();
     target.addSink(
         name,
-        table.getSinkDefinition(),
-        insert.isOverwrite() ? Mode.OVERWRITE : Mode.APPEND,
+        definition,
+        mode,
         insert.columnNames(),
-        compileQuery(insert.query(), name.value()));
+        compileOutput(name, insert.query(), name.value()));
+    if (target.equals(outputs)) {
+      table.markWritten();
+      staleReads.addWrite(name, definition);
+    }
   }
 
   private View explainStatement(Statement statement) {
+    hasExplain = true;
     JobOutputs explained = new JobOutputs(connectors);
     applyStatement(statement, explained);
     // The optimizer changes nodes in place, and the job may also use the statement's views.
@@ -241,6 +287,10 @@ public final class JobCompiler {
           ErrorCode.UNSUPPORTED,
           "EXPLAIN ANALYZE expects bounded tables, and no other query or output in its script");
     }
+    // A refusal would strand the state of a job that an earlier version accepted.
+    if (!request.resumesUnchangedScript()) {
+      refuseIneffectiveClauses(plan, isStream);
+    }
     if (isStream) {
       if (plan.listNodes().stream().anyMatch(node -> node.getOperator().hasRecursion())) {
         throw new KeelsonException(ErrorCode.UNSUPPORTED, "A stream job cannot use WITH RECURSIVE");
@@ -269,6 +319,45 @@ public final class JobCompiler {
           .addAllColumns(TypeCodec.encodeFields(StageProfiles.RESULT_COLUMNS));
     }
     return job.setBatchPlannerState(state.encodeState()).build();
+  }
+
+  /**
+   * A stream job never sees a change of a bounded table, so the script must say that it means that.
+   */
+  private void validateSnapshotTables(LogicalPlan plan) {
+    Set<String> snapshotNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    Splitter.on(',')
+        .trimResults()
+        .split(settings.getOptionsOrDefault(JobOptions.SNAPSHOT_TABLES, ""))
+        .forEach(snapshotNames::add);
+    Set<TableSource> scannedSources =
+        plan.listNodes().stream()
+            .map(scanSources::get)
+            .filter(Objects::nonNull)
+            .collect(Collectors.toSet());
+    for (Table table : tables) {
+      Token name = table.getName();
+      if (table.isReadAsSnapshot(scannedSources) && !snapshotNames.contains(name.value())) {
+        throw name.createError(
+            ErrorCode.UNSUPPORTED,
+            ("A stream job reads the bounded table %s once, at submission, and never sees a later change. "
+                    + "If that is intended, list the table in SET '%s' = '%1$s'")
+                .formatted(name.value(), JobOptions.SNAPSHOT_TABLES));
+      }
+    }
+  }
+
+  private void refuseIneffectiveClauses(LogicalPlan plan, boolean isStream) {
+    if (!hasExplain) {
+      options.validateJobKind(isStream);
+      tables.forEach(Table::validateUse);
+    }
+    if (isStream) {
+      if (!streamErrors.isEmpty()) {
+        throw streamErrors.getFirst();
+      }
+      validateSnapshotTables(plan);
+    }
   }
 
   /** Adds the sink of the dead-letter table to the outputs, if the job has one, and returns it. */

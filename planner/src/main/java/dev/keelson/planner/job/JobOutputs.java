@@ -101,6 +101,12 @@ final class JobOutputs {
       roots.add(node);
     } else if (mode == Mode.APPEND
         && earlier.getDefinition().getTable().equals(definition.getTable())) {
+      if (earlier.getDefinition().getMode() == Mode.OVERWRITE) {
+        throw name.createError(
+            ErrorCode.UNSUPPORTED,
+            "Line %d overwrites %s, so this INSERT would also replace the partitions that it writes; use one statement with UNION ALL"
+                .formatted(earlier.name().line(), identity));
+      }
       earlier.node().setInput(0, Nodes.createUnion(List.of(earlier.node().getInput(0), rows)));
     } else {
       throw name.createError(

@@ -13,29 +13,39 @@ import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ScanNode;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.TableSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A declared table. Its source is created on first use, and then pins one version. */
 final class Table implements Relation {
   private final Token name;
   private final TableDefinition definition;
+
+  /** Whether the declaration has OR REPLACE, so that the job replaces the stored table. */
+  private final boolean isReplaced;
+
   private final ConnectorRegistry connectors;
   private final Map<LogicalNode, TableSource> scanSources;
   private @Nullable TableSource source;
   private @Nullable List<Field> columns;
   private boolean isUsed;
+  private boolean isRead;
+  private boolean isWritten;
 
   /** Creates a table that records the source of each of its scans in {@code scanSources}. */
   Table(
       Token name,
       TableDefinition definition,
+      boolean isReplaced,
       ConnectorRegistry connectors,
       Map<LogicalNode, TableSource> scanSources) {
     this.name = name;
     this.definition = definition;
+    this.isReplaced = isReplaced;
     this.connectors = connectors;
     this.scanSources = scanSources;
   }
@@ -55,6 +65,13 @@ final class Table implements Relation {
   /** Each reference has its own scan, with its own columns and splits. */
   @Override
   public LogicalNode getNode() {
+    if (isReplaced) {
+      throw name.createError(
+          ErrorCode.UNSUPPORTED,
+          "The script both replaces and reads table %s; use CREATE OR REPLACE TABLE ... AS"
+              .formatted(name.value()));
+    }
+    isRead = true;
     ScanNode.Builder scan =
         ScanNode.newBuilder()
             .setTable(withColumns(definition, getColumns()))
@@ -65,6 +82,40 @@ final class Table implements Relation {
             TypeCodec.encodeTypes(getColumns().stream().map(Field::type).toList()));
     scanSources.put(node, getSource());
     return node.setName(name.value());
+  }
+
+  private void validateSourceKey() {
+    boolean isLog = getSource() instanceof TableSource.Unbounded || hasConnector("kafka");
+    if (isLog && definition.getPrimaryKeyCount() > 0) {
+      throw name.createError(
+          ErrorCode.UNSUPPORTED,
+          ("Table %s has a PRIMARY KEY, but each of its records is read as a new row, not as an upsert. "
+                  + "Remove the key, and select the latest row of each key with ROW_NUMBER")
+              .formatted(name.value()));
+    }
+  }
+
+  /** Returns whether the script reads one version of a stored table, which may change later. */
+  boolean isReadAsSnapshot(Set<TableSource> scannedSources) {
+    return source instanceof TableSource.Bounded
+        && scannedSources.contains(source)
+        && !hasConnector("range");
+  }
+
+  private boolean hasConnector(String connectorName) {
+    return connectorName.equals(definition.getOptionsMap().get(TableOptions.CONNECTOR));
+  }
+
+  void markWritten() {
+    isWritten = true;
+  }
+
+  /** Returns the mode of the next INSERT. The first one replaces a table that has OR REPLACE. */
+  SinkDefinition.Mode getSinkMode(boolean isOverwrite) {
+    if (isReplaced && !isWritten) {
+      return SinkDefinition.Mode.REPLACE;
+    }
+    return isOverwrite ? SinkDefinition.Mode.OVERWRITE : SinkDefinition.Mode.APPEND;
   }
 
   private TableSource getSource() {
@@ -81,7 +132,7 @@ final class Table implements Relation {
    */
   TableDefinition getSinkDefinition() {
     isUsed = true;
-    if (definition.getColumnsCount() > 0) {
+    if (isReplaced || definition.getColumnsCount() > 0) {
       return definition;
     }
     try {
@@ -91,6 +142,19 @@ final class Table implements Relation {
         return definition;
       }
       throw e;
+    }
+  }
+
+  /** Refuses a clause of the declaration that has no effect on how the script uses the table. */
+  void validateUse() {
+if (isRead) {
+validateSourceKey();
+}
+    if (isReplaced && !isWritten) {
+      throw name.createError(
+          ErrorCode.UNSUPPORTED,
+          "CREATE OR REPLACE TABLE needs AS or an INSERT that gives the new rows of %s; CREATE TABLE only declares a table"
+              .formatted(name.value()));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.planner.relational;
 
+import dev.keelson.columnar.Cancellation;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -104,6 +105,7 @@ public final class RexNodes {
   /** Replaces the outermost subexpressions for which {@code findReplacement} has a value. */
   public static RexNode replaceNodes(
       RexNode node, Function<RexNode, Optional<RexNode>> findReplacement) {
+    Cancellation.checkInterrupt();
     Optional<RexNode> replacement = findReplacement.apply(node);
     if (replacement.isPresent()) {
       return replacement.get();

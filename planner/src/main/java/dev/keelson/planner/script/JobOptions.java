@@ -26,6 +26,7 @@ public final class JobOptions {
   public static final String STATE_RETENTION = "stream.state.retention";
   public static final String IDLE_TIMEOUT = "table.exec.source.idle-timeout";
   public static final String RELOAD_TABLES = "stream.resume.reload-tables";
+  public static final String SNAPSHOT_TABLES = "stream.snapshot-tables";
   public static final String DEAD_LETTER_TABLE = "stream.dead-letter-table";
   public static final String MAX_CLOCK_SKEW = "stream.watermark.max-clock-skew";
   public static final String WATERMARK_RESET = "stream.watermark.reset-to";
@@ -64,6 +65,9 @@ public final class JobOptions {
                   "a timestamp such as 2024-01-31 12:00:00",
                   value -> parseTimestampMicros(value).isPresent())),
           Map.entry(REJECTED_ROWS, requireChoice("fail", "skip")),
+          Map.entry(
+              SNAPSHOT_TABLES,
+              new Rule("names of tables, separated by commas", value -> !value.isBlank())),
           Map.entry(DEAD_LETTER_TABLE, new Rule("the name of a table", value -> !value.isBlank())));
 
   private JobOptions() {}
@@ -100,6 +104,11 @@ public final class JobOptions {
     } catch (DateTimeException | ArithmeticException e) {
       return OptionalLong.empty();
     }
+  }
+
+  /** A key starts with "job." if every job reads it, and with "batch." if no stream job does. */
+  public static boolean appliesToJobKind(String key, boolean isStream) {
+    return key.startsWith("job.") || key.startsWith("batch.") != isStream;
   }
 
   public static boolean isOption(String key) {

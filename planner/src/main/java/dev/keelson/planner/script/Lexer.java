@@ -14,6 +14,7 @@ import java.util.regex.Pattern;
 /** Splits a script into tokens, and replaces {@code ${key}} in its string literals. */
 final class Lexer {
   private static final Pattern VARIABLE = Pattern.compile("\\$\\{(?!env:)([\\w.-]+)}");
+  private static final Pattern NUMBER_PART = Pattern.compile("\\d+([eE]\\d*)?");
   private static final char BYTE_ORDER_MARK = '\uFEFF';
   private static final int MAX_NESTING_DEPTH = 200;
   private static final int MAX_NUMBER_LENGTH = 2000;
@@ -64,6 +65,9 @@ final class Lexer {
       if (end < 0) {
         throw createError(ErrorCode.SYNTAX_ERROR, "The comment has no closing */");
       }
+      if (script.startsWith("/*+", offset)) {
+        validateHints(script.substring(offset, end));
+      }
       return consumeTrivia(end + 2);
     }
     int end = offset + 1;
@@ -89,11 +93,26 @@ final class Lexer {
           "A number has more than %d digits".formatted(MAX_NUMBER_LENGTH));
     }
     String text = script.substring(offset, end);
+    if (Character.isDigit(first) && !NUMBER_PART.matcher(text).matches()) {
+      // The query parser would read the rest of 10L or 0x1F as an alias.
+      throw createError(
+          ErrorCode.SYNTAX_ERROR, "A letter or an underscore directly follows a number");
+    }
     countOperator(text);
     return consumeToken(isWordPart(first) ? Kind.WORD : Kind.SYMBOL, text, text, end);
   }
 
-  /** Calcite's parser takes quadratic time in the length of an expression without parentheses. */
+  private void validateHints(String comment) {
+    Optional<String> hint = Hints.findUnsupportedHint(comment);
+    if (hint.isPresent()) {
+      throw createError(
+          ErrorCode.UNSUPPORTED,
+          "The hint %s is not supported; give a table's options in CREATE TABLE and a job's in SET"
+              .formatted(hint.get()));
+    }
+  }
+
+  /** Each operator of an expression without parentheses adds a level to its syntax tree. */
   private void countOperator(String text) {
     int depth = Math.max(0, nestingDepth);
     if (EXPRESSION_START.matcher(text).matches()) {
@@ -124,7 +143,21 @@ final class Lexer {
       return consumeToken(Kind.QUOTED_IDENTIFIER, value, addQuotes(value, "\""), end);
     }
     String resolvedValue = replaceVariables(value);
+    if (isEscapeString() && (resolvedValue + "'").replace("\\\\", "").contains("\\'")) {
+      // The query parser would end this string at another quote.
+      throw createError(
+          ErrorCode.UNSUPPORTED, "A backslash before a quote is not supported; write two quotes");
+    }
     return consumeToken(Kind.STRING, resolvedValue, addQuotes(resolvedValue, "'"), end);
+  }
+
+  /**
+   * Returns whether the string at {@link #offset} has the prefix E, which enables backslash
+   * escapes.
+   */
+  private boolean isEscapeString() {
+    return script.regionMatches(true, offset - 1, "E", 0, 1)
+        && (offset == 1 || !isWordPart(script.charAt(offset - 2)));
   }
 
   private static String addQuotes(String value, String quote) {

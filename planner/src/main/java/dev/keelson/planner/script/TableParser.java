@@ -79,8 +79,9 @@ final class TableParser {
   private void parseElement() {
     if (cursor.accept("CONSTRAINT")) {
       cursor.readIdentifier();
-    }
-    if (cursor.accept("PRIMARY", "KEY")) {
+      cursor.expect("PRIMARY", "KEY");
+      setPrimaryKey(readColumnNames());
+    } else if (cursor.accept("PRIMARY", "KEY")) {
       setPrimaryKey(readColumnNames());
     } else if (cursor.accept("WATERMARK", "FOR")) {
       parseWatermark();

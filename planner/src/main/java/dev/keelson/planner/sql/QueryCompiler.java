@@ -15,8 +15,12 @@ import dev.keelson.planner.expression.RexTranslator;
 import dev.keelson.planner.expression.TypeMapping;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.script.QueryText;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import org.apache.calcite.runtime.CalciteContextException;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.parser.SqlParserPos;
 
 /**
@@ -30,16 +34,29 @@ public final class QueryCompiler {
     this.query = query;
   }
 
-  /** Compiles {@code query}. Its new nodes get {@code name}. */
+  /**
+   * Compiles {@code query}. Its new nodes get {@code name}.
+   *
+   * @param streamErrors receives an error if the query is valid only in a batch job
+   */
   public static Relation.View compileQuery(
-      QueryText query, String name, Catalog catalog, long submissionTimeMicros) {
+      QueryText query,
+      String name,
+      Catalog catalog,
+      long submissionTimeMicros,
+      Consumer<SqlException> streamErrors) {
+    List<SqlCall> currentTimeCalls = new ArrayList<>();
     RelTranslator translator =
         new RelTranslator(
             catalog, new RexTranslator(query, submissionTimeMicros, catalog.getUserClassLoader()));
     try {
       SqlNode syntax = QueryParser.parseQuery(query.getSql());
       ExpansionLimit.checkQuery(syntax);
-      BoundQuery bound = QueryBinder.bindStatement(syntax, catalog);
+      BoundQuery bound = QueryBinder.bindStatement(syntax, catalog, currentTimeCalls::add);
+      if (!currentTimeCalls.isEmpty()) {
+        streamErrors.accept(
+            new QueryCompiler(query).createCurrentTimeError(currentTimeCalls.getFirst()));
+      }
       LogicalNode node = translator.translateQuery(bound.relation(), name);
       return new Relation.View(
           bound.columns().stream()
@@ -49,6 +66,17 @@ public final class QueryCompiler {
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       throw new QueryCompiler(query).translateError(e);
     }
+  }
+
+  private SqlException createCurrentTimeError(SqlCall call) {
+    SqlParserPos position = call.getParserPosition();
+    return query.createError(
+        ErrorCode.UNSUPPORTED,
+        position.getLineNum(),
+        position.getColumnNum(),
+        "A stream job has no processing time, so it cannot use %s; use the event's time or a literal"
+            .formatted(call.getOperator().getName()),
+        null);
   }
 
   private KeelsonException translateError(Throwable error) {

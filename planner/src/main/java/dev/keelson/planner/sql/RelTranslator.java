@@ -1,5 +1,6 @@
 package dev.keelson.planner.sql;
 
+import dev.keelson.columnar.Cancellation;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.expression.Coercions;
@@ -78,6 +79,7 @@ final class RelTranslator {
 
   /** Returns a node that emits the fields of {@code relation}, then the domain's columns. */
   LogicalNode translateRelation(BoundRelation relation, Domain domain) {
+    Cancellation.checkInterrupt();
     if (!domain.isEmpty() && !relation.isCorrelated()) {
       return Joins.createJoin(
           JoinNode.Type.INNER,

@@ -1,5 +1,7 @@
 package dev.keelson.planner.sql;
 
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import com.google.common.collect.Lists;
 import dev.keelson.planner.expression.Coercions;
 import dev.keelson.planner.expression.RexTranslator;
@@ -13,6 +15,7 @@ import dev.keelson.planner.relational.SortOrder;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.FrameBound;
+import dev.keelson.protocol.plan.Literal;
 import dev.keelson.protocol.plan.SortKey;
 import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.protocol.plan.WindowCall;
@@ -173,7 +176,18 @@ final class WindowTranslator {
 
   private FrameBound translateBound(Operation.Bound bound) {
     FrameBound.Builder result = FrameBound.newBuilder().setKind(bound.kind());
-    bound.offset().map(scope::translateExpression).ifPresent(result::setOffset);
+    bound.offset().map(this::translateOffset).ifPresent(result::setOffset);
     return result.build();
+  }
+
+  private Expression translateOffset(RexNode node) {
+    Expression offset = scope.translateExpression(node);
+    Literal value = offset.getLiteral();
+    // The stored form of each numeric or interval type has the sign of its value.
+    boolean isValid = value.hasLongValue() ? value.getLongValue() >= 0 : value.hasBytesValue() && value.getBytesValue().byteAt(0) >= 0;
+    if (!isValid) {
+      throw new KeelsonException(ErrorCode.INVALID_SQL, "A frame offset must be a constant of at least 0");
+    }
+    return offset;
   }
 }

@@ -1,0 +1,59 @@
+package dev.keelson.planner.job;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.planner.script.JobOptions;
+import dev.keelson.planner.script.Statement;
+import dev.keelson.planner.script.Token;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The options of one job: those that its SET statements give, and the definitions that override
+ * them.
+ */
+final class ScriptOptions {
+  private final Map<String, String> overrides = new HashMap<>();
+  private final Map<String, Statement.SetOption> statementsByKey = new LinkedHashMap<>();
+
+  void addOverride(String key, String value) {
+    overrides.put(key, JobOptions.validateOption(key, value));
+  }
+
+  void addStatement(Statement.SetOption statement) {
+    Token key = statement.subject();
+    key.reportErrors(() -> JobOptions.validateOption(key.value(), statement.value()));
+    Statement.SetOption earlier = statementsByKey.putIfAbsent(key.value(), statement);
+    if (earlier != null && !earlier.value().equals(statement.value())) {
+      throw key.createError(
+          ErrorCode.INVALID_OPTION,
+          "Line %d sets option '%s' to another value; an option has one value for the whole script"
+              .formatted(earlier.subject().line(), key.value()));
+    }
+  }
+
+  Map<String, String> getValues() {
+    Map<String, String> values = new TreeMap<>(overrides);
+    statementsByKey.forEach((key, statement) -> values.putIfAbsent(key, statement.value()));
+    return values;
+  }
+
+  /** Refuses an option that only the other kind of job reads. */
+  void validateJobKind(boolean isStream) {
+    for (String key : getValues().keySet()) {
+      if (!JobOptions.appliesToJobKind(key, isStream)) {
+        String reason =
+            "Option '%s' has no effect on this job, which is a %s; remove it"
+                .formatted(
+                    key,
+                    isStream ? "stream job" : "batch job because all of its tables are bounded");
+        Statement.SetOption statement = statementsByKey.get(key);
+        throw statement == null
+            ? new KeelsonException(ErrorCode.INVALID_OPTION, reason)
+            : statement.subject().createError(ErrorCode.INVALID_OPTION, reason);
+      }
+    }
+  }
+}

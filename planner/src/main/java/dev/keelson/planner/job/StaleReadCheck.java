@@ -1,0 +1,71 @@
+package dev.keelson.planner.job;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.script.Token;
+import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.TableSource;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Refuses a statement that reads a bounded table that an earlier statement writes. All writes of a
+ * script commit together at its end, so that statement would silently get the old rows.
+ */
+final class StaleReadCheck {
+  /** The options that identify the stored table, which several declarations may name. */
+  private static final List<String> LOCATION_KEYS =
+      List.of("path", "url", "table-name", "properties.bootstrap.servers", "topic");
+
+  private final Map<LogicalNode, TableSource> scanSources;
+  private final Map<List<String>, Token> writersByLocation = new HashMap<>();
+  private final Set<LogicalNode> createdTables = new HashSet<>();
+
+  StaleReadCheck(Map<LogicalNode, TableSource> scanSources) {
+    this.scanSources = scanSources;
+  }
+
+  void addWrite(Token statement, TableDefinition table) {
+    writersByLocation.putIfAbsent(getLocation(table), statement);
+  }
+
+  /** The rows of CREATE TABLE AS are fixed at that statement, whatever is written after it. */
+  void addCreatedTable(LogicalNode rows) {
+    createdTables.add(rows);
+  }
+
+  /** Checks the scans of {@code query}, including those in the views that it reads. */
+  void checkQuery(Token statement, LogicalNode query) {
+    Set<LogicalNode> visitedNodes = new HashSet<>();
+    Deque<LogicalNode> pendingNodes = new ArrayDeque<>(List.of(query));
+    while (!pendingNodes.isEmpty()) {
+      LogicalNode node = pendingNodes.pop();
+      if (!createdTables.contains(node) && visitedNodes.add(node)) {
+        pendingNodes.addAll(node.getInputs());
+        if (scanSources.get(node) instanceof TableSource.Bounded) {
+          checkScan(statement, node.getOperator().getScan().getTable());
+        }
+      }
+    }
+  }
+
+  private void checkScan(Token statement, TableDefinition table) {
+    Token writer = writersByLocation.get(getLocation(table));
+    if (writer != null) {
+      throw statement.createError(
+          ErrorCode.UNSUPPORTED,
+          ("The statement reads table %s, but would not see what line %d writes to it, because a script commits at its end. "
+                  + "For the new rows, define them as a view and read that; for the old rows, move this statement before the write")
+              .formatted(table.getName(), writer.line()));
+    }
+  }
+
+  private static List<String> getLocation(TableDefinition table) {
+    return LOCATION_KEYS.stream().map(key -> table.getOptionsOrDefault(key, "")).toList();
+  }
+}

@@ -1,0 +1,83 @@
+package dev.keelson.planner;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.columnar.ValueText;
+import java.io.IOException;
+import java.nio.file.Path;
+import dev.keelson.protocol.plan.FieldDescriptor;
+import java.sql.SQLException;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Compares precedence, name resolution, joins, subqueries, grouping and windows with PostgreSQL.
+ * The system properties {@code random.first-seed} and {@code random.queries} select the seeds.
+ */
+class QueryStructureTest {
+  @TempDir static Path directory;
+
+  private static PostgresOracle oracle;
+
+  @BeforeAll
+  static void createViews() throws IOException, SQLException {
+    oracle = new PostgresOracle(directory);
+    oracle.createView(
+        "t1",
+        "SELECT * FROM (VALUES (1, 1), (1, 1), (1, 3), (2, 0), (3, NULL), (NULL, 2)) t(k, a)");
+    oracle.createView(
+        "t2", "SELECT * FROM (VALUES (1, 2), (2, 2), (2, NULL), (4, 1), (NULL, NULL)) t(k, b)");
+    oracle.createView("t3", "SELECT * FROM (VALUES (0, 3), (2, 1), (4, 4), (NULL, 0)) t(k, c)");
+  }
+
+  @AfterAll
+  static void closeOracle() throws IOException, SQLException {
+    oracle.close();
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvFileSource(
+      resources = "/structure/postgres_queries.txt",
+      delimiter = ';',
+      quoteCharacter = '`')
+  void givesSameRowsAsPostgres(String query) {
+    oracle.assertSameRows(query);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvFileSource(
+      resources = "/structure/dialect_results.txt",
+      delimiterString = " => ",
+      quoteCharacter = '`')
+  void givesExpectedRows(String query, String expectedRows) {
+    assertThat(ValueText.formatValue(LocalJobRunner.runScript(query, directory).getRows()))
+        .isEqualTo(expectedRows);
+  }
+
+  @Test
+  void namesOutputsAfterTheirDeclarations() {
+    String query = "SELECT ID, a.LANE, 1, * FROM (SELECT 1 AS Id, 2 AS Lane) a";
+
+    assertThat(LocalJobRunner.planScript(query, Map.of(), directory).getResults(0).getColumnsList())
+        .extracting(FieldDescriptor::getName)
+        .containsExactly("Id", "Lane", "EXPR$2", "Id0", "Lane0");
+  }
+
+  static LongStream generateSeeds() {
+    long firstSeed = Long.getLong("random.first-seed", 0);
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("random.queries", 300));
+  }
+
+  @ParameterizedTest
+  @MethodSource("generateSeeds")
+  void givesSameRowsForGeneratedQuery(long seed) {
+    oracle.assertSameRows(new StructureGenerator(seed).generateStatement());
+  }
+}

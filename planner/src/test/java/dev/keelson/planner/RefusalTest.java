@@ -1,0 +1,83 @@
+package dev.keelson.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.protocol.plan.SinkDefinition;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
+
+/** A construct that would have no effect, or another than it says, is refused at its position. */
+class RefusalTest {
+  private static final String DECLARATIONS =
+      """
+      CREATE TABLE events (id INT, t TIMESTAMP) WITH ('connector' = 'filesystem', 'path' = 'events',
+        'format' = 'json', 'source.monitor-interval' = '1 s');
+      CREATE TABLE rates (id INT) WITH ('connector' = 'filesystem', 'path' = 'rates', 'format' = 'json');
+      CREATE TABLE output (id INT) WITH ('connector' = 'delta', 'path' = 'output');
+      """;
+
+  @TempDir static Path directory;
+
+  @BeforeAll
+  static void createTables() throws IOException {
+    for (String name : List.of("events", "rates")) {
+      Files.writeString(
+          Files.createDirectory(directory.resolve(name)).resolve("0.json"), "{\"id\":1}\n");
+    }
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvFileSource(
+      resources = "/structure/refusals.txt",
+      delimiterString = " => ",
+      quoteCharacter = '`')
+  void refusesScriptAtPosition(String markedScript, String reason) {
+    String script = DECLARATIONS + markedScript.replace("^", "");
+
+    assertThatThrownBy(
+            () -> LocalJobRunner.planScript(script, Map.of(), directory), "%s", markedScript)
+        .hasMessageStartingWith("line 5, column %d: ", markedScript.indexOf('^') + 1)
+        .hasMessageContaining(reason);
+  }
+
+  @Test
+  void joinsStreamWithDeclaredSnapshot() {
+    String script = DECLARATIONS + "INSERT INTO output SELECT id FROM events JOIN rates USING (id)";
+
+    assertThat(
+            LocalJobRunner.planScript(script, Map.of("stream.snapshot-tables", "RATES"), directory)
+                .hasStream())
+        .isTrue();
+  }
+
+  @Test
+  void replacesTableWithRowsOfAllInserts() {
+    LocalJobRunner.JobResult job =
+        LocalJobRunner.runScript(
+            """
+            CREATE OR REPLACE TABLE z (id INT) WITH ('connector' = 'delta', 'path' = 'z');
+            INSERT INTO z VALUES (1); INSERT INTO z VALUES (2)""",
+            directory);
+
+    assertThat(job.plan().getSinksList())
+        .extracting(SinkDefinition::getMode)
+        .containsExactly(SinkDefinition.Mode.REPLACE);
+    assertThat(job.sinks().get(0)).containsExactlyInAnyOrder(List.of(1), List.of(2));
+  }
+
+  @Test
+  void neverReadsStringAsOperator() {
+    assertThatThrownBy(() -> LocalJobRunner.runScript("SELECT 7 * '$div' * 2", directory))
+        .isInstanceOf(KeelsonException.class);
+  }
+}
