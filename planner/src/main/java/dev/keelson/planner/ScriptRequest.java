@@ -18,7 +18,8 @@ public record ScriptRequest(
     Map<String, String> definitions,
     String baseDirectory,
     long submissionTimeMicros,
-    List<String> resumedOperatorIds, boolean resumesUnchangedScript) {
+    List<String> resumedOperatorIds,
+    boolean resumesUnchangedScript) {
   /** Creates a request that resumes no job. */
   public ScriptRequest(
       String jobId,

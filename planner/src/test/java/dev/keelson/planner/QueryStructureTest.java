@@ -1,17 +1,17 @@
 package dev.keelson.planner;
 
-import java.util.Map;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.columnar.ValueText;
+import dev.keelson.protocol.plan.FieldDescriptor;
 import java.io.IOException;
 import java.nio.file.Path;
-import dev.keelson.protocol.plan.FieldDescriptor;
 import java.sql.SQLException;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;

@@ -206,8 +206,7 @@ final class StreamFaultTest extends ServiceClusterFixture {
 
   @ParameterizedTest
   @CsvSource({"jdbc", "delta"})
-  void resumesWithTheBoundedRowsThatItsStateWasJoinedWith(String connector)
-      throws Exception {
+  void resumesWithTheBoundedRowsThatItsStateWasJoinedWith(String connector) throws Exception {
     String table =
         "CREATE TABLE lanes (lane INT) WITH ('connector' = '%s', %s);"
             .formatted(

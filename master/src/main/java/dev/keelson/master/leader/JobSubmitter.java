@@ -176,7 +176,8 @@ public final class JobSubmitter {
             request.options(),
             Objects.requireNonNullElse(request.baseDirectory(), "/"),
             ChronoUnit.MICROS.between(Instant.EPOCH, now),
-            StatefulOperator.listIds(checkpoint), streamAdmission.resumesUnchangedScript(request));
+            StatefulOperator.listIds(checkpoint),
+            streamAdmission.resumesUnchangedScript(request));
     JobPlan plan =
         inputPinner.pinInputs(session -> planJob(script, session, pins, requester), requester);
     PlanSizes.checkPlan(plan, shape.map(ClusterShape::workerCount).orElse(1));

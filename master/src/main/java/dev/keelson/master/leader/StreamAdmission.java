@@ -52,7 +52,9 @@ final class StreamAdmission {
 
   boolean resumesUnchangedScript(SubmitJobRequest request) {
     String resumedJobId = request.resumeJobId();
-    return resumedJobId != null && new RequestDigests(context.blobs().getKey()).hasSameScript(request, getResumableJob(resumedJobId).getSubmission());
+    return resumedJobId != null
+        && new RequestDigests(context.blobs().getKey())
+            .hasSameScript(request, getResumableJob(resumedJobId).getSubmission());
   }
 
   /** Adds {@code lastCheckpoint} to {@code submission}, and returns what the job is to run. */

@@ -1,17 +1,16 @@
 package dev.keelson.planner.binder;
 
-import dev.keelson.planner.relational.Operation;
-import dev.keelson.planner.relational.RexNodes;
 import dev.keelson.parser.SyntaxOperators;
+import dev.keelson.planner.relational.Operation;
 import dev.keelson.planner.relational.Operation.Bound;
 import dev.keelson.planner.relational.Operation.Frame;
+import dev.keelson.planner.relational.RexNodes;
 import dev.keelson.protocol.plan.FrameBound.Kind;
 import dev.keelson.protocol.plan.WindowCall.Exclusion;
 import dev.keelson.protocol.plan.WindowCall.FrameUnit;
 import java.util.List;
 import java.util.Optional;
 import org.apache.calcite.rel.type.RelDataType;
-import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexWindowExclusion;
 import org.apache.calcite.sql.SqlAggFunction;
@@ -98,7 +97,8 @@ final class FrameBinder {
 
   private RexNode bindOffset(SqlNode node) {
     RexNode offset = expressions.bindExpression(node);
-    if (RexNodes.hasCall(offset, Operation.class) || !RexNodes.findFields(List.of(offset)).isEmpty()) {
+    if (RexNodes.hasCall(offset, Operation.class)
+        || !RexNodes.findFields(List.of(offset)).isEmpty()) {
       throw BindException.createUnsupported(node, "A frame offset that is not a constant");
     }
     if (unit != FrameUnit.RANGE) {

@@ -1,12 +1,12 @@
 package dev.keelson.planner.binder;
 
-import java.util.stream.Stream;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.relational.RexNodes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +28,9 @@ record Namespace(List<Column> columns, List<Table> tables, int fieldCount) {
   }
 
   List<Column> listAllColumns() {
-    return Stream.concat(columns.stream(), tables.stream().flatMap(table -> table.columns().stream())).toList();
+    return Stream.concat(
+            columns.stream(), tables.stream().flatMap(table -> table.columns().stream()))
+        .toList();
   }
 
   Optional<Table> findTable(String name) {

@@ -1,7 +1,6 @@
 package dev.keelson.planner.binder;
 
 import dev.keelson.columnar.Cancellation;
-import org.apache.calcite.rex.RexFieldAccess;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.apache.calcite.rex.RexFieldAccess;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -72,7 +72,9 @@ final class SelectList {
       default -> {
         RexNode value = expressions.bindExpression(SqlUtil.stripAs(item));
         String name = SqlValidatorUtil.alias(item, outputs.size());
-        outputs.add(new Column(item instanceof SqlIdentifier ? findDeclaredName(name, value) : name, value));
+        outputs.add(
+            new Column(
+                item instanceof SqlIdentifier ? findDeclaredName(name, value) : name, value));
         usedNames.add(outputs.getLast().name());
       }
     }
@@ -85,7 +87,9 @@ final class SelectList {
     }
     return scope.namespace().listAllColumns().stream()
         .filter(column -> column.hasName(name) && column.value().equals(value))
-        .map(Column::name).findFirst().orElse(name);
+        .map(Column::name)
+        .findFirst()
+        .orElse(name);
   }
 
   /** A repeated name gets a numeric suffix, so that a view can select all columns of a join. */

@@ -35,8 +35,8 @@ import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.planner.PinnedSplit;
 import dev.keelson.spi.ConnectorContext;
-import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableOptions;
+import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -113,7 +113,8 @@ public final class JobCompiler {
               new Table(
                   subject,
                   resolvePaths(declaration),
-                  declaration.conflictPolicy() == ConflictPolicy.REPLACE && !request.resumesUnchangedScript(),
+                  declaration.conflictPolicy() == ConflictPolicy.REPLACE
+                      && !request.resumesUnchangedScript(),
                   connectors,
                   scanSources);
           tables.add(table);

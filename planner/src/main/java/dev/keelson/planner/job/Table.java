@@ -147,9 +147,9 @@ final class Table implements Relation {
 
   /** Refuses a clause of the declaration that has no effect on how the script uses the table. */
   void validateUse() {
-if (isRead) {
-validateSourceKey();
-}
+    if (isRead) {
+      validateSourceKey();
+    }
     if (isReplaced && !isWritten) {
       throw name.createError(
           ErrorCode.UNSUPPORTED,

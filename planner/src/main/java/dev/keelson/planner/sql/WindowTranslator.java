@@ -1,8 +1,8 @@
 package dev.keelson.planner.sql;
 
+import com.google.common.collect.Lists;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-import com.google.common.collect.Lists;
 import dev.keelson.planner.expression.Coercions;
 import dev.keelson.planner.expression.RexTranslator;
 import dev.keelson.planner.expression.TypeMapping;
@@ -184,9 +184,13 @@ final class WindowTranslator {
     Expression offset = scope.translateExpression(node);
     Literal value = offset.getLiteral();
     // The stored form of each numeric or interval type has the sign of its value.
-    boolean isValid = value.hasLongValue() ? value.getLongValue() >= 0 : value.hasBytesValue() && value.getBytesValue().byteAt(0) >= 0;
+    boolean isValid =
+        value.hasLongValue()
+            ? value.getLongValue() >= 0
+            : value.hasBytesValue() && value.getBytesValue().byteAt(0) >= 0;
     if (!isValid) {
-      throw new KeelsonException(ErrorCode.INVALID_SQL, "A frame offset must be a constant of at least 0");
+      throw new KeelsonException(
+          ErrorCode.INVALID_SQL, "A frame offset must be a constant of at least 0");
     }
     return offset;
   }
