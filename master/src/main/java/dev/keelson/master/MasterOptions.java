@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** The parsed form of {@link MasterConfiguration#options()}; see docs/configuration.md. */
-final class MasterOptions {
+public final class MasterOptions {
   private final Map<String, String> values;
   private final Map<String, String> defaultValues = new TreeMap<>();
 
@@ -74,5 +74,9 @@ final class MasterOptions {
           "Master option '%s' is '%s'; expected %s".formatted(key, value, expectation));
     }
     return value;
+  }
+
+  public static LeaderSettings createDefaultLeaderSettings() {
+    return new MasterOptions(Map.of()).leaderSettings;
   }
 }

@@ -3,7 +3,6 @@ package dev.keelson.master.leader;
 import com.google.protobuf.ByteString;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.Retrier;
-import dev.keelson.master.planning.PlanningSupervisor;
 import dev.keelson.master.scheduler.BatchScheduler;
 import dev.keelson.master.scheduler.SchedulerCommand;
 import dev.keelson.master.state.BlobStore;
@@ -170,10 +169,7 @@ final class BatchJobManager {
             request.workerCount(), request.slotCount(), request.taskMemoryBytesPerSlot());
     long startMillis = loop.getNowMillis();
     Optional<PlanStep> step =
-        executor
-            .getPlanningSupervisor()
-            .planNextStep(
-                plannerState, request.statistics(), shape, PlanningSupervisor.Requester.LEADER);
+        executor.getPlanner().planNextStep(plannerState, request.statistics(), shape);
     if (step.isEmpty()) {
       loop.execute(() -> scheduler.skipPlanStep(jobId));
       return;

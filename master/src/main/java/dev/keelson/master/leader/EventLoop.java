@@ -16,41 +16,51 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** The one thread that calls the state machines of an epoch. Events must not block. */
-final class EventLoop implements Executor {
+public final class EventLoop implements Executor {
   // Bounds the delay of timers and assignments while reports keep arriving.
   private static final int MAX_EVENTS_PER_ITERATION = 2000;
 
   private final long epoch;
-  private final long startMillis = System.currentTimeMillis();
-  private final long startNanos = System.nanoTime();
+  private final LongSupplier clock;
   private final Queue<Runnable> events = new ConcurrentLinkedQueue<>();
   private final Map<Thread, CompletableFuture<?>> pendingCalls = new ConcurrentHashMap<>();
-  private final Thread thread;
+  private final Runnable wakeup;
   private volatile boolean started;
   private volatile boolean stopped;
 
-  /** The caller invokes {@link #runEvents} on {@code thread}. */
-  EventLoop(long epoch, Thread thread) {
+  /** {@code wakeup} makes the loop's owner call {@link #runIteration} soon. */
+  public EventLoop(long epoch, LongSupplier clock, Runnable wakeup) {
     this.epoch = epoch;
-    this.thread = thread;
+    this.clock = clock;
+    this.wakeup = wakeup;
+  }
+
+  /** The caller invokes {@link #runEvents} on {@code thread}. */
+  static EventLoop createForThread(long epoch, Thread thread) {
+    long startMillis = System.currentTimeMillis();
+    long startNanos = System.nanoTime();
+    return new EventLoop(
+        epoch,
+        () -> startMillis + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
+        () -> LockSupport.unpark(thread));
   }
 
   /** Returns a monotonic time that started at the wall clock's. Thread-safe. */
   long getNowMillis() {
-    return startMillis + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    return clock.getAsLong();
   }
 
   /** Queues {@code event}. It never runs if the loop stops first. */
   @Override
   public void execute(Runnable event) {
     executeLazily(event);
-    LockSupport.unpark(thread);
+    wakeup.run();
   }
 
   /**
    * Queues {@code event} for the next iteration without starting one, which costs a scheduler pass.
    */
-  void executeLazily(Runnable event) {
+  public void executeLazily(Runnable event) {
     if (!stopped) {
       events.add(event);
     }
@@ -93,22 +103,25 @@ final class EventLoop implements Executor {
   void runEvents(LongSupplier iterationEnd) {
     started = true;
     while (!stopped) {
-      Runnable event;
-      for (int eventCount = 0;
-          eventCount < MAX_EVENTS_PER_ITERATION && (event = events.poll()) != null;
-          eventCount++) {
-        event.run();
-      }
-      long timeoutMillis = iterationEnd.getAsLong();
-      if (events.isEmpty()) {
-        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
-      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(runIteration(iterationEnd)));
     }
+  }
+
+  /** Runs one group of events, and returns the longest time in milliseconds until the next call. */
+  public long runIteration(LongSupplier iterationEnd) {
+    Runnable event;
+    for (int eventCount = 0;
+        eventCount < MAX_EVENTS_PER_ITERATION && (event = events.poll()) != null;
+        eventCount++) {
+      event.run();
+    }
+    long timeoutMillis = iterationEnd.getAsLong();
+    return events.isEmpty() ? timeoutMillis : 0;
   }
 
   void stop() {
     stopped = true;
     pendingCalls.values().forEach(call -> call.cancel(false));
-    LockSupport.unpark(thread);
+    wakeup.run();
   }
 }

@@ -1,7 +1,6 @@
 package dev.keelson.master.leader;
 
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.master.planning.PlanningSupervisor;
 import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.master.state.DecisionLog;
 import dev.keelson.protocol.FailureCodec;
@@ -11,10 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,20 +28,13 @@ final class JobExecutor {
 
   private final DecisionLog log;
   private final Map<String, CompletableFuture<Void>> lastTaskByJobId = new ConcurrentHashMap<>();
-  private final ExecutorService threads =
-      new ThreadPoolExecutor(
-          0,
-          Integer.MAX_VALUE,
-          1,
-          TimeUnit.MINUTES,
-          new SynchronousQueue<>(),
-          Thread.ofPlatform().name("leader-job-", 0).daemon().factory(),
-          new ThreadPoolExecutor.DiscardPolicy());
+  private final Executor threads;
+  private final LeaderEnvironment.StepPlanner planner;
+  private volatile boolean isStopped;
 
-  private final PlanningSupervisor planning;
-
-  JobExecutor(DecisionLog log, PlanningSupervisor planning) {
-    this.planning = planning;
+  JobExecutor(DecisionLog log, Executor threads, LeaderEnvironment.StepPlanner planner) {
+    this.threads = threads;
+    this.planner = planner;
     this.log = log;
   }
 
@@ -66,8 +55,8 @@ final class JobExecutor {
                 threads);
   }
 
-  PlanningSupervisor getPlanningSupervisor() {
-    return planning;
+  LeaderEnvironment.StepPlanner getPlanner() {
+    return planner;
   }
 
   void executeConcurrently(String jobId, JobTask task) {
@@ -80,7 +69,7 @@ final class JobExecutor {
     } catch (InterruptedException | LeadershipLostException | CancellationException _) {
       // The epoch or the job has ended.
     } catch (RuntimeException | Error e) {
-      if (!threads.isShutdown()) {
+      if (!isStopped) {
         failJob(jobId, e);
       }
     }
@@ -103,6 +92,6 @@ final class JobExecutor {
   }
 
   void stop() {
-    threads.shutdownNow();
+    isStopped = true;
   }
 }

@@ -15,12 +15,15 @@ import dev.keelson.protocol.plan.PlanStep;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.stream.Gatherers;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Starts logged jobs, new or inherited, in the batch or stream manager. Only the event loop calls
  * it.
  */
-final class JobManager {
+public final class JobManager {
+  private static final Logger logger = LoggerFactory.getLogger(JobManager.class);
   private static final int MAX_CONCURRENT_READ_COUNT = 16;
 
   private final LeaderContext context;
@@ -51,7 +54,7 @@ final class JobManager {
   }
 
   /** Continues the jobs of earlier epochs. Blocks on storage, and precedes all events. */
-  void recoverJobs() throws InterruptedException {
+  public void recoverJobs() throws InterruptedException {
     List<JobRecord> jobs = context.state().listUnfinishedJobs();
     for (JobRecord job : jobs) {
       if (job.getPendingCommitsCount() > 0) {
@@ -102,7 +105,7 @@ final class JobManager {
   }
 
   /** Starts a job that this leader has logged, unless it was cancelled meanwhile. */
-  void startJob(
+  public void startJob(
       String jobId, JobPlan plan, List<PlanStep> steps, StreamCheckpoint resumedCheckpoint) {
     context
         .state()
@@ -119,7 +122,9 @@ final class JobManager {
             });
   }
 
-  void removeJob(String jobId) {
+  void retireJob(JobRecord job) {
+    String jobId = job.getJobId();
+    logger.info("Job {} has ended as {}", jobId, job.getOutcome());
     batchJobs.removeJob(jobId);
     streamJobs.removeJob(jobId);
     sessions.releaseJob(jobId);
@@ -129,7 +134,7 @@ final class JobManager {
     batchJobs.logTaskFailure(workerId, failure);
   }
 
-  void requestStop(String jobId) {
+  public void requestStop(String jobId) {
     streamJobs.requestStop(jobId);
   }
 
@@ -138,11 +143,11 @@ final class JobManager {
   }
 
   /** Runs on the stream loop. Returns the longest time in milliseconds until the next call. */
-  long runCoordinators() {
+  public long runCoordinators() {
     return Math.min(commits.runCoordinator(), streamJobs.runCoordinator());
   }
 
-  JobSummary getSummary(JobRecord job) {
+  public JobSummary getSummary(JobRecord job) {
     return JobRecords.isStream(job)
         ? streamJobs.getSummary(job.getJobId())
         : batchJobs.getSummary(job.getJobId());

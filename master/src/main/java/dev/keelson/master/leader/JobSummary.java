@@ -13,7 +13,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The figures of a job: from the state machines while it runs, and from the log afterwards. */
-record JobSummary(
+public record JobSummary(
     double progress,
     List<String> waitCauses,
     TaskTotals tasks,
@@ -73,7 +73,7 @@ record JobSummary(
         ApiJson.encode(new JobSummary(progress, List.of(), tasks, storedStages, stream)));
   }
 
-  static JobSummary decode(ByteString json) {
+  public static JobSummary decode(ByteString json) {
     try {
       return json.isEmpty() ? EMPTY : ApiJson.decode(json.toByteArray(), JobSummary.class);
     } catch (IOException e) {

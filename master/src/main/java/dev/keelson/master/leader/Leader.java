@@ -3,14 +3,16 @@ package dev.keelson.master.leader;
 import dev.keelson.master.commit.GarbageCollector;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.ReadIsolation;
-import dev.keelson.master.membership.Membership;
 import dev.keelson.master.planning.PlanningSupervisor;
 import dev.keelson.master.raft.LeadershipLostException;
-import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.transport.Transport;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,7 +22,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Leader {
   private static final Logger logger = LoggerFactory.getLogger(Leader.class);
-  private static final long IDLE_TICK_MILLIS = Membership.TICK_INTERVAL_MILLIS / 4;
   private static final int DELETION_THREAD_COUNT = 16;
   private static final Duration GARBAGE_INTERVAL = Duration.ofMillis(500);
   private static final Duration ISOLATED_READ_TIMEOUT = Duration.ofSeconds(20);
@@ -40,9 +41,16 @@ public final class Leader {
   private final ExecutorService jobDeletionThreads = createDeletionThreads();
   private final EventLoop loop;
   private final EventLoop streamLoop;
-  private final JobExecutor executor;
-  private final WorkerManager workers;
-
+  private final ExecutorService jobThreads =
+      new ThreadPoolExecutor(
+          0,
+          Integer.MAX_VALUE,
+          1,
+          TimeUnit.MINUTES,
+          new SynchronousQueue<>(),
+          Thread.ofPlatform().name("leader-job-", 0).daemon().factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
+  private final LeaderCore core;
   private final JobManager jobs;
   private final GarbageCollector garbageCollector;
   private final JobSubmitter submitter;
@@ -56,16 +64,22 @@ public final class Leader {
     this.context = context;
     this.resignation = resignation;
     long epoch = context.epoch();
-    loop = new EventLoop(epoch, loopThread);
-    streamLoop = new EventLoop(epoch, streamThread);
-    executor = new JobExecutor(context.log(), new PlanningSupervisor(settings.planningLimits()));
-    StateMachines machines =
-        StateMachines.createForEpoch(context, loop, streamLoop, settings.membership());
-    ClusterTimeline timeline = new ClusterTimeline();
+    loop = EventLoop.createForThread(epoch, loopThread);
+    streamLoop = EventLoop.createForThread(epoch, streamThread);
+    PlanningSupervisor planning = new PlanningSupervisor(settings.planningLimits());
+    LeaderEnvironment environment =
+        new LeaderEnvironment(
+            loop,
+            streamLoop,
+            jobThreads,
+            (state, statistics, shape) ->
+                planning.planNextStep(
+                    state, statistics, shape, PlanningSupervisor.Requester.LEADER),
+            new ExitProbe(transport)::probeWorker);
 
     ReadIsolation readIsolation = new ReadIsolation(ISOLATED_READ_TIMEOUT);
-    jobs =
-        new JobManager(context, machines, executor, readIsolation, settings.maxRunningJobCount());
+    core = new LeaderCore(context, settings, environment, readIsolation, this::requestSweeps);
+    jobs = core.getJobs();
     garbageCollector =
         new GarbageCollector(
             context,
@@ -74,14 +88,7 @@ public final class Leader {
             jobs.getCommits()::deleteStagedData,
             settings.maxHistoryJobCount(),
             loop.getNowMillis());
-    workers =
-        new WorkerManager(
-            machines,
-            context.state(),
-            timeline,
-            jobs::logTaskFailure,
-            garbageCollector::requestSweeps,
-            new ExitProbe(transport));
+    WorkerManager workers = core.getWorkers();
 
     submitter =
         new JobSubmitter(
@@ -90,31 +97,28 @@ public final class Leader {
             workers,
             jobs,
             readIsolation,
-            executor.getPlanningSupervisor(),
+            planning,
             settings.maxUnfinishedJobCount());
-    statusReporter = new StatusReporter(context, loop, workers, jobs, timeline);
+    statusReporter = core.getStatusReporter();
     commands = new OperatorCommands(context, loop, workers, jobs, statusReporter);
     resultReader = new ResultReader(context);
   }
 
   void start() {
-    context.state().setOutcomeListener(job -> loop.execute(() -> retireJob(job)));
-    context.state().setChangeListener(jobs.getCommits()::handleJobChange);
+    core.subscribeToLog();
     loopThread.start();
     garbageThread.start();
   }
 
   void stop() {
-    loop.stop();
-    streamLoop.stop();
-    executor.stop();
+    core.stop();
+    jobThreads.shutdownNow();
     loopThread.interrupt();
     garbageThread.interrupt();
   }
 
-  private void retireJob(JobRecord job) {
-    logger.info("Job {} has ended as {}", job.getJobId(), job.getOutcome());
-    jobs.removeJob(job.getJobId());
+  private void requestSweeps(List<String> jobIds) {
+    garbageCollector.requestSweeps(jobIds);
   }
 
   private void runMainLoop() throws InterruptedException {
@@ -129,7 +133,7 @@ public final class Leader {
                 loop.getNowMillis() - startMillis - recoveryMillis));
     // The registrations that have queued up precede the timeout for adopting stream tasks.
     loop.execute(streamThread::start);
-    loop.runEvents(this::endIteration);
+    loop.runEvents(core::advanceTime);
   }
 
   private void runStreamLoop() {
@@ -149,14 +153,6 @@ public final class Leader {
       streamLoop.stop();
       resignation.run();
     }
-  }
-
-  private long endIteration() {
-    long nowMillis = loop.getNowMillis();
-    workers.advanceTime(nowMillis);
-    jobs.advanceTime(nowMillis);
-    statusReporter.sampleJobs(nowMillis);
-    return IDLE_TICK_MILLIS;
   }
 
   private static ExecutorService createDeletionThreads() {
@@ -179,7 +175,7 @@ public final class Leader {
   }
 
   WorkerGateway.Receiver getWorkerReceiver() {
-    return new WorkerGateway.Receiver(getEpoch(), loop, streamLoop, workers);
+    return new WorkerGateway.Receiver(getEpoch(), loop, core);
   }
 
   public long getEpoch() {

@@ -11,7 +11,6 @@ import dev.keelson.protocol.transport.FrameHandler;
 import io.netty.buffer.ByteBuf;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +26,24 @@ public final class WorkerGateway {
   private static final int MAX_UNREGISTERED_HEARTBEAT_COUNT = 20;
 
   /** Where the frames of one epoch go. */
-  record Receiver(long epoch, EventLoop loop, EventLoop streamLoop, WorkerManager workers) {}
+  record Receiver(long epoch, EventLoop loop, LeaderCore core) {}
+
+  private record ConnectionChannel(Connection connection) implements WorkerChannel {
+    @Override
+    public String getPeerId() {
+      return connection.getPeerId();
+    }
+
+    @Override
+    public void send(MasterMessage message) {
+      connection.send(message);
+    }
+
+    @Override
+    public void close() {
+      connection.close();
+    }
+  }
 
   private final ReplicatedState state;
   private final Set<Connection> heartbeatConnections = ConcurrentHashMap.newKeySet();
@@ -72,10 +88,7 @@ public final class WorkerGateway {
 
   /** Belongs to the epoch in which its connection opened. */
   private final class ControlHandler implements FrameHandler<WorkerMessage> {
-    private @Nullable Receiver owner;
-
-    /** Until the event loop has handled the registration, stream reports queue behind it. */
-    private volatile boolean isRegistered;
+    private @Nullable ControlReceiver target;
 
     @Override
     public Parser<WorkerMessage> getHeaderParser() {
@@ -86,45 +99,26 @@ public final class WorkerGateway {
     public void handleOpen(Connection connection) {
       // In this order, either endEpoch sees the connection or this method sees the end.
       controlConnections.add(connection);
-      owner = receiver;
+      Receiver owner = receiver;
       if (owner == null) {
         connection.close();
+      } else {
+        target = owner.core().acceptConnection(new ConnectionChannel(connection));
       }
     }
 
     @Override
     public void handleFrame(Connection connection, WorkerMessage message, ByteBuf payload) {
-      Receiver target = owner;
-      if (target != null && isRegistered && message.hasPublishResponse()) {
-        target.workers().handlePublishResponse(message.getPublishResponse());
-        return;
+      if (target != null) {
+        target.handleMessage(message);
       }
-      if (target != null && isRegistered && message.hasStreamReport()) {
-        target
-            .streamLoop()
-            .execute(
-                () -> target.workers().handleStreamReport(connection, message.getStreamReport()));
-        return;
-      }
-      postEvent(
-          workers -> {
-            workers.handleControlMessage(connection, message);
-            if (message.hasRegistration()) {
-              isRegistered = true;
-            }
-          });
     }
 
     @Override
     public void handleClose(Connection connection, @Nullable Throwable cause) {
       controlConnections.remove(connection);
-      postEvent(workers -> workers.handleDisconnection(connection));
-    }
-
-    private void postEvent(Consumer<WorkerManager> event) {
-      Receiver target = owner;
       if (target != null) {
-        target.loop().execute(() -> event.accept(target.workers()));
+        target.handleClose();
       }
     }
   }
@@ -154,7 +148,9 @@ public final class WorkerGateway {
         current
             .loop()
             .executeLazily(
-                () -> recordHeartbeat(connection, current.workers(), message.getHeartbeat()));
+                () ->
+                    recordHeartbeat(
+                        connection, current.core().getWorkers(), message.getHeartbeat()));
       }
     }
 

@@ -17,7 +17,6 @@ import dev.keelson.protocol.control.StreamReport;
 import dev.keelson.protocol.control.WorkerDescriptor;
 import dev.keelson.protocol.control.WorkerMessage;
 import dev.keelson.protocol.control.WorkerState;
-import dev.keelson.protocol.transport.Connection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -28,7 +27,7 @@ import java.util.stream.Stream;
  * Turns the workers' messages into events of the failure detector, the batch scheduler and the
  * stream and commit coordinators. Only the event loop calls it.
  */
-final class WorkerManager {
+public final class WorkerManager {
   private final EventLoop loop;
   private final ReplicatedState state;
   private final Membership membership;
@@ -40,7 +39,7 @@ final class WorkerManager {
   private final ClusterTimeline timeline;
   private final BiConsumer<String, AttemptFailure> failureListener;
   private final Consumer<List<String>> endedJobListener;
-  private final ExitProbe exitProbe;
+  private final BiConsumer<WorkerDescriptor, Runnable> exitProbe;
   private final TableCopyTracker tableCopies;
   private long nextTickMillis;
 
@@ -50,7 +49,7 @@ final class WorkerManager {
       ClusterTimeline timeline,
       BiConsumer<String, AttemptFailure> failureListener,
       Consumer<List<String>> endedJobListener,
-      ExitProbe exitProbe) {
+      BiConsumer<WorkerDescriptor, Runnable> exitProbe) {
     this.endedJobListener = endedJobListener;
     this.failureListener = failureListener;
     this.loop = machines.loop();
@@ -79,7 +78,7 @@ final class WorkerManager {
         .toList();
   }
 
-  void handleControlMessage(Connection connection, WorkerMessage message) {
+  void handleControlMessage(WorkerChannel connection, WorkerMessage message) {
     if (message.hasRegistration()) {
       registerWorker(connection, message.getRegistration());
       return;
@@ -108,13 +107,13 @@ final class WorkerManager {
   }
 
   /** Thread-safe. Ignores a connection that a later registration has replaced. */
-  void handleStreamReport(Connection connection, StreamReport report) {
+  void handleStreamReport(WorkerChannel connection, StreamReport report) {
     if (sessions.findSession(connection) != null) {
       coordinator.handleReport(connection.getPeerId(), report, loop.getNowMillis());
     }
   }
 
-  private void registerWorker(Connection connection, Registration registration) {
+  private void registerWorker(WorkerChannel connection, Registration registration) {
     WorkerDescriptor worker = registration.getWorker();
     Optional<Member> previous = membership.findMember(worker.getWorkerId());
     Optional<Member> registered =
@@ -160,14 +159,14 @@ final class WorkerManager {
   }
 
   /** Returns whether the worker has a session. */
-  boolean handleHeartbeat(Heartbeat heartbeat) {
+  public boolean handleHeartbeat(Heartbeat heartbeat) {
     membership
         .recordHeartbeat(heartbeat.getWorkerId(), heartbeat.getIncarnation(), loop.getNowMillis())
         .ifPresent(this::applyChange);
     return sessions.hasSession(heartbeat.getWorkerId());
   }
 
-  void handleDisconnection(Connection connection) {
+  void handleDisconnection(WorkerChannel connection) {
     if (sessions.findSession(connection) == null) {
       return;
     }
@@ -180,7 +179,7 @@ final class WorkerManager {
         .recordDisconnection(worker.getWorkerId(), worker.getIncarnation(), loop.getNowMillis())
         .ifPresent(this::applyChange);
     tableCopies.abandonCopies(worker.getWorkerId());
-    exitProbe.probeWorker(worker, () -> loop.execute(() -> handleExit(worker)));
+    exitProbe.accept(worker, () -> loop.execute(() -> handleExit(worker)));
   }
 
   private void handleExit(WorkerDescriptor worker) {
@@ -222,12 +221,16 @@ final class WorkerManager {
             .formatted(member.getWorkerId(), member.descriptor().getRack(), predicate));
   }
 
-  Optional<Member> findMember(String workerId) {
+  public List<Member> listMembers() {
+    return membership.getMembers();
+  }
+
+  public Optional<Member> findMember(String workerId) {
     return membership.findMember(workerId);
   }
 
   /** Applies the log's drain request for the worker's current incarnation, or its absence. */
-  void updateDraining(Member member) {
+  public void updateDraining(Member member) {
     boolean isDraining = isDraining(member);
     streamLoop.execute(() -> commits.setWorkerDraining(member.getWorkerId(), isDraining));
     coordinator.setWorkerDraining(member.getWorkerId(), isDraining);
@@ -263,10 +266,10 @@ final class WorkerManager {
   }
 
   List<NodeStatus> listWorkers() {
-    return membership.getMembers().stream().map(this::createStatus).toList();
+    return listMembers().stream().map(this::createStatus).toList();
   }
 
-  private NodeStatus createStatus(Member member) {
+  public NodeStatus createStatus(Member member) {
     WorkerDescriptor worker = member.descriptor();
     int streamTaskCount = coordinator.getReservedSlotCount(worker.getWorkerId());
     String stateName = member.state().name();

@@ -6,7 +6,6 @@ import dev.keelson.protocol.control.DirectoryUpdate;
 import dev.keelson.protocol.control.JobRetention;
 import dev.keelson.protocol.control.MasterMessage;
 import dev.keelson.protocol.control.StageDefinition;
-import dev.keelson.protocol.transport.Connection;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -28,10 +27,10 @@ final class WorkerSessions {
   /** One registration. */
   static final class Session {
     final int workerIndex;
-    final Connection connection;
+    final WorkerChannel connection;
     private int sentChangeCount;
 
-    private Session(int workerIndex, Connection connection, int sentChangeCount) {
+    private Session(int workerIndex, WorkerChannel connection, int sentChangeCount) {
       this.workerIndex = workerIndex;
       this.connection = connection;
       this.sentChangeCount = sentChangeCount;
@@ -53,7 +52,7 @@ final class WorkerSessions {
   }
 
   /** Replaces the worker's session, and sends it {@code members}, the whole directory. */
-  void openSession(Member member, Connection connection, List<Member> members) {
+  void openSession(Member member, WorkerChannel connection, List<Member> members) {
     closeSession(member.getWorkerId());
     Session session = new Session(member.index(), connection, directoryChanges.size());
     sendDirectory(session, members.stream().map(Member::toDirectoryEntry).toList());
@@ -74,7 +73,7 @@ final class WorkerSessions {
   }
 
   /** Returns the session on {@code connection}, unless a later registration has replaced it. */
-  @Nullable Session findSession(Connection connection) {
+  @Nullable Session findSession(WorkerChannel connection) {
     Session session = sessionsByWorkerId.get(connection.getPeerId());
     return session != null && session.connection.equals(connection) ? session : null;
   }

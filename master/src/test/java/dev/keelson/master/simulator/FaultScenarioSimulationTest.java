@@ -222,7 +222,7 @@ class FaultScenarioSimulationTest {
     run.cluster.hosts.get(5).failsEveryTask = true;
 
     run.finishJob();
-    assertThat(run.job.finalProgress.failedAttemptCount()).isBetween(3, 20);
+    assertThat(run.job.finalProgress.failedAttemptCount()).isBetween(3L, 20L);
   }
 
   @Test

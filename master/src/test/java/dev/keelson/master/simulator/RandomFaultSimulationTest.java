@@ -74,7 +74,7 @@ class RandomFaultSimulationTest {
     return jobs.stream().map(SimulatedJob::getDurationMillis).toList();
   }
 
-  private static void injectFault(SimulatedCluster cluster) {
+  static void injectFault(SimulatedCluster cluster) {
     SplittableRandom random = cluster.random;
     List<SimulatedHost> hosts = cluster.chooseLiveHosts(2);
     if (hosts.size() < 2) {

@@ -2,8 +2,13 @@ package dev.keelson.master.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import dev.keelson.master.state.ReplicatedState;
+import dev.keelson.protocol.plan.JobPlan;
+import dev.keelson.storage.ObjectStore;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,8 +16,9 @@ import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 
 /**
- * Runs the real failure detector and batch scheduler against simulated workers, network, log and
- * time. The seed determines the whole run. Safety is checked on every read and every commit.
+ * Runs the real leader, with batch jobs, stream jobs and commits, against simulated workers,
+ * tables, network, log and time. The seed determines the whole run. Safety is checked on every read
+ * and every commit.
  */
 final class SimulatedCluster {
   private static final long JOB_TIMEOUT_MILLIS = 3_600_000;
@@ -23,13 +29,16 @@ final class SimulatedCluster {
   final List<SimulatedHost> hosts = new ArrayList<>();
   final SplittableRandom random;
   final int slotsPerWorker;
+  final ObjectStore store = new InMemoryStore();
+  long tableWriteMillis = 1;
   SimulatedLeader leader;
+  private final Map<String, SimulatedTable> tables = new HashMap<>();
   private final Map<String, SimulatedJob> jobs = new LinkedHashMap<>();
 
   SimulatedCluster(long seed, int rackCount, int workersPerRack, int slotsPerWorker) {
     this.random = new SplittableRandom(seed);
     this.slotsPerWorker = slotsPerWorker;
-    leader = new SimulatedLeader(this, 1);
+    leader = new SimulatedLeader(this, 1, new ReplicatedState().createSnapshot());
     for (int index = 0; index < rackCount * workersPerRack; index++) {
       hosts.add(new SimulatedHost("worker-" + index, "rack-" + index / workersPerRack));
       startWorker(hosts.getLast());
@@ -45,8 +54,13 @@ final class SimulatedCluster {
     SimulatedJob job =
         new SimulatedJob("job-" + jobs.size(), shape, options, events.getNowMillis());
     jobs.put(job.id, job);
-    SimulatedLeader current = leader;
-    current.postAction(0, () -> current.startJob(job));
+    leader.submitJob(
+        job.id,
+        JobPlan.newBuilder()
+            .setSettings(job.settings)
+            .setBatchPlannerState(ByteString.copyFromUtf8(job.id))
+            .build(),
+        job.createSubmission());
     return job;
   }
 
@@ -58,8 +72,12 @@ final class SimulatedCluster {
     return jobs.values().stream().filter(job -> !job.hasEnded()).toList();
   }
 
-  List<SimulatedJob> listEndedJobs() {
-    return jobs.values().stream().filter(SimulatedJob::hasEnded).toList();
+  SimulatedTable getTable(String name) {
+    return tables.computeIfAbsent(name, _ -> new SimulatedTable());
+  }
+
+  SimulatedHost getHost(String workerId) {
+    return hosts.get(Integer.parseInt(workerId.substring("worker-".length())));
   }
 
   List<SimulatedHost> listRackHosts(int rackIndex) {
@@ -143,7 +161,7 @@ final class SimulatedCluster {
   /** Starts a new epoch. The previous leader keeps running, but can no longer commit. */
   void electLeader() {
     SimulatedLeader previous = leader;
-    leader = new SimulatedLeader(this, previous.epoch + 1);
+    leader = new SimulatedLeader(this, previous.epoch + 1, previous.state.createSnapshot());
     events.addEvent(30_000, previous::killProcess);
   }
 }

@@ -79,6 +79,7 @@ final class SimulatedHost {
     outputs
         .getOrDefault(id.getStage(), new ArrayList<>())
         .removeIf(output -> output.result.getAttempt().equals(id));
+    outputs.remove(id.getStage(), List.of());
   }
 
   boolean canServe(SimulatedHost reader, long nowMillis) {

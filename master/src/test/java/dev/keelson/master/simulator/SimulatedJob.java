@@ -3,9 +3,9 @@ package dev.keelson.master.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.keelson.api.client.TaskTotals;
 import dev.keelson.columnar.ErrorCode;
-import dev.keelson.master.scheduler.JobProgress;
-import dev.keelson.master.scheduler.SchedulerCommand;
+import dev.keelson.master.leader.JobSummary;
 import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.ChosenOutputs;
 import dev.keelson.protocol.control.LineageCheckpoint;
@@ -13,6 +13,8 @@ import dev.keelson.protocol.control.SchedulerDecision;
 import dev.keelson.protocol.control.SinkOutput;
 import dev.keelson.protocol.control.StageKey;
 import dev.keelson.protocol.control.StoredOutput;
+import dev.keelson.protocol.log.JobRecord;
+import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.ExchangeId;
 import dev.keelson.protocol.plan.ExchangeSlice;
 import dev.keelson.protocol.plan.ExchangeStatistics;
@@ -62,7 +64,7 @@ final class SimulatedJob {
   int poisonedStartCount;
   long firstRunMillis;
   long rerunMillis;
-  JobProgress finalProgress;
+  TaskTotals finalProgress;
   Failure failure;
   private final JobShape shape;
   private final List<Stage> stages;
@@ -121,6 +123,7 @@ final class SimulatedJob {
     }
     PlanStep.Builder step =
         PlanStep.newBuilder()
+            .setPlannerState(ByteString.copyFromUtf8(id))
             .addAllStages(stages.subList(start, end))
             .setIsLast(end == stages.size())
             .setRemainingCost(stages.stream().skip(end).mapToDouble(Stage::getEstimatedCost).sum());
@@ -205,24 +208,43 @@ final class SimulatedJob {
     uploads.clear();
   }
 
-  void failJob(SchedulerCommand.FailJob command, long nowMillis) {
-    failure = command.failure();
-    finalProgress = command.progress();
-    endMillis = nowMillis;
+  /** Each stage has a sink with its id as the index. */
+  Submission.Builder createSubmission() {
+    Submission.Builder submission = Submission.newBuilder();
+    for (int stageId = 0; stageId < stages.size(); stageId++) {
+      SimulatedTable.addSink(
+          submission,
+          stageId == stages.size() - 1 ? SimulatedTable.SHARED_NAME : id + "-" + stageId);
+    }
+    return submission;
   }
 
-  /** Checks that the committed outputs are exactly those of one failure-free run. */
-  void completeJob(SchedulerCommand.CompleteJob command, long nowMillis) {
-    assertThat(hasEnded()).isFalse();
-    finalProgress = command.progress();
-    endMillis = nowMillis;
+  void finishJob(JobRecord job, SimulatedCluster cluster) {
+    finalProgress = JobSummary.decode(job.getSummaryJson()).tasks();
+    failure = job.hasFailure() ? job.getFailure() : null;
+    endMillis = cluster.events.getNowMillis();
+    job.getSubmission()
+        .getTableIdentitiesList()
+        .forEach(name -> cluster.getTable(name).deleteMarker(id));
+    checkTables(cluster);
+  }
+
+  /** Checks that the tables hold the outputs of one failure-free run, or none if the job failed. */
+  void checkTables(SimulatedCluster cluster) {
     Map<TaskKey, Long> committedValues = new HashMap<>();
-    for (SinkOutput output : command.sinkOutputs()) {
-      String[] fields = output.getPendingWrites(0).toStringUtf8().split(" ", -1);
-      TaskKey task = new TaskKey(output.getSinkIndex(), Integer.parseInt(fields[0]));
-      assertThat(committedValues.put(task, Long.parseLong(fields[1])))
-          .as("second output of %s", task)
-          .isNull();
+    List<String> tableNames = createSubmission().getTableIdentitiesList();
+    for (int stageId = 0; stageId < stages.size(); stageId++) {
+      for (String write : cluster.getTable(tableNames.get(stageId)).getWrites(id)) {
+        String[] fields = write.split(" ", -1);
+        TaskKey task = new TaskKey(stageId, Integer.parseInt(fields[0]));
+        assertThat(committedValues.put(task, Long.parseLong(fields[1])))
+            .as("second output of %s", task)
+            .isNull();
+      }
+    }
+    if (failure != null) {
+      assertThat(committedValues).isEmpty();
+      return;
     }
     Map<TaskKey, Long> chosenValues = listChosenValues();
     List<long[]> prefixSums = new ArrayList<>();

@@ -1,226 +1,255 @@
 package dev.keelson.master.simulator;
 
+import dev.keelson.protocol.plan.SinkDefinition;
+import com.google.protobuf.ByteString;
+import dev.keelson.connectors.ConnectorRegistry;
+import dev.keelson.connectors.Messages;
+import dev.keelson.master.MasterOptions;
+import dev.keelson.master.commit.JobIds;
+import dev.keelson.master.commit.LeaderContext;
+import dev.keelson.master.commit.PinnedTables;
+import dev.keelson.master.commit.ReadIsolation;
+import dev.keelson.master.commit.WaitCauses;
+import dev.keelson.master.leader.ControlReceiver;
+import dev.keelson.master.leader.EventLoop;
+import dev.keelson.master.leader.JobSummary;
+import dev.keelson.master.leader.LeaderCore;
+import dev.keelson.master.leader.LeaderEnvironment;
+import dev.keelson.master.leader.LeaderSettings;
 import dev.keelson.master.membership.Member;
 import dev.keelson.master.membership.Membership;
-import dev.keelson.master.membership.MembershipSettings;
-import dev.keelson.master.scheduler.BatchScheduler;
-import dev.keelson.master.scheduler.JobProgress;
-import dev.keelson.master.scheduler.SchedulerCommand;
-import dev.keelson.protocol.control.BatchCommand;
-import dev.keelson.protocol.control.BatchReport;
-import dev.keelson.protocol.control.Registration;
+import dev.keelson.master.raft.LeadershipLostException;
+import dev.keelson.master.state.BlobStore;
+import dev.keelson.master.state.DecisionLog;
+import dev.keelson.master.state.EncryptionKey;
+import dev.keelson.master.state.JobRecords;
+import dev.keelson.master.state.ReplicatedState;
+import dev.keelson.protocol.control.Heartbeat;
 import dev.keelson.protocol.control.SchedulerDecision;
+import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.control.WorkerDescriptor;
 import dev.keelson.protocol.control.WorkerState;
+import dev.keelson.protocol.log.JobRecord;
+import dev.keelson.protocol.log.LogRecord;
+import dev.keelson.protocol.log.Submission;
+import dev.keelson.protocol.log.WorkerDrain;
+import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanStep;
+import dev.keelson.spi.ConnectorContext;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
-/** Hosts the real failure detector and scheduler for one epoch, on a skewed clock. */
+/** Runs the real {@link LeaderCore} for one epoch, on a skewed clock and a simulated log. */
 final class SimulatedLeader extends SimulatedProcess {
   // The leader schedules between a disconnection and the probe that shows it to be a crash.
   private static final long EXIT_PROBE_MILLIS = 50;
   private static final long LOG_COMMIT_MILLIS = 5;
+  private static final EncryptionKey KEY = new EncryptionKey("key");
+  private static final LeaderSettings SETTINGS = MasterOptions.createDefaultLeaderSettings();
 
   final long epoch;
+  final ReplicatedState state = new ReplicatedState();
   private final long clockOffsetMillis;
   private final double clockRate;
-  private final Membership membership;
-  private final BatchScheduler scheduler;
-  private final Map<Integer, Connection> connections = new LinkedHashMap<>();
+  private final LeaderContext context;
+  private final LoopThread mainThread;
+  private final LoopThread streamThread;
+  private final LeaderCore core;
   private final List<SimulatedHost> hosts = new ArrayList<>();
-  private final BitSet aliveWorkers = new BitSet();
-  private boolean isScheduleRequested;
+  private int aliveWorkerCount;
 
-  SimulatedLeader(SimulatedCluster cluster, long epoch) {
+  /**
+   * Runs an iteration of its loop a millisecond after an event, or when the loop's timeout ends.
+   */
+  private final class LoopThread {
+    final EventLoop loop =
+        new EventLoop(epoch, SimulatedLeader.this::readClock, () -> requestIteration(1));
+    private LongSupplier iterationEnd;
+    private long nextIterationMillis = Long.MAX_VALUE;
+
+    void startThread(LongSupplier newIterationEnd) {
+      iterationEnd = newIterationEnd;
+      requestIteration(1);
+    }
+
+    private void requestIteration(long delayMillis) {
+      long dueMillis = cluster.events.getNowMillis() + delayMillis;
+      if (dueMillis < nextIterationMillis) {
+        nextIterationMillis = dueMillis;
+        postAction(
+            delayMillis,
+            () -> {
+              if (nextIterationMillis == dueMillis) {
+                nextIterationMillis = Long.MAX_VALUE;
+                cluster.metrics.measureLeader(
+                    () -> requestIteration(Math.max(1, loop.runIteration(iterationEnd))));
+              }
+            });
+      }
+    }
+  }
+
+  /** {@code snapshot} is the state of the log at the start of the epoch. */
+  SimulatedLeader(SimulatedCluster cluster, long epoch, ByteString snapshot) {
     super(cluster);
     this.epoch = epoch;
     clockOffsetMillis = cluster.random.nextLong(1L << 40);
     clockRate = cluster.random.nextDouble(0.95, 1.05);
-    membership = new Membership(MembershipSettings.DEFAULT, readClock());
-    scheduler = new BatchScheduler(epoch, readClock());
-    cluster.listLiveJobs().forEach(this::startJob);
-    repeatAction(
-        Membership.TICK_INTERVAL_MILLIS,
-        () -> handleEvent(() -> membership.advanceTime(readClock()).forEach(this::updateWorker)));
+    state.restoreSnapshot(snapshot);
+    InstantSource clock = () -> Instant.ofEpochMilli(readClock());
+    ConnectorContext connectors = new ConnectorContext(cluster.store, "storage", Map.of());
+    context =
+        new LeaderContext(
+            epoch,
+            state,
+            new DecisionLog(this::appendRecord, clock),
+            new BlobStore(cluster.store, connectors.storageUri(), KEY),
+            connectors,
+            new ConnectorRegistry(connectors)::createSink,
+            new PinnedTables(state, clock),
+            new WaitCauses(),
+            new JobIds("cluster"));
+    mainThread = new LoopThread();
+    streamThread = new LoopThread();
+    LeaderEnvironment environment =
+        new LeaderEnvironment(
+            mainThread.loop,
+            streamThread.loop,
+            task -> postAction(LOG_COMMIT_MILLIS, task),
+            (plannerState, statistics, _) ->
+                cluster.getJob(plannerState.toStringUtf8()).planNextStep(statistics),
+            this::probeWorker);
+    core =
+        new LeaderCore(context, SETTINGS, environment, new ReadIsolation(Duration.ZERO), _ -> {});
+    core.subscribeToLog();
+    try {
+      core.getJobs().recoverJobs();
+    } catch (InterruptedException e) {
+      throw new AssertionError(e);
+    }
+    mainThread.startThread(core::advanceTime);
+    streamThread.startThread(core.getJobs()::runCoordinators);
+    repeatAction(Membership.TICK_INTERVAL_MILLIS, this::sampleMembers);
   }
 
   SimulatedHost getHost(int workerIndex) {
+    if (workerIndex >= hosts.size()) {
+      core.getWorkers().listMembers().stream()
+          .skip(hosts.size())
+          .forEach(member -> hosts.add(cluster.getHost(member.getWorkerId())));
+    }
     return hosts.get(workerIndex);
   }
 
   int getAliveWorkerCount() {
-    return aliveWorkers.cardinality();
+    return aliveWorkerCount;
   }
 
-  Optional<JobProgress> getProgress(SimulatedJob job) {
-    return scheduler.getProgress(job.id);
-  }
-
-  void setStreamHosts(List<SimulatedHost> streamHosts) {
-    scheduler.setStreamWorkers(
-        streamHosts.stream().map(host -> host.workerId).collect(Collectors.toSet()));
+  Optional<JobSummary> getProgress(SimulatedJob job) {
+    return state.findJob(job.id).map(core.getJobs()::getSummary);
   }
 
   void drainWorker(SimulatedHost host) {
-    scheduler.drainWorker(hosts.indexOf(host));
+    context
+        .log()
+        .appendRecord(
+            LogRecord.newBuilder()
+                .setWorkerDrain(
+                    WorkerDrain.newBuilder()
+                        .setWorkerId(host.workerId)
+                        .setIncarnation(host.incarnation)));
+    mainThread.loop.execute(() -> core.getWorkers().updateDraining(getMember(host)));
   }
 
   boolean isWorkerDrained(SimulatedHost host) {
-    return scheduler.isWorkerDrained(hosts.indexOf(host));
+    return core.getWorkers().createStatus(getMember(host)).state().equals("DRAINED");
   }
 
-  void startJob(SimulatedJob job) {
-    handleEvent(
-        () -> scheduler.startJob(job.id, job.settings, job.loggedSteps, job.loggedDecisions));
+  /** Logs the submission even if this leader is dead, as if it had died right afterwards. */
+  void submitJob(String jobId, JobPlan plan, Submission.Builder submission) {
+    List<SinkDefinition> sinks = submission.build().getSinksList();
+ context.blobs().writeSinks(sinks, submission.clearSinks());
+ submission.setRequestId(jobId).setPlan(context.blobs().writeEncryptedBlob(jobId, plan));
+    context.log().appendRecord(LogRecord.newBuilder().setJobId(jobId).setSubmission(submission));
+    StreamCheckpoint checkpoint =
+        context
+            .blobs()
+            .readBlob(submission.getResumedCommit().getContent(), StreamCheckpoint.parser());
+    mainThread.loop.execute(() -> core.getJobs().startJob(jobId, plan, List.of(), checkpoint));
   }
 
-  void registerWorker(Connection connection, Registration registration) {
-    Optional<Member> registered = membership.registerWorker(registration.getWorker(), readClock());
-    if (registered.isEmpty()) {
-      return;
-    }
-    Member member = registered.get();
-    connection.workerIndex = member.index();
-    Connection previous = connections.put(member.index(), connection);
-    if (previous != null) {
-      previous.resetConnection();
-    }
-    if (member.index() == hosts.size()) {
-      hosts.add(connection.worker.host);
-    }
-    aliveWorkers.set(member.index());
-    handleEvent(() -> scheduler.registerWorker(member, registration));
-    cluster.listEndedJobs().forEach(job -> sendJobEnd(connection, job));
+  void stopJob(String jobId) {
+    context.log().appendRecord(LogRecord.newBuilder().setJobId(jobId).setIsStopRequested(true));
+    mainThread.loop.execute(() -> core.getJobs().requestStop(jobId));
+  }
+
+  ControlReceiver acceptConnection(Connection connection) {
+    return core.acceptConnection(connection);
   }
 
   void recordHeartbeat(Connection connection, long incarnation) {
     cluster.metrics.leaderMessageCount++;
-    membership
-        .recordHeartbeat(connection.worker.host.workerId, incarnation, readClock())
-        .ifPresent(member -> handleEvent(() -> updateWorker(member)));
-  }
-
-  void applyReport(Connection connection, BatchReport report) {
-    if (connection.equals(connections.get(connection.workerIndex))) {
-      cluster.metrics.leaderMessageCount++;
-      cluster.metrics.taskEventCount += report.getResultsCount();
-      handleEvent(() -> scheduler.applyReport(connection.workerIndex, report));
-    }
-  }
-
-  void handleDisconnection(Connection connection) {
-    if (!connections.remove(connection.workerIndex, connection)) {
-      return;
-    }
-    String workerId = connection.worker.host.workerId;
-    long incarnation = membership.findMember(workerId).orElseThrow().descriptor().getIncarnation();
-    handleEvent(
-        () ->
-            membership
-                .recordDisconnection(workerId, incarnation, readClock())
-                .ifPresent(this::updateWorker));
-    if (connection.worker.isKilled()) {
-      postAction(EXIT_PROBE_MILLIS, () -> handleEvent(() -> recordExit(workerId, incarnation)));
-    }
-  }
-
-  private void recordExit(String workerId, long incarnation) {
-    membership
-        .recordRefusedConnection(workerId, incarnation, readClock())
-        .ifPresent(this::updateWorker);
-  }
-
-  private void updateWorker(Member member) {
-    aliveWorkers.set(member.index(), member.state() == WorkerState.ALIVE);
-    cluster.metrics.recordState(member);
-    scheduler.updateWorker(member);
-    Connection connection = connections.get(member.index());
-    if (member.state() == WorkerState.LOST && connection != null) {
-      connection.resetConnection();
-    }
-  }
-
-  private void handleEvent(Runnable event) {
-    cluster.metrics.measureLeader(event);
-    if (!isScheduleRequested) {
-      isScheduleRequested = true;
-      postAction(1, this::runScheduler);
-    }
-  }
-
-  private void runScheduler() {
-    isScheduleRequested = false;
-    List<SchedulerCommand> commands = new ArrayList<>();
-    cluster.metrics.measureLeader(() -> commands.addAll(scheduler.schedule(readClock())));
-    commands.forEach(this::executeCommand);
-  }
-
-  private void executeCommand(SchedulerCommand command) {
-    switch (command) {
-      case SchedulerCommand.SendCommand(int workerIndex, BatchCommand message) -> {
-        Connection connection = connections.get(workerIndex);
-        if (connection != null) {
-          cluster.metrics.recordCommand(message);
-          connection.sendMessage(
-              connection.worker, () -> connection.worker.applyCommand(connection, message));
-        }
-      }
-      case SchedulerCommand.RequestPlanStep request -> planNextStep(request);
-      case SchedulerCommand.LogDecision(String jobId, SchedulerDecision decision) ->
-          appendEntry(
-              () -> cluster.getJob(jobId).logDecision(decision),
-              () -> scheduler.applyDecision(jobId, decision));
-      case SchedulerCommand.CompleteJob completion -> {
-        SimulatedJob job = cluster.getJob(completion.jobId());
-        appendEntry(
-            () -> job.completeJob(completion, cluster.events.getNowMillis()), () -> endJob(job));
-      }
-      case SchedulerCommand.FailJob failure -> {
-        SimulatedJob job = cluster.getJob(failure.jobId());
-        appendEntry(() -> job.failJob(failure, cluster.events.getNowMillis()), () -> endJob(job));
-      }
-    }
-  }
-
-  private void planNextStep(SchedulerCommand.RequestPlanStep request) {
-    SimulatedJob job = cluster.getJob(request.jobId());
-    Optional<PlanStep> step = job.planNextStep(request.statistics());
-    if (step.isPresent()) {
-      appendEntry(
-          () -> job.loggedSteps.add(step.get()), () -> scheduler.addPlanStep(job.id, step.get()));
-    } else {
-      postAction(1, () -> handleEvent(() -> scheduler.skipPlanStep(job.id)));
-    }
-  }
-
-  /** Commits unless a later epoch has begun. The leader may die before it learns of the commit. */
-  private void appendEntry(Runnable commit, Runnable onCommit) {
-    cluster.events.addEvent(
-        LOG_COMMIT_MILLIS,
-        () -> {
-          if (equals(cluster.leader)) {
-            commit.run();
-            postAction(1, () -> handleEvent(onCommit));
-          } else {
-            cluster.metrics.rejectedAppendCount++;
-          }
-        });
-  }
-
-  private void endJob(SimulatedJob job) {
-    connections.values().forEach(connection -> sendJobEnd(connection, job));
-  }
-
-  private static void sendJobEnd(Connection connection, SimulatedJob job) {
-    connection.sendMessage(connection.worker, () -> connection.worker.removeJob(job.id));
+    Heartbeat heartbeat =
+        Heartbeat.newBuilder()
+            .setWorkerId(connection.getPeerId())
+            .setIncarnation(incarnation)
+            .build();
+    mainThread.loop.executeLazily(() -> core.getWorkers().handleHeartbeat(heartbeat));
   }
 
   private long readClock() {
     return clockOffsetMillis + (long) (cluster.events.getNowMillis() * clockRate);
+  }
+
+  private Member getMember(SimulatedHost host) {
+    return core.getWorkers().findMember(host.workerId).orElseThrow();
+  }
+
+  private void probeWorker(WorkerDescriptor worker, Runnable exitListener) {
+    if (cluster.getHost(worker.getWorkerId()).worker.isKilled()) {
+      postAction(EXIT_PROBE_MILLIS, exitListener);
+    }
+  }
+
+  private void sampleMembers() {
+    List<Member> members = core.getWorkers().listMembers();
+    members.forEach(cluster.metrics::recordState);
+    aliveWorkerCount =
+        (int) members.stream().filter(member -> member.state() == WorkerState.ALIVE).count();
+  }
+
+  /** Commits unless a later epoch has begun. The leader may die before its loops learn of it. */
+  private CompletableFuture<Void> appendRecord(ByteString content) {
+    if (!equals(cluster.leader)) {
+      cluster.metrics.rejectedAppendCount++;
+      return CompletableFuture.failedFuture(new LeadershipLostException(epoch));
+    }
+    LogRecord record = Messages.parseMessage(LogRecord.parser(), content);
+    state.applyRecord(content);
+    SimulatedJob job = cluster.getJob(record.getJobId());
+    if (job != null) {
+      JobRecord current = state.findJob(job.id).orElseThrow();
+      // As a separate event, because the leader would turn a failed assertion into a failed job.
+      cluster.events.addEvent(0, () -> observeRecord(job, record, current));
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+
+  private void observeRecord(SimulatedJob job, LogRecord record, JobRecord current) {
+    if (record.hasPlanStep()) {
+      job.loggedSteps.add(context.blobs().readBlob(record.getPlanStep(), PlanStep.parser()));
+    } else if (record.hasSchedulerDecision()) {
+      job.logDecision(
+          context.blobs().readBlob(record.getSchedulerDecision(), SchedulerDecision.parser()));
+    } else if (JobRecords.isFinished(current) && !job.hasEnded()) {
+      job.finishJob(current, cluster);
+    }
   }
 }

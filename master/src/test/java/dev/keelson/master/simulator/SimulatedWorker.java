@@ -3,6 +3,7 @@ package dev.keelson.master.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.columnar.ErrorCode;
+import dev.keelson.master.stream.SimulatedStreamWorker;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.control.Assignment;
 import dev.keelson.protocol.control.AttemptFailure;
@@ -13,10 +14,12 @@ import dev.keelson.protocol.control.BatchCommand;
 import dev.keelson.protocol.control.BatchReport;
 import dev.keelson.protocol.control.ExchangeSize;
 import dev.keelson.protocol.control.InputStage;
+import dev.keelson.protocol.control.MasterMessage;
 import dev.keelson.protocol.control.Registration;
 import dev.keelson.protocol.control.StageDefinition;
 import dev.keelson.protocol.control.StageKey;
 import dev.keelson.protocol.control.WorkerDescriptor;
+import dev.keelson.protocol.control.WorkerMessage;
 import dev.keelson.protocol.plan.Failure;
 import dev.keelson.protocol.plan.PlanNode;
 import java.util.ArrayList;
@@ -56,6 +59,8 @@ final class SimulatedWorker extends SimulatedProcess {
   }
 
   final SimulatedHost host;
+  final SimulatedStreamWorker streamTasks;
+  final SimulatedPublishers publishers = new SimulatedPublishers(this);
   private final Map<AttemptId, Run> runs = new LinkedHashMap<>();
   private final Map<StageKey, StageDefinition> stages = new HashMap<>();
   private final Map<StageKey, List<Integer>> sources = new HashMap<>();
@@ -67,6 +72,9 @@ final class SimulatedWorker extends SimulatedProcess {
     this.host = host;
     host.incarnation++;
     host.worker = this;
+    streamTasks =
+        new SimulatedStreamWorker(
+            new WorkerStreamEnvironment(this, host.workerId.hashCode()), host.workerId);
     postAction(cluster.random.nextInt(50), this::connectToLeader);
     repeatAction(HEARTBEAT_INTERVAL_MILLIS, this::sendHeartbeat);
   }
@@ -96,7 +104,7 @@ final class SimulatedWorker extends SimulatedProcess {
             });
   }
 
-  void removeJob(String jobId) {
+  private void removeJob(String jobId) {
     runs.keySet().removeIf(id -> id.getStage().getJobId().equals(jobId));
     host.outputs.keySet().removeIf(stage -> stage.getJobId().equals(jobId));
     host.sinkResults.keySet().removeIf(id -> id.getStage().getJobId().equals(jobId));
@@ -107,7 +115,7 @@ final class SimulatedWorker extends SimulatedProcess {
     return runs.isEmpty();
   }
 
-  void applyCommand(Connection origin, BatchCommand command) {
+  void handleMessage(Connection origin, MasterMessage message) {
     if (!origin.equals(connection) || origin.leader.epoch < host.highestEpoch) {
       cluster.metrics.rejectedCommandCount++;
       origin.resetConnection();
@@ -115,6 +123,17 @@ final class SimulatedWorker extends SimulatedProcess {
     }
     host.highestEpoch = origin.leader.epoch;
     knownWorkerCount = origin.leader.getAliveWorkerCount();
+    switch (message.getKindCase()) {
+      case BATCH_COMMAND -> applyCommand(message.getBatchCommand());
+      case STREAM_COMMAND -> streamTasks.handleCommand(message.getStreamCommand());
+      case PUBLISH_COMMAND ->
+          publishers.handleCommand(message.getEpoch(), message.getPublishCommand());
+      case JOB_RETENTION -> message.getJobRetention().getEndedJobIdsList().forEach(this::removeJob);
+      default -> throw new AssertionError("unexpected message of kind " + message.getKindCase());
+    }
+  }
+
+  private void applyCommand(BatchCommand command) {
     command.getStagesList().forEach(stage -> stages.put(stage.getStage(), stage));
     command
         .getSourcesList()
@@ -148,6 +167,7 @@ final class SimulatedWorker extends SimulatedProcess {
     connection = opened;
     stages.clear();
     sources.clear();
+    publishers.closePublishers();
     BatchReport.Builder state = BatchReport.newBuilder();
     runs.values().forEach(run -> state.addStatuses(run.status));
     Map<AttemptId, AttemptResult> results = new LinkedHashMap<>(host.sinkResults);
@@ -163,9 +183,10 @@ final class SimulatedWorker extends SimulatedProcess {
                     .setRack(host.rack)
                     .setSlotCount(cluster.slotsPerWorker))
             .setBatchState(state.addAllResults(results.values()))
+            .addAllStreamState(streamTasks.getState())
             .setKnownWorkerCount(knownWorkerCount)
             .build();
-    opened.sendMessage(opened.leader, () -> opened.leader.registerWorker(opened, registration));
+    opened.sendToLeader(WorkerMessage.newBuilder().setRegistration(registration).build());
   }
 
   private void sendHeartbeat() {
@@ -398,10 +419,12 @@ final class SimulatedWorker extends SimulatedProcess {
   }
 
   private void sendReport(BatchReport.Builder report) {
-    Connection current = connection;
-    if (current != null) {
-      BatchReport message = report.build();
-      current.sendMessage(current.leader, () -> current.leader.applyReport(current, message));
+    sendMessage(WorkerMessage.newBuilder().setBatchReport(report));
+  }
+
+  void sendMessage(WorkerMessage.Builder message) {
+    if (connection != null) {
+      connection.sendToLeader(message.build());
     }
   }
 

@@ -12,9 +12,11 @@ class StreamReservationSimulationTest {
   void reservesStreamWorkersUpToTenPercent(int streamHostCount, int expectedUsedCount) {
     SimulatedCluster cluster = new SimulatedCluster(3, 4, 10, 1);
     cluster.advanceTime(5_000);
-    List<SimulatedHost> streamHosts = cluster.hosts.subList(0, streamHostCount);
-    cluster.leader.setStreamHosts(streamHosts);
+    var _ = new SimulatedStream(cluster, streamHostCount);
     cluster.advanceTime(1_000);
+    List<SimulatedHost> streamHosts =
+        cluster.hosts.stream().filter(host -> host.worker.streamTasks.hasTasks()).toList();
+    assertThat(streamHosts).hasSize(streamHostCount);
     JobShape shape = new JobShape();
     shape.addStage(200, 20_000, 0, JobShape.shuffle(shape.addStage(200, 20_000, 1_000_000)));
 

@@ -21,16 +21,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.Random;
 import java.util.Set;
-import java.util.TreeSet;
 
 /**
  * Drives a {@link StreamCoordinator} with simulated time, workers, log, storage and sink. It
  * asserts at every step that the sink gets each offset exactly once and that no needed file is
  * deleted.
  */
-final class SimulatedStreamCluster {
+final class SimulatedStreamCluster extends SimulatedStreamEnvironment {
   static final String JOB_ID = "job";
   static final long INTERVAL_MILLIS = 1000;
 
@@ -50,16 +48,12 @@ final class SimulatedStreamCluster {
 
   private record Event(long timeMillis, long sequenceNumber, Runnable action) {}
 
-  final Random random;
   final List<SimulatedStreamWorker> workers = new ArrayList<>();
-  final Set<String> storedFiles = new TreeSet<>();
-  final Set<String> stagedFiles = new TreeSet<>();
   final Set<ExecutionId> executionIds = new HashSet<>();
   StreamCoordinator coordinator;
   StreamAction endAction;
   long sinkUnavailableUntilMillis;
   long maxLagMillis;
-  boolean isOverloaded;
 
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(
@@ -74,7 +68,7 @@ final class SimulatedStreamCluster {
   private long epoch = 1;
 
   SimulatedStreamCluster(long seed, int workerCount) {
-    random = new Random(seed);
+    super(seed);
     coordinator = new StreamCoordinator(epoch);
     for (int index = 0; index < workerCount; index++) {
       workers.add(new SimulatedStreamWorker(this, "worker-" + index));
@@ -84,7 +78,8 @@ final class SimulatedStreamCluster {
     advanceLeader();
   }
 
-  long getTimeMillis() {
+  @Override
+  protected long getTimeMillis() {
     return timeMillis;
   }
 
@@ -158,7 +153,8 @@ final class SimulatedStreamCluster {
     workers.forEach(worker -> disconnectWorker(worker, random.nextInt(300)));
   }
 
-  void sendReport(SimulatedStreamWorker worker, StreamReport report) {
+  @Override
+  protected void sendReport(SimulatedStreamWorker worker, StreamReport report) {
     long connectionId = worker.connectionId;
     schedule(
         NETWORK_DELAY_MILLIS,
@@ -169,8 +165,8 @@ final class SimulatedStreamCluster {
         });
   }
 
-  /** Defers {@code action} while the worker is paused, and keeps the order of deferred actions. */
-  void scheduleOnWorker(SimulatedStreamWorker worker, long delayMillis, Runnable action) {
+  @Override
+  protected void scheduleOnWorker(SimulatedStreamWorker worker, long delayMillis, Runnable action) {
     scheduleUnlessPaused(worker, timeMillis + delayMillis, ++sequenceNumber, action);
   }
 

@@ -28,8 +28,8 @@ import java.util.TreeMap;
  * A model of a worker's stream runtime. Each partition grows by one record per millisecond. A
  * task's pending write names the offsets that it read, and each snapshot adds one state file.
  */
-final class SimulatedStreamWorker {
-  static final int PARTITION_COUNT = 6;
+public final class SimulatedStreamWorker {
+  public static final int PARTITION_COUNT = 6;
 
   private static final int RETAINED_FILE_COUNT = 3;
 
@@ -134,15 +134,15 @@ final class SimulatedStreamWorker {
   /** Identifies the current control connection, and is 0 while there is none. */
   long connectionId;
 
-  private final SimulatedStreamCluster cluster;
+  private final SimulatedStreamEnvironment cluster;
   private RunningExecution execution;
 
-  SimulatedStreamWorker(SimulatedStreamCluster cluster, String workerId) {
+  public SimulatedStreamWorker(SimulatedStreamEnvironment cluster, String workerId) {
     this.cluster = cluster;
     this.workerId = workerId;
   }
 
-  boolean hasTasks() {
+  public boolean hasTasks() {
     return execution != null;
   }
 
@@ -154,7 +154,7 @@ final class SimulatedStreamWorker {
         .build();
   }
 
-  List<StreamReport> getState() {
+  public List<StreamReport> getState() {
     return execution == null
         ? List.of()
         : List.of(
@@ -179,7 +179,7 @@ final class SimulatedStreamWorker {
     }
   }
 
-  void handleCommand(StreamCommand command) {
+  public void handleCommand(StreamCommand command) {
     if (command.hasDeployment()) {
       RunningExecution started =
           new RunningExecution(command.getExecution(), command.getDeployment());

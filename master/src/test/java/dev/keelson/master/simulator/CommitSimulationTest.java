@@ -1,0 +1,114 @@
+package dev.keelson.master.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.api.client.JobState;
+import dev.keelson.master.state.JobRecords;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Batch jobs and a stream commit to one table while leaders and publishers fail. */
+class CommitSimulationTest {
+  private static final long MAX_LAG_MILLIS = 2_000;
+
+  static LongStream generateSeeds() {
+    return LongStream.range(0, Long.getLong("simulation.seeds", 100));
+  }
+
+  @ParameterizedTest
+  @MethodSource("generateSeeds")
+  void commitsEverythingOnceUnderRandomFaults(long seed) {
+    SimulatedCluster cluster = new SimulatedCluster(seed, 2, 3, 2);
+    SplittableRandom random = cluster.random;
+    cluster.tableWriteMillis = random.nextInt(1, 300);
+    SimulatedStream stream = new SimulatedStream(cluster, 2);
+    List<SimulatedJob> jobs = new ArrayList<>();
+    for (int round = 0; round < 30; round++) {
+      if (round % 3 == 0) {
+        jobs.add(cluster.submitJob(JobShape.createChain(random.nextInt(1, 4), 4, 200)));
+      }
+      cluster.advanceTime(random.nextInt(3_000));
+      switch (random.nextInt(5)) {
+        case 0 -> {
+          if (cluster.events.runUntil(() -> findPublisher(cluster).isPresent(), 5_000)) {
+            findPublisher(cluster).orElseThrow().pauseProcess(random.nextInt(20_000));
+          }
+        }
+        case 1 ->
+            getSharedTable(cluster).unavailableUntilMillis =
+                cluster.events.getNowMillis() + random.nextInt(10_000);
+        default -> RandomFaultSimulationTest.injectFault(cluster);
+      }
+    }
+
+    jobs.forEach(job -> cluster.waitUntil(job::hasEnded));
+    cluster.advanceTime(150_000);
+
+    for (SimulatedJob job : jobs) {
+      job.checkTables(cluster);
+      if (job.failure != null) {
+        // The one permitted failure: by chance, three crashes hit the same task.
+        assertThat(job.failure.getCode()).isEqualTo("WORKER_CRASHED");
+      }
+    }
+    assertThat(stream.getJob().getFailure().getMessage()).isEmpty();
+    assertThat(stream.computeLagMillis()).isLessThan(MAX_LAG_MILLIS);
+  }
+
+  @Test
+  void tableRejectsAPausedPublisherThatResumesAfterItsReplacement() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 1, 3, 2);
+    cluster.tableWriteMillis = 100;
+    SimulatedJob job = cluster.submitJob(JobShape.createChain(1, 4, 200));
+    cluster.waitUntil(
+        () -> !cluster.leader.state.isJobLive(job.id) && findPublisher(cluster).isPresent());
+    SimulatedWorker publisher = findPublisher(cluster).orElseThrow();
+
+    publisher.pauseProcess(20_000);
+    cluster.waitForSuccess(job);
+    assertThat(publisher.isRunning()).isFalse();
+    cluster.advanceTime(20_000);
+
+    job.checkTables(cluster);
+    assertThat(getSharedTable(cluster).staleWriteCount).isEqualTo(1);
+  }
+
+  @Test
+  void resumedJobPublishesTheCheckpointsOfAJobThatStoppedDuringASinkOutage() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 1, 3, 2);
+    SimulatedStream stream = new SimulatedStream(cluster, 2);
+    cluster.advanceTime(5_000);
+    getSharedTable(cluster).unavailableUntilMillis = Long.MAX_VALUE;
+    cluster.advanceTime(5_000);
+
+    for (int jobCount = 0; jobCount < 2; jobCount++) {
+      cluster.leader.stopJob(stream.getJobId());
+      cluster.killLeader();
+      cluster.advanceTime(40_000);
+      assertThat(JobRecords.getState(stream.getJob())).isEqualTo(JobState.STOPPED);
+      assertThat(stream.getJob().getUnpublishedCommitsCount()).isEqualTo(2);
+      stream.resumeJob();
+    }
+    getSharedTable(cluster).unavailableUntilMillis = 0;
+    cluster.advanceTime(5_000);
+
+    assertThat(stream.computeLagMillis()).isLessThan(MAX_LAG_MILLIS);
+  }
+
+  private static SimulatedTable getSharedTable(SimulatedCluster cluster) {
+    return cluster.getTable(SimulatedTable.SHARED_NAME);
+  }
+
+  private static Optional<SimulatedWorker> findPublisher(SimulatedCluster cluster) {
+    return cluster.hosts.stream()
+        .map(host -> host.worker)
+        .filter(worker -> worker.isRunning() && worker.publishers.isBusy())
+        .findFirst();
+  }
+}

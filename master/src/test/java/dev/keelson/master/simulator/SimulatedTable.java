@@ -1,0 +1,60 @@
+package dev.keelson.master.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.protocol.control.SinkWrites;
+import dev.keelson.protocol.log.Submission;
+import dev.keelson.spi.publish.FencingToken;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A sink that checks the fencing token and its owner's marker atomically with each commit. */
+final class SimulatedTable {
+  /** Every job writes this table, so that their publishers meet each other's tokens. */
+  static final String SHARED_NAME = "shared";
+
+  long unavailableUntilMillis;
+  int staleWriteCount;
+  private final Map<String, Long> markersByOwnerId = new HashMap<>();
+  private final Map<String, List<String>> writesByOwnerId = new HashMap<>();
+  private FencingToken highestToken = new FencingToken("", 0);
+
+  void fenceTable(FencingToken token, long nowMillis) {
+    if (nowMillis < unavailableUntilMillis) {
+      throw new KeelsonException(ErrorCode.SERVICE_UNAVAILABLE, "The table is unavailable");
+    }
+    if (token.isBefore(highestToken.epoch(), highestToken.attempt())) {
+      staleWriteCount++;
+      throw new KeelsonException(ErrorCode.STALE_EPOCH, "The table has seen " + highestToken);
+    }
+    highestToken = token;
+  }
+
+  void applyCommit(String ownerId, SinkWrites writes) {
+    long sequenceNumber = markersByOwnerId.getOrDefault(ownerId, 0L);
+    assertThat(writes.getSequenceNumber())
+        .as("commit of %s", ownerId)
+        .isLessThanOrEqualTo(sequenceNumber + 1);
+    if (writes.getSequenceNumber() > sequenceNumber) {
+      markersByOwnerId.put(ownerId, writes.getSequenceNumber());
+      writes.getPendingWritesList().forEach(write -> getWrites(ownerId).add(write.toStringUtf8()));
+    }
+  }
+
+  /** As in PostgreSQL, only the fencing token then keeps a finished batch commit from repeating. */
+  void deleteMarker(String ownerId) {
+    markersByOwnerId.remove(ownerId);
+  }
+
+  List<String> getWrites(String ownerId) {
+    return writesByOwnerId.computeIfAbsent(ownerId, _ -> new ArrayList<>());
+  }
+
+  static void addSink(Submission.Builder submission, String tableName) {
+    submission.addTableIdentities(tableName).addSinksBuilder().getTableBuilder().setName(tableName);
+  }
+}

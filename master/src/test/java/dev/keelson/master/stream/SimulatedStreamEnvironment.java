@@ -1,0 +1,26 @@
+package dev.keelson.master.stream;
+
+import dev.keelson.protocol.control.StreamReport;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** The time, network and storage around a {@link SimulatedStreamWorker}. */
+public abstract class SimulatedStreamEnvironment {
+  final Random random;
+  final Set<String> storedFiles = new TreeSet<>();
+  final Set<String> stagedFiles = new TreeSet<>();
+  boolean isOverloaded;
+
+  protected SimulatedStreamEnvironment(long seed) {
+    random = new Random(seed);
+  }
+
+  protected abstract long getTimeMillis();
+
+  protected abstract void sendReport(SimulatedStreamWorker worker, StreamReport report);
+
+  /** Defers {@code action} while the worker is paused, and keeps the order of deferred actions. */
+  protected abstract void scheduleOnWorker(
+      SimulatedStreamWorker worker, long delayMillis, Runnable action);
+}
