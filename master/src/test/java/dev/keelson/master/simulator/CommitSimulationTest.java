@@ -26,6 +26,7 @@ class CommitSimulationTest {
   void commitsEverythingOnceUnderRandomFaults(long seed) {
     SimulatedCluster cluster = new SimulatedCluster(seed, 2, 3, 2);
     SplittableRandom random = cluster.random;
+    cluster.jobsShareTable = true;
     cluster.tableWriteMillis = random.nextInt(1, 300);
     SimulatedStream stream = new SimulatedStream(cluster, 2);
     List<SimulatedJob> jobs = new ArrayList<>();
@@ -64,6 +65,7 @@ class CommitSimulationTest {
   @Test
   void tableRejectsAPausedPublisherThatResumesAfterItsReplacement() {
     SimulatedCluster cluster = new SimulatedCluster(1, 1, 3, 2);
+    cluster.jobsShareTable = true;
     cluster.tableWriteMillis = 100;
     SimulatedJob job = cluster.submitJob(JobShape.createChain(1, 4, 200));
     cluster.waitUntil(

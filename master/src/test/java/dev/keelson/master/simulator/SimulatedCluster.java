@@ -30,6 +30,7 @@ final class SimulatedCluster {
   final SplittableRandom random;
   final int slotsPerWorker;
   final ObjectStore store = new InMemoryStore();
+  boolean jobsShareTable;
   long tableWriteMillis = 1;
   SimulatedLeader leader;
   private final Map<String, SimulatedTable> tables = new HashMap<>();
@@ -53,6 +54,7 @@ final class SimulatedCluster {
   SimulatedJob submitJob(JobShape shape, Map<String, String> options) {
     SimulatedJob job =
         new SimulatedJob("job-" + jobs.size(), shape, options, events.getNowMillis());
+    job.writesSharedTable = jobsShareTable;
     jobs.put(job.id, job);
     leader.submitJob(
         job.id,

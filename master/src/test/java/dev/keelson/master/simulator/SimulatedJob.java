@@ -61,6 +61,7 @@ final class SimulatedJob {
   boolean hasRepeatableFunctions;
   // Whether a task that crashes its worker does so at its start, before any cancellation.
   boolean crashesAtStart;
+  boolean writesSharedTable;
   int poisonedStartCount;
   long firstRunMillis;
   long rerunMillis;
@@ -214,7 +215,7 @@ final class SimulatedJob {
     for (int stageId = 0; stageId < stages.size(); stageId++) {
       SimulatedTable.addSink(
           submission,
-          stageId == stages.size() - 1 ? SimulatedTable.SHARED_NAME : id + "-" + stageId);
+          writesSharedTable && stageId == stages.size() - 1 ? SimulatedTable.SHARED_NAME : id + "-" + stageId);
     }
     return submission;
   }

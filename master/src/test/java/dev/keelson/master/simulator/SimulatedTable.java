@@ -14,7 +14,7 @@ import java.util.Map;
 
 /** A sink that checks the fencing token and its owner's marker atomically with each commit. */
 final class SimulatedTable {
-  /** Every job writes this table, so that their publishers meet each other's tokens. */
+  /** The table that several jobs write, so that their publishers meet each other's tokens. */
   static final String SHARED_NAME = "shared";
 
   long unavailableUntilMillis;
