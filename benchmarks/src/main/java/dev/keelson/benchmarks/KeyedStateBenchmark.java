@@ -6,7 +6,7 @@ import dev.keelson.columnar.Column;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowHasher;
-import dev.keelson.execution.TaskContext;
+import dev.keelson.execution.fragment.TaskContext;
 import dev.keelson.execution.stream.state.InlineLimits;
 import dev.keelson.execution.stream.state.KeyGroupRange;
 import dev.keelson.execution.stream.state.KeyedStateStore;

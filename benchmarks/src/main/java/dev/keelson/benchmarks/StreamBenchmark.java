@@ -7,7 +7,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.api.client.StreamStatus;
-import dev.keelson.cli.CommandException;
+import dev.keelson.cli.error.CommandException;
 import dev.keelson.cli.output.JobReport;
 import dev.keelson.examples.galvor.ScanEvents;
 import dev.keelson.examples.nightrun.BillingStream;

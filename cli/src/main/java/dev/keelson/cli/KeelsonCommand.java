@@ -15,7 +15,7 @@ import dev.keelson.cli.client.RunCommand;
 import dev.keelson.cli.client.SqlCommand;
 import dev.keelson.cli.cluster.ClusterCommand;
 import dev.keelson.cli.cluster.ClusterDefinition;
-import dev.keelson.cli.cluster.OptimizeCommand;
+import dev.keelson.cli.error.CommandException;
 import dev.keelson.cli.node.MasterCommand;
 import dev.keelson.cli.node.MemorySize;
 import dev.keelson.cli.node.WorkerCommand;

@@ -25,7 +25,7 @@ public record KeyFilter(int column, List<Expression> values, boolean isRange) {
   }
 
   /** Returns the filter as a condition on the column of the table that {@code scan} reads. */
-  Expression createCondition(ScanNode scan) {
+  public Expression createCondition(ScanNode scan) {
     int tableColumn = scan.getColumns(column);
     Expression key =
         Expression.newBuilder()
@@ -53,7 +53,7 @@ public record KeyFilter(int column, List<Expression> values, boolean isRange) {
    * Returns this filter on the output of {@code node} as one on its first input, which has {@code
    * inputColumnCount} columns, or nothing if the rows that it drops there could matter.
    */
-  Optional<KeyFilter> mapToInput(PlanNode node, int inputColumnCount) {
+  public Optional<KeyFilter> mapToInput(PlanNode node, int inputColumnCount) {
     JoinNode join = node.getJoin();
     int source = -1;
     if (node.hasProject()) {

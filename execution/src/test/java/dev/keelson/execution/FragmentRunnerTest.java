@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.fragment.FragmentRunner;
+import dev.keelson.execution.fragment.TaskContext;
 import dev.keelson.execution.join.SharedJoinBuilds;
 import dev.keelson.execution.memory.MemoryManager;
 import dev.keelson.protocol.plan.AggregateNode;

@@ -9,6 +9,7 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.columnar.ValueOrder;
+import dev.keelson.execution.fragment.TaskContext;
 import dev.keelson.execution.memory.MemoryManager;
 import dev.keelson.protocol.plan.JobSettings;
 import dev.keelson.protocol.plan.SortKey;

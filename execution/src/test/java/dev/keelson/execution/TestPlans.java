@@ -1,6 +1,7 @@
 package dev.keelson.execution;
 
 import dev.keelson.columnar.DataType;
+import dev.keelson.execution.fragment.TaskContext;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.Call;

@@ -1,5 +1,6 @@
 package dev.keelson.master;
 
+import dev.keelson.master.configuration.MasterConfiguration;
 import dev.keelson.master.leader.LeadershipManager;
 import dev.keelson.master.leader.PlannerWarmup;
 import dev.keelson.master.raft.RaftConfiguration;

@@ -2,6 +2,7 @@ package dev.keelson.master;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.master.configuration.MasterConfiguration;
 import dev.keelson.master.leader.LeaderSettings;
 import dev.keelson.master.membership.MembershipSettings;
 import dev.keelson.master.planning.PlanningLimits;

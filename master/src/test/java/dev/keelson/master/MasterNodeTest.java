@@ -8,6 +8,7 @@ import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.master.configuration.MasterConfiguration;
 import dev.keelson.master.raft.RaftMember;
 import dev.keelson.protocol.transport.ClusterCredentials;
 import dev.keelson.protocol.transport.NodeAddress;

@@ -9,7 +9,7 @@ import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.execution.ColumnIndexes;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorSpecification;
-import dev.keelson.execution.TaskContext;
+import dev.keelson.execution.fragment.TaskContext;
 import dev.keelson.execution.stream.PartitionOperator;
 import dev.keelson.execution.stream.SourceFilter;
 import dev.keelson.execution.stream.StateEnvironment;

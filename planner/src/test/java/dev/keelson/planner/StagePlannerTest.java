@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.keelson.planner.LocalJobRunner.JobResult;
+import dev.keelson.planner.stage.StagePlanner;
 import dev.keelson.protocol.plan.ExchangeStatistics;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.PlanNode.KindCase;

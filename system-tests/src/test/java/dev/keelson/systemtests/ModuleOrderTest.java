@@ -1,6 +1,7 @@
 package dev.keelson.systemtests;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -58,6 +59,33 @@ class ModuleOrderTest {
         .dependOnClassesThat()
         .resideInAPackage(getPackagePattern("worker"))
         .check(CLASSES);
+  }
+
+  @Test
+  void plannerAndMasterNeitherReadNorWriteNorPublishRows() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(getPackagePattern("planner"), getPackagePattern("master"))
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("dev.keelson.[spi|connectors]..[read|write|publish]..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void apiDoesNotDependOnNettyProtobufOrAws() {
+    noClasses()
+        .that()
+        .resideInAPackage(getPackagePattern("api"))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("io.netty..", "com.google.protobuf..", "software.amazon..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void packagesHaveNoCycles() {
+    slices().matching("dev.keelson.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

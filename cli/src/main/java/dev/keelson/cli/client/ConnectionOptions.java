@@ -1,8 +1,8 @@
 package dev.keelson.cli.client;
 
 import dev.keelson.api.client.KeelsonClient;
-import dev.keelson.cli.CommandException;
 import dev.keelson.cli.cluster.LocalCluster;
+import dev.keelson.cli.error.CommandException;
 import dev.keelson.cli.security.CredentialsDirectory;
 import dev.keelson.cli.security.TlsCertificates;
 import java.io.IOException;

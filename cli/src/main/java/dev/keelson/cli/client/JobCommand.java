@@ -6,7 +6,7 @@ import dev.keelson.api.client.JobLog;
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.KeelsonClient;
-import dev.keelson.cli.CommandException;
+import dev.keelson.cli.error.CommandException;
 import dev.keelson.cli.output.JobReport;
 import dev.keelson.cli.output.TextTable;
 import java.io.IOException;

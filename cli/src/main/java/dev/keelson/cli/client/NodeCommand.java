@@ -5,7 +5,7 @@ import dev.keelson.api.client.ClusterStatus;
 import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.api.client.NodeStatus;
 import dev.keelson.api.client.ReplaceMasterRequest;
-import dev.keelson.cli.CommandException;
+import dev.keelson.cli.error.CommandException;
 import dev.keelson.cli.output.TextTable;
 import dev.keelson.master.raft.RaftMember;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package dev.keelson.cli.client;
 
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.SubmitJobRequest;
-import dev.keelson.cli.CommandException;
+import dev.keelson.cli.error.CommandException;
 import dev.keelson.cli.output.OutputFormat;
 import java.io.Console;
 import java.io.IOException;

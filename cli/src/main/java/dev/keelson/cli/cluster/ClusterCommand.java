@@ -4,7 +4,7 @@ import dev.keelson.api.client.ApiJson;
 import dev.keelson.api.client.ClientException;
 import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.api.client.NodeStatus;
-import dev.keelson.cli.CommandException;
+import dev.keelson.cli.error.CommandException;
 import dev.keelson.cli.node.MemorySize;
 import dev.keelson.cli.output.TextTable;
 import dev.keelson.storage.ObjectUris;

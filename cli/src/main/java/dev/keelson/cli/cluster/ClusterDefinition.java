@@ -2,7 +2,7 @@ package dev.keelson.cli.cluster;
 
 import dev.keelson.api.client.ApiJson;
 import dev.keelson.api.client.NodeStatus;
-import dev.keelson.cli.CommandException;
+import dev.keelson.cli.error.CommandException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;

@@ -1,6 +1,6 @@
 package dev.keelson.cli.cluster;
 
-import dev.keelson.cli.CommandException;
+import dev.keelson.cli.error.CommandException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -5,7 +5,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import dev.keelson.api.client.ClientException;
 import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.api.client.NodeStatus;
-import dev.keelson.cli.CommandException;
+import dev.keelson.cli.error.CommandException;
 import dev.keelson.cli.node.JvmOptions;
 import dev.keelson.cli.security.CredentialsDirectory;
 import dev.keelson.cli.security.TlsCertificates;

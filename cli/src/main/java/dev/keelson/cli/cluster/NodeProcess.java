@@ -3,7 +3,7 @@ package dev.keelson.cli.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.keelson.cli.CommandException;
+import dev.keelson.cli.error.CommandException;
 import dev.keelson.cli.node.JvmCommands;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,6 +1,5 @@
 package dev.keelson.cli.node;
 
-import dev.keelson.cli.KeelsonCommand;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,6 +10,8 @@ import java.util.stream.Stream;
 
 /** Builds the command lines of further JVMs that run the same code as this one. */
 public final class JvmCommands {
+  private static final String MAIN_CLASS_NAME = "dev.keelson.cli.KeelsonCommand";
+
   private JvmCommands() {}
 
   /**
@@ -22,7 +23,7 @@ public final class JvmCommands {
     List<String> command = new ArrayList<>(prefix);
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(jvmOptions);
-    command.add(KeelsonCommand.class.getName());
+    command.add(MAIN_CLASS_NAME);
     command.addAll(arguments);
     ProcessBuilder builder =
         new ProcessBuilder(command).redirectInput(new File("/dev/null")).redirectErrorStream(true);

@@ -1,7 +1,7 @@
 package dev.keelson.cli.node;
 
-import dev.keelson.master.MasterConfiguration;
 import dev.keelson.master.MasterNode;
+import dev.keelson.master.configuration.MasterConfiguration;
 import dev.keelson.protocol.transport.NodeAddress;
 import java.io.IOException;
 import java.util.LinkedHashMap;

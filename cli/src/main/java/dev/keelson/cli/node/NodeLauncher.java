@@ -1,6 +1,6 @@
 package dev.keelson.cli.node;
 
-import dev.keelson.cli.CommandException;
+import dev.keelson.cli.error.CommandException;
 import dev.keelson.cli.security.CredentialsDirectory;
 import dev.keelson.master.raft.RaftMember;
 import dev.keelson.protocol.transport.ClusterCredentials;

@@ -1,6 +1,6 @@
 package dev.keelson.cli.security;
 
-import dev.keelson.cli.CommandException;
+import dev.keelson.cli.error.CommandException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package dev.keelson.cli.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.keelson.cli.CommandException;
+import dev.keelson.cli.error.CommandException;
 import dev.keelson.protocol.transport.TlsFiles;
 import java.io.IOException;
 import java.nio.file.Files;

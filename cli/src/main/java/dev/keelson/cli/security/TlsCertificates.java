@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.net.InetAddresses;
 import com.google.common.net.InternetDomainName;
-import dev.keelson.cli.CommandException;
+import dev.keelson.cli.error.CommandException;
 import dev.keelson.protocol.transport.TlsFiles;
 import java.io.IOException;
 import java.io.InputStream;

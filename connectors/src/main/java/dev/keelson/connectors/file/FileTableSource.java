@@ -14,7 +14,7 @@ import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.columnar.TypeKind;
-import dev.keelson.connectors.Messages;
+import dev.keelson.connectors.encoding.Messages;
 import dev.keelson.connectors.file.metadata.ConditionFilter;
 import dev.keelson.connectors.file.metadata.DataFile;
 import dev.keelson.connectors.file.metadata.FileListing;

@@ -4,7 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Field;
-import dev.keelson.connectors.Messages;
+import dev.keelson.connectors.encoding.Messages;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.metadata.OffsetSelector;
 import dev.keelson.connectors.kafka.read.RangeReader;

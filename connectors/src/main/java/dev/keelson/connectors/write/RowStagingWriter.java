@@ -9,7 +9,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.ResultFile;
 import dev.keelson.columnar.RowBatch;
-import dev.keelson.connectors.Messages;
+import dev.keelson.connectors.encoding.Messages;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.protocol.connector.StagedRows;
 import dev.keelson.spi.ConnectorContext;

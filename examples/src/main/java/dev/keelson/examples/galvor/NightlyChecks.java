@@ -1,7 +1,7 @@
 package dev.keelson.examples.galvor;
 
 import dev.keelson.api.client.SubmitJobRequest;
-import dev.keelson.cli.CommandException;
+import dev.keelson.cli.error.CommandException;
 import dev.keelson.examples.JobRunner;
 import java.util.List;
 import java.util.Map;

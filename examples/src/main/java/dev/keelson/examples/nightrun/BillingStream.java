@@ -3,7 +3,7 @@ package dev.keelson.examples.nightrun;
 import com.google.common.collect.Sets;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.KeelsonClient;
-import dev.keelson.cli.CommandException;
+import dev.keelson.cli.error.CommandException;
 import dev.keelson.cli.output.JobReport;
 import dev.keelson.examples.galvor.DepotTotal;
 import dev.keelson.examples.galvor.ScanEvents;

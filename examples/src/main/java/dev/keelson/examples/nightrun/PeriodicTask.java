@@ -1,7 +1,7 @@
 package dev.keelson.examples.nightrun;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.keelson.cli.CommandException;
+import dev.keelson.cli.error.CommandException;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package dev.keelson.examples.nightrun;
 
-import dev.keelson.cli.CommandException;
+import dev.keelson.cli.error.CommandException;
 import dev.keelson.examples.JobRunner;
 import java.time.Duration;
 import java.util.List;

@@ -6,8 +6,8 @@ import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatches;
-import dev.keelson.execution.FragmentRunner;
 import dev.keelson.execution.OperatorContext;
+import dev.keelson.execution.fragment.FragmentRunner;
 import dev.keelson.protocol.plan.Fragment;
 import java.util.List;
 

@@ -2,9 +2,9 @@ package dev.keelson.execution.stream;
 
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.RowBatch;
-import dev.keelson.execution.FragmentRunner;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorSpecification;
+import dev.keelson.execution.fragment.FragmentRunner;
 import org.jspecify.annotations.Nullable;
 
 /** Runs batch operators on the rows between two barriers. It has no state at a barrier. */

@@ -1,12 +1,12 @@
 package dev.keelson.execution.stream;
 
 import dev.keelson.columnar.RowBatch;
-import dev.keelson.execution.FragmentRunner;
 import dev.keelson.execution.LeafReader;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.OperatorFactory;
 import dev.keelson.execution.OperatorSpecification;
+import dev.keelson.execution.fragment.FragmentRunner;
 import dev.keelson.execution.stream.state.Futures;
 import dev.keelson.protocol.control.Barrier;
 import dev.keelson.protocol.control.OperatorSnapshot;

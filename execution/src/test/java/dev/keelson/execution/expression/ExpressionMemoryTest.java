@@ -11,7 +11,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
-import dev.keelson.execution.TaskContext;
+import dev.keelson.execution.fragment.TaskContext;
 import dev.keelson.execution.memory.MemoryManager;
 import dev.keelson.execution.memory.TaskMemory;
 import dev.keelson.protocol.plan.Expression;

@@ -27,6 +27,7 @@ public record LeaderEnvironment(
   /** Plans the next stages of a batch job. Blocks. */
   public interface StepPlanner {
     Optional<PlanStep> planNextStep(
-        ByteString plannerState, List<ExchangeStatistics> statistics, ClusterShape shape) throws InterruptedException;
+        ByteString plannerState, List<ExchangeStatistics> statistics, ClusterShape shape)
+        throws InterruptedException;
   }
 }

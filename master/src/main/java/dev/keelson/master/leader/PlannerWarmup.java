@@ -1,9 +1,9 @@
 package dev.keelson.master.leader;
 
 import dev.keelson.planner.ClusterShape;
-import dev.keelson.planner.ScriptPlanner;
 import dev.keelson.planner.ScriptRequest;
-import dev.keelson.planner.StagePlanner;
+import dev.keelson.planner.job.ScriptPlanner;
+import dev.keelson.planner.stage.StagePlanner;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.spi.ConnectorContext;
 import java.util.List;

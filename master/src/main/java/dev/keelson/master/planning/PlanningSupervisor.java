@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.ClusterShape;
-import dev.keelson.planner.StagePlanner;
+import dev.keelson.planner.stage.StagePlanner;
 import dev.keelson.protocol.plan.ExchangeStatistics;
 import dev.keelson.protocol.plan.PlanStep;
 import java.time.Duration;

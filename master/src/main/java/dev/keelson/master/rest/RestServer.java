@@ -5,7 +5,7 @@ import com.sun.net.httpserver.HttpServer;
 import dev.keelson.api.client.ApiError;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.master.MasterConfiguration;
+import dev.keelson.master.configuration.MasterConfiguration;
 import dev.keelson.master.leader.LeadershipManager;
 import dev.keelson.master.leader.RequestRefusedException;
 import dev.keelson.master.leader.RequestRefusedException.Reason;

@@ -215,7 +215,9 @@ final class SimulatedJob {
     for (int stageId = 0; stageId < stages.size(); stageId++) {
       SimulatedTable.addSink(
           submission,
-          writesSharedTable && stageId == stages.size() - 1 ? SimulatedTable.SHARED_NAME : id + "-" + stageId);
+          writesSharedTable && stageId == stages.size() - 1
+              ? SimulatedTable.SHARED_NAME
+              : id + "-" + stageId);
     }
     return submission;
   }

@@ -1,9 +1,8 @@
 package dev.keelson.master.simulator;
 
-import dev.keelson.protocol.plan.SinkDefinition;
 import com.google.protobuf.ByteString;
 import dev.keelson.connectors.ConnectorRegistry;
-import dev.keelson.connectors.Messages;
+import dev.keelson.connectors.encoding.Messages;
 import dev.keelson.master.MasterOptions;
 import dev.keelson.master.commit.JobIds;
 import dev.keelson.master.commit.LeaderContext;
@@ -35,6 +34,7 @@ import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.log.WorkerDrain;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanStep;
+import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.spi.ConnectorContext;
 import java.time.Duration;
 import java.time.Instant;
@@ -175,8 +175,8 @@ final class SimulatedLeader extends SimulatedProcess {
   /** Logs the submission even if this leader is dead, as if it had died right afterwards. */
   void submitJob(String jobId, JobPlan plan, Submission.Builder submission) {
     List<SinkDefinition> sinks = submission.build().getSinksList();
- context.blobs().writeSinks(sinks, submission.clearSinks());
- submission.setRequestId(jobId).setPlan(context.blobs().writeEncryptedBlob(jobId, plan));
+    context.blobs().writeSinks(sinks, submission.clearSinks());
+    submission.setRequestId(jobId).setPlan(context.blobs().writeEncryptedBlob(jobId, plan));
     context.log().appendRecord(LogRecord.newBuilder().setJobId(jobId).setSubmission(submission));
     StreamCheckpoint checkpoint =
         context

@@ -1,12 +1,11 @@
 package dev.keelson.spi.read;
 
 import dev.keelson.columnar.BatchConsumer;
-import dev.keelson.spi.TableSource;
 
 /** Reads a list of splits in order, and may start their I/O early. One thread calls it. */
 @FunctionalInterface
 public interface SplitReader extends AutoCloseable {
-  /** Emits the rows of the next split, as {@link TableSource.Bounded#readSplit} does. */
+  /** Emits the rows of the next split, as {@code TableSource.Bounded.readSplit} does. */
   void readNextSplit(BatchConsumer output);
 
   @Override

@@ -2,7 +2,7 @@ package dev.keelson.systemtests.harness;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keelson.cli.CommandException;
+import dev.keelson.cli.error.CommandException;
 import dev.keelson.examples.JobRunner;
 import dev.keelson.examples.galvor.GalvorJobs;
 import dev.keelson.examples.galvor.NightlyChecks;

@@ -3,10 +3,10 @@ package dev.keelson.systemtests.history;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.api.client.KeelsonClient;
-import dev.keelson.cli.CommandException;
 import dev.keelson.cli.KeelsonCommand;
 import dev.keelson.cli.client.ConnectionOptions;
 import dev.keelson.cli.cluster.ClusterSettings;
+import dev.keelson.cli.error.CommandException;
 import dev.keelson.cli.node.MemorySize;
 import dev.keelson.cli.security.TlsCertificates;
 import dev.keelson.storage.ObjectStores;

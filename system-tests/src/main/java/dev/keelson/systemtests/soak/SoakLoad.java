@@ -3,7 +3,7 @@ package dev.keelson.systemtests.soak;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.api.client.SubmitJobRequest;
-import dev.keelson.cli.CommandException;
+import dev.keelson.cli.error.CommandException;
 import dev.keelson.examples.JobRunner;
 import dev.keelson.examples.galvor.GalvorJobs;
 import dev.keelson.examples.nightrun.BillingStream;

@@ -2,7 +2,7 @@ package dev.keelson.systemtests.soak;
 
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.SubmitJobRequest;
-import dev.keelson.cli.CommandException;
+import dev.keelson.cli.error.CommandException;
 import dev.keelson.cli.output.JobReport;
 import dev.keelson.examples.JobRunner;
 import dev.keelson.storage.ObjectUris;

@@ -1,7 +1,7 @@
 package dev.keelson.worker.runtime;
 
 import dev.keelson.connectors.ConnectorRegistry;
-import dev.keelson.execution.TaskContext;
+import dev.keelson.execution.fragment.TaskContext;
 import dev.keelson.execution.memory.MemoryManager;
 import dev.keelson.protocol.plan.JobSettings;
 import dev.keelson.protocol.transport.Transport;

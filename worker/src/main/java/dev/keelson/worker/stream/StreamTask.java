@@ -1,7 +1,7 @@
 package dev.keelson.worker.stream;
 
 import dev.keelson.columnar.BatchConsumer;
-import dev.keelson.execution.TaskContext;
+import dev.keelson.execution.fragment.TaskContext;
 import dev.keelson.execution.memory.MemoryManager.TaskKind;
 import dev.keelson.execution.stream.SourceFilter;
 import dev.keelson.execution.stream.StateEnvironment;

@@ -5,7 +5,7 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.MemoryReservation;
-import dev.keelson.connectors.Messages;
+import dev.keelson.connectors.encoding.Messages;
 import dev.keelson.connectors.file.metadata.DataFile;
 import dev.keelson.protocol.connector.FileGroup;
 import dev.keelson.protocol.connector.FileSplit;

@@ -1,7 +1,7 @@
 package dev.keelson.connectors.file.metadata;
 
 import dev.keelson.formats.text.TextFiles;
-import dev.keelson.spi.read.DataLossPolicy;
+import dev.keelson.spi.DataLossPolicy;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
 import java.time.Duration;

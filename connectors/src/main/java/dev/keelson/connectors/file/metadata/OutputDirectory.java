@@ -1,6 +1,5 @@
 package dev.keelson.connectors.file.metadata;
 
-import dev.keelson.connectors.file.publish.DirectoryFence;
 import dev.keelson.formats.FileFormat;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUris;
@@ -13,7 +12,7 @@ public record OutputDirectory(
     return getSiblingUri("job-" + jobId);
   }
 
-  /** Returns the directory of the {@link DirectoryFence}. */
+  /** Returns the directory of the {@code DirectoryFence}. */
   public String getEpochsUri() {
     return getSiblingUri("epochs-v1");
   }

@@ -6,7 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.connectors.Messages;
+import dev.keelson.connectors.encoding.Messages;
 import dev.keelson.formats.io.ObjectLookup;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.protocol.connector.StagedFile;

@@ -8,7 +8,7 @@ import dev.keelson.columnar.ByteReader;
 import dev.keelson.columnar.FixedReservation;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
-import dev.keelson.connectors.RowKeys;
+import dev.keelson.connectors.encoding.RowKeys;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
 import dev.keelson.connectors.file.metadata.TableLayout;
 import dev.keelson.formats.FileFormat;

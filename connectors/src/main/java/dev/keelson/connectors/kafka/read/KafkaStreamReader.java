@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.connectors.Messages;
+import dev.keelson.connectors.encoding.Messages;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.protocol.connector.KafkaRange;
 import dev.keelson.spi.read.ReaderStatus;

@@ -6,7 +6,7 @@ import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.protocol.connector.KafkaRange;
-import dev.keelson.spi.read.DataLossPolicy;
+import dev.keelson.spi.DataLossPolicy;
 import java.time.Duration;
 import java.util.List;
 

@@ -9,7 +9,7 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.formats.json.JsonDecoder;
 import dev.keelson.protocol.connector.KafkaRange;
-import dev.keelson.spi.read.DataLossPolicy;
+import dev.keelson.spi.DataLossPolicy;
 import dev.keelson.spi.read.MalformedRecordHandler;
 import dev.keelson.spi.read.ReaderStatus;
 import dev.keelson.spi.read.ReaderStatus.PartitionState;

@@ -1,9 +1,11 @@
-package dev.keelson.execution;
+package dev.keelson.execution.fragment;
 
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.execution.OperatorContext;
+import dev.keelson.execution.SpillFile;
 import dev.keelson.execution.memory.LocalSpillFile;
 import dev.keelson.execution.memory.MemoryManager;
 import dev.keelson.execution.memory.MemoryManager.TaskKind;

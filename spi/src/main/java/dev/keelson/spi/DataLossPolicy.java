@@ -1,8 +1,7 @@
-package dev.keelson.spi.read;
+package dev.keelson.spi;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.spi.TableOptions;
 
 /** What a stream does when its source no longer has input that the job has not read. */
 public enum DataLossPolicy {

@@ -1,4 +1,4 @@
-package dev.keelson.cli.cluster;
+package dev.keelson.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -8,6 +8,11 @@ import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.api.client.NodeStatus;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.client.ClientSession;
+import dev.keelson.cli.cluster.ClusterSettings;
+import dev.keelson.cli.cluster.LocalCluster;
+import dev.keelson.cli.cluster.NodeNetwork;
+import dev.keelson.cli.cluster.NodeProcess;
+import dev.keelson.cli.cluster.TemporaryCluster;
 import dev.keelson.cli.node.JvmCommands;
 import dev.keelson.cli.node.JvmOptions;
 import dev.keelson.cli.node.MemorySize;

@@ -1,4 +1,4 @@
-package dev.keelson.connectors;
+package dev.keelson.connectors.encoding;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;

@@ -1,4 +1,4 @@
-package dev.keelson.execution;
+package dev.keelson.execution.fragment;
 
 import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.plan.PlanNode;

@@ -1,7 +1,8 @@
-package dev.keelson.planner;
+package dev.keelson.planner.job;
 
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.planner.job.JobCompiler;
+import dev.keelson.planner.ScriptRequest;
+import dev.keelson.planner.SqlException;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.spi.ConnectorContext;
 

@@ -1,4 +1,4 @@
-package dev.keelson.connectors;
+package dev.keelson.connectors.encoding;
 
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ByteWriter;

@@ -1,4 +1,4 @@
-package dev.keelson.cli;
+package dev.keelson.cli.error;
 
 import dev.keelson.api.client.ClientException;
 import dev.keelson.columnar.ErrorCode;

@@ -1,4 +1,4 @@
-package dev.keelson.master;
+package dev.keelson.master.configuration;
 
 import dev.keelson.master.raft.RaftMember;
 import dev.keelson.protocol.transport.ClusterCredentials;

@@ -1,9 +1,12 @@
-package dev.keelson.execution;
+package dev.keelson.execution.fragment;
 
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.execution.Operator;
+import dev.keelson.execution.OperatorContext;
+import dev.keelson.execution.OperatorSpecification;
 import dev.keelson.execution.aggregation.AggregateOperator;
 import dev.keelson.execution.expression.ExpandOperator;
 import dev.keelson.execution.expression.ProjectOperator;

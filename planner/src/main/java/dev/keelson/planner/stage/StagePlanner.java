@@ -1,8 +1,7 @@
-package dev.keelson.planner;
+package dev.keelson.planner.stage;
 
 import com.google.protobuf.ByteString;
-import dev.keelson.planner.stage.RemainingPlan;
-import dev.keelson.planner.stage.StepPlanner;
+import dev.keelson.planner.ClusterShape;
 import dev.keelson.protocol.plan.ExchangeStatistics;
 import dev.keelson.protocol.plan.PlanStep;
 import java.util.Collection;
