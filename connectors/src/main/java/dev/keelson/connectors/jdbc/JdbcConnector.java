@@ -54,6 +54,7 @@ public final class JdbcConnector implements Connector {
             options.database,
             options.tableName,
             columns,
+            table.getMaxLengthsMap(),
             keyIndexes,
             hasNullableKey,
             sink.getMode(),

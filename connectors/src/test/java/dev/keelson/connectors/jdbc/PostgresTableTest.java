@@ -257,6 +257,22 @@ class PostgresTableTest {
   }
 
   @Test
+  void rejectsStringBeyondDeclaredLength() {
+    TableDefinition table = defineTable(COLUMNS, "id").toBuilder().putMaxLengths("name", 4).build();
+
+    List<RejectedRow> rejectedRows =
+        publishUpserts(
+            table, 1, List.of(createRow(1L, "Köln", false), createRow(2L, "Essen", false)));
+
+    assertThat(rejectedRows)
+        .extracting(RejectedRow::reason)
+        .singleElement()
+        .asString()
+        .contains("at most 4");
+    assertThat(tables.readRows(table)).containsExactly(createRow(1L, "Köln"));
+  }
+
+  @Test
   void upsertsAndDeletesNullKeys() {
     TableDefinition table =
         defineTable(

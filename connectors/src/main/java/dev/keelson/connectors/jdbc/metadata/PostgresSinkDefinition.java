@@ -5,6 +5,7 @@ import dev.keelson.protocol.plan.ReadSet;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.spi.ConnectorContext;
 import java.util.List;
+import java.util.Map;
 
 /** What a script declares about a PostgreSQL table that it writes. */
 public record PostgresSinkDefinition(
@@ -12,6 +13,7 @@ public record PostgresSinkDefinition(
     PostgresDatabase database,
     String tableName,
     List<Field> columns,
+    Map<String, Integer> maxLengths,
     List<Integer> keyIndexes,
     boolean hasNullableKey,
     SinkDefinition.Mode mode,

@@ -103,11 +103,9 @@ final class RowStatements {
 
   private void checkValues(RowBatch rows) throws SQLException {
     for (TargetColumn column : columns) {
-      if (IntStream.range(0, rows.getRowCount())
-          .anyMatch(row -> containsZeroByte(column, rows, row))) {
-        throw createRejection(
-            "column %s has the character U+0000, which PostgreSQL cannot store"
-                .formatted(column.name()));
+      if (column.field().type().kind() == TypeKind.VARCHAR
+          || column.field().type().kind() == TypeKind.VARBINARY) {
+        checkStrings(column, rows.getBytesColumn(column.index()));
       }
       if (isUpsert
           && keys.contains(column)
@@ -122,6 +120,30 @@ final class RowStatements {
         throw createRejection(
             "column %s has type %s, which cannot store '%s' unchanged"
                 .formatted(column.name(), column.storedType(), changedValue.get()));
+      }
+    }
+  }
+
+  /** The script's declared length also applies if the table's column has none. */
+  private void checkStrings(TargetColumn column, BytesColumn strings) {
+    boolean isText = column.field().type().kind() == TypeKind.VARCHAR;
+    int maxLength = sink.maxLengths().getOrDefault(column.field().name(), Integer.MAX_VALUE);
+    for (int row = 0; row < strings.getRowCount(); row++) {
+      int length = 0;
+      for (int offset = strings.getStart(row); offset < strings.getEnd(row); offset++) {
+        byte value = strings.getData()[offset];
+        if (isText && value == 0) {
+          throw createRejection(
+              "column %s has the character U+0000, which PostgreSQL cannot store"
+                  .formatted(column.name()));
+        }
+        boolean isContinuationByte = isText && (value & 0xC0) == 0x80;
+        length += isContinuationByte ? 0 : 1;
+      }
+      if (length > maxLength) {
+        throw createRejection(
+            "the value of column %s is too long: its length is %d; expected at most %d"
+                .formatted(column.name(), length, maxLength));
       }
     }
   }
@@ -217,18 +239,6 @@ final class RowStatements {
   private KeelsonException createRejection(String reason) {
     return new KeelsonException(
         ErrorCode.ROW_REJECTED, "%s rejects a row: %s".formatted(sink.getTableIdentity(), reason));
-  }
-
-  private static boolean containsZeroByte(TargetColumn column, RowBatch rows, int row) {
-    if (column.field().type().kind() == TypeKind.VARCHAR) {
-      BytesColumn strings = rows.getBytesColumn(column.index());
-      for (int offset = strings.getStart(row); offset < strings.getEnd(row); offset++) {
-        if (strings.getData()[offset] == 0) {
-          return true;
-        }
-      }
-    }
-    return false;
   }
 
   private static Object[] formatValues(List<TargetColumn> columns, RowBatch rows) {
