@@ -12,13 +12,17 @@ import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.ReadSet;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
+import dev.keelson.spi.TablePins;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.SinkCommitter;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -151,6 +155,34 @@ class DeltaConflictTest extends DeltaTableFixture {
     stream.publishCommit(stageStreamCommit(Mode.APPEND, 3, 300));
 
     assertIds(103, 104, 300);
+  }
+
+  @Test
+  void pausesCompactionOfStreamDuringRewrite() {
+    Set<String> pinNames = new HashSet<>();
+    TablePins pins =
+        new TablePins() {
+          @Override
+          public void pinTable(String tableIdentity) {
+            pinNames.add(tableIdentity);
+          }
+
+          @Override
+          public OptionalLong findOldestPinMillis(String tableIdentity) {
+            return pinNames.contains(tableIdentity) ? OptionalLong.of(0) : OptionalLong.empty();
+          }
+        };
+    tables = new TestTables(store, context.storageUri(), pins);
+    Job rewrite = planJob(Mode.REPLACE, List.of(), 101);
+    try (SinkCommitter stream = createCommitter(Mode.APPEND)) {
+      LongStream.rangeClosed(1, 60)
+          .forEach(
+              number -> stream.publishCommit(stageStreamCommit(Mode.APPEND, number, 101 + number)));
+    }
+
+    rewrite.publishCommit();
+
+    assertIds(LongStream.rangeClosed(101, 161).toArray());
   }
 
   @ParameterizedTest

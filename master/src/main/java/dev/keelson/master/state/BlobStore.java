@@ -68,6 +68,10 @@ public final class BlobStore {
   public void writeSinks(List<SinkDefinition> sinks, Submission.Builder submission) {
     for (SinkDefinition sink : sinks) {
       SinkDefinition.Builder copy = sink.toBuilder();
+      if (sink.hasReadSet()) {
+        // Its conditions hold literals of the script.
+        copy.getReadSetBuilder().clearScans();
+      }
       copy.getTableBuilder()
           .clearOptions()
           .putAllOptions(

@@ -8,6 +8,7 @@ import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.Nodes;
+import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.protocol.plan.ScanNode;
@@ -55,10 +56,29 @@ final class ReadSets {
                           scan.toBuilder()
                               .addAllColumns(
                                   node.getOperator().getScan().getTable().getColumnsList())
-                              .addAllConditions(SplitListing.listConditions(node, consumers))
+                              .addAllConditions(listPartitionConditions(node, definition))
                               .setIsFilteredCopy(isFilteredCopy(node, definition))));
     }
     return result.build();
+  }
+
+  /**
+   * Conflicts are detected by partition, so the other conditions would only enlarge the master log.
+   */
+  private List<Expression> listPartitionConditions(LogicalNode scanNode, SinkDefinition sink) {
+    ScanNode scan = scanNode.getOperator().getScan();
+    return SplitListing.listConditions(scanNode, consumers).stream()
+        .filter(
+            condition ->
+                Expressions.findColumns(condition).stream()
+                    .anyMatch(column -> isPartitionColumn(scan, column, sink)))
+        .toList();
+  }
+
+  private static boolean isPartitionColumn(ScanNode scan, int column, SinkDefinition sink) {
+    return TableColumns.findName(
+            sink.getTable().getPartitionColumnsList(), scan.getTable().getColumns(column).getName())
+        .isPresent();
   }
 
   private boolean isFilteredCopy(LogicalNode scanNode, SinkDefinition sink) {
@@ -67,11 +87,7 @@ final class ReadSets {
     List<Integer> sinkColumns =
         Ints.asList(TableColumns.findIndexes(sink.getTable(), partitionNames));
     Set<Integer> scanColumns =
-        findIndexes(
-            scan.getColumnsList(),
-            column ->
-                TableColumns.findName(partitionNames, scan.getTable().getColumns(column).getName())
-                    .isPresent());
+        findIndexes(scan.getColumnsList(), column -> isPartitionColumn(scan, column, sink));
     return !sinkColumns.isEmpty()
         && Iterables.any(
             Traverser.forGraph(this::listSuccessors)

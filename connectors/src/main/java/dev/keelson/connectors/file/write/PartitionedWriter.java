@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionedWriter implements SinkWriter {
   private static final long TARGET_FILE_BYTES = 256 << 20;
   private static final int BLOCK_OVERHEAD_BYTES = 32;
+  private static final int PARTITION_OVERHEAD_BYTES = 300;
   private static final long MAX_BUFFERED_BYTES = 128 << 20;
 
   /**
@@ -151,6 +152,9 @@ public final class PartitionedWriter implements SinkWriter {
         (key, builder) -> {
           int[] rows = builder.build().toArray();
           byte[] block = BatchCodec.encode(storedRows.gather(rows, 0, rows.length));
+          if (!partitions.containsKey(key)) {
+            bufferedBytes += PARTITION_OVERHEAD_BYTES + 2L * key.size();
+          }
           partitions
               .computeIfAbsent(
                   key,
