@@ -35,3 +35,10 @@ Kafka 0.11 and log truncation after an unclean election have code but no test.
 Each member prefix, such as `,"depot_id":`, predicts the next, so a known name costs one comparison. The guess was
 60 ns per event. With events in the cache, the fastest pass took 61 ns to validate and 110 ns with three fields converted.
 Parsing timestamps a word at a time gave 105 ns, which is within the noise.
+
+## Detecting a truncated log
+
+Positions carry the leader epoch, which brokers from 2.7 check in each fetch; older ones are asked with a separate request. That
+was expected to be enough. On a lone Kafka 2.6.3 broker whose log was emptied during a crash, a resumed job still skipped three new
+records without an error, apparently because the broker kept its leader epoch. Each new connection therefore also fetches the last
+batch again and compares its offsets, record count and timestamp. Its checksum would not do, because compaction rewrites batches.

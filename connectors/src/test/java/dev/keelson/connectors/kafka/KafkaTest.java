@@ -14,6 +14,7 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.connectors.SinkContract;
 import dev.keelson.connectors.TestTables;
+import dev.keelson.protocol.connector.KafkaRange;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableDefinition;
@@ -53,6 +54,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
@@ -288,6 +290,29 @@ class KafkaTest extends SinkContract {
       verifyTruncationDetection();
     } finally {
       server = sharedServer;
+    }
+  }
+
+  /**
+   * A position without a topic id makes a recreated topic look like one truncated in its first
+   * epoch.
+   */
+  @Test
+  void detectsTruncationWithinOneLeaderEpoch() throws Exception {
+    sendKeyedRecords(0, 3);
+    KafkaRange position;
+    try (StreamReader reader = openReader(0, 1, Map.of())) {
+      pollUntil(reader, 3);
+      position = KafkaRange.parseFrom(reader.getPositions().get(topic + "-0"));
+    }
+    recreateTopic();
+    sendKeyedRecords(10, 13);
+    sendKeyedRecords(13, 15);
+
+    ByteString bytes =
+        position.toBuilder().setTopicId(Uuid.ZERO_UUID.toString()).build().toByteString();
+    try (StreamReader reader = openReader(0, 1, Map.of(topic + "-0", bytes))) {
+      assertFailure(ErrorCode.OFFSET_OUT_OF_RANGE, () -> pollUntil(reader, 4), "truncated");
     }
   }
 

@@ -42,7 +42,7 @@ final class FetchedBatches {
   private final Set<Long> abortedProducerIds = new HashSet<>();
   private final long minTimestampMillis;
   private long nextOffset;
-  private int leaderEpoch = RecordBatch.NO_PARTITION_LEADER_EPOCH;
+  private @Nullable RecordBatch lastReadBatch;
   private boolean hasOffsetGap;
 
   /**
@@ -79,9 +79,12 @@ final class FetchedBatches {
     return nextOffset;
   }
 
-  /** Returns the leader epoch of the last batch that has been read. */
-  Optional<Integer> getLeaderEpoch() {
-    return Optional.of(leaderEpoch).filter(epoch -> epoch >= 0);
+  Optional<RecordBatch> getLastReadBatch() {
+    return Optional.ofNullable(lastReadBatch);
+  }
+
+  Optional<RecordBatch> getFirstUnreadBatch() {
+    return Optional.ofNullable(batches.peekFirst());
   }
 
   /** Returns the earliest batch timestamp, which one producer with a fast clock cannot raise. */
@@ -107,7 +110,7 @@ final class FetchedBatches {
   void readBatch(BatchDecompressor decompressor, ValueConsumer output) {
     MutableRecordBatch batch = batches.remove();
     batch.ensureValid();
-    leaderEpoch = batch.partitionLeaderEpoch();
+    lastReadBatch = batch;
     Integer recordCount = batch.countOrNull();
     hasOffsetGap |=
         batch.baseOffset() > nextOffset

@@ -1,5 +1,6 @@
 package dev.keelson.connectors.kafka.read;
 
+import dev.keelson.protocol.connector.KafkaBatchIdentity;
 import dev.keelson.protocol.connector.KafkaRange;
 import dev.keelson.spi.read.ReaderStatus;
 import java.time.Duration;
@@ -8,6 +9,7 @@ import java.util.OptionalLong;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.record.internal.RecordBatch;
 
 /** How far one partition has been emitted, and what its leader has said about its end. */
 final class PartitionCursor {
@@ -27,6 +29,7 @@ final class PartitionCursor {
    */
   private Optional<Integer> leaderEpoch;
 
+  private Optional<KafkaBatchIdentity> lastBatch;
   private long stableOffset = -1;
   private EndOffset latestEnd = new EndOffset(-1, ReaderStatus.UNKNOWN_TIME);
 
@@ -43,6 +46,7 @@ final class PartitionCursor {
     name = partition.toString();
     topicId = Uuid.fromString(position.getTopicId());
     nextOffset = position.getStartOffset();
+    lastBatch = position.hasLastBatch() ? Optional.of(position.getLastBatch()) : Optional.empty();
     leaderEpoch =
         position.hasLeaderEpoch() ? Optional.of(position.getLeaderEpoch()) : Optional.empty();
   }
@@ -59,6 +63,7 @@ final class PartitionCursor {
     KafkaRange.Builder position =
         createPosition(topicId, partition.partition(), nextOffset).toBuilder();
     leaderEpoch.ifPresent(position::setLeaderEpoch);
+    lastBatch.ifPresent(position::setLastBatch);
     return position.build();
   }
 
@@ -80,6 +85,10 @@ final class PartitionCursor {
 
   long getNextOffset() {
     return nextOffset;
+  }
+
+  Optional<KafkaBatchIdentity> getLastBatch() {
+    return lastBatch;
   }
 
   Optional<Integer> getLeaderEpoch() {
@@ -133,7 +142,12 @@ final class PartitionCursor {
   /** Moves past the batches that have been read from {@code batches}. */
   void recordRead(FetchedBatches batches) {
     nextOffset = batches.getNextOffset();
-    leaderEpoch = batches.getLeaderEpoch();
+    leaderEpoch =
+        batches
+            .getLastReadBatch()
+            .map(RecordBatch::partitionLeaderEpoch)
+            .filter(epoch -> epoch >= 0);
+    lastBatch = batches.getLastReadBatch().flatMap(BatchIdentities::identifyBatch);
     recordTimestampMillis = batches.getMinTimestampMillis();
     hasOffsetGap |= batches.hasOffsetGap();
     advanceCompleteTime();
@@ -142,6 +156,7 @@ final class PartitionCursor {
   void skipToOffset(long offset) {
     nextOffset = offset;
     leaderEpoch = Optional.empty();
+    lastBatch = Optional.empty();
     targetEnd = new EndOffset(offset, completeTimeMillis);
   }
 

@@ -6,6 +6,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.metadata.OffsetSelector;
+import dev.keelson.protocol.connector.KafkaBatchIdentity;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -69,7 +70,11 @@ final class PartitionFetcher implements AutoCloseable {
     final TopicPartition partition;
     long fetchOffset;
     Optional<Integer> lastFetchedEpoch;
+    Optional<KafkaBatchIdentity> lastFetchedBatch;
     boolean isInFlight;
+
+    /** Whether {@code lastFetchedBatch} is fetched again first, because the connection is new. */
+    boolean isVerifying;
 
     /** Verifies {@code lastFetchedEpoch} on a broker whose fetch responses do not. */
     @Nullable EpochQuery epochQuery;
@@ -79,11 +84,19 @@ final class PartitionFetcher implements AutoCloseable {
       this.partition = cursor.getPartition();
       this.fetchOffset = cursor.getNextOffset();
       this.lastFetchedEpoch = cursor.getLeaderEpoch();
+      this.lastFetchedBatch = cursor.getLastBatch();
+      this.isVerifying = lastFetchedBatch.isPresent();
+    }
+
+    void requireVerification() {
+      isVerifying = lastFetchedBatch.isPresent();
     }
 
     void skipToOffset(long offset) {
       cursor.skipToOffset(offset);
       fetchOffset = offset;
+      isVerifying = false;
+      lastFetchedBatch = Optional.empty();
       lastFetchedEpoch = Optional.empty();
     }
   }
@@ -198,13 +211,21 @@ final class PartitionFetcher implements AutoCloseable {
           && (!isFull
               || Math.abs(System.currentTimeMillis() - broker.requestTimeMillis)
                   >= IDLE_WAIT_MILLIS)
-          && client.prepareConnection(entry.getKey())) {
+          && prepareConnection(entry.getKey(), entry.getValue())) {
         broker.isProbing = isFull;
         sendRequest(entry.getKey(), broker, entry.getValue());
         hasSent = true;
       }
     }
     return hasSent;
+  }
+
+  private boolean prepareConnection(Node leader, List<PartitionState> states) {
+    boolean isReady = client.prepareConnection(leader);
+    if (!isReady) {
+      states.forEach(PartitionState::requireVerification);
+    }
+    return isReady;
   }
 
   private void sendRequest(Node leader, BrokerState broker, List<PartitionState> states) {
@@ -220,7 +241,7 @@ final class PartitionFetcher implements AutoCloseable {
           state.partition,
           new FetchRequest.PartitionData(
               topicId,
-              state.fetchOffset,
+              state.isVerifying ? state.fetchOffset - 1 : state.fetchOffset,
               FetchRequest.INVALID_LOG_START_OFFSET,
               maxPartitionBytes,
               current.epoch,
@@ -281,6 +302,9 @@ final class PartitionFetcher implements AutoCloseable {
       return;
     }
     broker.response = null;
+    if (response.wasDisconnected()) {
+      broker.requestedPartitions.forEach(PartitionState::requireVerification);
+    }
     broker.requestedPartitions.forEach(state -> state.isInFlight = false);
     broker.requestedPartitions = List.of();
     if (response.versionMismatch() != null) {
@@ -309,6 +333,11 @@ final class PartitionFetcher implements AutoCloseable {
       BrokerState broker, PartitionState state, FetchResponseData.PartitionData data) {
     Errors error = Errors.forCode(data.errorCode());
     if (error == Errors.OFFSET_OUT_OF_RANGE || FetchResponse.isDivergingEpoch(data)) {
+      if (state.isVerifying) {
+        // The next request shows whether the fetch offset itself is valid.
+        state.isVerifying = false;
+        return true;
+      }
       skipLostRecords(
           state,
           FetchResponse.isDivergingEpoch(data)
@@ -324,6 +353,10 @@ final class PartitionFetcher implements AutoCloseable {
       return true;
     }
     FetchedBatches batches = new FetchedBatches(state.partition, state.fetchOffset, data);
+    if (state.isVerifying) {
+      batches.getFirstUnreadBatch().ifPresent(batch -> verifyLastBatch(state, batch));
+      return true;
+    }
     RecordBatch last = batches.getLastBatch();
     if (last != null) {
       if (!broker.canDetectTruncation && !verifyEpoch(broker, state, last.partitionLeaderEpoch())) {
@@ -331,10 +364,29 @@ final class PartitionFetcher implements AutoCloseable {
       }
       state.epochQuery = null;
       state.fetchOffset = last.nextOffset();
+      state.lastFetchedBatch = BatchIdentities.identifyBatch(last);
       state.lastFetchedEpoch = Optional.of(last.partitionLeaderEpoch()).filter(epoch -> epoch >= 0);
       fetched.add(batches);
     }
     return true;
+  }
+
+  private void verifyLastBatch(PartitionState state, RecordBatch batch) {
+    // With another leader epoch, the next request also finds the offset of the truncation.
+    if (state.lastFetchedEpoch.equals(Optional.of(batch.partitionLeaderEpoch()))
+        && BatchIdentities.identifyBatch(batch)
+            .filter(
+                identity ->
+                    BatchIdentities.isReplaced(state.lastFetchedBatch.orElseThrow(), identity))
+            .isPresent()) {
+      lossHandler.handleLoss(
+          state.cursor,
+          ErrorCode.OFFSET_OUT_OF_RANGE,
+          "%s: partition %d was truncated, and other records have taken some offsets before %d"
+              .formatted(table, state.partition.partition(), state.fetchOffset));
+      state.lastFetchedBatch = Optional.empty();
+    }
+    state.isVerifying = false;
   }
 
   /** Returns whether records of {@code nextEpoch} are known to follow the fetched ones. */
