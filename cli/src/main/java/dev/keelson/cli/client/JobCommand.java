@@ -107,7 +107,7 @@ public final class JobCommand {
             job,
             output ->
                 output.printf(
-                    "Job %s reads no more input, and is COMMITTING until its sinks hold its decided checkpoints.%n",
+                    "Job %s reads no more input, and is COMMITTING for at most 30 s while it publishes its decided checkpoints.%n",
                     jobId));
       } else {
         throw CommandException.createFailure(

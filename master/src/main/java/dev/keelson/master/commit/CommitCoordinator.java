@@ -55,7 +55,6 @@ public final class CommitCoordinator {
   // A job keeps its publisher, and with it the connections to its sinks, between operations.
   private final Map<String, PublisherAssignment> idlePublishersByJobId = new LinkedHashMap<>();
   private final Map<String, Long> endMillisByStreamJobId = new HashMap<>();
-  private boolean hasFailedPublishers;
 
   /** Creates a coordinator that continues the pending commits of {@code jobs} in log order. */
   public CommitCoordinator(List<JobRecord> jobs, long nowMillis) {
@@ -226,8 +225,7 @@ public final class CommitCoordinator {
       queued.scheduleRetry(nowMillis);
       return;
     }
-    pool.failPublisher(publisher);
-    hasFailedPublishers = true;
+    pool.failPublisher(publisher, nowMillis);
     if (!queued.failures.recordFailure(queued.operation, response, nowMillis)) {
       failOperation(queued, response);
       return;
@@ -286,10 +284,7 @@ public final class CommitCoordinator {
       enforceFinalPublicationTimeout(queued, nowMillis);
     }
     queue.removeIf(queued -> queued.isCall() && queued.getState() instanceof Ended);
-    if (hasFailedPublishers && queue.isEmpty()) {
-      hasFailedPublishers = false;
-      pool.clearFailures();
-    }
+    
     List<CommitCommand> result = List.copyOf(commands);
     commands.clear();
     return result;
@@ -307,6 +302,10 @@ public final class CommitCoordinator {
       QueuedOperation queued, PublisherAssignment publisher, long nowMillis) {
     boolean isRepeated = !pool.isLost(publisher) || queued.failures.recordLostPublisher();
     pool.abandonPublisher(publisher);
+    if (!queued.isCall()) {
+      appendRecord(DecisionLog.createWarning(queued.operation.jobId(),
+          "Worker %s became unavailable during a commit, so its publisher is replaced".formatted(publisher.workerId())));
+    }
     if (isRepeated) {
       queued.scheduleRetry(nowMillis);
     } else {
@@ -323,9 +322,9 @@ public final class CommitCoordinator {
     SinkOperation operation = queued.operation;
     Optional<PublisherAssignment> publisher =
         queued.isCall()
-            ? pool.startPublisher(false)
+            ? pool.startPublisher(false, nowMillis)
             : Optional.ofNullable(idlePublishersByJobId.remove(operation.jobId()))
-                .or(() -> pool.startPublisher(operation.submission().getIsStream()));
+                .or(() -> pool.startPublisher(operation.submission().getIsStream(), nowMillis));
     if (publisher.isPresent()) {
       queued.markRunning(publisher.get(), nowMillis);
       commands.add(new CommitCommand.StartOperation(publisher.get(), operation));

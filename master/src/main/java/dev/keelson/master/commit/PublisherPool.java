@@ -19,13 +19,16 @@ final class PublisherPool {
   /** Publishers gather on a few workers, whose connector code is then loaded and compiled. */
   private static final int PUBLISHERS_PER_WORKER = 4;
 
+  /** How long a worker whose publisher has failed is the last choice for a new one. */
+  private static final long AVOIDANCE_MILLIS = 300_000;
+
   /** One registration of a worker. Its publishers end with it. */
   private static final class RegisteredWorker {
     final String workerId;
     final Set<Long> publisherIds = new HashSet<>();
     boolean isAlive = true;
     boolean isDraining;
-    long lastFailedAttempt = -1;
+    long avoidedUntilMillis = Long.MIN_VALUE;
 
     RegisteredWorker(String workerId) {
       this.workerId = workerId;
@@ -66,12 +69,12 @@ final class PublisherPool {
    * Returns nothing if no worker is alive. A stream's publisher prefers the workers of stream
    * tasks, which run the fewest batch tasks, and other publishers avoid them.
    */
-  Optional<PublisherAssignment> startPublisher(boolean isForStream) {
+  Optional<PublisherAssignment> startPublisher(boolean isForStream, long nowMillis) {
     return workers.values().stream()
         .filter(worker -> worker.isAlive)
         .min(
             Comparator.<RegisteredWorker, Boolean>comparing(worker -> worker.isDraining)
-                .thenComparingLong(worker -> worker.lastFailedAttempt)
+                .thenComparingLong(worker -> Math.max(nowMillis, worker.avoidedUntilMillis))
                 .thenComparingInt(worker -> worker.publisherIds.size() / PUBLISHERS_PER_WORKER)
                 .thenComparing(worker -> streamWorkerIds.contains(worker.workerId) != isForStream))
         .map(
@@ -106,9 +109,9 @@ final class PublisherPool {
     return publisher.attempt() < attempt;
   }
 
-  /** Closes a publisher that has failed, and makes its worker the last choice for a new one. */
-  void failPublisher(PublisherAssignment publisher) {
-    findWorker(publisher).ifPresent(worker -> worker.lastFailedAttempt = attempt);
+  /** Abandons a publisher whose request has failed. */
+  void failPublisher(PublisherAssignment publisher, long nowMillis) {
+    findWorker(publisher).ifPresent(worker -> worker.avoidedUntilMillis = nowMillis + AVOIDANCE_MILLIS);
     abandonPublisher(publisher);
   }
 
@@ -123,10 +126,7 @@ final class PublisherPool {
     commands.accept(new CommitCommand.ClosePublisher(publisher));
   }
 
-  /** Restores the usual placement. */
-  void clearFailures() {
-    workers.values().forEach(worker -> worker.lastFailedAttempt = -1);
-  }
+  
 
   private Optional<RegisteredWorker> findWorker(PublisherAssignment publisher) {
     return Optional.ofNullable(workers.get(publisher.workerId()))

@@ -16,18 +16,30 @@ import java.util.Map;
 import java.util.UUID;
 
 /**
- * Acts as a deposed leader. A real one steps down within seconds and then rarely writes, so faults
- * alone seldom reach a sink's epoch check.
+ * Acts as a publisher that has been replaced. A real one is closed within seconds and then rarely writes, so faults alone seldom reach the check of its fencing token.
  */
 final class StaleWriter {
+  private static final String CLUSTER_ID = "stale-writer";
+
   private StaleWriter() {}
 
-  /** Publishes a commit without rows, with an epoch below the one that {@code reader} has seen. */
+  /** Publishes commits without rows: one with a stale epoch, and one with a stale attempt. */
   static void publishStaleCommit(SinkReader reader) {
     long epoch = reader.getLastEpoch() - 1;
     if (epoch < 0) {
       return;
     }
+    publishCommit(reader, new FencingToken(reader.clusterId, epoch));
+    // With a cluster id of its own, the fence does not reject the cluster's publishers.
+    try (SinkCommitter successor = createCommitter(reader, new FencingToken(CLUSTER_ID, 1, 2))) {
+      successor.fenceTable();
+    } catch (KeelsonException e) {
+      return; // The sink is unavailable, so it may not have seen the successor.
+    }
+    publishCommit(reader, new FencingToken(CLUSTER_ID, 1, 1));
+  }
+
+  private static SinkCommitter createCommitter(SinkReader reader, FencingToken token) {
     Services services = reader.services;
     ConnectorContext context =
         new ConnectorContext(
@@ -43,16 +55,17 @@ final class StaleWriter {
                     .addAllColumns(TypeCodec.encodeFields(reader.table.getColumns()))
                     .putAllOptions(reader.table.createOptions(services)))
             .build();
+    return new ConnectorRegistry(context).createSink(sink).createCommitter(token);
+  }
+
+  private static void publishCommit(SinkReader reader, FencingToken token) {
     String errorCode = null;
-    try (SinkCommitter committer =
-        new ConnectorRegistry(context)
-            .createSink(sink)
-            .createCommitter(new FencingToken(reader.clusterId, epoch))) {
+    try (SinkCommitter committer = createCommitter(reader, token)) {
       committer.publishCommit(new SinkCommit(UUID.randomUUID().toString(), 1, false, List.of()));
     } catch (KeelsonException e) {
       errorCode = e.getErrorCode().name();
     }
     reader.history.addEvent(
-        new StaleWrite(reader.history.getTimeMicros(), reader.table.name(), epoch, errorCode));
+        new StaleWrite(reader.history.getTimeMicros(), reader.table.name(), token.epoch(), errorCode));
   }
 }

@@ -1,5 +1,6 @@
 package dev.keelson.worker.publish;
 
+import dev.keelson.columnar.MemoryReservation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -95,10 +96,11 @@ final class DeadLetterPublisher {
           .setSequenceNumber(1);
     }
     SinkDefinition sink = request.getSinksList().getLast();
-    try (SinkWriter writer =
+    try (MemoryReservation memory = context.createMemoryReservation(); SinkWriter writer =
         new ConnectorRegistry(context)
             .createSink(sink)
             .createWriter(request.getJobId(), "rejected-" + UUID.randomUUID())) {
+      writer.setMemoryReservation(memory);
       rowsBySinkIndex.forEach(
           (sinkIndex, rows) ->
               writeRows(sink, request.getSinks(sinkIndex).getTable().getName(), rows, writer));

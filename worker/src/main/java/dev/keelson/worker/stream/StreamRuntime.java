@@ -1,5 +1,8 @@
 package dev.keelson.worker.stream;
 
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.protocol.FailureCodec;
+import dev.keelson.protocol.transport.Transport;
 import dev.keelson.execution.stream.state.InlineLimits;
 import dev.keelson.execution.stream.state.StateFiles;
 import dev.keelson.protocol.StreamTopology;
@@ -30,6 +33,7 @@ import java.util.stream.Collectors;
  * no leader. The worker's event loop calls all methods but {@link #close}.
  */
 public final class StreamRuntime implements AutoCloseable {
+  private static final int MAX_REPORT_BYTES = Transport.MAX_FRAME_BYTES / 4 * 3;
   private static final Duration STATUS_INTERVAL = Duration.ofMillis(500);
 
   private final WorkerServices services;
@@ -46,11 +50,20 @@ public final class StreamRuntime implements AutoCloseable {
   /** Creates a runtime. {@code reports} sends to the leader, or drops if there is none. */
   public StreamRuntime(WorkerServices services, Consumer<StreamReport> reports) {
     this.services = services;
-    this.reports = reports;
+    this.reports = report -> reports.accept(limitReportSize(report));
     services
         .eventLoop()
         .scheduleRepeatedly(
             STATUS_INTERVAL, () -> executions.values().forEach(LocalExecution::reportStatus));
+  }
+
+  /** Replaces an oversized report by a failure, because its frame would close the connection. */
+  static StreamReport limitReportSize(StreamReport report) {
+    if (report.getSerializedSize() <= MAX_REPORT_BYTES) {
+      return report;
+    }
+    return report.toBuilder().clearSnapshots().setFailure(FailureCodec.createFailure(ErrorCode.LIMIT_EXCEEDED,
+        "The job's snapshots on one worker have %d bytes of positions and file lists; expected at most %d".formatted(report.getSerializedSize(), MAX_REPORT_BYTES))).build();
   }
 
   /** Returns the acceptor of other workers' stream connections. */
@@ -62,7 +75,7 @@ public final class StreamRuntime implements AutoCloseable {
 
   /** Returns the reports for a registration. */
   public List<StreamReport> getState() {
-    return executions.values().stream().map(LocalExecution::getState).toList();
+    return executions.values().stream().map(LocalExecution::getState).map(StreamRuntime::limitReportSize).toList();
   }
 
   /** Returns the jobs whose local state {@link #removeJob} has yet to delete. */
