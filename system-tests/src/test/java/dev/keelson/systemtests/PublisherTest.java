@@ -1,37 +1,38 @@
 package dev.keelson.systemtests;
 
-import dev.keelson.systemtests.harness.StorageProxy;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.sql.SQLException;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.io.IOException;
-import dev.keelson.cli.cluster.ClusterSettings;
-import java.nio.file.StandardCopyOption;
-import java.util.Optional;
-import dev.keelson.systemtests.harness.ProxyNetwork;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.BeforeEach;
-import java.nio.file.Files;
-import java.util.stream.Stream;
-import dev.keelson.testservices.PostgresServer;
-import dev.keelson.cli.node.MemorySize;
-import java.util.List;
-import java.util.Map;
-import dev.keelson.testservices.MinioServer;
-import dev.keelson.storage.ObjectStores;
-import dev.keelson.api.client.SubmitJobRequest;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
-import dev.keelson.api.client.JobStatus;
-import dev.keelson.api.client.JobState;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static dev.keelson.systemtests.harness.Conditions.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.api.client.JobState;
+import dev.keelson.api.client.JobStatus;
+import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.cli.cluster.ClusterSettings;
+import dev.keelson.cli.node.MemorySize;
+import dev.keelson.storage.ObjectStores;
+import dev.keelson.systemtests.harness.ProxyNetwork;
+import dev.keelson.systemtests.harness.StorageProxy;
 import dev.keelson.systemtests.harness.StorageProxy.Breakpoint;
+import dev.keelson.testservices.MinioServer;
+import dev.keelson.testservices.PostgresServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Publishers that fail, sinks that are down, rows that sinks reject, and commits of many tasks. */
 @Timeout(180)
@@ -43,7 +44,9 @@ class PublisherTest extends ServiceClusterFixture {
   private int eventCount;
 
   PublisherTest() {
-    super(ClusterSettings.create(1, 2).withWorkerSize(2, MemorySize.parse("512m")), ProxyNetwork.Scope.NO_LINKS);
+    super(
+        ClusterSettings.create(1, 2).withWorkerSize(2, MemorySize.parse("512m")),
+        ProxyNetwork.Scope.NO_LINKS);
   }
 
   @BeforeEach
@@ -69,23 +72,30 @@ class PublisherTest extends ServiceClusterFixture {
 
   @Test
   void resumedJobSkipsAndRecordsRejectedRowsOnRequest() throws Exception {
-    try (IsolationMonitor _ = startIsolationMonitor(); ObjectStores store = new ObjectStores(minio.getClientEnvironment())) {
+    try (IsolationMonitor _ = startIsolationMonitor();
+        ObjectStores store = new ObjectStores(minio.getClientEnvironment())) {
       String jobId = runUntilRejection();
 
       String resumedJobId = submitStream(Map.of("stream.rejected-rows", "skip"), jobId);
 
       waitForDepots("AMS,BER");
       String directoryUri = "s3://%s/cluster/skipped-rows/%s".formatted(MinioServer.BUCKET, jobId);
-      waitUntil("the job's log names the file", () -> client.getJobLog(resumedJobId).toString().contains(directoryUri));
+      waitUntil(
+          "the job's log names the file",
+          () -> client.getJobLog(resumedJobId).toString().contains(directoryUri));
       assertThat(store.listObjects(directoryUri))
           .map(file -> new String(store.readObject(file.uri()).orElseThrow(), UTF_8))
-          .singleElement().asString().contains("HAMBURG").hasLineCount(1);
+          .singleElement()
+          .asString()
+          .contains("HAMBURG")
+          .hasLineCount(1);
     }
   }
 
   @ParameterizedTest
   @CsvSource({"true, BEFORE_WRITE", "false, BEFORE_WRITE", "false, AFTER_WRITE"})
-  void rejectedRowIsOneDeadLetterAlthoughItsPublisherFails(boolean isPaused, StorageProxy.Phase phase) throws Exception {
+  void rejectedRowIsOneDeadLetterAlthoughItsPublisherFails(
+      boolean isPaused, StorageProxy.Phase phase) throws Exception {
     appendEvents("AMS");
     String jobId = submitStream(Map.of("stream.dead-letter-table", "dead_letters"), null);
     waitForDepots("AMS");
@@ -111,7 +121,12 @@ class PublisherTest extends ServiceClusterFixture {
     appendEvents("ZRH");
 
     waitForDepots("AMS,BER,OSL,ZRH");
-    assertThat(cluster.getRunner().runQuery(declareDeadLetterTable() + "SELECT source_table, COUNT(*), COUNT(DISTINCT record) FROM dead_letters GROUP BY 1"))
+    assertThat(
+            cluster
+                .getRunner()
+                .runQuery(
+                    declareDeadLetterTable()
+                        + "SELECT source_table, COUNT(*), COUNT(DISTINCT record) FROM dead_letters GROUP BY 1"))
         .containsExactly(List.of("items", "2", "2"));
   }
 
@@ -141,16 +156,26 @@ class PublisherTest extends ServiceClusterFixture {
   @Test
   void exportOfManyTasksSendsNoRowsToTheLeader() throws Exception {
     executeSql("ALTER TABLE %s ALTER depot TYPE text");
-    try (IsolationMonitor _ = startIsolationMonitor(); ObjectStores store = new ObjectStores(minio.getClientEnvironment())) {
-      JobStatus job = cluster.getRunner().runJob(SubmitJobRequest.forScript(declareItems() + """
+    try (IsolationMonitor _ = startIsolationMonitor();
+        ObjectStores store = new ObjectStores(minio.getClientEnvironment())) {
+      JobStatus job =
+          cluster
+              .getRunner()
+              .runJob(
+                  SubmitJobRequest.forScript(
+                      declareItems()
+                          + """
           SET 'batch.shuffle.partitions' = '100';
           CREATE TABLE numbers WITH ('connector' = 'range', 'end' = '200000');
           INSERT INTO items SELECT MD5(CAST(id AS VARCHAR)) FROM (SELECT DISTINCT id FROM numbers) t
           """));
 
-      assertThat(queryValue("SELECT count(*) || ' ' || count(DISTINCT depot) FROM %s")).isEqualTo("200000 200000");
+      assertThat(queryValue("SELECT count(*) || ' ' || count(DISTINCT depot) FROM %s"))
+          .isEqualTo("200000 200000");
       // A commit that is too large for the log's record would be here.
-      assertThat(store.listObjects("s3://%s/cluster/log/%s".formatted(MinioServer.BUCKET, job.id()))).isEmpty();
+      assertThat(
+              store.listObjects("s3://%s/cluster/log/%s".formatted(MinioServer.BUCKET, job.id())))
+          .isEmpty();
     }
   }
 
@@ -159,7 +184,9 @@ class PublisherTest extends ServiceClusterFixture {
     try (PrefixCheckedStream stream = createStream()) {
       String jobId = startStreamJob(stream, Map.of("parallelism.default", "1"));
       List<String> formerWorkerIds = client.getJob(jobId).stream().workerIds().subList(0, 1);
-      Path stateDirectory = directory.resolve("cluster/nodes/%s/temporary/stream/%s".formatted(formerWorkerIds.getFirst(), jobId));
+      Path stateDirectory =
+          directory.resolve(
+              "cluster/nodes/%s/temporary/stream/%s".formatted(formerWorkerIds.getFirst(), jobId));
       client.drainWorker(formerWorkerIds.getFirst());
       waitUntil("the job has moved", () -> client.getJob(jobId).stream().restartCount() > 0);
       stream.waitUntilCaughtUp();
@@ -191,17 +218,26 @@ class PublisherTest extends ServiceClusterFixture {
   }
 
   private Optional<String> findPublisherId(String jobId) {
-    return PUBLISHER_ID.matcher(client.getJob(jobId).waitCauses().toString()).results().map(match -> match.group(1)).findFirst();
+    return PUBLISHER_ID
+        .matcher(client.getJob(jobId).waitCauses().toString())
+        .results()
+        .map(match -> match.group(1))
+        .findFirst();
   }
 
   private String submitStream(Map<String, String> options, String resumedJobId) {
-    String script = declareItems() + declareDeadLetterTable() + """
+    String script =
+        declareItems()
+            + declareDeadLetterTable()
+            + """
         SET 'execution.checkpointing.interval' = '200 ms';
         CREATE TABLE events (depot VARCHAR) WITH (
           'connector' = 'filesystem', 'path' = '%s', 'format' = 'json', 'source.monitor-interval' = '50 ms');
         INSERT INTO items SELECT depot FROM events
-        """.formatted(directory.resolve(name));
-    return client.submitJob(SubmitJobRequest.forScript(script).withOptions(options).withResumeJobId(resumedJobId));
+        """
+                .formatted(directory.resolve(name));
+    return client.submitJob(
+        SubmitJobRequest.forScript(script).withOptions(options).withResumeJobId(resumedJobId));
   }
 
   private String declareItems() {
@@ -210,12 +246,19 @@ class PublisherTest extends ServiceClusterFixture {
   }
 
   private String declareDeadLetterTable() {
-    return "CREATE TABLE dead_letters WITH ('connector' = 'delta', 'path' = 's3://%s/%s');".formatted(MinioServer.BUCKET, name);
+    return "CREATE TABLE dead_letters WITH ('connector' = 'delta', 'path' = 's3://%s/%s');"
+        .formatted(MinioServer.BUCKET, name);
   }
 
   private void appendEvents(String... depots) throws IOException {
-    Path file = Files.write(directory.resolve("events.tmp"), Stream.of(depots).map("{\"depot\": \"%s\"}"::formatted).toList());
-    Files.move(file, directory.resolve(name).resolve(eventCount + ".json"), StandardCopyOption.ATOMIC_MOVE);
+    Path file =
+        Files.write(
+            directory.resolve("events.tmp"),
+            Stream.of(depots).map("{\"depot\": \"%s\"}"::formatted).toList());
+    Files.move(
+        file,
+        directory.resolve(name).resolve(eventCount + ".json"),
+        StandardCopyOption.ATOMIC_MOVE);
     eventCount += depots.length;
   }
 
@@ -224,11 +267,14 @@ class PublisherTest extends ServiceClusterFixture {
   }
 
   private void waitForDepots(String expected) throws InterruptedException {
-    waitUntil("the table holds " + expected, () -> expected.equals(queryValue("SELECT string_agg(depot, ',' ORDER BY depot) FROM %s")));
+    waitUntil(
+        "the table holds " + expected,
+        () -> expected.equals(queryValue("SELECT string_agg(depot, ',' ORDER BY depot) FROM %s")));
   }
 
   private String queryValue(String queryFormat) {
-    try (Connection connection = postgres.openConnection(); Statement statement = connection.createStatement();
+    try (Connection connection = postgres.openConnection();
+        Statement statement = connection.createStatement();
         ResultSet rows = statement.executeQuery(queryFormat.formatted(name))) {
       assertThat(rows.next()).isTrue();
       return rows.getString(1);
@@ -238,7 +284,8 @@ class PublisherTest extends ServiceClusterFixture {
   }
 
   private void executeSql(String statementFormat) throws SQLException {
-    try (Connection connection = postgres.openConnection(); Statement statement = connection.createStatement()) {
+    try (Connection connection = postgres.openConnection();
+        Statement statement = connection.createStatement()) {
       statement.execute(statementFormat.formatted(name));
     }
   }

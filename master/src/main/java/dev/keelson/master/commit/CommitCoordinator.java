@@ -284,7 +284,7 @@ public final class CommitCoordinator {
       enforceFinalPublicationTimeout(queued, nowMillis);
     }
     queue.removeIf(queued -> queued.isCall() && queued.getState() instanceof Ended);
-    
+
     List<CommitCommand> result = List.copyOf(commands);
     commands.clear();
     return result;
@@ -303,8 +303,11 @@ public final class CommitCoordinator {
     boolean isRepeated = !pool.isLost(publisher) || queued.failures.recordLostPublisher();
     pool.abandonPublisher(publisher);
     if (!queued.isCall()) {
-      appendRecord(DecisionLog.createWarning(queued.operation.jobId(),
-          "Worker %s became unavailable during a commit, so its publisher is replaced".formatted(publisher.workerId())));
+      appendRecord(
+          DecisionLog.createWarning(
+              queued.operation.jobId(),
+              "Worker %s became unavailable during a commit, so its publisher is replaced"
+                  .formatted(publisher.workerId())));
     }
     if (isRepeated) {
       queued.scheduleRetry(nowMillis);

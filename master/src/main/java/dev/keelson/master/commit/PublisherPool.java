@@ -111,7 +111,8 @@ final class PublisherPool {
 
   /** Abandons a publisher whose request has failed. */
   void failPublisher(PublisherAssignment publisher, long nowMillis) {
-    findWorker(publisher).ifPresent(worker -> worker.avoidedUntilMillis = nowMillis + AVOIDANCE_MILLIS);
+    findWorker(publisher)
+        .ifPresent(worker -> worker.avoidedUntilMillis = nowMillis + AVOIDANCE_MILLIS);
     abandonPublisher(publisher);
   }
 
@@ -125,8 +126,6 @@ final class PublisherPool {
     findWorker(publisher).ifPresent(worker -> worker.publisherIds.remove(publisher.publisherId()));
     commands.accept(new CommitCommand.ClosePublisher(publisher));
   }
-
-  
 
   private Optional<RegisteredWorker> findWorker(PublisherAssignment publisher) {
     return Optional.ofNullable(workers.get(publisher.workerId()))

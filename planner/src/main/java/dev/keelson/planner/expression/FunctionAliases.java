@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
-import dev.keelson.parser.QueryParser;
 import dev.keelson.parser.SyntaxNodes;
+import dev.keelson.parser.query.QueryParser;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;

@@ -16,7 +16,8 @@ import java.util.Map;
 import java.util.UUID;
 
 /**
- * Acts as a publisher that has been replaced. A real one is closed within seconds and then rarely writes, so faults alone seldom reach the check of its fencing token.
+ * Acts as a publisher that has been replaced. A real one is closed within seconds and then rarely
+ * writes, so faults alone seldom reach the check of its fencing token.
  */
 final class StaleWriter {
   private static final String CLUSTER_ID = "stale-writer";
@@ -66,6 +67,7 @@ final class StaleWriter {
       errorCode = e.getErrorCode().name();
     }
     reader.history.addEvent(
-        new StaleWrite(reader.history.getTimeMicros(), reader.table.name(), token.epoch(), errorCode));
+        new StaleWrite(
+            reader.history.getTimeMicros(), reader.table.name(), token.epoch(), errorCode));
   }
 }

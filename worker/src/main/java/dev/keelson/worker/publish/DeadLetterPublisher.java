@@ -1,12 +1,12 @@
 package dev.keelson.worker.publish;
 
-import dev.keelson.columnar.MemoryReservation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
+import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatchBuilder;
 import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.protocol.TypeCodec;
@@ -96,10 +96,11 @@ final class DeadLetterPublisher {
           .setSequenceNumber(1);
     }
     SinkDefinition sink = request.getSinksList().getLast();
-    try (MemoryReservation memory = context.createMemoryReservation(); SinkWriter writer =
-        new ConnectorRegistry(context)
-            .createSink(sink)
-            .createWriter(request.getJobId(), "rejected-" + UUID.randomUUID())) {
+    try (MemoryReservation memory = context.createMemoryReservation();
+        SinkWriter writer =
+            new ConnectorRegistry(context)
+                .createSink(sink)
+                .createWriter(request.getJobId(), "rejected-" + UUID.randomUUID())) {
       writer.setMemoryReservation(memory);
       rowsBySinkIndex.forEach(
           (sinkIndex, rows) ->

@@ -1,10 +1,9 @@
 package dev.keelson.worker.stream;
 
 import dev.keelson.columnar.ErrorCode;
-import dev.keelson.protocol.FailureCodec;
-import dev.keelson.protocol.transport.Transport;
 import dev.keelson.execution.stream.state.InlineLimits;
 import dev.keelson.execution.stream.state.StateFiles;
+import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.StreamTopology;
 import dev.keelson.protocol.control.ExecutionId;
 import dev.keelson.protocol.control.StreamCheckpoint;
@@ -12,6 +11,7 @@ import dev.keelson.protocol.control.StreamCommand;
 import dev.keelson.protocol.control.StreamDeployment;
 import dev.keelson.protocol.control.StreamReport;
 import dev.keelson.protocol.transport.ConnectionAcceptor;
+import dev.keelson.protocol.transport.Transport;
 import dev.keelson.worker.runtime.LocalDisk;
 import dev.keelson.worker.runtime.WorkerServices;
 import java.io.File;
@@ -62,8 +62,14 @@ public final class StreamRuntime implements AutoCloseable {
     if (report.getSerializedSize() <= MAX_REPORT_BYTES) {
       return report;
     }
-    return report.toBuilder().clearSnapshots().setFailure(FailureCodec.createFailure(ErrorCode.LIMIT_EXCEEDED,
-        "The job's snapshots on one worker have %d bytes of positions and file lists; expected at most %d".formatted(report.getSerializedSize(), MAX_REPORT_BYTES))).build();
+    return report.toBuilder()
+        .clearSnapshots()
+        .setFailure(
+            FailureCodec.createFailure(
+                ErrorCode.LIMIT_EXCEEDED,
+                "The job's snapshots on one worker have %d bytes of positions and file lists; expected at most %d"
+                    .formatted(report.getSerializedSize(), MAX_REPORT_BYTES)))
+        .build();
   }
 
   /** Returns the acceptor of other workers' stream connections. */
@@ -75,7 +81,10 @@ public final class StreamRuntime implements AutoCloseable {
 
   /** Returns the reports for a registration. */
   public List<StreamReport> getState() {
-    return executions.values().stream().map(LocalExecution::getState).map(StreamRuntime::limitReportSize).toList();
+    return executions.values().stream()
+        .map(LocalExecution::getState)
+        .map(StreamRuntime::limitReportSize)
+        .toList();
   }
 
   /** Returns the jobs whose local state {@link #removeJob} has yet to delete. */

@@ -1,26 +1,31 @@
 package dev.keelson.worker.publish;
 
-import java.util.Collections;
-import dev.keelson.spi.WriteManifests;
-import java.util.List;
-import com.google.common.collect.Iterables;
-import dev.keelson.storage.ObjectUris;
-import dev.keelson.protocol.control.SinkWrites;
-import java.util.stream.IntStream;
-import dev.keelson.protocol.control.WriteManifest;
-import dev.keelson.spi.ConnectorContext;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import com.google.protobuf.ByteString;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import dev.keelson.storage.ObjectStores;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import dev.keelson.protocol.control.SinkWrites;
+import dev.keelson.protocol.control.WriteManifest;
+import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.WriteManifests;
+import dev.keelson.storage.ObjectStores;
+import dev.keelson.storage.ObjectUris;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class PendingWritesTest {
   private final ObjectStores store = new ObjectStores(Map.of());
-  private final List<ByteString> writes = IntStream.range(0, 1_000_000).mapToObj(index -> ByteString.copyFromUtf8("file-" + index)).toList();
+  private final List<ByteString> writes =
+      IntStream.range(0, 1_000_000)
+          .mapToObj(index -> ByteString.copyFromUtf8("file-" + index))
+          .toList();
   private ConnectorContext context;
 
   @BeforeEach
@@ -39,13 +44,18 @@ class PendingWritesTest {
   @Test
   void readsGroupedManifests() {
     List<ByteString> taskWrites = writes.subList(0, 100);
-    WriteManifest manifest = WriteManifests.storeWrites(context, "job", taskWrites, 0).getManifests(0);
+    WriteManifest manifest =
+        WriteManifests.storeWrites(context, "job", taskWrites, 0).getManifests(0);
 
-    List<WriteManifest> groups = WriteManifests.groupManifests(context, "job", Collections.nCopies(5000, manifest));
+    List<WriteManifest> groups =
+        WriteManifests.groupManifests(context, "job", Collections.nCopies(5000, manifest));
 
     assertThat(groups).hasSize(2);
-    assertThat(Iterables.elementsEqual(new PendingWrites(store, SinkWrites.newBuilder().addAllManifests(groups).build()),
-        Iterables.concat(Collections.nCopies(5000, taskWrites)))).isTrue();
+    assertThat(
+            Iterables.elementsEqual(
+                new PendingWrites(store, SinkWrites.newBuilder().addAllManifests(groups).build()),
+                Iterables.concat(Collections.nCopies(5000, taskWrites))))
+        .isTrue();
   }
 
   @Test
@@ -53,6 +63,7 @@ class PendingWritesTest {
     SinkWrites stored = WriteManifests.storeWrites(context, "job", writes.subList(0, 100), 0);
     store.writeObject(stored.getManifests(0).getUri(), new byte[0]);
 
-    assertThatThrownBy(() -> Iterables.size(new PendingWrites(store, stored))).hasMessageContaining("does not match its checksum");
+    assertThatThrownBy(() -> Iterables.size(new PendingWrites(store, stored)))
+        .hasMessageContaining("does not match its checksum");
   }
 }

@@ -1,16 +1,22 @@
 package dev.keelson.worker.stream;
 
-import dev.keelson.protocol.control.StreamReport;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
 import dev.keelson.protocol.control.ExecutionId;
+import dev.keelson.protocol.control.StreamReport;
 import dev.keelson.protocol.transport.Transport;
 import org.junit.jupiter.api.Test;
-import com.google.protobuf.ByteString;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class StreamRuntimeTest {
   @Test
   void reportsAnOversizedSnapshotAsAFailureOfItsJob() {
-    StreamReport.Builder report = StreamReport.newBuilder().setExecution(ExecutionId.newBuilder().setJobId("job"));
-    report.addSnapshotsBuilder().addSourcesBuilder().putPositions("file", ByteString.copyFrom(new byte[Transport.MAX_FRAME_BYTES]));
+    StreamReport.Builder report =
+        StreamReport.newBuilder().setExecution(ExecutionId.newBuilder().setJobId("job"));
+    report
+        .addSnapshotsBuilder()
+        .addSourcesBuilder()
+        .putPositions("file", ByteString.copyFrom(new byte[Transport.MAX_FRAME_BYTES]));
 
     StreamReport limited = StreamRuntime.limitReportSize(report.build());
 

@@ -1,5 +1,6 @@
-package dev.keelson.parser;
+package dev.keelson.parser.query;
 
+import dev.keelson.parser.SyntaxException;
 import dev.keelson.parser.generated.GeneratedParser;
 import dev.keelson.parser.generated.GeneratedParserConstants;
 import dev.keelson.parser.generated.ParseException;
