@@ -45,8 +45,9 @@ The binder switches over node kinds and refuses every other, so it is also the a
 `StructureGenerator` found three faults in the first version of the binder, within 3,000 queries: an alias in `HAVING` hid a column
 of the outer query; `ON` saw the tables before a comma; and an aggregate in an unused `WINDOW` did not make its query an aggregation.
 
-PostgreSQL is not always right. With grouping sets over a subquery that selects one column twice, it treats the two outputs as one
-key (seed 2940). Check a differing seed for this before changing the binder.
+After those fixes, 8 of the seeds from 0 to 22,999 differ. PostgreSQL refuses one query. In the other seven, two keys of grouping sets
+are the same column of a subquery, or are equal by a join condition, and PostgreSQL then confuses them: a row whose key is NULL passes
+`HAVING key <= 1`. Keelson's rows were judged right by reading the queries. Check a differing seed for this before changing the binder.
 
 Planning 863 queries with the released front end and with this one compared output names, types, stream operator ids, and each keyword
 as a column name. It found that outputs had lost the letter case of their declarations, that constant expressions were refused as frame

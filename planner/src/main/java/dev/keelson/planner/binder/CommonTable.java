@@ -97,7 +97,11 @@ record CommonTable(String name, Function<QueryContext, BoundQuery> bindReference
         new CommonTable(
             item.name.getSimple(),
             _ -> {
-              isRecursive.set(true);
+              if (isRecursive.getAndSet(true)) {
+                // Each reference would see only the previous iteration's rows.
+                throw BindException.createUnsupported(
+                    item, "A recursive query that reads itself twice");
+              }
               return new BoundQuery(new BoundRelation.RecursionRows(id, types), anchor.columns());
             });
     BoundQuery step = QueryBinder.bindQuery(union.operand(1), context.addCommonTable(newRows));

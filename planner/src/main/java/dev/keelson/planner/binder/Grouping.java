@@ -27,6 +27,7 @@ import org.apache.calcite.util.ImmutableBitSet;
 final class Grouping {
   private static final int MAX_GROUPING_SET_COUNT = 4096;
 
+  private final BoundRelation input;
   private final List<Column> outputs;
   private final ExpressionBinder expressions;
   private final List<RexNode> keys = new ArrayList<>();
@@ -34,7 +35,8 @@ final class Grouping {
   private final List<ImmutableBitSet> groupingSets;
 
   /** Binds the elements of GROUP BY. Without any, all rows form one group. */
-  Grouping(List<SqlNode> elements, Scope scope, List<Column> outputs) {
+  Grouping(BoundRelation input, List<SqlNode> elements, Scope scope, List<Column> outputs) {
+    this.input = input;
     this.outputs = outputs;
     this.expressions = new ExpressionBinder(scope.addAliases(outputs, _ -> true));
     this.groupingSets =
@@ -105,7 +107,7 @@ final class Grouping {
   }
 
   /** Returns the aggregation, with every call that {@link #rewriteExpression} has met. */
-  BoundRelation createAggregate(BoundRelation input) {
+  BoundRelation createAggregate() {
     return new BoundRelation.Aggregate(input, List.copyOf(keys), groupingSets, List.copyOf(calls));
   }
 
@@ -125,6 +127,16 @@ final class Grouping {
     }
     if (RexNodes.findOperation(node) instanceof Operation.Aggregation aggregation) {
       RexCall call = (RexCall) node;
+      boolean isPlainCount =
+          aggregation.function().getKind() == SqlKind.COUNT
+              && !aggregation.isDistinct()
+              && !aggregation.hasFilter()
+              && aggregation.orders().isEmpty();
+      if (isPlainCount
+          && call.getOperands().stream()
+              .allMatch(value -> NotNullAnalysis.isNotNull(value, input))) {
+        call = call.clone(call.getType(), List.of());
+      }
       if (aggregation.function().getKind() == SqlKind.GROUPING
           && (aggregation.hasFilter() || !keys.containsAll(call.getOperands()))) {
         throw new BindException(

@@ -115,7 +115,10 @@ final class SelectBinder {
   private void addAggregate() {
     Grouping grouping =
         new Grouping(
-            Objects.requireNonNullElse(select.getGroup(), SqlNodeList.EMPTY), scope, outputs);
+            relation,
+            Objects.requireNonNullElse(select.getGroup(), SqlNodeList.EMPTY),
+            scope,
+            outputs);
     values.replaceAll(grouping::rewriteExpression);
     Optional<RexNode> having =
         Optional.ofNullable(select.getHaving())
@@ -125,7 +128,7 @@ final class SelectBinder {
                         .bindCondition(node, "HAVING"))
             .map(condition -> ExpressionBinder.requireNoWindowFunction(condition, "HAVING"))
             .map(grouping::rewriteExpression);
-    relation = grouping.createAggregate(relation);
+    relation = grouping.createAggregate();
     having.ifPresent(this::addFilter);
   }
 

@@ -96,6 +96,7 @@ final class TimeWindowBinder {
         new BoundRelation.TimeWindows(
             kind,
             input.relation(),
+            input.columns().size(),
             findField(input, timeColumns.getFirst()),
             keys.stream().map(key -> findField(input, key)).toList(),
             intervals),

@@ -68,6 +68,7 @@ public sealed interface BoundRelation {
   record TimeWindows(
       TimeWindowKind kind,
       BoundRelation input,
+      int inputFieldCount,
       int timeField,
       List<Integer> keyFields,
       List<RexNode> intervals)
