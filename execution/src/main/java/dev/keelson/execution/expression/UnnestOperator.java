@@ -1,5 +1,6 @@
 package dev.keelson.execution.expression;
 
+import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnLayout;
@@ -17,7 +18,9 @@ import java.util.stream.IntStream;
 
 /** Emits each row once per element of its last column, an ARRAY. */
 public final class UnnestOperator implements Operator {
-  private final boolean isOuter;
+  private static final long MAX_UNRESERVED_BYTES = 8 << 20;
+
+private final boolean isOuter;
   private final DataType arrayType;
   private final int[] otherColumns;
   private final OperatorContext context;
@@ -34,6 +37,13 @@ public final class UnnestOperator implements Operator {
 
   @Override
   public void addBatch(int inputIndex, RowBatch batch) {
+long arrayBytes = batch.getColumn(otherColumns.length).getRetainedBytes();
+if (arrayBytes <= MAX_UNRESERVED_BYTES) { emitElements(batch); return; }
+try (MemoryReservation reservation = context.createReservation("unnest")) {
+// The builders of the decoded elements grow by doubling.
+reservation.resize(2 * arrayBytes); emitElements(batch); } }
+
+private void emitElements(RowBatch batch) {
     NestedColumn arrays =
         NestedColumn.decodeColumn(arrayType, batch.getColumn(otherColumns.length));
     RowBatch others = batch.selectColumns(otherColumns);

@@ -53,7 +53,7 @@ final class JsonFunctions {
           call.bindBytes(
               "a",
               (arguments, row, output) ->
-                  output.appendString(formatJson(call.getType(0), arguments[0], row)));
+                  { RowKernels.reserveCopy(arguments[0], row); output.appendString(formatJson(call.getType(0), arguments[0], row)); });
       default -> null;
     };
   }
