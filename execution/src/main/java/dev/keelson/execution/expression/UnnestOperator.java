@@ -1,11 +1,11 @@
 package dev.keelson.execution.expression;
 
-import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.Operator;
@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 public final class UnnestOperator implements Operator {
   private static final long MAX_UNRESERVED_BYTES = 8 << 20;
 
-private final boolean isOuter;
+  private final boolean isOuter;
   private final DataType arrayType;
   private final int[] otherColumns;
   private final OperatorContext context;
@@ -37,13 +37,19 @@ private final boolean isOuter;
 
   @Override
   public void addBatch(int inputIndex, RowBatch batch) {
-long arrayBytes = batch.getColumn(otherColumns.length).getRetainedBytes();
-if (arrayBytes <= MAX_UNRESERVED_BYTES) { emitElements(batch); return; }
-try (MemoryReservation reservation = context.createReservation("unnest")) {
-// The builders of the decoded elements grow by doubling.
-reservation.resize(2 * arrayBytes); emitElements(batch); } }
+    long arrayBytes = batch.getColumn(otherColumns.length).getRetainedBytes();
+    if (arrayBytes <= MAX_UNRESERVED_BYTES) {
+      emitElements(batch);
+      return;
+    }
+    try (MemoryReservation reservation = context.createReservation("unnest")) {
+      // The builders of the decoded elements grow by doubling.
+      reservation.resize(2 * arrayBytes);
+      emitElements(batch);
+    }
+  }
 
-private void emitElements(RowBatch batch) {
+  private void emitElements(RowBatch batch) {
     NestedColumn arrays =
         NestedColumn.decodeColumn(arrayType, batch.getColumn(otherColumns.length));
     RowBatch others = batch.selectColumns(otherColumns);

@@ -185,6 +185,10 @@ final class CallTranslator {
   private static Expression translateArithmetic(
       BuiltInScalar function, TypeDescriptor type, List<Expression> arguments) {
     DataType resultType = TypeCodec.decodeType(type);
+    // The validator gives a NULL beside a time or an interval a type that no kernel accepts.
+    if (!Coercions.isNumeric(resultType) && arguments.stream().anyMatch(Expressions::isNull)) {
+      return Expressions.createNull(type);
+    }
     if (resultType.kind() != TypeKind.DECIMAL) {
       return createCall(
           function,

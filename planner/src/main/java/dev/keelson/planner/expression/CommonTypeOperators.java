@@ -13,6 +13,8 @@ import org.apache.calcite.sql.fun.SqlArrayValueConstructor;
 import org.apache.calcite.sql.fun.SqlLeadLagAggFunction;
 import org.apache.calcite.sql.fun.SqlMapValueConstructor;
 import org.apache.calcite.sql.type.OperandTypes;
+import org.apache.calcite.sql.type.ReturnTypes;
+import org.apache.calcite.sql.type.SqlOperandCountRanges;
 import org.apache.calcite.sql.type.SqlTypeUtil;
 
 /** Replaces the Calcite operators that cast their operands by rules of their own. */
@@ -23,11 +25,23 @@ final class CommonTypeOperators {
     return List.of(
         new ArrayConstructor(),
         new MapConstructor(),
+        createNullIf(),
         new LeadOrLag(SqlKind.LEAD),
         new LeadOrLag(SqlKind.LAG),
         createSelection(SqlKind.COALESCE),
         createSelection(SqlKind.LEAST),
         createSelection(SqlKind.GREATEST));
+  }
+
+  /** {@link Comparisons} checks and converts the arguments. */
+  private static SqlOperator createNullIf() {
+    return new SqlFunction(
+        SqlKind.NULLIF.name(),
+        SqlKind.NULLIF,
+        ReturnTypes.ARG0_FORCE_NULLABLE,
+        null,
+        OperandTypes.variadic(SqlOperandCountRanges.of(2)),
+        SqlFunctionCategory.SYSTEM);
   }
 
   /** Creates a function that returns one of its arguments. */

@@ -47,13 +47,17 @@ public final class Convertlets implements SqlRexConvertletTable {
     if (operator instanceof AdditiveOperator additive) {
       return (context, sum) -> convertCall(context, sum, additive.getStandardOperator());
     }
+    if (Comparisons.isComparison(call.getKind())) {
+      return Convertlets::convertComparison;
+    }
     if (operator instanceof SqlOverlapsOperator) {
       return Convertlets::convertPeriods;
     }
     boolean isKept =
         switch (call.getKind()) {
           case COALESCE, NULLIF, NVL, LEAST, GREATEST -> true;
-          case IS_DISTINCT_FROM, IS_NOT_DISTINCT_FROM, TIMESTAMP_ADD, TIMESTAMP_DIFF, MOD -> true;
+          case IS_NOT_DISTINCT_FROM, TIMESTAMP_ADD, TIMESTAMP_DIFF, MOD -> true;
+          case FLOOR, CEIL -> call.operandCount() == 1;
           case ARRAY_VALUE_CONSTRUCTOR, MAP_VALUE_CONSTRUCTOR -> true;
           default ->
               operator.isAggregator()
@@ -75,6 +79,17 @@ public final class Convertlets implements SqlRexConvertletTable {
     return context
         .getRexBuilder()
         .makeCall(call.getParserPosition(), getType(context, call), operator, operands);
+  }
+
+  /** The comparisons that an IN list expands to have no validated type. */
+  private static RexNode convertComparison(SqlRexContext context, SqlCall call) {
+    return context
+        .getRexBuilder()
+        .makeCall(
+            call.getParserPosition(),
+            TypeMapping.toCalciteType(DataType.BOOLEAN),
+            call.getOperator(),
+            call.getOperandList().stream().map(context::convertExpression).toList());
   }
 
   /** The operands of the result are the two ends, or the start and the length, of each period. */

@@ -190,13 +190,21 @@ final class SubqueryTranslator {
     LogicalNode candidates = subquery.node();
     AggregateCall countValues =
         Nodes.createAggregateCall(BuiltInAggregate.COUNT, BIGINT, List.of(candidates.getColumn(0)));
+    // DISTINCT applies to the comparison keys, because different candidates can have equal keys.
+    List<Expression> columns = candidates.getColumns();
+    List<Expression> keys =
+        Expressions.getArguments(
+            Comparisons.createComparison(SqlKind.EQUALS, operand, columns.getFirst()));
+    columns.set(0, keys.getLast());
     Expression match =
         joinSubquery(
                 JoinNode.Type.LEFT,
                 new Subquery(
-                    Nodes.createDistinct(castCandidates(operand, candidates)),
-                    subquery.outerValues()),
-                fields -> createEqualities(List.of(operand), fields))
+                    Nodes.createDistinct(candidates.addProject(columns)), subquery.outerValues()),
+                fields ->
+                    List.of(
+                        createCall(
+                            BuiltInScalar.EQUAL, BOOLEAN, keys.getFirst(), fields.getFirst())))
             .getFirst();
     List<Expression> counts = joinAggregates(subquery, countRows(), countValues);
     Expression comparesNull =
@@ -213,14 +221,6 @@ final class SubqueryTranslator {
         createCall(BuiltInScalar.AND, BOOLEAN, isPositive(counts.getFirst()), comparesNull),
         Expressions.createNull(BOOLEAN),
         Expressions.FALSE);
-  }
-
-  /** Casts before DISTINCT, because a cast can make different candidates equal. */
-  private static LogicalNode castCandidates(Expression operand, LogicalNode candidates) {
-    List<Expression> columns = candidates.getColumns();
-    Expression equality = Comparisons.createComparison(SqlKind.EQUALS, operand, columns.getFirst());
-    columns.set(0, Expressions.getArguments(equality).getLast());
-    return candidates.addProject(columns);
   }
 
   /** Compares each distinct value of {@code operands} with every row of the subquery. */

@@ -65,7 +65,8 @@ final class EncodingFunctions {
     };
   }
 
-  private static byte[] getBytes(Column[] arguments, int row) { RowKernels.reserveCopy(arguments[0], row);
+  private static byte[] getBytes(Column[] arguments, int row) {
+    RowKernels.reserveCopy(arguments[0], row);
     return ((BytesColumn) arguments[0]).getBytes(row);
   }
 

@@ -52,8 +52,10 @@ final class JsonFunctions {
       case TO_JSON ->
           call.bindBytes(
               "a",
-              (arguments, row, output) ->
-                  { RowKernels.reserveCopy(arguments[0], row); output.appendString(formatJson(call.getType(0), arguments[0], row)); });
+              (arguments, row, output) -> {
+                RowKernels.reserveCopy(arguments[0], row);
+                output.appendString(formatJson(call.getType(0), arguments[0], row));
+              });
       default -> null;
     };
   }

@@ -132,8 +132,11 @@ final class MathFunctions {
     return (long) Math.clamp(Math.floor(position) + 1, 0, count + 1);
   }
 
-  /** Java gives NaN for a base of 1 or -1 and an exponent that is not finite. */
+  /** Returns NaN if the power is undefined. Java's special cases differ from PostgreSQL's. */
   private static double computePower(double base, double exponent) {
+    if ((base == 0 && exponent < 0) || (base < 0 && exponent != Math.rint(exponent))) {
+      return Double.NaN;
+    }
     return base == 1 || (base == -1 && Double.isInfinite(exponent))
         ? 1
         : StrictMath.pow(base, exponent);

@@ -37,7 +37,8 @@ final class RowKernels {
     return ((LongColumn) column).getDouble(rowIndex);
   }
 
-  static String getString(Column column, int rowIndex) { reserveCopy(column, rowIndex);
+  static String getString(Column column, int rowIndex) {
+    reserveCopy(column, rowIndex);
     return ((BytesColumn) column).getString(rowIndex);
   }
 
@@ -140,6 +141,10 @@ final class RowKernels {
     return output.build();
   }
 
-/** Reserves the Java objects into which a kernel converts one value of a BYTES column. */
-static void reserveCopy(Column column, int rowIndex) { if (column instanceof BytesColumn bytes) { ExpressionMemory.reserveRowBuffer(bytes.getLength(rowIndex)); } }
+  /** Reserves the Java objects into which a kernel converts one value of a BYTES column. */
+  static void reserveCopy(Column column, int rowIndex) {
+    if (column instanceof BytesColumn bytes) {
+      ExpressionMemory.reserveRowBuffer(bytes.getLength(rowIndex));
+    }
+  }
 }
