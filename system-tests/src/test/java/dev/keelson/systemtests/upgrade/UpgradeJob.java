@@ -67,6 +67,59 @@ enum UpgradeJob {
               SELECT CAST(l.n % 3 AS INT), COUNT(*) FROM (SELECT id, COUNT(*) AS n FROM events GROUP BY id) l
               JOIN events r ON l.n = r.weight AND l.id > r.fee GROUP BY l.n % 3"""),
           new Output("distinct_rows", "k INT, id INT", "SELECT DISTINCT k, id FROM events"))),
+  /** Queries whose expressions later versions plan differently, so that operator ids change. */
+  REPLANNED(
+      "",
+      List.of(
+          Output.createUpserts(
+              "filters",
+              "a BIGINT, b BIGINT, c BIGINT",
+              """
+              SELECT k, COUNT(*) FILTER (WHERE fee > 2), SUM(weight) FILTER (WHERE lane IN ('L0', 'L1')),
+                COUNT(DISTINCT id) FILTER (WHERE fee BETWEEN 1 AND 3) FROM events GROUP BY k"""),
+          Output.createUpserts(
+              "repeated_counts",
+              "a BIGINT, b BIGINT, c BIGINT",
+              "SELECT k, COUNT(*), COUNT(1), COUNT(NULLIF(weight, 3)) FROM events GROUP BY k"),
+          Output.createUpserts(
+              "having_order",
+              "a BIGINT, b BIGINT",
+              """
+              SELECT k, SUM(NULLIF(id, 3)), SUM(CHAR_LENGTH(lane)) FROM events GROUP BY k
+              HAVING SUM(weight) > 0 AND SUM(CHAR_LENGTH(lane)) > 0"""),
+          Output.createUpserts(
+              "key_order",
+              "n BIGINT",
+              """
+              SELECT k, SUM(n * (a + 10 * b)) FROM (
+                SELECT NULLIF(id % 3, 5) AS a, k, weight % 2 AS b, COUNT(*) AS n FROM events
+                GROUP BY weight % 2, k, NULLIF(id % 3, 5)) GROUP BY k"""),
+          Output.createUpserts(
+              "stored_arguments",
+              "a DOUBLE, b BIGINT, c BIGINT",
+              """
+              SELECT k, PERCENTILE_CONT(0.5) WITHIN GROUP (ORDER BY NULLIF(weight, 3)),
+                SUM(id + 1) FILTER (WHERE fee > 2), SUM(id) FROM events GROUP BY k"""),
+          Output.createUpserts(
+              "window_arguments",
+              "a BIGINT, b BIGINT, c BIGINT",
+              """
+              SELECT k, SUM(a), SUM(b), SUM(c) FROM (
+                SELECT k, COUNT(1) OVER w AS a, SUM(NULLIF(weight, 3)) OVER w AS b, LAG(id + 1, 2) OVER w AS c
+                FROM events WHERE k >= 0 WINDOW w AS (PARTITION BY id % 5 ORDER BY t)) GROUP BY k"""),
+          Output.createUpserts(
+              "using_join",
+              "a BIGINT, b BIGINT",
+              """
+              SELECT id, SUM(a), SUM(b) FROM (SELECT id, COUNT(*) AS a FROM events GROUP BY id) l
+              FULL JOIN (SELECT weight AS id, SUM(NULLIF(k, 3)) AS b FROM events GROUP BY weight) r
+              USING (id) GROUP BY id"""),
+          Output.createUpserts(
+              "non_null_counts",
+              "a BIGINT, b BIGINT",
+              """
+              SELECT k, COUNT(*), COUNT(n) FROM (SELECT k, id, COUNT(*) AS n FROM events GROUP BY k, id)
+              GROUP BY k"""))),
   WINDOWS(
       "",
       List.of(
