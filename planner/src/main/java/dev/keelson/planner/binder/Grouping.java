@@ -53,7 +53,8 @@ final class Grouping {
         throw new BindException(
             ErrorCode.LIMIT_EXCEEDED,
             element.getParserPosition(),
-            "The query has more than %d grouping sets".formatted(MAX_GROUPING_SET_COUNT));
+            "The query has too many grouping sets; expected at most %d"
+                .formatted(MAX_GROUPING_SET_COUNT));
       }
       products =
           products.stream().flatMap(product -> factors.stream().map(product::union)).toList();
