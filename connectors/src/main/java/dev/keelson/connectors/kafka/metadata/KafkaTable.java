@@ -38,6 +38,7 @@ import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -271,6 +272,8 @@ public final class KafkaTable {
         switch (failure) {
           case InterruptedException _, InterruptException _ -> ErrorCode.CANCELLED;
           case AuthenticationException _, AuthorizationException _ -> ErrorCode.ACCESS_DENIED;
+          // Its cause is the last retriable error, such as a topic that a restarted broker lacked.
+          case TimeoutException _ -> ErrorCode.SERVICE_UNAVAILABLE;
           case UnknownTopicOrPartitionException _, InvalidTopicException _ ->
               ErrorCode.PATH_NOT_FOUND;
           case RecordTooLargeException _, RecordBatchTooLargeException _ ->
