@@ -20,6 +20,10 @@ slow planning block a stream, so the read lock became optimistic: a publication 
 read two of its tables meanwhile is planned again. Purely optimistic retries starve when planning takes longer than the
 checkpoint interval, so a retry may defer the publication for twice the time that the failed attempt took, plus 0.5 s.
 
+`PostgresReadTest` later saw the two sinks of a stream 16 events apart, on an overloaded machine. When two checkpoints were
+pending, the commit coordinator blocked reads for the second before its command to unblock them after the first had run. It
+now starts the second publication in a later iteration.
+
 ## Writes
 
 - Comparing only types would refuse every `timestamp(3)` and `varchar(n)` column, because Keelson's types have no such

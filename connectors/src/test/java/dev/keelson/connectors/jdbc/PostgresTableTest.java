@@ -336,9 +336,15 @@ class PostgresTableTest {
 
   @Test
   void treatsDatabaseClosedForMaintenanceAsOutage() {
-    TableDefinition table = defineTable(COLUMNS).toBuilder().putOptions("url", server.getJdbcUrl().replaceFirst("postgres$", "template0")).build();
+    TableDefinition table =
+        defineTable(COLUMNS).toBuilder()
+            .putOptions("url", server.getJdbcUrl().replaceFirst("postgres$", "template0"))
+            .build();
 
-    assertFailure(ErrorCode.SERVICE_UNAVAILABLE, () -> tables.writeRows(table, Mode.APPEND, List.of()), "not currently accepting");
+    assertFailure(
+        ErrorCode.SERVICE_UNAVAILABLE,
+        () -> tables.writeRows(table, Mode.APPEND, List.of()),
+        "not currently accepting");
   }
 
   @Test

@@ -267,7 +267,9 @@ public final class CommitCoordinator {
       Optional<String> earlierJobId =
           tables.stream().map(firstJobIdsByTable::get).filter(Objects::nonNull).findFirst();
       tables.forEach(table -> firstJobIdsByTable.putIfAbsent(table, queued.operation.jobId()));
-      if (earlierJobId.filter(queued.operation.jobId()::equals).isPresent()) {
+      // A pending UnblockReads would undo the blocking of reads for the job's next publication.
+      if (earlierJobId.filter(queued.operation.jobId()::equals).isPresent()
+          || commands.contains(new CommitCommand.UnblockReads(queued.operation.jobId()))) {
         continue;
       }
       if (queued.getState() instanceof Waiting waiting && nowMillis >= waiting.retryMillis()) {

@@ -96,6 +96,7 @@ public final class ReadIsolation {
     private final Set<String> readUris = new HashSet<>();
     private final Map<String, SinkNames> overlapsByJobId = new HashMap<>();
     private long firstReadNanos;
+    private Optional<String> awaitedUri = Optional.empty();
 
     private ReadSession(Priority priority) {
       this.priority = priority;
@@ -123,12 +124,14 @@ public final class ReadIsolation {
      */
     public void beginRead(String uri) {
       synchronized (ReadIsolation.this) {
+        awaitedUri = Optional.of(uri);
         long deadlineNanos = nanoClock.getAsLong() + readTimeout.toNanos();
         for (Optional<String> jobId = findPublisher(uri);
             jobId.isPresent();
             jobId = findPublisher(uri)) {
           awaitPublication(jobId.get(), uri, deadlineNanos - nanoClock.getAsLong());
         }
+        awaitedUri = Optional.empty();
         if (readUris.isEmpty()) {
           firstReadNanos = nanoClock.getAsLong();
         }
@@ -194,6 +197,15 @@ public final class ReadIsolation {
             priority ->
                 priority.jobIds.contains(jobId)
                     && deferredNanos < priority.maxDeferral.toNanos())) {
+      return false;
+    }
+    // A read that the previous publication has just released goes first. Otherwise a job that
+    // publishes without a pause would starve it.
+    if (deferredNanos < MIN_DEFERRAL.toNanos()
+        && sessions.stream()
+            .flatMap(session -> session.awaitedUri.stream())
+            .anyMatch(
+                uri -> sinks.countReadSinks(Set.of(uri)) > 0 && findPublisher(uri).isEmpty())) {
       return false;
     }
     readers.forEach(session -> session.overlapsByJobId.put(jobId, sinks));

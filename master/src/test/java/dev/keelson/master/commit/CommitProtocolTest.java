@@ -180,6 +180,30 @@ class CommitProtocolTest {
   }
 
   @Test
+  void blocksReadsDuringEachOfConsecutivePublications() {
+    fixture.submitJob("job", true, "a", "b");
+    decideCheckpoint();
+    decideCheckpoint();
+    AtomicInteger blockedReadCount = new AtomicInteger();
+    fixture.stepHook =
+        step -> {
+          if (step.contains("publish a")) {
+            try (ReadIsolation.ReadSession session =
+                fixture.readIsolation.openSession(ReadIsolation.Priority.NONE)) {
+              assertThatThrownBy(() -> session.beginRead("file:///b"))
+                  .hasMessageContaining("has not finished publishing");
+              blockedReadCount.incrementAndGet();
+            }
+          }
+        };
+
+    fixture.runCoordinator();
+
+    assertWrites(List.of("1", "2"));
+    assertThat(blockedReadCount).hasValueGreaterThanOrEqualTo(2);
+  }
+
+  @Test
   void publicationWaitsForAPrioritizedReaderThatHasPinnedOneOfItsTables() {
     fixture.submitJob("job", false, "a", "b");
     try (ReadIsolation.ReadSession session =

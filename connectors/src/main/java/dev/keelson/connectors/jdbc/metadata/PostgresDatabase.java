@@ -82,12 +82,13 @@ public final class PostgresDatabase {
     String state = Objects.requireNonNullElse(failure.getSQLState(), "08000");
     // A row security policy reports the same state as a missing privilege.
     return ROW_ERROR_CLASSES.contains(state.substring(0, 2))
- || isRaisedBy(failure, "ExecWithCheckOptions");
+        || isRaisedBy(failure, "ExecWithCheckOptions");
   }
 
   /** Unlike the message, the name of the server's routine does not depend on its locale. */
   private static boolean isRaisedBy(SQLException failure, String routineName) {
-    return failure instanceof PSQLException error && error.getServerErrorMessage() instanceof ServerErrorMessage message
+    return failure instanceof PSQLException error
+        && error.getServerErrorMessage() instanceof ServerErrorMessage message
         && routineName.equals(message.getRoutine());
   }
 
@@ -104,7 +105,10 @@ public final class PostgresDatabase {
           case "3D", "3F" -> ErrorCode.PATH_NOT_FOUND;
           case "54" -> ErrorCode.LIMIT_EXCEEDED;
           // The other errors of this class are locks, objects in use, and ALLOW_CONNECTIONS false.
-          case "55" -> state.equals("55000") && !isRaisedBy(failure, "CheckMyDatabase") ? ErrorCode.SINK_CONFLICT : ErrorCode.SERVICE_UNAVAILABLE;
+          case "55" ->
+              state.equals("55000") && !isRaisedBy(failure, "CheckMyDatabase")
+                  ? ErrorCode.SINK_CONFLICT
+                  : ErrorCode.SERVICE_UNAVAILABLE;
           case "42", "0A" ->
               state.equals("42501") ? ErrorCode.ACCESS_DENIED : ErrorCode.SCHEMA_MISMATCH;
           case String stateClass when ROW_ERROR_CLASSES.contains(stateClass) ->
