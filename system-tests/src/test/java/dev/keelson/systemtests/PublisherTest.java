@@ -205,6 +205,33 @@ class PublisherTest extends ServiceClusterFixture {
     }
   }
 
+  @Test
+  void sweepsTheStagedFilesOfACommitWithManifests() throws Exception {
+    Path outputDirectory = directory.resolve(name);
+    String options =
+        "WITH ('connector' = 'filesystem', 'path' = '%s/output', 'format' = 'parquet')"
+            .formatted(outputDirectory);
+    cluster
+        .getRunner()
+        .runJob(
+            SubmitJobRequest.forScript(
+                """
+        CREATE TABLE numbers WITH ('connector' = 'range', 'end' = '400');
+        CREATE TABLE items (depot BIGINT, id BIGINT) PARTITIONED BY (depot) %s;
+        INSERT INTO items SELECT id, id FROM numbers
+        """
+                    .formatted(options)));
+
+    waitUntil(
+        "only the output remains",
+        () -> List.of(outputDirectory.toFile().list()).equals(List.of("output")));
+    assertThat(
+            cluster
+                .getRunner()
+                .runQuery("CREATE TABLE items %s; SELECT COUNT(*) FROM items".formatted(options)))
+        .containsExactly(List.of("400"));
+  }
+
   private String runUntilRejection() throws Exception {
     appendEvents("AMS");
     String jobId = submitStream(Map.of(), null);

@@ -225,7 +225,12 @@ public final class CommitCoordinator {
       queued.scheduleRetry(nowMillis);
       return;
     }
-    pool.failPublisher(publisher, nowMillis);
+    pool.avoidWorker(publisher, nowMillis);
+    if (queued.operation instanceof Publication) {
+      pool.abandonPublisher(publisher);
+    } else {
+      pool.closePublisher(publisher);
+    }
     if (!queued.failures.recordFailure(queued.operation, response, nowMillis)) {
       failOperation(queued, response);
       return;

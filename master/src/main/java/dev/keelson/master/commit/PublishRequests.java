@@ -2,6 +2,7 @@ package dev.keelson.master.commit;
 
 import com.google.common.collect.Maps;
 import dev.keelson.master.state.JobRecords;
+import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.protocol.control.PublishRequest;
 import dev.keelson.protocol.control.SinkWrites;
 import dev.keelson.protocol.control.StreamCheckpoint;
@@ -12,6 +13,7 @@ import dev.keelson.protocol.transport.Transport;
 import dev.keelson.spi.WriteManifests;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Creates the requests for publishers. Blocks if a commit's content is in storage. */
 public final class PublishRequests {
@@ -64,11 +66,29 @@ public final class PublishRequests {
             .setOperation(PublishRequest.Operation.DELETE_STAGED_DATA)
             .setJobId(job.getJobId());
     for (Commit commit : JobRecords.listRetainedCommits(job)) {
-      request.addAllWrites(
-          CommitContent.readCommit(context.blobs(), job.getJobId(), job.getSubmission(), commit)
-              .sinks());
+      // The manifests of a published commit are garbage, and its table refers to its files.
+      boolean isPublished = isPublished(context.state(), job, commit.getCheckpointId());
+      CommitContent.readCommit(context.blobs(), job.getJobId(), job.getSubmission(), commit)
+          .sinks()
+          .forEach(
+              writes ->
+                  request.addWrites(
+                      isPublished ? writes.toBuilder().clearManifests().build() : writes));
     }
     return request.build();
+  }
+
+  /**
+   * Returns whether {@code job} or one of the jobs that resumed it has published the checkpoint.
+   */
+  private static boolean isPublished(ReplicatedState state, JobRecord job, long checkpointId) {
+    return Stream.concat(
+                job.getPendingCommitsList().stream(), job.getUnpublishedCommitsList().stream())
+            .noneMatch(commit -> commit.getCheckpointId() == checkpointId)
+        || state
+            .findJob(job.getSuccessorJobId())
+            .filter(successor -> isPublished(state, successor, checkpointId))
+            .isPresent();
   }
 
   private static PublishRequest createCommitRequest(

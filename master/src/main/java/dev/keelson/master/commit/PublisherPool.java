@@ -109,11 +109,10 @@ final class PublisherPool {
     return publisher.attempt() < attempt;
   }
 
-  /** Abandons a publisher whose request has failed. */
-  void failPublisher(PublisherAssignment publisher, long nowMillis) {
+  /** Makes the worker of a failed publisher the last choice for a new one. */
+  void avoidWorker(PublisherAssignment publisher, long nowMillis) {
     findWorker(publisher)
         .ifPresent(worker -> worker.avoidedUntilMillis = nowMillis + AVOIDANCE_MILLIS);
-    abandonPublisher(publisher);
   }
 
   /** Closes a publisher that may still write. */
