@@ -1,8 +1,10 @@
 package dev.keelson.master.stream;
 
 import dev.keelson.protocol.control.StreamTaskStatus;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -24,6 +26,10 @@ final class ReaderRelocationPolicy {
   private static final long RESET_DELAY_MILLIS = 10 * 60_000;
 
   private final Set<String> avoidedWorkerIds = new HashSet<>();
+
+  /** By stage id, when none of the readers of a source was last able to reach it. */
+  private final Map<Integer, Long> outageTimesMillis = new HashMap<>();
+
   private int relocationCount;
   private long lastFailureTimeMillis;
 
@@ -49,8 +55,12 @@ final class ReaderRelocationPolicy {
             .filter(reader -> !reader.getSource().hasUnreachableMillis())
             .map(reader -> reader.getTask().getStageId())
             .collect(Collectors.toSet());
+    failingReaders.stream()
+        .map(reader -> reader.getTask().getStageId())
+        .filter(stageId -> !reachableStageIds.contains(stageId))
+        .forEach(stageId -> outageTimesMillis.put(stageId, nowMillis));
     Optional<StreamTaskStatus> overdueReader =
-        failingReaders.stream().filter(reader -> isOverdue(reader, reachableStageIds)).findFirst();
+        failingReaders.stream().filter(reader -> isOverdue(reader, nowMillis)).findFirst();
     Set<String> failingWorkerIds =
         failingReaders.stream()
             .map(reader -> execution.getWorkerId(reader.getTask()))
@@ -66,11 +76,12 @@ final class ReaderRelocationPolicy {
     return overdueReader.map(execution::describeSourceWait);
   }
 
-  private boolean isOverdue(StreamTaskStatus reader, Set<Integer> reachableStageIds) {
-    long delayMillis =
-        reachableStageIds.contains(reader.getTask().getStageId())
-            ? ISOLATED_READER_DELAY_MILLIS
-            : OUTAGE_DELAY_MILLIS;
+  private boolean isOverdue(StreamTaskStatus reader, long nowMillis) {
+    // Readers reconnect at different times after an outage, which does not show a broken path.
+    Long outageTimeMillis = outageTimesMillis.get(reader.getTask().getStageId());
+    boolean isIsolated =
+        outageTimeMillis == null || nowMillis - outageTimeMillis >= ISOLATED_READER_DELAY_MILLIS;
+    long delayMillis = isIsolated ? ISOLATED_READER_DELAY_MILLIS : OUTAGE_DELAY_MILLIS;
     return reader.getSource().getUnreachableMillis()
         >= delayMillis << Math.min(relocationCount, MAX_DOUBLING_COUNT);
   }

@@ -181,6 +181,21 @@ final class StreamCoordinatorTest {
   }
 
   @Test
+  void keepsReaderThatReconnectsLaterThanOthersAfterOutage() {
+    SimulatedStreamWorker slowWorker = cluster.findBusyWorker();
+    cluster.workers.forEach(worker -> worker.sourceOutageStartMillis = cluster.getTimeMillis());
+    cluster.runFor(30_000);
+    cluster.workers.stream()
+        .filter(worker -> worker != slowWorker)
+        .forEach(worker -> worker.sourceOutageStartMillis = Long.MAX_VALUE);
+    cluster.runFor(3000);
+    slowWorker.sourceOutageStartMillis = Long.MAX_VALUE;
+    cluster.runFor(20_000);
+
+    assertThat(cluster.getStatus().restartCount()).isZero();
+  }
+
+  @Test
   void reportsSourceOutageAndRarelyMoves() {
     cluster.workers.forEach(worker -> worker.sourceOutageStartMillis = cluster.getTimeMillis());
     cluster.runFor(600_000);
