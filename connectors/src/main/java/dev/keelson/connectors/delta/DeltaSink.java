@@ -70,10 +70,11 @@ record DeltaSink(DeltaTarget target) implements TableSink {
 
   /** A symbolic link gives a table a second path. */
   private boolean isTarget(String uri) {
+    if (!ObjectUris.isFileUri(uri) || !ObjectUris.isFileUri(target.tableUri())) {
+      return uri.equals(target.tableUri());
+    }
     try {
-      return ObjectUris.isFileUri(uri) && ObjectUris.isFileUri(target.tableUri())
-          ? Files.isSameFile(ObjectUris.toPath(uri), ObjectUris.toPath(target.tableUri()))
-          : uri.equals(target.tableUri());
+      return Files.isSameFile(ObjectUris.toPath(uri), ObjectUris.toPath(target.tableUri()));
     } catch (NoSuchFileException _) {
       return false;
     } catch (IOException e) {

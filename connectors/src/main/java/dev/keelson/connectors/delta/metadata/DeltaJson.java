@@ -67,7 +67,7 @@ public final class DeltaJson {
   /** Converts an object of {@link ColumnValues}, leaving out the NULL fields of a ROW. */
   public static JsonNode toJson(DataType type, @Nullable Object value) {
     if (type.kind() != TypeKind.ROW || !(value instanceof List<?> values)) {
-      return value == null ? MAPPER.nullNode() : MAPPER.valueToTree(value);
+      return convertValue(value);
     }
     ObjectNode object = createObject();
     for (int index = 0; index < values.size(); index++) {
@@ -77,6 +77,20 @@ public final class DeltaJson {
       }
     }
     return object;
+  }
+
+  /**
+   * The mapper's conversion sets up a serializer for each value, which a large checkpoint cannot
+   * afford.
+   */
+  private static JsonNode convertValue(@Nullable Object value) {
+    return switch (value) {
+      case null -> MAPPER.nullNode();
+      case String text -> MAPPER.getNodeFactory().textNode(text);
+      case Long number -> MAPPER.getNodeFactory().numberNode(number);
+      case Boolean flag -> MAPPER.getNodeFactory().booleanNode(flag);
+      default -> MAPPER.valueToTree(value);
+    };
   }
 
   /** The inverse of {@link #toJson}. */
