@@ -1,0 +1,41 @@
+# Disk pressure
+
+## The problem
+
+The nightly job at 1.2 billion scans failed with `LOCAL_DISK_FAILURE` on 12 workers with 6 GB of free disk each. Of the 69 GiB on
+the disks, 40 were exchanges that the job had finished reading. An output was deleted only after a lineage checkpoint of its
+descendants, and a job whose checkpoints cost more than a tenth of its recomputation never takes one.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Delete each exchange once it is read | Not built. Every worker loss would recompute the job from its input, also on disks with plenty of space. |
+| Force a checkpoint under pressure | Not built as the remedy. Nothing is freed until the upload ends, and it does nothing with checkpoints off. |
+| Evict on the workers that are short of space | Chosen. It takes effect within a second, and one small disk does not cost the whole cluster its lineage. An evicted output is a lost output to the scheduler, so it needs no log entry and no new recovery path. |
+
+Checkpoints become more attractive after an eviction, so their cost limit rises from a tenth to a half. That number and the
+thresholds of 40% and 5% free are judgments; no other values were measured.
+
+## Measurements
+
+The nightly job at 20 million scans, on two workers of two slots with a tmpfs each:
+
+| Disk per worker | f316c2a | With eviction |
+|---|---|---|
+| 600 MiB | Succeeds after one failed write | Succeeds with none |
+| 420 MiB | Fails, twice of two | Succeeds with no failed write, twice of two |
+| 300 MiB | Not run | Fails after 4 s: "needs about 626 MiB" |
+
+The estimate covers the stages that are planned and have a finished task, so a later stage may need more.
+
+## What the simulator found
+
+- **A recovery needs more space than the first run.** After a worker loss in stage 8 of a chain, the surviving outputs of stages 5
+  to 8 are live again while stages 0 and 1 are recomputed. The job failed on disks that hold five stages, although its first run
+  needs two. The last resort is now to evict the descendants of the failing stage.
+- **Retries went back to full workers.** With 17 of 20 disks full, only half of the workers can be excluded, and a task used up its
+  attempts on the others. Placement now uses the reported free space.
+
+`FullDiskTest` once saw no failed attempt on a filled disk. The probable cause is that a lineage checkpoint deleted the first stage
+after the disk was filled. The test now waits for that deletion, and lets only the full worker run until a task has failed.
