@@ -41,3 +41,6 @@ that is further out of order than the declared delay can now be late in a replay
 
 The first version ended a batch at each change of partition. That was dropped before it ran, because a reader with hundreds of quiet
 partitions would have sent tiny batches through all operators. Batches now mix partitions, and the tracker finds the runs.
+
+A plain loop over batches of 4,096 rows from four partitions took 1.7 to 2.5 ns per event in four passes on a loaded host, beside
+about 350 ns for fetching and decoding an event. The effect on a whole job was not measured.
