@@ -15,11 +15,14 @@ import dev.keelson.systemtests.harness.ProxyNetwork;
 import dev.keelson.testservices.PostgresServer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -239,6 +242,31 @@ final class StreamFaultTest extends ServiceClusterFixture {
       cluster.getRunner().runJob(SubmitJobRequest.forScript(insertLanes));
       startJob(stream.createRequest(script).withResumeJobId(jobId));
     }
+  }
+
+  @Test
+  void restoresFromStorageWhenAllLocalStateFilesAreCorrupt() throws Exception {
+    startJob(stream.createRequest());
+    List<String> workerIds = getStatus().workerIds();
+    List<String> damagedIds = List.of(workerIds.getFirst());
+
+    cluster.pauseNodes(damagedIds);
+    try (Stream<Path> paths =
+        Files.walk(cluster.getLocalCluster().getProcess(workerIds.getFirst()).getDataDirectory())) {
+      List<Path> stateFiles = paths.filter(path -> path.toString().endsWith(".state")).toList();
+      assertThat(stateFiles).isNotEmpty();
+      for (Path file : stateFiles) {
+        byte[] content = Files.readAllBytes(file);
+        Arrays.fill(content, content.length * 3 / 4, content.length, (byte) 1);
+        Files.write(file, content, StandardOpenOption.WRITE);
+      }
+    } finally {
+      cluster.resumeNodes(damagedIds);
+    }
+    // The restart makes the surviving worker read its copies.
+    cluster.killNodes(List.of(workerIds.getLast()));
+
+    stream.waitUntilCaughtUp();
   }
 
   @Test
