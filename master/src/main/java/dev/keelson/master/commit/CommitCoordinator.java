@@ -11,6 +11,7 @@ import dev.keelson.master.commit.SinkOperation.Verification;
 import dev.keelson.master.state.DecisionLog;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.protocol.FailureCodec;
+import dev.keelson.protocol.control.PublishRequest;
 import dev.keelson.protocol.control.PublishResponse;
 import dev.keelson.protocol.control.WorkerState;
 import dev.keelson.protocol.log.Commit;
@@ -181,14 +182,17 @@ public final class CommitCoordinator {
         if (response.hasFailure()) {
           handleFailure(queued, publisher, response, nowMillis);
         } else {
-          handleSuccess(queued, publisher, response);
+          handleSuccess(queued, publisher, response, nowMillis);
         }
       }
     }
   }
 
   private void handleSuccess(
-      QueuedOperation queued, PublisherAssignment publisher, PublishResponse response) {
+      QueuedOperation queued,
+      PublisherAssignment publisher,
+      PublishResponse response,
+      long nowMillis) {
     queued.markEnded();
     String jobId = queued.operation.jobId();
     LogRecord.Builder record = LogRecord.newBuilder().setJobId(jobId);
@@ -197,7 +201,12 @@ public final class CommitCoordinator {
         .forEach(warning -> appendRecord(DecisionLog.createWarning(jobId, warning)));
     switch (queued.operation) {
       case Call call -> {
-        pool.closePublisher(publisher);
+        if (call.request().getOperation() == PublishRequest.Operation.VERIFY
+            && !call.submission().getIsStream()) {
+          pool.retainPublisher(jobId, publisher, nowMillis);
+        } else {
+          pool.closePublisher(publisher);
+        }
         commands.add(new CommitCommand.CompleteCall(call.callId(), Optional.of(response)));
       }
       case Verification verification -> {
@@ -258,6 +267,7 @@ public final class CommitCoordinator {
    *     returns false because one is reading them now
    */
   public List<CommitCommand> advanceTime(long nowMillis, Predicate<String> tryBlockReads) {
+    pool.expirePublishers(nowMillis);
     replaceIdlePublishers();
     Map<String, String> firstJobIdsByTable = new HashMap<>();
     for (QueuedOperation queued : queue) {
@@ -334,6 +344,7 @@ public final class CommitCoordinator {
         queued.isCall()
             ? pool.startPublisher(false, nowMillis)
             : Optional.ofNullable(idlePublishersByJobId.remove(operation.jobId()))
+                .or(() -> pool.takeRetainedPublisher(operation.jobId()))
                 .or(() -> pool.startPublisher(operation.submission().getIsStream(), nowMillis));
     if (publisher.isPresent()) {
       queued.markRunning(publisher.get(), nowMillis);

@@ -3,6 +3,7 @@ package dev.keelson.master.commit;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -22,6 +23,9 @@ final class PublisherPool {
   /** How long a worker whose publisher has failed is the last choice for a new one. */
   private static final long AVOIDANCE_MILLIS = 300_000;
 
+  private static final long RETENTION_MILLIS = 2000;
+  private static final int MAX_RETAINED_COUNT = 8;
+
   /** One registration of a worker. Its publishers end with it. */
   private static final class RegisteredWorker {
     final String workerId;
@@ -35,7 +39,10 @@ final class PublisherPool {
     }
   }
 
+  private record RetainedPublisher(PublisherAssignment publisher, long expiryMillis) {}
+
   private final Consumer<CommitCommand> commands;
+  private final Map<String, RetainedPublisher> retainedByJobId = new LinkedHashMap<>();
   private final Map<String, RegisteredWorker> workers = new LinkedHashMap<>();
   private Set<String> streamWorkerIds = Set.of();
   private long publisherCount;
@@ -82,6 +89,34 @@ final class PublisherPool {
               worker.publisherIds.add(++publisherCount);
               return new PublisherAssignment(publisherCount, worker.workerId, attempt);
             });
+  }
+
+  /**
+   * Keeps the publisher that has verified a submission for a short time, so that a small job
+   * commits without connecting to its sinks again, and a long job holds no connection.
+   */
+  void retainPublisher(String jobId, PublisherAssignment publisher, long nowMillis) {
+    if (retainedByJobId.size() < MAX_RETAINED_COUNT) {
+      retainedByJobId.put(jobId, new RetainedPublisher(publisher, nowMillis + RETENTION_MILLIS));
+    } else {
+      closePublisher(publisher);
+    }
+  }
+
+  /** Follows {@link #expirePublishers}, so that the result needs no replacement. */
+  Optional<PublisherAssignment> takeRetainedPublisher(String jobId) {
+    return Optional.ofNullable(retainedByJobId.remove(jobId)).map(RetainedPublisher::publisher);
+  }
+
+  void expirePublishers(long nowMillis) {
+    List<RetainedPublisher> expired =
+        retainedByJobId.values().stream()
+            .filter(
+                retained ->
+                    nowMillis >= retained.expiryMillis() || needsReplacement(retained.publisher()))
+            .toList();
+    retainedByJobId.values().removeAll(expired);
+    expired.forEach(retained -> closePublisher(retained.publisher()));
   }
 
   /** Returns whether the registration in which the publisher started has ended. */

@@ -9,6 +9,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.protocol.FailureCodec;
+import dev.keelson.protocol.control.PublishRequest;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.control.WorkerState;
 import dev.keelson.protocol.log.Garbage;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -353,6 +355,26 @@ class CommitProtocolTest {
     }
 
     assertThat(fixture.getJob("job").getFailure().getCode()).isEqualTo("WORKER_CRASHED");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 1", "10000, 2"})
+  void onlyAShortJobCommitsWithThePublisherThatVerifiedItsSubmission(
+      long runMillis, int expectedPublisherCount) {
+    fixture.submitJob("job", false, "a", "b");
+    fixture.coordinator.addOperation(
+        new SinkOperation.Call(
+            "job",
+            fixture.getJob("job").getSubmission(),
+            1,
+            PublishRequest.newBuilder().setOperation(PublishRequest.Operation.VERIFY).build(),
+            0));
+    fixture.advanceTime(runMillis);
+
+    fixture.commitBatchJob("job");
+
+    assertWrites(List.of("job"));
+    assertThat(Set.copyOf(fixture.publishers)).hasSize(expectedPublisherCount);
   }
 
   private void decideCheckpoint() {
