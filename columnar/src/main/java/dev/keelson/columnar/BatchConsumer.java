@@ -4,4 +4,13 @@ package dev.keelson.columnar;
 @FunctionalInterface
 public interface BatchConsumer {
   void addBatch(RowBatch batch);
+
+  /**
+   * Returns whether the values of a batch's {@link LongColumn}s may be read after {@link #addBatch}
+   * has returned, by this consumer or by one that it passes them to. If not, the producer may reuse
+   * them through an {@link ArrayArena}. The result never changes.
+   */
+  default boolean retainsBatches() {
+    return true;
+  }
 }

@@ -5,7 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable sequence of values. Columns expose their arrays so that kernels can loop over them;
- * nobody writes to an array after it is in a column, and an array may be longer than the row count.
+ * nobody writes to an array after it is in a column, until its {@link ArrayArena} releases it, and
+ * an array may be longer than the row count.
  *
  * <p>Invariant: a NULL row holds zero or an empty byte string, so hashing and comparing need no
  * branch per row.
@@ -37,6 +38,11 @@ public abstract sealed class Column permits LongColumn, Int128Column, BytesColum
   /** Returns the rows at {@code rowIndexes[offset..offset + count)}, in that order. */
   public abstract Column gather(int[] rowIndexes, int offset, int count);
 
+  /** Like {@link #gather(int[], int, int)}; a {@link LongColumn} allocates in {@code arena}. */
+  public Column gather(int[] rowIndexes, int offset, int count, ArrayArena arena) {
+    return gather(rowIndexes, offset, count);
+  }
+
   /** Returns the rows {@code [offset, offset + count)}. */
   public abstract Column slice(int offset, int count);
 
@@ -65,7 +71,10 @@ public abstract sealed class Column permits LongColumn, Int128Column, BytesColum
   }
 
   static long[] gatherLongs(long[] values, int[] rowIndexes, int offset, int count) {
-    long[] result = new long[count];
+    return gatherLongs(values, rowIndexes, offset, count, new long[count]);
+  }
+
+  static long[] gatherLongs(long[] values, int[] rowIndexes, int offset, int count, long[] result) {
     for (int index = 0; index < count; index++) {
       result[index] = values[rowIndexes[offset + index]];
     }

@@ -41,9 +41,14 @@ public final class LongColumn extends Column {
 
   @Override
   public LongColumn gather(int[] rowIndexes, int offset, int count) {
+    return gather(rowIndexes, offset, count, ArrayArena.NO_REUSE);
+  }
+
+  @Override
+  public LongColumn gather(int[] rowIndexes, int offset, int count, ArrayArena arena) {
     return new LongColumn(
         count,
-        gatherLongs(values, rowIndexes, offset, count),
+        gatherLongs(values, rowIndexes, offset, count, arena.allocateLongs(count)),
         gatherNulls(rowIndexes, offset, count));
   }
 

@@ -2,7 +2,10 @@ package dev.keelson.columnar;
 
 import java.util.List;
 
-/** An immutable set of columns of equal length. A receiver may keep a batch without copying it. */
+/**
+ * An immutable set of columns of equal length. A receiver may keep a batch without copying it,
+ * unless its {@link BatchConsumer#retainsBatches} is false.
+ */
 public final class RowBatch {
   /** The row count that producers aim for, so that a batch stays in the L2 cache. Not a limit. */
   public static final int TARGET_ROW_COUNT = 4096;
@@ -53,9 +56,14 @@ public final class RowBatch {
 
   /** Returns the rows at {@code rowIndexes[offset..offset + count)}, in that order. */
   public RowBatch gather(int[] rowIndexes, int offset, int count) {
+    return gather(rowIndexes, offset, count, ArrayArena.NO_REUSE);
+  }
+
+  /** Like {@link #gather(int[], int, int)}, with the values allocated in {@code arena}. */
+  public RowBatch gather(int[] rowIndexes, int offset, int count, ArrayArena arena) {
     Column[] result = new Column[columns.length];
     for (int index = 0; index < result.length; index++) {
-      result[index] = columns[index].gather(rowIndexes, offset, count);
+      result[index] = columns[index].gather(rowIndexes, offset, count, arena);
     }
     return new RowBatch(count, result);
   }

@@ -19,6 +19,11 @@ public interface Operator extends AutoCloseable {
     return true;
   }
 
+  /** Returns {@code BatchConsumer.retainsBatches} for the batches of input {@code inputIndex}. */
+  default boolean retainsInput(int inputIndex) {
+    return true;
+  }
+
   /** Returns false once no further input row can change the output. */
   default boolean needsMoreRows() {
     return true;

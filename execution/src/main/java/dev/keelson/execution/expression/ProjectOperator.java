@@ -48,6 +48,11 @@ public final class ProjectOperator implements Operator {
     }
   }
 
+  @Override
+  public boolean retainsInput(int inputIndex) {
+    return output.retainsBatches();
+  }
+
   private void projectScope(Scope batchScope, int rowCount) {
     Scope scope = batchScope;
     if (filter != null) {

@@ -122,10 +122,18 @@ public final class FragmentRunner implements AutoCloseable {
     try {
       leafReader.readLeaf(
           leaf.index,
-          batch -> {
-            leaf.addBatch(batch);
-            if (leaf.plan.hasScan() && !leaf.isOutputNeeded()) {
-              throw new EndOfScanException();
+          new BatchConsumer() {
+            @Override
+            public void addBatch(RowBatch batch) {
+              leaf.addBatch(batch);
+              if (leaf.plan.hasScan() && !leaf.isOutputNeeded()) {
+                throw new EndOfScanException();
+              }
+            }
+
+            @Override
+            public boolean retainsBatches() {
+              return leaf.retainsBatches();
             }
           });
     } catch (EndOfScanException _) {
@@ -251,6 +259,16 @@ public final class FragmentRunner implements AutoCloseable {
         passToConsumers(batch.slice(offset, count));
         offset += count;
       }
+    }
+
+    @Override
+    public boolean retainsBatches() {
+      for (Edge edge : consumers) {
+        if (edge.operator().retainsInput(edge.inputIndex())) {
+          return true;
+        }
+      }
+      return false;
     }
 
     private void passToConsumers(RowBatch batch) {
