@@ -11,6 +11,7 @@ import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.execution.OperatorFactory;
 import dev.keelson.execution.fragment.FragmentRunner;
 import dev.keelson.execution.fragment.TaskContext;
+import dev.keelson.execution.hash.BoundsSampler;
 import dev.keelson.execution.join.SharedJoinBuilds;
 import dev.keelson.execution.memory.MemoryManager;
 import dev.keelson.execution.memory.TaskMemory;
@@ -332,7 +333,16 @@ final class LocalJobRunner {
             .setExchange(id)
             .addAllPartitionRowCounts(Collections.nCopies(partitionCount, 0L))
             .addAllMapRowCounts(Collections.nCopies(stage.getTasksCount(), 0L));
+    PlanNode write = stage.getFragment().getNodes(id.getNodeIndex());
+    List<DataType> types =
+        TypeCodec.decodeTypes(
+            stage.getFragment().getNodes(write.getInputNodes(0)).getOutputTypesList());
+    BoundsSampler sampler =
+        new BoundsSampler(
+            types.subList(
+                0, types.size() - (write.getExchangeWrite().getHasPartitionColumn() ? 1 : 0)));
     for (Block block : exchanges.get(id)) {
+      sampler.addBatch(block.batch());
       int rowCount = block.batch().getRowCount();
       statistics
           .setRowCount(statistics.getRowCount() + rowCount)
@@ -342,6 +352,7 @@ final class LocalJobRunner {
           .setMapRowCounts(
               block.mapIndex(), statistics.getMapRowCounts(block.mapIndex()) + rowCount);
     }
+    statistics.setValueBounds(sampler.getBounds());
     return (partitionCount == 1 ? statistics : statistics.clearMapRowCounts()).build();
   }
 

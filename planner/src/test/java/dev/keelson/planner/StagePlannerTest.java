@@ -100,6 +100,29 @@ class StagePlannerTest {
   }
 
   @Test
+  void broadcastsByTheTableSizeThatMeasuredKeyRangesGive() {
+    // Half of a worker's 8 MiB holds 300,000 dense keys with their values, but no hash table.
+    ClusterShape cluster = new ClusterShape(2, 2, 8 << 20);
+    for (long keyFactor : List.of(1L, 1_000_003L)) {
+      String query =
+          """
+          CREATE VIEW keyed AS SELECT account * %d AS k, digit FROM events;
+          SELECT SUM(t.n) FROM keyed e JOIN (SELECT k, COUNT(*) AS n FROM keyed GROUP BY k) t ON e.k = t.k
+          """
+              .formatted(keyFactor);
+      JobResult job = LocalJobRunner.runScript(TABLES + query, Map.of(), directory, cluster, 0);
+
+      assertThat(job.listNodes(KindCase.JOIN))
+          .extracting(node -> node.getJoin().getIsBuildShared())
+          .containsExactly(keyFactor == 1);
+      assertThat(job.listNodes(KindCase.EXCHANGE_READ))
+          .extracting(node -> node.getExchangeRead())
+          .allMatch(read -> read.getSkipsRelay() == read.getIsBroadcast());
+      assertThat(job.getRows()).containsExactly(List.of(1_200_000L));
+    }
+  }
+
+  @Test
   void shufflesOnceForWindowAggregateAndJoinOnOneKey() {
     JobResult job =
         runScript(

@@ -58,21 +58,19 @@ public final class DenseKeySet implements KeyLookup {
     return (long) Long.BYTES << (bounds.createLayout().getBitCount() - BLOCK_SHIFT);
   }
 
-  /** Adds {@code keys}, and writes their packed forms to {@code packedKeys[offset..]}. */
-  public void addKeys(RowBatch keys, int[] packedKeys, int offset) {
+  public void addKeys(RowBatch keys) {
     keyBatch.packKeys(layout, encoder.encodeKeys(keys, false), keys.getRowCount());
     long[] words = keyBatch.getWords()[0];
     // Loaded only to bring the blocks into the cache.
     loadBlocks(blocks, words, keys.getRowCount(), keyBatch.getProbe().getLoadedWords());
     for (int row = 0; row < keys.getRowCount(); row++) {
       int key = (int) words[row];
-      packedKeys[offset + row] = key;
       blocks[key >>> BLOCK_SHIFT] |= 1L << (key & (Integer.SIZE - 1));
     }
   }
 
-  /** Completes the set, and replaces each of {@code packedKeys} by its group index. */
-  public void rankKeys(int[] packedKeys) {
+  /** Completes the set. */
+  public void rankKeys() {
     long keyCount = 0;
     for (int index = 0; index < blocks.length; index++) {
       long bits = blocks[index];
@@ -80,22 +78,6 @@ public final class DenseKeySet implements KeyLookup {
       keyCount += Long.bitCount(bits);
     }
     groupCount = (int) keyCount;
-    long[] keys = new long[Math.min(packedKeys.length, RowBatch.TARGET_ROW_COUNT)];
-    long[] loadedBlocks = new long[keys.length];
-    int[] ranks = new int[keys.length];
-    for (int start = 0; start < packedKeys.length; start += keys.length) {
-      int count = Math.min(keys.length, packedKeys.length - start);
-      widenKeys(packedKeys, start, count, keys);
-      loadBlocks(blocks, keys, count, loadedBlocks);
-      findRanks(loadedBlocks, keys, count, ranks);
-      System.arraycopy(ranks, 0, packedKeys, start, count);
-    }
-  }
-
-  private static void widenKeys(int[] packedKeys, int start, int count, long[] keys) {
-    for (int row = 0; row < count; row++) {
-      keys[row] = packedKeys[start + row];
-    }
   }
 
   /** Returns the rank of {@code key}, which belongs to {@code block}, or -1 if it is absent. */

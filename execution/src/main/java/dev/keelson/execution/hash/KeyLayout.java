@@ -10,6 +10,7 @@ final class KeyLayout {
   private final ValueRange[] ranges;
   private final int[] wordIndexes;
   private final int[] shifts;
+  private final int[] usedBitCounts;
   private final int wordCount;
   private final int bitCount;
 
@@ -17,7 +18,7 @@ final class KeyLayout {
     this.ranges = ranges;
     this.wordIndexes = new int[ranges.length];
     this.shifts = new int[ranges.length];
-    int[] usedBitCounts = new int[ranges.length + 1];
+    this.usedBitCounts = new int[ranges.length + 1];
     int lastWordIndex = 0;
     for (int index = 0; index < ranges.length; index++) {
       int wordIndex = 0;
@@ -40,6 +41,11 @@ final class KeyLayout {
   /** Returns the width of a packed key. It exceeds 64 exactly when the key has several words. */
   int getBitCount() {
     return bitCount;
+  }
+
+  /** Returns how many low bytes of word {@code wordIndex} can differ from zero. */
+  int getUsedByteCount(int wordIndex) {
+    return Math.ceilDiv(usedBitCounts[wordIndex], Byte.SIZE);
   }
 
   boolean hasUnsetRange() {

@@ -56,6 +56,11 @@ final class KeySchema {
     return flagIndexes[column];
   }
 
+  /** Returns the index after the last component of {@code column}. */
+  int getEndIndex(int column) {
+    return column + 1 < layouts.length ? flagIndexes[column + 1] : componentCount;
+  }
+
   /** Returns the components of stored keys. */
   KeyComponent[] unpackKeys(KeyLayout layout, PackedKeys keys, int[] groupIndexes, int count) {
     long[][] words = keys.gatherWords(groupIndexes, count);
@@ -76,8 +81,7 @@ final class KeySchema {
       components[flagIndex] = new KeyComponent(flags, null);
       nulls = convertFlagsToNulls(flags);
     }
-    int end = column + 1 < layouts.length ? flagIndexes[column + 1] : componentCount;
-    for (int index = flagIndex + 1; index < end; index++) {
+    for (int index = flagIndex + 1; index < getEndIndex(column); index++) {
       long[] values = layout.unpackComponent(index, words);
       if (nulls != null) {
         clearFlaggedValues(values, components[flagIndex].getValues());

@@ -32,17 +32,6 @@ final class PackedKeys {
     return keyCount++;
   }
 
-  /** Appends {@code batchWords[..][0..count)}, for which there is capacity. */
-  void addKeys(long[][] batchWords, int count) {
-    for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-      long[] source = batchWords[wordIndex];
-      for (int row = 0; row < count; row++) {
-        words[(keyCount + row) * wordCount + wordIndex] = source[row];
-      }
-    }
-    keyCount += count;
-  }
-
   /** Returns for each word an array with that word of {@code groupIndexes[0..count)}. */
   long[][] gatherWords(int[] groupIndexes, int count) {
     long[][] result = new long[wordCount][];
@@ -51,21 +40,6 @@ final class PackedKeys {
       loadWords(groupIndexes, count, wordIndex, result[wordIndex]);
     }
     return result;
-  }
-
-  /** Moves key {@code i} to index {@code targetIndexes[i]}, for each key. */
-  void permuteKeys(int[] targetIndexes) {
-    long[] source = words;
-    long[] target = new long[source.length];
-    // Stores that miss the cache overlap better than the loads of a gather would.
-    for (int index = 0; index < keyCount; index++) {
-      int targetStart = targetIndexes[index] * wordCount;
-      target[targetStart] = source[index * wordCount];
-      for (int wordIndex = 1; wordIndex < wordCount; wordIndex++) {
-        target[targetStart + wordIndex] = source[index * wordCount + wordIndex];
-      }
-    }
-    words = target;
   }
 
   boolean isEqual(int groupIndex, long[][] batchWords, int row) {

@@ -1,46 +1,83 @@
 package dev.keelson.execution.hash;
 
 import dev.keelson.columnar.Column;
+import dev.keelson.columnar.LittleEndian;
 import dev.keelson.columnar.RowBatch;
+import java.util.Arrays;
 
 /**
- * Rows without byte strings, packed by their value ranges so that reading a row at random costs one
- * cache miss for all its columns. Once they are added, any number of threads can gather them.
+ * Rows without byte strings, each packed into the bytes that the value ranges need, so that reading
+ * a row at random costs one cache miss for all its columns. Once they are set, any number of
+ * threads can gather them.
  */
 public final class PackedRows {
   private final KeySchema schema;
   private final KeyLayout layout;
   private final KeySchema.Encoder encoder;
-  private final PackedKeys rows;
+  private final long[][] batchWords;
+
+  /** The offset of each word in a row, followed by the length of a row. */
+  private final int[] wordOffsets;
+
+  private final int rowBytes;
+
+  /** A word is accessed as 8 bytes, of which the unused ones belong to the following words. */
+  private final byte[] bytes;
 
   /** Creates space for the rows that {@code bounds} has seen, and for one more of any value. */
   public PackedRows(RowBounds bounds) {
     schema = new KeySchema(bounds.getTypes());
     layout = bounds.createLayout();
     encoder = schema.createEncoder();
-    rows = new PackedKeys(layout.getWordCount());
-    rows.ensureCapacity(bounds.getTypes().isEmpty() ? 0 : bounds.getRowCount() + 1);
+    batchWords = new long[layout.getWordCount()][0];
+    wordOffsets = computeWordOffsets(layout);
+    rowBytes = wordOffsets[layout.getWordCount()];
+    bytes = new byte[Math.toIntExact(computeRetainedBytes(bounds))];
   }
 
-  /** Appends rows that the bounds have seen. */
-  public void addBatch(RowBatch batch) {
-    if (batch.getColumnCount() > 0) {
-      long[][] words = new long[layout.getWordCount()][batch.getRowCount()];
-      layout.packKeys(encoder.encodeKeys(batch, false), batch.getRowCount(), words);
-      rows.addKeys(words, batch.getRowCount());
+  private static int[] computeWordOffsets(KeyLayout layout) {
+    int[] offsets = new int[layout.getWordCount() + 1];
+    for (int wordIndex = 0; wordIndex < layout.getWordCount(); wordIndex++) {
+      offsets[wordIndex + 1] = offsets[wordIndex] + layout.getUsedByteCount(wordIndex);
+    }
+    return offsets;
+  }
+
+  public static long computeRetainedBytes(RowBounds bounds) {
+    KeyLayout layout = bounds.createLayout();
+    return (bounds.getRowCount() + 1L) * computeWordOffsets(layout)[layout.getWordCount()]
+        + Long.BYTES;
+  }
+
+  /**
+   * Stores row {@code r} of {@code batch}, which the bounds have seen, at {@code rowIndexes[r]}.
+   * Each index may be set only once.
+   */
+  public void setRows(RowBatch batch, int[] rowIndexes) {
+    if (rowBytes == 0) {
+      return;
+    }
+    int count = batch.getRowCount();
+    Arrays.setAll(batchWords, index -> ArrayGrowth.ensureLength(batchWords[index], count));
+    layout.packKeys(encoder.encodeKeys(batch, false), count, batchWords);
+    for (int wordIndex = 0; wordIndex < batchWords.length; wordIndex++) {
+      storeWords(batchWords[wordIndex], rowIndexes, count, wordOffsets[wordIndex]);
     }
   }
 
-  /** Moves row {@code i} to index {@code targetIndexes[i]}, for each row. */
-  public void permuteRows(int[] targetIndexes) {
-    rows.permuteKeys(targetIndexes);
+  private void storeWords(long[] words, int[] rowIndexes, int count, int wordOffset) {
+    for (int row = 0; row < count; row++) {
+      int offset = rowIndexes[row] * rowBytes + wordOffset;
+      LittleEndian.setLong(bytes, offset, LittleEndian.getLong(bytes, offset) | words[row]);
+    }
   }
 
   /** Returns the columns {@code columnIndexes} of the rows {@code rowIndexes[0..count)}. */
   public Column[] gatherColumns(int[] columnIndexes, int[] rowIndexes, int count) {
     Column[] columns = new Column[columnIndexes.length];
     if (columns.length > 0) {
-      long[][] words = rows.gatherWords(rowIndexes, count);
+      long[][] words = new long[layout.getWordCount()][];
+      Arrays.setAll(words, wordIndex -> loadWords(rowIndexes, count, wordOffsets[wordIndex]));
       KeyComponent[] components = new KeyComponent[schema.getComponentCount()];
       for (int index = 0; index < columns.length; index++) {
         schema.unpackColumn(layout, words, columnIndexes[index], components);
@@ -50,7 +87,15 @@ public final class PackedRows {
     return columns;
   }
 
+  private long[] loadWords(int[] rowIndexes, int count, int wordOffset) {
+    long[] words = new long[count];
+    for (int row = 0; row < count; row++) {
+      words[row] = LittleEndian.getLong(bytes, rowIndexes[row] * rowBytes + wordOffset);
+    }
+    return words;
+  }
+
   public long getRetainedBytes() {
-    return rows.getRetainedBytes();
+    return bytes.length;
   }
 }

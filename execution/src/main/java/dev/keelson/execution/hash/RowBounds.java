@@ -2,10 +2,13 @@ package dev.keelson.execution.hash;
 
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Int128Column;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.ColumnIndexes;
+import dev.keelson.protocol.plan.ValueBounds;
 import java.util.Arrays;
 import java.util.List;
 
@@ -22,7 +25,7 @@ public final class RowBounds {
   private final long[] minimums;
   private final long[] maximums;
   private final long[] entryCounts;
-  private int rowCount;
+  private long rowCount;
 
   public RowBounds(List<DataType> types) {
     this.types = types;
@@ -37,8 +40,50 @@ public final class RowBounds {
     }
   }
 
+  /** Returns the bounds of {@code rowCount} rows, which can have any value if unknown. */
+  public static RowBounds decodeBounds(List<DataType> types, ValueBounds message, long rowCount) {
+    RowBounds bounds = new RowBounds(types);
+    bounds.rowCount = rowCount;
+    boolean isKnown = message.getMinimumsCount() == bounds.minimums.length;
+    for (int column = 0; column < types.size(); column++) {
+      int flagIndex = bounds.schema.getFlagIndex(column);
+      bounds.addRange(flagIndex, 0, isKnown ? message.getMaximums(flagIndex) : 1);
+      for (int index = flagIndex + 1; index < bounds.schema.getEndIndex(column); index++) {
+        if (types.get(column).getLayout() == ColumnLayout.BYTES) {
+          bounds.addRange(index, 0, rowCount);
+        } else if (isKnown) {
+          bounds.addRange(index, message.getMinimums(index), message.getMaximums(index));
+        } else {
+          bounds.addRange(index, Long.MIN_VALUE, Long.MAX_VALUE);
+        }
+      }
+    }
+    return bounds;
+  }
+
+  ValueBounds encodeBounds() {
+    ValueBounds.Builder message = ValueBounds.newBuilder();
+    for (int index = 0; index < minimums.length; index++) {
+      message.addMinimums(minimums[index]).addMaximums(maximums[index]);
+    }
+    return message.build();
+  }
+
+  /** Returns a copy of the bounds of {@code columns}. */
+  public RowBounds selectColumns(int[] columns) {
+    RowBounds selection = new RowBounds(ColumnIndexes.selectTypes(types, columns));
+    selection.rowCount = rowCount;
+    int targetIndex = 0;
+    for (int column : columns) {
+      for (int index = schema.getFlagIndex(column); index < schema.getEndIndex(column); index++) {
+        selection.addRange(targetIndex++, minimums[index], maximums[index]);
+      }
+    }
+    return selection;
+  }
+
   public void addBatch(RowBatch batch) {
-    rowCount = Math.addExact(rowCount, batch.getRowCount());
+    rowCount += batch.getRowCount();
     for (int columnIndex = 0; columnIndex < types.size(); columnIndex++) {
       Column column = batch.getColumn(columnIndex);
       int index = schema.getFlagIndex(columnIndex);
@@ -80,17 +125,14 @@ public final class RowBounds {
   }
 
   public int getRowCount() {
-    return rowCount;
-  }
-
-  /** Returns the size of the rows once they are packed, without their byte strings. */
-  public long computePackedBytes() {
-    return types.isEmpty() ? 0 : (long) Long.BYTES * createLayout().getWordCount() * rowCount;
+    return Math.toIntExact(rowCount);
   }
 
   /** Returns the size of a {@link GroupTable} of these keys, without their dictionaries. */
   public long computeGroupTableBytes() {
-    return computePackedBytes() + GroupTable.computeIndexBytes(createLayout(), rowCount);
+    KeyLayout layout = createLayout();
+    return Long.BYTES * rowCount * layout.getWordCount()
+        + GroupTable.computeIndexBytes(layout, getRowCount());
   }
 
   boolean hasByteStrings() {

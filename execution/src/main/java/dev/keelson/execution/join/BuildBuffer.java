@@ -6,40 +6,50 @@ import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.ColumnIndexes;
-import dev.keelson.execution.hash.DenseKeySet;
+import dev.keelson.execution.OperatorContext;
+import dev.keelson.execution.SpillFile;
 import dev.keelson.execution.hash.GroupTable;
 import dev.keelson.execution.hash.RowBounds;
 import dev.keelson.execution.memory.BatchSizes;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Queue;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects reduced build batches and their value ranges, and reserves the memory that it takes to
- * index them. Beyond a few megabytes it keeps them bit-packed.
+ * index them. Beyond a few megabytes it keeps them bit-packed, and if only the table fits in
+ * memory, on disk.
  */
 final class BuildBuffer {
   private static final long MAX_UNENCODED_BYTES = 4 << 20;
-
-  /** The group of each row and the row order, if keys repeat. */
-  private static final int ORDER_BYTES_PER_ROW = 8;
 
   /** The slots of a dictionary. */
   private static final int BYTES_PER_KEY_STRING = 32;
 
   private final JoinSchema schema;
+  private final OperatorContext context;
   private final int[] bytesKeyColumns;
-  private final Queue<RowBatch> batches = new ArrayDeque<>();
-  private final Queue<byte[]> encodedBatches = new ArrayDeque<>();
+  private final List<RowBatch> batches = new ArrayList<>();
+  private final List<byte[]> encodedBatches = new ArrayList<>();
+
+  /** Has all the batches while it is set. */
+  private @Nullable SpillFile spillFile;
+
   private MemoryReservation reservation;
   private RowBounds keyBounds;
   private RowBounds fixedWidthBounds;
 
-  /** The batches, and the table's copies of their byte strings. */
   private long bufferedBytes;
 
-  BuildBuffer(JoinSchema schema, MemoryReservation reservation) {
+  /** The table's copies of the byte strings. */
+  private long stringBytes;
+
+  BuildBuffer(JoinSchema schema, OperatorContext context, MemoryReservation reservation) {
     this.schema = schema;
+    this.context = context;
     this.reservation = reservation;
     this.bytesKeyColumns =
         Arrays.stream(schema.build.keyColumns)
@@ -60,7 +70,9 @@ final class BuildBuffer {
   boolean addBatch(RowBatch batch) {
     keyBounds.addBatch(batch.selectColumns(schema.build.keyColumns));
     fixedWidthBounds.addBatch(batch.selectColumns(schema.fixedWidthBuildColumns));
-    if (bufferedBytes + batch.getRetainedBytes() <= MAX_UNENCODED_BYTES) {
+    if (spillFile != null) {
+      spillFile.addBatch(batch);
+    } else if (bufferedBytes + batch.getRetainedBytes() <= MAX_UNENCODED_BYTES) {
       batches.add(batch);
       bufferedBytes += batch.getRetainedBytes();
     } else {
@@ -69,32 +81,38 @@ final class BuildBuffer {
       bufferedBytes += encoded.length;
     }
     // Growing arrays of strings may be half empty.
-    bufferedBytes +=
+    stringBytes +=
         2 * BatchSizes.computeCopyBytes(batch.selectColumns(schema.bytesBuildColumns))
             + 2 * BatchSizes.computeCopyBytes(batch.selectColumns(bytesKeyColumns))
             + (long) BYTES_PER_KEY_STRING * bytesKeyColumns.length * batch.getRowCount();
     if (keyBounds.getRowCount() == batch.getRowCount()) {
-      reservation.resize(estimateBytes());
+      reservation.resize(computeTableBytes() + bufferedBytes);
       return true;
     }
     return tryReserve();
   }
 
-  private long estimateBytes() {
-    // A dense set reorders the payload, which copies it.
-    long keyBytes =
-        DenseKeySet.isSuitable(keyBounds)
-            ? DenseKeySet.computeRetainedBytes(keyBounds) + fixedWidthBounds.computePackedBytes()
-            : keyBounds.computeGroupTableBytes();
-    return bufferedBytes
-        + keyBytes
-        + fixedWidthBounds.computePackedBytes()
-        + (long) ORDER_BYTES_PER_ROW * keyBounds.getRowCount();
+  private long computeTableBytes() {
+    return JoinTableSize.computeSize(schema, keyBounds, fixedWidthBounds).byteCount() + stringBytes;
   }
 
   private boolean tryReserve() {
-    long byteCount = estimateBytes();
-    return byteCount <= 3 * GroupTable.MAX_RETAINED_BYTES && reservation.tryResize(byteCount);
+    long tableBytes = computeTableBytes();
+    if (tableBytes > 3 * GroupTable.MAX_RETAINED_BYTES
+        || stringBytes > 2 * GroupTable.MAX_RETAINED_BYTES) {
+      return false;
+    }
+    if (reservation.tryResize(tableBytes + bufferedBytes)) {
+      return true;
+    }
+    if (encodedBatches.isEmpty() || !reservation.tryResize(tableBytes)) {
+      return false;
+    }
+    SpillFile file = context.createSpillFile(schema.build.types);
+    readBatches().forEachRemaining(file::addBatch);
+    clearBatches();
+    spillFile = file;
+    return true;
   }
 
   /** Releases the current reservation, and returns whether {@code replacement} is large enough. */
@@ -106,28 +124,43 @@ final class BuildBuffer {
 
   /** Empties the buffer into a table. The reservation covers the table until the next batch. */
   JoinTable buildTable() {
-    JoinTableBuilder builder = new JoinTableBuilder(schema, keyBounds, fixedWidthBounds);
-    emitBatches(builder::addBatch);
-    JoinTable table = builder.buildTable();
+    JoinTable table =
+        new JoinTableBuilder(schema, keyBounds, fixedWidthBounds, this::readBatches).buildTable();
+    clear();
     reservation.resize(Math.min(reservation.getReservedBytes(), table.getRetainedBytes()));
     return table;
   }
 
   /** Empties the buffer into {@code output}. */
   void drainBatches(BatchConsumer output) {
-    emitBatches(output);
+    readBatches().forEachRemaining(output::addBatch);
+    clear();
     reservation.resize(0);
   }
 
-  private void emitBatches(BatchConsumer output) {
-    while (!batches.isEmpty()) {
-      output.addBatch(batches.remove());
+  private Iterator<RowBatch> readBatches() {
+    if (spillFile != null) {
+      return spillFile.readBatches();
     }
-    while (!encodedBatches.isEmpty()) {
-      output.addBatch(BatchCodec.decode(encodedBatches.remove()));
+    return Stream.concat(batches.stream(), encodedBatches.stream().map(BatchCodec::decode))
+        .iterator();
+  }
+
+  private void clearBatches() {
+    batches.clear();
+    encodedBatches.clear();
+    bufferedBytes = 0;
+    if (spillFile != null) {
+      spillFile.close();
+      spillFile = null;
     }
+  }
+
+  /** Drops the rows, and leaves the reservation as it is. */
+  void clear() {
+    clearBatches();
     keyBounds = createBounds(schema.build.keyColumns);
     fixedWidthBounds = createBounds(schema.fixedWidthBuildColumns);
-    bufferedBytes = 0;
+    stringBytes = 0;
   }
 }

@@ -57,7 +57,7 @@ public final class JoinOperator implements Operator {
             ? null
             : new ExpressionCompiler(context).compileFilter(schema.residualCondition);
     reservation = context.createReservation("Join");
-    buildBuffer = new BuildBuffer(schema, reservation);
+    buildBuffer = new BuildBuffer(schema, context, reservation);
     if (node.getIsBuildShared()) {
       keySummaries = KeySummary.createSummaries(node, specification.inputTypes().get(BUILD_INPUT));
     }
@@ -196,6 +196,7 @@ public final class JoinOperator implements Operator {
     releaseClaim(false);
     reservation.close();
     prober = null;
+    buildBuffer.clear();
     if (earlyProbeRows != null) {
       earlyProbeRows.close();
     }

@@ -130,6 +130,11 @@ final class JoinSchema {
     return type == JoinNode.Type.SEMI || type == JoinNode.Type.ANTI;
   }
 
+  /** Returns false if only the presence of a key matters, and not which build rows have it. */
+  boolean needsEveryBuildRow() {
+    return !isFilter() || residualCondition != null;
+  }
+
   /** Returns whether a probe row without a match is emitted, with NULL build columns. */
   boolean keepsUnmatchedProbeRows() {
     return switch (type) {

@@ -5,113 +5,156 @@ import dev.keelson.columnar.RowBatchBuilder;
 import dev.keelson.execution.ColumnIndexes;
 import dev.keelson.execution.hash.ArrayGrowth;
 import dev.keelson.execution.hash.DenseKeySet;
+import dev.keelson.execution.hash.GroupFinder;
 import dev.keelson.execution.hash.GroupTable;
 import dev.keelson.execution.hash.KeyLookup;
 import dev.keelson.execution.hash.PackedRows;
 import dev.keelson.execution.hash.RowBounds;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Builds a {@link JoinTable} from the reduced build batches that its bounds have seen. */
+/**
+ * Builds a {@link JoinTable} in passes over the reduced build batches: it indexes the keys, counts
+ * the rows of each key if keys repeat, and stores each row's payload at its final position.
+ */
 final class JoinTableBuilder {
   private final JoinSchema schema;
-  private final int totalRowCount;
+  private final int rowCount;
+  private final Iterable<RowBatch> batches;
   private final KeyLookup keys;
+  private final GroupFinder finder;
   private final PackedRows fixedWidthRows;
-  private final RowBatchBuilder byteStrings;
   private int[] batchGroups = new int[0];
-  private int rowCount;
 
-  /** The group of each row, or null while each row's group is its index. */
+  /**
+   * The group of each row, once a key repeats in a hash table. It saves a second lookup, which
+   * would miss the cache.
+   */
   private int @Nullable [] rowGroups;
 
-  JoinTableBuilder(JoinSchema schema, RowBounds keyBounds, RowBounds fixedWidthBounds) {
+  /** Creates a builder for {@code batches}, which are those that the bounds have seen. */
+  JoinTableBuilder(
+      JoinSchema schema,
+      RowBounds keyBounds,
+      RowBounds fixedWidthBounds,
+      Iterable<RowBatch> batches) {
     this.schema = schema;
-    this.totalRowCount = keyBounds.getRowCount();
+    this.rowCount = keyBounds.getRowCount();
+    this.batches = batches;
     this.keys =
         DenseKeySet.isSuitable(keyBounds) ? new DenseKeySet(keyBounds) : new GroupTable(keyBounds);
+    this.finder = keys.createFinder();
     this.fixedWidthRows = new PackedRows(fixedWidthBounds);
-    this.byteStrings =
-        RowBatchBuilder.forTypes(
-            ColumnIndexes.selectTypes(schema.build.types, schema.bytesBuildColumns),
-            totalRowCount + 1);
-  }
-
-  void addBatch(RowBatch batch) {
-    RowBatch keyColumns = batch.selectColumns(schema.build.keyColumns);
-    switch (keys) {
-      case DenseKeySet set -> set.addKeys(keyColumns, getOrCreateRowGroups(), rowCount);
-      case GroupTable table -> addGroups(table, keyColumns);
-    }
-    fixedWidthRows.addBatch(batch.selectColumns(schema.fixedWidthBuildColumns));
-    byteStrings.appendBatch(batch.selectColumns(schema.bytesBuildColumns));
-    rowCount += batch.getRowCount();
-  }
-
-  private void addGroups(GroupTable table, RowBatch keyColumns) {
-    int count = keyColumns.getRowCount();
-    batchGroups = ArrayGrowth.ensureLength(batchGroups, count);
-    table.findOrAddGroups(keyColumns, batchGroups);
-    if (table.getGroupCount() < rowCount + count && needsEveryRow()) {
-      System.arraycopy(batchGroups, 0, getOrCreateRowGroups(), rowCount, count);
-    }
-  }
-
-  private boolean needsEveryRow() {
-    return !schema.isFilter() || schema.residualCondition != null;
-  }
-
-  private int[] getOrCreateRowGroups() {
-    if (rowGroups == null) {
-      rowGroups = GroupTable.createSequence(0, totalRowCount);
-    }
-    return rowGroups;
   }
 
   JoinTable buildTable() {
-    byteStrings.appendBatch(schema.build.createNullRows(1).selectColumns(schema.bytesBuildColumns));
-    RowBatch strings = byteStrings.build();
-    int[] groupStarts = null;
-    if (keys instanceof DenseKeySet set) {
-      set.rankKeys(getOrCreateRowGroups());
-    }
-    if (rowGroups != null && needsEveryRow()) {
-      if (keys.getGroupCount() < rowCount) {
-        groupStarts = convertGroupsToPositions(rowGroups, keys.getGroupCount());
+    switch (keys) {
+      case DenseKeySet set -> {
+        batches.forEach(batch -> set.addKeys(selectKeys(batch)));
+        set.rankKeys();
       }
-      fixedWidthRows.permuteRows(rowGroups);
-      if (strings.getColumnCount() > 0) {
-        strings = strings.gather(invertPermutation(rowGroups), 0, rowCount + 1);
-      }
+      case GroupTable table -> forEachBatch((batch, firstRow) -> addGroups(table, batch, firstRow));
     }
-    return new JoinTable(
-        keys, rowCount, groupStarts, new JoinPayload(rowCount, fixedWidthRows, strings));
+    int[] groupStarts =
+        keys.getGroupCount() < rowCount && schema.needsEveryBuildRow()
+            ? createGroupCursors()
+            : null;
+    return new JoinTable(keys, rowCount, groupStarts, buildPayload(groupStarts));
   }
 
-  /** Returns the row at each position, then the padding row. */
-  private static int[] invertPermutation(int[] positions) {
-    int[] rowIndexes = new int[positions.length + 1];
-    for (int row = 0; row < positions.length; row++) {
-      rowIndexes[positions[row]] = row;
+  /** Passes each batch to {@code action}, with the index of its first row. */
+  private void forEachBatch(ObjIntConsumer<RowBatch> action) {
+    int firstRow = 0;
+    for (RowBatch batch : batches) {
+      batchGroups = ArrayGrowth.ensureLength(batchGroups, batch.getRowCount());
+      action.accept(batch, firstRow);
+      firstRow += batch.getRowCount();
     }
-    rowIndexes[positions.length] = positions.length;
-    return rowIndexes;
+  }
+
+  private RowBatch selectKeys(RowBatch batch) {
+    return batch.selectColumns(schema.build.keyColumns);
+  }
+
+  private void addGroups(GroupTable table, RowBatch batch, int firstRow) {
+    table.findOrAddGroups(selectKeys(batch), batchGroups);
+    if (table.getGroupCount() < firstRow + batch.getRowCount() && schema.needsEveryBuildRow()) {
+      if (rowGroups == null) {
+        rowGroups = GroupTable.createSequence(0, rowCount);
+      }
+      System.arraycopy(batchGroups, 0, rowGroups, firstRow, batch.getRowCount());
+    }
+  }
+
+  /** Sets {@link #batchGroups} to the groups of {@code batch}. */
+  private void findGroups(RowBatch batch, int firstRow) {
+    if (keys instanceof DenseKeySet) {
+      finder.findGroups(selectKeys(batch), batchGroups);
+    } else if (rowGroups != null) {
+      System.arraycopy(rowGroups, firstRow, batchGroups, 0, batch.getRowCount());
+    } else {
+      for (int row = 0; row < batch.getRowCount(); row++) {
+        batchGroups[row] = firstRow + row;
+      }
+    }
   }
 
   /**
-   * Replaces each row's group by its position in group order. Returns the first position of each
-   * group, followed by the row count.
+   * Returns the first position of each group {@code g} at index {@code g + 1}. Once every row has
+   * advanced its group's cursor, the array is that of {@link JoinTable#getGroupStarts}.
    */
-  private static int[] convertGroupsToPositions(int[] rowGroups, int groupCount) {
-    int[] starts = new int[groupCount + 1];
-    for (int groupIndex : rowGroups) {
-      starts[groupIndex]++;
+  private int[] createGroupCursors() {
+    int[] cursors = new int[keys.getGroupCount() + 1];
+    forEachBatch(
+        (batch, firstRow) -> {
+          findGroups(batch, firstRow);
+          advanceCursors(cursors, batchGroups, batch.getRowCount());
+        });
+    int position = 0;
+    for (int index = 1; index < cursors.length; index++) {
+      int groupRowCount = cursors[index];
+      cursors[index] = position;
+      position += groupRowCount;
     }
-    for (int groupIndex = 1; groupIndex < starts.length; groupIndex++) {
-      starts[groupIndex] += starts[groupIndex - 1];
+    return cursors;
+  }
+
+  /** Replaces each of {@code groups[0..count)} by its cursor, and increments that cursor. */
+  private static void advanceCursors(int[] cursors, int[] groups, int count) {
+    for (int row = 0; row < count; row++) {
+      groups[row] = cursors[groups[row] + 1]++;
     }
-    for (int row = rowGroups.length - 1; row >= 0; row--) {
-      rowGroups[row] = --starts[rowGroups[row]];
+  }
+
+  private JoinPayload buildPayload(int @Nullable [] groupCursors) {
+    RowBatchBuilder strings =
+        RowBatchBuilder.forTypes(
+            ColumnIndexes.selectTypes(schema.build.types, schema.bytesBuildColumns), rowCount + 1);
+    boolean reordersStrings =
+        schema.bytesBuildColumns.length > 0
+            && (groupCursors != null || keys instanceof DenseKeySet);
+    int[] rowsByPosition = new int[reordersStrings ? rowCount + 1 : 0];
+    if (schema.build.payloadColumnCount > 0 || groupCursors != null) {
+      forEachBatch(
+          (batch, firstRow) -> {
+            findGroups(batch, firstRow);
+            int[] positions = batchGroups;
+            if (groupCursors != null) {
+              advanceCursors(groupCursors, positions, batch.getRowCount());
+            }
+            fixedWidthRows.setRows(batch.selectColumns(schema.fixedWidthBuildColumns), positions);
+            strings.appendBatch(batch.selectColumns(schema.bytesBuildColumns));
+            for (int row = 0; reordersStrings && row < batch.getRowCount(); row++) {
+              rowsByPosition[positions[row]] = firstRow + row;
+            }
+          });
     }
-    return starts;
+    strings.appendBatch(schema.build.createNullRows(1).selectColumns(schema.bytesBuildColumns));
+    if (!reordersStrings) {
+      return new JoinPayload(rowCount, fixedWidthRows, strings.build());
+    }
+    rowsByPosition[rowCount] = rowCount;
+    return new JoinPayload(
+        rowCount, fixedWidthRows, strings.build().gather(rowsByPosition, 0, rowCount + 1));
   }
 }

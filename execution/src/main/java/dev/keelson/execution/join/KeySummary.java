@@ -4,6 +4,7 @@ import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.LongRanges;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.KeyFilter;
 import dev.keelson.execution.expression.Literals;
@@ -12,6 +13,7 @@ import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.Literal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -36,8 +38,9 @@ final class KeySummary {
   private final Set<Literal> values = new HashSet<>();
   private boolean hasAllValues = true;
   private long rowCount;
-  private long min = Long.MAX_VALUE;
-  private long max = Long.MIN_VALUE;
+
+  /** The minimum and the maximum. */
+  private final long[] range = {Long.MAX_VALUE, Long.MIN_VALUE};
 
   private KeySummary(int probeColumn, int buildColumn, DataType type) {
     this.probeColumn = probeColumn;
@@ -73,11 +76,12 @@ final class KeySummary {
             values.size() <= MAX_VALUE_COUNT && value.getBytesValue().size() <= MAX_VALUE_BYTES;
       }
     }
-    if (keys instanceof LongColumn longs) {
+    if (keys instanceof LongColumn longs && keys.getNulls() == null) {
+      LongRanges.extendRange(longs.getValues(), 0, batch.getRowCount(), range);
+    } else if (keys instanceof LongColumn longs) {
       for (int row = 0; row < batch.getRowCount(); row++) {
         if (!longs.isNull(row)) {
-          min = Math.min(min, longs.getLong(row));
-          max = Math.max(max, longs.getLong(row));
+          LongRanges.extendRange(longs.getValues(), row, row + 1, range);
         }
       }
     }
@@ -90,7 +94,8 @@ final class KeySummary {
     return type.getLayout() == ColumnLayout.LONG
         ? Optional.of(
             createFilter(
-                Stream.of(min, max).map(bound -> Literal.newBuilder().setLongValue(bound).build()),
+                Arrays.stream(range)
+                    .mapToObj(bound -> Literal.newBuilder().setLongValue(bound).build()),
                 true))
         : Optional.empty();
   }

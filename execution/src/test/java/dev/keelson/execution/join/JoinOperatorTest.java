@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorSpecification;
@@ -260,6 +262,48 @@ class JoinOperatorTest {
       rows.add(Arrays.asList(row == 0 ? null : keys[row] * factor, (long) row));
     }
     return new RandomTable(List.of(DataType.BIGINT, DataType.BIGINT), rows);
+  }
+
+  @Example
+  void keepsBuildBatchesOnDiskWhenOnlyTheTableFits() {
+    List<DataType> types = List.of(DataType.BIGINT, DataType.BIGINT);
+    Random random = new Random(11);
+    long[] expectedSums = new long[1 << 20];
+    long[] sums = new long[expectedSums.length];
+    BatchConsumer output = batch -> addValuesByKey(batch, sums);
+    try (TaskContext context = createContext(16 << 20);
+        Operator join =
+            createOperator(createKeyJoin(JoinNode.Type.INNER), types, context, output)) {
+      for (int batchIndex = 0; batchIndex < 250; batchIndex++) {
+        RowBatch batch =
+            createPairs(
+                random.longs(4000, 0, sums.length).toArray(),
+                random.longs(4000, 0, 1L << 40).toArray());
+        addValuesByKey(batch, expectedSums);
+        join.addBatch(1, batch);
+      }
+      join.finishInput(1);
+      long[] keys = LongStream.range(0, sums.length).toArray();
+      join.addBatch(0, createPairs(keys, keys));
+
+      // A partitioned join would emit nothing before the probe input ends.
+      assertThat(sums).isEqualTo(expectedSums);
+      assertThat(context.getSpilledBytes()).isPositive();
+    }
+  }
+
+  private static RowBatch createPairs(long[] keys, long[] values) {
+    return new RowBatch(
+        keys.length,
+        new Column[] {
+          new LongColumn(keys.length, keys, null), new LongColumn(keys.length, values, null)
+        });
+  }
+
+  private static void addValuesByKey(RowBatch pairs, long[] sums) {
+    for (int row = 0; row < pairs.getRowCount(); row++) {
+      sums[(int) pairs.getLongColumn(0).getLong(row)] += pairs.getLongColumn(1).getLong(row);
+    }
   }
 
   @Example

@@ -1,5 +1,6 @@
 package dev.keelson.master.scheduler;
 
+import dev.keelson.execution.hash.BoundsSampler;
 import dev.keelson.protocol.control.AttemptResult;
 import dev.keelson.protocol.control.ExchangeSize;
 import dev.keelson.protocol.control.PartitionHistogram;
@@ -7,6 +8,7 @@ import dev.keelson.protocol.plan.ExchangeId;
 import dev.keelson.protocol.plan.ExchangeStatistics;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.Stage;
+import dev.keelson.protocol.plan.ValueBounds;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +22,7 @@ final class StageStatistics {
     final int partitionCount;
     long rowCount;
     long byteCount;
+    ValueBounds valueBounds = ValueBounds.getDefaultInstance();
     // Approximate: reruns count twice, and the histograms of lost workers are missing.
     long[] histogram = new long[0];
     long histogramRowCount;
@@ -69,6 +72,7 @@ final class StageStatistics {
       Exchange exchange = getExchange(size.getNodeIndex());
       exchange.rowCount += size.getRowCount();
       exchange.byteCount += size.getByteCount();
+      exchange.valueBounds = BoundsSampler.mergeBounds(exchange.valueBounds, size.getValueBounds());
       rowCounts[exchange.position] = size.getRowCount();
     }
     finishedTaskCount++;
@@ -109,6 +113,7 @@ final class StageStatistics {
               ExchangeStatistics.newBuilder()
                   .setExchange(ExchangeId.newBuilder().setStageId(stageId).setNodeIndex(nodeIndex))
                   .setRowCount(exchange.rowCount)
+                  .setValueBounds(exchange.valueBounds)
                   .setByteCount(exchange.byteCount);
           if (exchange.partitionCount == 1) {
             for (ScheduledTask task : tasks) {

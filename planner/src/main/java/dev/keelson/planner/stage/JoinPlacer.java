@@ -1,10 +1,13 @@
 package dev.keelson.planner.stage;
 
+import dev.keelson.columnar.ColumnLayout;
+import dev.keelson.execution.join.JoinTableSize;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.logical.RowEstimator;
+import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.planner.ExchangeLayout;
@@ -234,7 +237,25 @@ final class JoinPlacer {
     }
     return rowCount <= Math.max(1, estimateRows(otherIndex)) * ESTIMATE_ERROR
         && !(isKeyFilterUseful(inputIndex) && !sizing.fitsSingleTask(rowCount, 0))
-        && sizing.isBroadcastBetter(rowCount, rowBytes, shuffledRowCount);
+        && (isMeasured(inputIndex) && hasFixedWidthRows(input)
+            ? sizing.isMeasuredBroadcastBetter(
+                rowCount, rowBytes, estimateTableSize(inputIndex), shuffledRowCount)
+            : sizing.isBroadcastBetter(rowCount, rowBytes, shuffledRowCount));
+  }
+
+  private static boolean hasFixedWidthRows(LogicalNode input) {
+    return TypeCodec.decodeTypes(input.getTypes()).stream()
+        .noneMatch(type -> type.getLayout() == ColumnLayout.BYTES);
+  }
+
+  private JoinTableSize estimateTableSize(int inputIndex) {
+    LogicalNode join = orientJoin(inputIndex);
+    LogicalNode read = skipColumnSelection(join.getInput(1));
+    return JoinTableSize.estimateSize(
+        createSharedJoin(join.getOperator().getJoin(), join.getInput(0), join.getInput(1)).build(),
+        TypeCodec.decodeTypes(join.getInput(0).getTypes()),
+        TypeCodec.decodeTypes(read.getTypes()),
+        plan.getStatistics(read));
   }
 
   private int countJoinsSharingShuffle(int inputIndex) {
@@ -257,14 +278,30 @@ final class JoinPlacer {
   }
 
   private Placement broadcastInput(int inputIndex) {
-    if (inputIndex == 0) {
-      Joins.swapInputs(node);
-    }
-    node.replaceWith(createBroadcastJoin(getJoin(), node.getInput(0), node.getInput(1)));
+    LogicalNode join = orientJoin(inputIndex);
+    node.replaceWith(
+        createBroadcastJoin(join.getOperator().getJoin(), join.getInput(0), join.getInput(1)));
     return placeWithInput(0);
   }
 
+  /** Returns a copy of the join whose build input is input {@code inputIndex}. */
+  private LogicalNode orientJoin(int inputIndex) {
+    LogicalNode copy = Joins.createJoin(getJoin().toBuilder(), node.getInput(0), node.getInput(1));
+    if (inputIndex == 0) {
+      Joins.swapInputs(copy);
+    }
+    return copy;
+  }
+
   private LogicalNode createBroadcastJoin(JoinNode original, LogicalNode probe, LogicalNode build) {
+    return Joins.createJoin(
+        createSharedJoin(original, probe, build),
+        probe,
+        createBroadcast(skipColumnSelection(build)));
+  }
+
+  private static JoinNode.Builder createSharedJoin(
+      JoinNode original, LogicalNode probe, LogicalNode build) {
     // A shared hash table is built from the exchange itself, so the join takes over the selection.
     IntUnaryOperator buildMapping =
         build.getOperator().hasProject()
@@ -287,7 +324,18 @@ final class JoinPlacer {
     if (original.hasResidualCondition()) {
       join.setResidualCondition(Expressions.remapColumns(original.getResidualCondition(), mapping));
     }
-    return Joins.createJoin(join, probe, plan.createBroadcast(skipColumnSelection(build)));
+    return join;
+  }
+
+  private LogicalNode createBroadcast(LogicalNode read) {
+    LogicalNode broadcast = plan.createBroadcast(read);
+    PlanNode.Builder operator = broadcast.getOperator().toBuilder();
+    operator
+        .getExchangeReadBuilder()
+        .setSkipsRelay(
+            sizing.isDirectFetchFaster(plan.getLeafByteCount(read), plan.getMapRows(read)));
+    broadcast.setOperator(operator);
+    return broadcast;
   }
 
   private void shuffleInputs() {

@@ -215,7 +215,7 @@ public final class RemainingPlan {
         && (statistics.containsKey(getExchangeId(node)) || getLayout(node).getIsSizeAssumed());
   }
 
-  private ExchangeStatistics getStatistics(LogicalNode read) {
+  ExchangeStatistics getStatistics(LogicalNode read) {
     return statistics.getOrDefault(
         getExchangeId(read),
         ExchangeStatistics.newBuilder()

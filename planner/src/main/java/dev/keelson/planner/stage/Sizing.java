@@ -1,5 +1,6 @@
 package dev.keelson.planner.stage;
 
+import dev.keelson.execution.join.JoinTableSize;
 import dev.keelson.planner.ClusterShape;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.RowEstimator;
@@ -56,11 +57,23 @@ final class Sizing {
   /** The share of a worker's memory that its memory manager grants to shared hash tables. */
   private static final double BROADCAST_MEMORY_FRACTION = 0.5;
 
-  /** A join table's peak memory per row, besides its bit-packed values. */
+  /** A measured table gets less, because stream tasks and other tables use the same memory. */
+  private static final double MEASURED_BROADCAST_MEMORY_FRACTION = 0.42;
+
+  /** A join table's peak memory per row, besides its values, if its keys are sparse. */
   private static final double HASH_ENTRY_BYTES = 40;
 
   /** The cost of shuffling a row, relative to inserting one into a hash table. */
   private static final double SHUFFLE_COST = 1.5;
+
+  /** The cost of inserting a row with a dense key, relative to inserting one into a hash table. */
+  private static final double DENSE_INSERT_COST = 0.6;
+
+  /** Serving a request costs a worker as much as sending this many bytes. */
+  private static final double REQUEST_COST_BYTES = 64 << 10;
+
+  /** The number of copies of a broadcast that a relaying worker sends. */
+  private static final double RELAYED_COPY_COUNT = 12;
 
   /** A table of this size is built in less time than another stage takes. */
   private static final double ALWAYS_BROADCAST_BYTES = 24 << 20;
@@ -158,12 +171,44 @@ final class Sizing {
    * whereas they share a shuffle.
    */
   boolean isBroadcastBetter(double buildRowCount, double rowBytes, double shuffledRowCount) {
-    double entryBytes = HASH_ENTRY_BYTES + 0.75 * rowBytes;
-    double tableBytes = buildRowCount * entryBytes;
-    double shuffleRowsPerSlot = shuffledRowCount * SHUFFLE_COST / cluster.slotCount();
+    return buildRowCount * getEntryBytes(rowBytes)
+            <= cluster.getTaskMemoryBytesPerWorker() * BROADCAST_MEMORY_FRACTION
+        && isBuildFaster(buildRowCount, rowBytes, shuffledRowCount);
+  }
+
+  /**
+   * Decides like {@link #isBroadcastBetter} for a measured input without byte strings, whose table
+   * has the size {@code table}.
+   */
+  boolean isMeasuredBroadcastBetter(
+      double buildRowCount, double rowBytes, JoinTableSize table, double shuffledRowCount) {
+    double insertCost = table.hasDenseKeys() ? DENSE_INSERT_COST : 1;
+    return table.byteCount()
+            <= cluster.getTaskMemoryBytesPerWorker() * MEASURED_BROADCAST_MEMORY_FRACTION
+        && isBuildFaster(buildRowCount, rowBytes, shuffledRowCount / insertCost);
+  }
+
+  private static double getEntryBytes(double rowBytes) {
+    return HASH_ENTRY_BYTES + 0.75 * rowBytes;
+  }
+
+  private boolean isBuildFaster(double buildRowCount, double rowBytes, double shuffledRowCount) {
     return buildRowCount <= options.getMaxBroadcastRowCount()
-        && tableBytes <= cluster.getTaskMemoryBytesPerWorker() * BROADCAST_MEMORY_FRACTION
-        && tableBytes <= ALWAYS_BROADCAST_BYTES + shuffleRowsPerSlot * entryBytes;
+        && buildRowCount
+            <= ALWAYS_BROADCAST_BYTES / getEntryBytes(rowBytes)
+                + shuffledRowCount * SHUFFLE_COST / cluster.slotCount();
+  }
+
+  /**
+   * Returns whether the busiest source of a broadcast serves all workers sooner than a relaying
+   * worker would serve its children. That holds for large broadcasts from many sources.
+   */
+  boolean isDirectFetchFaster(double byteCount, double[] mapRows) {
+    double maxMapShare =
+        Arrays.stream(mapRows).max().orElse(0) / Math.max(1, Arrays.stream(mapRows).sum());
+    double sourceBytes = byteCount * Math.max(maxMapShare, 1.0 / cluster.workerCount());
+    return cluster.workerCount() * (sourceBytes + REQUEST_COST_BYTES)
+        < RELAYED_COPY_COUNT * byteCount;
   }
 
   boolean isLikelyBroadcast(double buildRowCount, LogicalNode build, double probeRowCount) {

@@ -1,6 +1,7 @@
 package dev.keelson.worker.batch;
 
 import dev.keelson.protocol.control.Assignment;
+import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.shuffle.SliceRead;
 import dev.keelson.worker.shuffle.BroadcastCache;
 import dev.keelson.worker.shuffle.ExchangeInput;
@@ -141,6 +142,7 @@ final class InputPrefetcher {
   void openBroadcasts(Attempt attempt) {
     if (attempt.stage != null) {
       int readerCount = attempt.stage.getDefinition().getTaskCount();
+      Fragment fragment = attempt.stage.getDefinition().getFragment();
       attempt
           .stage
           .createBroadcastReads()
@@ -148,7 +150,10 @@ final class InputPrefetcher {
               (nodeIndex, read) ->
                   attempt.broadcastInputs.put(
                       nodeIndex,
-                      broadcasts.getInput(requestVerification(attempt, read), readerCount)));
+                      broadcasts.getInput(
+                          requestVerification(attempt, read),
+                          readerCount,
+                          fragment.getNodes(nodeIndex).getExchangeRead().getSkipsRelay())));
       attempt.updateInputStates();
     }
   }

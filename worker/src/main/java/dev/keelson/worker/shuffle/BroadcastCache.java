@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches each broadcast once per worker. On a large cluster the workers form a tree for it: the
- * root asks the sources, and every other worker asks its parent. Belongs to the event loop.
+ * root asks the sources, and every other worker asks its parent. A large broadcast from many
+ * sources would overload the parents, so the plan makes it skip the tree. Belongs to the event
+ * loop.
  */
 public final class BroadcastCache {
   /** Below this many readers, one request to each source is faster than the tree's hops. */
@@ -45,12 +47,14 @@ public final class BroadcastCache {
    * Returns the input of {@code slice}, which covers a whole exchange. The cache owns the input.
    *
    * @param readerCount the number of tasks, on all workers, that read it
+   * @param skipsRelay whether to ask the sources however many readers there are
    */
-  public ExchangeInput getInput(SliceRead slice, int readerCount) {
+  public ExchangeInput getInput(SliceRead slice, int readerCount, boolean skipsRelay) {
     Key key = new Key(slice);
     ExchangeInput input = inputs.get(key);
     if (input == null || input.getState() == State.CLOSED) {
-      boolean usesRelay = readerCount >= MIN_RELAY_READER_COUNT && !slice.getVerifiesChecksums();
+      boolean usesRelay =
+          !skipsRelay && readerCount >= MIN_RELAY_READER_COUNT && !slice.getVerifiesChecksums();
       input =
           fetcher.openInput(slice, new FetchPlan(List.of(), usesRelay ? findParent(key) : null));
       inputs.put(key, input);
@@ -86,7 +90,7 @@ public final class BroadcastCache {
 
   private ExchangeInput getRelayedInput(SliceRead read) {
     fetcher.setSourcesIfUnknown(read.getStage(), read.getRelaySourceIdsList());
-    return getInput(read.toBuilder().clearRelaySourceIds().build(), Integer.MAX_VALUE);
+    return getInput(read.toBuilder().clearRelaySourceIds().build(), Integer.MAX_VALUE, false);
   }
 
   /** Each broadcast rotates the workers differently, so that they share the relaying. */

@@ -7,6 +7,7 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatchBuilder;
 import dev.keelson.columnar.RowHasher;
 import dev.keelson.execution.Operator;
+import dev.keelson.execution.hash.BoundsSampler;
 import dev.keelson.protocol.control.ExchangeSize;
 import dev.keelson.protocol.plan.ExchangeWriteNode;
 import java.util.List;
@@ -44,6 +45,7 @@ public final class ExchangeWriter implements Operator {
   private final SegmentBuffer segment;
   private final int[] partitionEnds;
   private final long[] partitionRowCounts;
+  private final BoundsSampler boundsSampler;
   private long[] hashes = {};
   private int[] partitions = {};
   private long rowCount;
@@ -81,12 +83,14 @@ public final class ExchangeWriter implements Operator {
     this.segment = new SegmentBuffer(nodeIndex, partitionCount, file);
     this.partitionEnds = new int[partitionCount];
     this.partitionRowCounts = new long[partitionCount];
+    this.boundsSampler = new BoundsSampler(inputTypes.subList(0, storedColumns.length));
     reservation.setRevocationHandler(this::releaseMemory);
   }
 
   @Override
   public void addBatch(int inputIndex, RowBatch batch) {
     rowCount += batch.getRowCount();
+    boundsSampler.addBatch(batch);
     if (partitionCount > 1) {
       scatterer.addRows(batch, computePartitions(batch));
     } else if (batch.getRowCount() < MIN_UNMERGED_ROW_COUNT) {
@@ -198,6 +202,7 @@ public final class ExchangeWriter implements Operator {
     return ExchangeSize.newBuilder()
         .setNodeIndex(nodeIndex)
         .setRowCount(rowCount)
+        .setValueBounds(boundsSampler.getBounds())
         .setByteCount(segment.getWrittenBytes() + groupedBytes)
         .build();
   }
