@@ -12,7 +12,8 @@ refused after a PostgreSQL join, whose splits name a new copy each time. Any cha
 
 The first release cleared the plan of an ended job. For those checkpoints only, the request digest shows that the script is unchanged, and
 operators are matched by kind and position. State files have no types, so `ChangedTypeRules` refuses the match where a numeric type rule has changed. It cannot
-see that a string literal beside a number used to make a VARCHAR, because the literal is converted before the plan exists.
+see that a string literal beside a number used to make a VARCHAR, because the literal is converted before the plan exists. Nor can it see a change of the stored columns
+themselves. Comparing both versions' plans for the fixture's queries found two, `COUNT(1) OVER` and `COUNT` of a non-null value, which are again planned as before.
 
 | Option for a table that is joined with updated rows | Outcome |
 |---|---|
@@ -21,7 +22,7 @@ see that a string literal beside a number used to make a VARCHAR, because the li
 | Take over the predecessor's splits and keep their files | Chosen. It costs nothing while the job runs. New rates need an explicit option. |
 
 **The fixture.** Plans hold absolute URIs and file versions, and are encrypted, so a local directory cannot be moved. The fixture uses S3, whose URIs name no
-server and whose versions are content digests. As a ZIP file it had 922 kB; compressing its many small files together gives 628 kB. It has no Kafka source, because
+server and whose versions are content digests. As a ZIP file it had 922 kB; compressing its many small files together gave 628 kB, and further queries have brought it to 1.1 MB. It has no Kafka source, because
 a new broker cannot create a topic with a given id.
 
 **Corrupt local state.** A damaged copy was deleted when a read found it, one file per restart, and the tenth restart failed the job. Now the first one discards all

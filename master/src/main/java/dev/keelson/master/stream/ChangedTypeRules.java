@@ -22,6 +22,8 @@ final class ChangedTypeRules {
   /** Returns whether such an expression precedes {@code operator} in {@code plan}. */
   static boolean mayAffectInput(StreamPlan plan, StatefulOperator operator) {
     record Location(int stageId, int nodeIndex) {}
+    // A remainder that is now BIGINT moves the cast of a join key, and with it the stored columns.
+    boolean isJoin = StatefulOperator.getKind(operator.getId()).equals("join");
     Set<Location> visited = new HashSet<>();
     Deque<Location> pending =
         new ArrayDeque<>(
@@ -34,7 +36,7 @@ final class ChangedTypeRules {
       PlanNode node =
           plan.getStages(location.stageId()).getFragment().getNodes(location.nodeIndex());
       if (node.getProject().getProjectionsList().stream()
-          .anyMatch(ChangedTypeRules::mayHaveOtherType)) {
+          .anyMatch(output -> mayHaveOtherType(output) || (isJoin && hasBigintRemainder(output)))) {
         return true;
       }
       node.getInputNodesList()
@@ -45,6 +47,13 @@ final class ChangedTypeRules {
       }
     }
     return false;
+  }
+
+  private static boolean hasBigintRemainder(Expression expression) {
+    return hasKind(expression, TypeKind.BIGINT)
+        && (expression.getCall().getFunctionName().equals("modulo")
+            || expression.getCall().getArgumentsList().stream()
+                .anyMatch(ChangedTypeRules::hasBigintRemainder));
   }
 
   private static boolean mayHaveOtherType(Expression expression) {

@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.calcite.rel.type.RelDataType;
-import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.sql.SqlAggFunction;
 import org.apache.calcite.sql.SqlCall;
@@ -253,9 +252,7 @@ final class AggregateBinder {
     }
     List<RexNode> values = new ArrayList<>();
     call.getOperandList().forEach(argument -> values.add(converter.convertExpression(argument)));
-    if (resolved.getKind() == SqlKind.COUNT && !isDistinct()) {
-      values.removeIf(value -> value instanceof RexLiteral literal && !literal.isNull());
-    }
+
     return new Signature(resolved, values, type);
   }
 }

@@ -100,7 +100,8 @@ final class JoinBinder {
     RexNode condition = RexUtil.composeConjunction(ScalarConverter.BUILDER, conjuncts);
     return new FromItem(
         parameters.getArguments().isEmpty()
-            ? new BoundRelation.Join(type, left.relation(), right.relation(), condition)
+            ? new BoundRelation.Join(
+                type, left.relation(), left.namespace().fieldCount(), right.relation(), condition)
             : createLateralJoin(type, right.relation(), condition, parameters),
         namespace,
         join.getJoinType() == JoinType.COMMA

@@ -1,6 +1,7 @@
 package dev.keelson.planner.binder;
 
 import dev.keelson.columnar.Cancellation;
+import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.relational.BoundRelation;
 import dev.keelson.planner.relational.Operation;
 import dev.keelson.planner.relational.RexNodes;
@@ -58,6 +59,13 @@ final class NotNullAnalysis {
           isNotNull(project.outputs().get(index), project.input());
       case BoundRelation.Filter filter -> isFieldNotNull(filter.input(), index);
       case BoundRelation.Sort sort -> isFieldNotNull(sort.input(), index);
+      case BoundRelation.Join join ->
+          index < join.leftFieldCount()
+              ? !Joins.emitsUnmatchedRows(join.type(), 1) && isFieldNotNull(join.left(), index)
+              : !Joins.emitsUnmatchedRows(join.type(), 0)
+                  && isFieldNotNull(join.right(), index - join.leftFieldCount());
+      case BoundRelation.SetOperation operation ->
+          isFieldNotNull(operation.left(), index) && isFieldNotNull(operation.right(), index);
       case BoundRelation.TimeWindows windows -> index >= windows.inputFieldCount();
       case BoundRelation.Aggregate aggregate -> isGroupFieldNotNull(aggregate, index);
       default -> false;

@@ -123,6 +123,7 @@ final class PivotBinder {
             new BoundRelation.Join(
                 JoinNode.Type.INNER,
                 input.relation(),
+                input.namespace().fieldCount(),
                 indexRows,
                 ScalarConverter.BUILDER.makeLiteral(true)),
             outputs);

@@ -39,7 +39,12 @@ public sealed interface BoundRelation {
       List<RexCall> calls)
       implements BoundRelation {}
 
-  record Join(JoinNode.Type type, BoundRelation left, BoundRelation right, RexNode condition)
+  record Join(
+      JoinNode.Type type,
+      BoundRelation left,
+      int leftFieldCount,
+      BoundRelation right,
+      RexNode condition)
       implements BoundRelation {}
 
   /** Evaluates {@code right} for each left row, with {@code arguments} as its parameters. */

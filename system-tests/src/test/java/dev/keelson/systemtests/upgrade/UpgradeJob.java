@@ -115,6 +115,15 @@ enum UpgradeJob {
               FULL JOIN (SELECT weight AS id, SUM(NULLIF(k, 3)) AS b FROM events GROUP BY weight) r
               USING (id) GROUP BY id"""),
           Output.createUpserts(
+              "joined_counts",
+              "a BIGINT, b BIGINT, c BIGINT",
+              """
+              SELECT k, COUNT(*), COUNT(m), COUNT(n)
+              FROM (SELECT k, id, COUNT(*) AS m FROM events GROUP BY k, id
+                UNION ALL SELECT k, weight, COUNT(*) FROM events GROUP BY k, weight) l
+              LEFT JOIN (SELECT weight, COUNT(*) AS n FROM events GROUP BY weight) r ON id = weight
+              GROUP BY k"""),
+          Output.createUpserts(
               "non_null_counts",
               "a BIGINT, b BIGINT",
               """
