@@ -8,14 +8,19 @@ import java.util.zip.CRC32C;
  *
  * <pre>
  * block   = payloadLength:int32 payload crc32c(payload):int32
- * payload = rowCount:varint columnCount:varint columnHeader:byte* column*
- * column  = [nullBitmap] (integers | highWords lowWords | strings | entryCount:varint strings indexes)
+ * payload = rowCount:varint columnCount:varint columnHeader:byte* [rowBytes:varint rows] column*
+ * column  = values | valueCount:varint [rowIndexes values] | [entryCount:varint strings] field+
+ * values  = [nullBitmap] (integers | highWords lowWords | strings | entryCount:varint strings indexes)
  * strings = lengths bytes
  * </pre>
  *
  * Integers, words, lengths and indexes use {@link IntegerCodec}. A NULL row has only its bit, and
  * in a dictionary column an index. Blocks can be concatenated. The container of the blocks carries
  * the format version.
+ *
+ * <p>Only {@link PartitionedRows} writes the second and third form of a column. The second is for a
+ * column that is mostly NULL. In the third, each field is the header of a {@link PackedField},
+ * whose codes are the next bits of each of the packed {@code rows}.
  */
 public final class BatchCodec {
   /** The size of a block's length and checksum. */
@@ -23,11 +28,14 @@ public final class BatchCodec {
 
   public static final int MAX_BLOCK_ROW_COUNT = 1 << 24;
 
-  // A column header is one of these encodings, plus HAS_NULLS if a bitmap follows.
+  // A column header is one of these encodings, plus flags.
   static final int LONG_ENCODING = 0;
   static final int INT128_ENCODING = 1;
   static final int PLAIN_BYTES_ENCODING = 2;
   static final int DICTIONARY_ENCODING = 3;
+  static final int ENCODING_MASK = 0x1F;
+  static final int IS_SPARSE = 0x20;
+  static final int IS_INLINE = 0x40;
   static final int HAS_NULLS = 0x80;
 
   private BatchCodec() {}

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class BatchDecoder {
 
   private final int expectedRowCount;
+  private final ArrayArena arena;
   private final IntegerCodec integerCodec = new IntegerCodec();
   private final NullBitmap nulls = new NullBitmap();
   private @Nullable RowBatchBuilder builder;
@@ -22,12 +23,25 @@ public final class BatchDecoder {
   private int[] offsets = {0};
   private final long[] range = new long[2];
 
+  // The packed rows of the current block, at their indexes in the pending batch; their size in
+  // bits;
+  // and the offset of the next field.
+  private RowWords packedRows = new RowWords(0);
+  private long rowBitCount;
+  private int bitOffset;
+
   /** The rows for which the pending batch is allocated. */
   private int capacityRowCount;
 
   /** Creates a decoder whose batches are allocated for {@code expectedRowCount} rows. */
   public BatchDecoder(int expectedRowCount) {
+    this(expectedRowCount, ArrayArena.NO_REUSE);
+  }
+
+  /** Creates a decoder that releases {@code arena} after it has passed a batch to a consumer. */
+  public BatchDecoder(int expectedRowCount, ArrayArena arena) {
     this.expectedRowCount = expectedRowCount;
+    this.arena = arena;
   }
 
   /** Returns the number of rows read since the last {@link #buildBatch}. */
@@ -80,7 +94,9 @@ public final class BatchDecoder {
   /** Passes the pending rows, if there are any, to {@code consumer}. */
   public void flush(BatchConsumer consumer) {
     if (getRowCount() > 0) {
+      packedRows.releaseArrays();
       consumer.addBatch(buildBatch());
+      arena.releaseArrays();
     }
   }
 
@@ -123,6 +139,13 @@ public final class BatchDecoder {
         builder.isEmpty()
             ? computeCapacity(rowCount)
             : Math.max(capacityRowCount, builder.getRowCount() + rowCount);
+    int flags = 0;
+    for (int index = 0; index < columnCount; index++) {
+      flags |= bytes[headersStart + index];
+    }
+    if ((flags & BatchCodec.IS_INLINE) != 0) {
+      readPackedRows(input, builder.getRowCount(), rowCount);
+    }
     for (int index = 0; index < columnCount; index++) {
       readColumn(
           input, bytes[headersStart + index] & 0xFF, rowCount, builder.getColumnBuilder(index));
@@ -130,15 +153,28 @@ public final class BatchDecoder {
     builder.finishRows(rowCount);
   }
 
+  private void readPackedRows(ByteReader input, int offset, int count) {
+    int rowBytes = input.readCount(input.getRemainingBytes());
+    int start = input.skipBytes((long) rowBytes * count);
+    if (packedRows.getRowCapacity() < capacityRowCount) {
+      packedRows = new RowWords(capacityRowCount);
+    }
+    packedRows.loadRows(input.getArray(), start, rowBytes, offset, count);
+    rowBitCount = (long) rowBytes * Byte.SIZE;
+    bitOffset = 0;
+  }
+
   /** Returns room for a whole number of blocks like the first, since allocation is a large cost. */
   private int computeCapacity(int blockRowCount) {
     int blockCount =
         Math.min(expectedRowCount, RowBatch.TARGET_ROW_COUNT) / Math.max(1, blockRowCount);
-    return blockCount <= 1 ? blockRowCount : blockCount * blockRowCount * 17 / 16;
+    return blockCount <= 1
+        ? blockRowCount
+        : Math.min(RowBatch.TARGET_ROW_COUNT, blockCount * blockRowCount * 17 / 16);
   }
 
   private static ColumnLayout getLayout(int header) {
-    return switch (header & ~BatchCodec.HAS_NULLS) {
+    return switch (header & BatchCodec.ENCODING_MASK) {
       case BatchCodec.LONG_ENCODING -> ColumnLayout.LONG;
       case BatchCodec.INT128_ENCODING -> ColumnLayout.INT128;
       case BatchCodec.PLAIN_BYTES_ENCODING, BatchCodec.DICTIONARY_ENCODING -> ColumnLayout.BYTES;
@@ -151,7 +187,74 @@ public final class BatchDecoder {
       throw createCorruptionError(
           "a column is %s; expected %s".formatted(getLayout(header), target.getLayout()));
     }
-    target.reserveCapacity(capacityRowCount);
+    target.reserveCapacity(capacityRowCount, arena);
+    if ((header & BatchCodec.IS_INLINE) != 0) {
+      readInlineColumn(input, (header & BatchCodec.HAS_NULLS) != 0, count, target);
+    } else if ((header & BatchCodec.IS_SPARSE) != 0) {
+      readSparseColumn(input, header, count, target);
+    } else {
+      readValues(input, header, count, target);
+    }
+  }
+
+  private void readInlineColumn(
+      ByteReader input, boolean hasNulls, int count, ColumnBuilder target) {
+    int start = target.rowCount;
+    int end = start + count;
+    boolean[] flags = hasNulls ? target.getWritableNulls() : null;
+    switch (target) {
+      case LongColumnBuilder longs -> readField(input, start, end, longs.values, flags);
+      case Int128ColumnBuilder decimals -> {
+        readField(input, start, end, decimals.highWords, flags);
+        readField(input, start, end, decimals.lowWords, flags);
+      }
+      case BytesColumnBuilder strings -> {
+        int entryCount = input.readCount(BytesDictionary.MAX_ENTRY_COUNT);
+        readOffsets(input, false, entryCount);
+        if (integers.length < end) {
+          integers = new long[capacityRowCount];
+        }
+        readField(input, start, end, integers, flags);
+        appendEntries(input, entryCount, start, count, strings);
+      }
+    }
+    target.rowCount = end;
+  }
+
+  private void readField(
+      ByteReader input, int start, int end, long[] values, boolean @Nullable [] flags) {
+    PackedField field = PackedField.readHeader(input, flags != null);
+    if (field.width() > rowBitCount - bitOffset) {
+      throw createCorruptionError(
+          "a field ends at bit %d of a row of %d bits"
+              .formatted(bitOffset + field.width(), rowBitCount));
+    }
+    field.unpackValues(packedRows, bitOffset, start, end, values, flags);
+    bitOffset += field.width();
+  }
+
+  private void readSparseColumn(ByteReader input, int header, int count, ColumnBuilder target) {
+    int valueCount = input.readCount(count);
+    if (valueCount == 0) {
+      target.appendNulls(count);
+      return;
+    }
+    readIntegers(input, false, valueCount);
+    int[] rowIndexes = new int[valueCount];
+    for (int index = 0; index < valueCount; index++) {
+      if (integers[index] >= count || integers[index] <= (index == 0 ? -1 : integers[index - 1])) {
+        throw createCorruptionError(
+            "the row indexes of a sparse column do not ascend from 0 to " + count);
+      }
+      rowIndexes[index] = (int) integers[index];
+    }
+    ColumnBuilder values = ColumnBuilder.create(target.getLayout(), 0);
+    values.reserveCapacity(valueCount);
+    readValues(input, header, valueCount, values);
+    new PackedColumn.Sparse(values.build(), rowIndexes).appendTo(target, count);
+  }
+
+  private void readValues(ByteReader input, int header, int count, ColumnBuilder target) {
     int offset = target.rowCount;
     boolean hasNulls = (header & BatchCodec.HAS_NULLS) != 0;
     if (hasNulls) {
@@ -165,7 +268,7 @@ public final class BatchDecoder {
       readWords(input, hasNulls, decimals.highWords, offset, count);
       readWords(input, hasNulls, decimals.lowWords, offset, count);
       target.rowCount += count;
-    } else if ((header & ~BatchCodec.HAS_NULLS) == BatchCodec.DICTIONARY_ENCODING) {
+    } else if ((header & BatchCodec.ENCODING_MASK) == BatchCodec.DICTIONARY_ENCODING) {
       readDictionaryColumn(input, count, (BytesColumnBuilder) target);
     } else {
       readOffsets(input, hasNulls, count);
@@ -173,9 +276,9 @@ public final class BatchDecoder {
     }
   }
 
-  /** Reads into {@code words}, which must be zero in the NULL rows. */
   private void readWords(ByteReader input, boolean hasNulls, long[] words, int offset, int count) {
     if (hasNulls) {
+      Arrays.fill(words, offset, offset + count, 0);
       integerCodec.readNullable(input, nulls, words, offset);
     } else {
       IntegerCodec.readLongs(input, words, offset, count);
@@ -186,13 +289,19 @@ public final class BatchDecoder {
     int entryCount = input.readCount(count);
     readOffsets(input, false, entryCount);
     readIntegers(input, false, count);
-    BitPacking.findRange(integers, 0, count, range);
+    appendEntries(input, entryCount, 0, count, target);
+  }
+
+  /** Appends the entries {@code integers[start..start + count)} of the strings read last. */
+  private void appendEntries(
+      ByteReader input, int entryCount, int start, int count, BytesColumnBuilder target) {
+    BitPacking.findRange(integers, start, count, range);
     if (range[0] < 0 || range[1] >= entryCount) {
       throw createCorruptionError(
           "dictionary indexes are %d to %d; expected less than %d"
               .formatted(range[0], range[1], entryCount));
     }
-    target.appendDecodedEntries(input.getArray(), offsets, entryCount, integers, count);
+    target.appendDecodedEntries(input.getArray(), offsets, entryCount, integers, start, count);
   }
 
   /** Skips {@code count} strings and stores their positions in the input in {@code offsets}. */
@@ -219,8 +328,6 @@ public final class BatchDecoder {
   private void readIntegers(ByteReader input, boolean hasNulls, int count) {
     if (integers.length < count) {
       integers = new long[count + count / 4];
-    } else if (hasNulls) {
-      Arrays.fill(integers, 0, count, 0);
     }
     readWords(input, hasNulls, integers, 0, count);
   }

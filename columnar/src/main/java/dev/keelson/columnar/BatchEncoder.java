@@ -47,25 +47,35 @@ public final class BatchEncoder {
       throw new IllegalArgumentException(
           "count is %d; expected at most %d".formatted(count, BatchCodec.MAX_BLOCK_ROW_COUNT));
     }
-    output.writeInt(0);
-    int payloadStart = output.getSize();
-    int columnCount = batch.getColumnCount();
-    output.writeVarint(count);
-    output.writeVarint(columnCount);
-    output.reserve(columnCount);
-    int headersStart = output.getSize();
-    output.setSize(headersStart + columnCount);
-    for (int index = 0; index < columnCount; index++) {
+    int blockStart = output.getSize();
+    int headersStart = startBlock(count, batch.getColumnCount(), output);
+    for (int index = 0; index < batch.getColumnCount(); index++) {
       int header = writeColumn(batch.getColumn(index), offset, count, output);
       output.getArray()[headersStart + index] = (byte) header;
     }
+    finishBlock(blockStart, output);
+  }
+
+  /** Writes a block up to its column headers, which it skips, and returns their position. */
+  static int startBlock(int rowCount, int columnCount, ByteWriter output) {
+    output.writeInt(0);
+    output.writeVarint(rowCount);
+    output.writeVarint(columnCount);
+    output.reserve(columnCount);
+    output.setSize(output.getSize() + columnCount);
+    return output.getSize() - columnCount;
+  }
+
+  /** Writes the length and the checksum of the block at {@code blockStart}. */
+  static void finishBlock(int blockStart, ByteWriter output) {
+    int payloadStart = blockStart + Integer.BYTES;
     int payloadLength = output.getSize() - payloadStart;
-    LittleEndian.setInt(output.getArray(), payloadStart - Integer.BYTES, payloadLength);
+    LittleEndian.setInt(output.getArray(), blockStart, payloadLength);
     output.writeInt(BatchCodec.computeChecksum(output.getArray(), payloadStart, payloadLength));
   }
 
   /** Writes the body of a column and returns its header. */
-  private int writeColumn(Column column, int offset, int count, ByteWriter output) {
+  int writeColumn(Column column, int offset, int count, ByteWriter output) {
     boolean[] flags = column.getNulls();
     if (flags != null) {
       nulls.loadFlags(flags, offset, count);
@@ -96,20 +106,35 @@ public final class BatchEncoder {
     }
   }
 
-  private int writeBytesColumn(
-      BytesColumn column, int offset, int count, int valueCount, ByteWriter output) {
+  /** Writes the number of entries of {@code column} and those entries, used or not. */
+  void writeAllEntries(BytesColumn column, ByteWriter output) {
+    int entryCount = column.getEntryCount();
+    reserveScratch(entryCount);
+    for (int entry = 0; entry < entryCount; entry++) {
+      usedEntries[entry] = entry;
+    }
+    output.writeVarint(entryCount);
+    writeUsedEntries(column, entryCount, output);
+  }
+
+  private void reserveScratch(int count) {
     if (integers.length < count) {
       integers = new long[count + count / 4];
       lengths = new long[integers.length];
       usedEntries = new int[integers.length];
     }
+  }
+
+  private int writeBytesColumn(
+      BytesColumn column, int offset, int count, int valueCount, ByteWriter output) {
+    reserveScratch(count);
     boolean isSparse = valueCount <= count / MIN_SPARSE_RATIO;
     int entryCount = isSparse ? 0 : buildDictionary(column, offset, count);
     if (entryCount > 0
         && entryCount <= Math.max(MAX_TINY_ENTRY_COUNT, count / MIN_REPETITION_COUNT)) {
       output.writeVarint(entryCount);
       writeUsedEntries(column, entryCount, output);
-      IntegerCodec.writeBounded(integers, 0, count, entryCount - 1, output);
+      IntegerCodec.writeBounded(integers, count, 0, entryCount - 1, output);
       return BatchCodec.DICTIONARY_ENCODING;
     }
     if (valueCount < count) {

@@ -70,6 +70,12 @@ public final class ByteReader {
     throw createCorruptionError("a varint is not terminated");
   }
 
+  /** Reads a varint in zigzag encoding. */
+  long readSignedVarint() {
+    long zigzag = readVarint();
+    return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+
   /** Reads a varint that must be in {@code [0, maxCount]}. */
   public int readCount(int maxCount) {
     long count = readVarint();

@@ -95,6 +95,18 @@ public final class BytesColumn extends Column {
     return length;
   }
 
+  /** Returns the total length of the rows' values. */
+  public long computeValueBytes() {
+    if (entryIndexes == null) {
+      return (long) offsets[getRowCount()] - offsets[0];
+    }
+    long byteCount = 0;
+    for (int row = 0; row < getRowCount(); row++) {
+      byteCount += offsets[entryIndexes[row] + 1] - offsets[entryIndexes[row]];
+    }
+    return byteCount;
+  }
+
   public byte[] getBytes(int rowIndex) {
     return Arrays.copyOfRange(data, getStart(rowIndex), getEnd(rowIndex));
   }

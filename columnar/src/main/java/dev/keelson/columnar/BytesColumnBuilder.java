@@ -129,6 +129,13 @@ public final class BytesColumnBuilder extends ColumnBuilder {
   }
 
   @Override
+  void appendEmptyValues(int count) {
+    int position = reserveBytes(0);
+    Arrays.fill(indexes, rowCount + 1, rowCount + count + 1, position);
+    rowCount += count;
+  }
+
+  @Override
   void resizeArrays(int newCapacity) {
     indexes = Arrays.copyOf(indexes, newCapacity + 1);
   }
@@ -148,9 +155,12 @@ public final class BytesColumnBuilder extends ColumnBuilder {
     rowCount += count;
   }
 
-  /** Appends {@code entries[0..count)} of a block's dictionary. The rows are already reserved. */
+  /**
+   * Appends {@code entries[start..start + count)} of a block's dictionary. The rows are already
+   * reserved.
+   */
   void appendDecodedEntries(
-      byte[] source, int[] offsets, int entryCount, long[] entries, int count) {
+      byte[] source, int[] offsets, int entryCount, long[] entries, int start, int count) {
     mappedOffsets = null;
     if (entryMapping.length < entryCount) {
       entryMapping = new int[entryCount];
@@ -160,13 +170,13 @@ public final class BytesColumnBuilder extends ColumnBuilder {
       mapping[entry] = internEntry(source, offsets[entry], offsets[entry + 1]);
       if (mapping[entry] == BytesDictionary.FULL) {
         int[] narrowEntries = new int[count];
-        Arrays.setAll(narrowEntries, index -> (int) entries[index]);
+        Arrays.setAll(narrowEntries, index -> (int) entries[start + index]);
         copyEntries(source, offsets, narrowEntries, 0, count);
         return;
       }
     }
     for (int index = 0; index < count; index++) {
-      indexes[rowCount + index] = mapping[(int) entries[index]];
+      indexes[rowCount + index] = mapping[(int) entries[start + index]];
     }
     rowCount += count;
   }

@@ -34,6 +34,18 @@ public abstract sealed class ColumnBuilder
 
   public abstract void appendNull();
 
+  /** Appends {@code count} NULL rows. */
+  final void appendNulls(int count) {
+    if (count > 0) {
+      reserveRows(count);
+      Arrays.fill(getWritableNulls(), rowCount, rowCount + count, true);
+      appendEmptyValues(count);
+    }
+  }
+
+  /** Appends {@code count} zeros or empty strings. The rows are already reserved. */
+  abstract void appendEmptyValues(int count);
+
   /** Appends row {@code rowIndex} of {@code source}, which has this builder's layout. */
   public abstract void appendRow(Column source, int rowIndex);
 
@@ -69,6 +81,11 @@ public abstract sealed class ColumnBuilder
         nulls = Arrays.copyOf(nulls, capacity);
       }
     }
+  }
+
+  /** Like {@link #reserveCapacity(int)}, but 64-bit values may come from {@code arena}, unset. */
+  void reserveCapacity(int totalRowCount, ArrayArena arena) {
+    reserveCapacity(totalRowCount);
   }
 
   /** Returns the NULL flags, which are valid until the next {@link #reserveRows}. */

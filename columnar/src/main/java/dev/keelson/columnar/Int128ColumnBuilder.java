@@ -70,6 +70,11 @@ public final class Int128ColumnBuilder extends ColumnBuilder {
   }
 
   @Override
+  void appendEmptyValues(int count) {
+    rowCount += count;
+  }
+
+  @Override
   void resizeArrays(int newCapacity) {
     highWords = Arrays.copyOf(highWords, newCapacity);
     lowWords = Arrays.copyOf(lowWords, newCapacity);

@@ -74,6 +74,22 @@ public final class LongColumnBuilder extends ColumnBuilder {
 
   @Override
   void resizeArrays(int newCapacity) {
-    values = Arrays.copyOf(values, newCapacity);
+    if (values.length < newCapacity) {
+      values = Arrays.copyOf(values, newCapacity);
+    }
+  }
+
+  @Override
+  void reserveCapacity(int totalRowCount, ArrayArena arena) {
+    if (values.length == 0) {
+      values = arena.allocateLongs(totalRowCount);
+    }
+    reserveCapacity(totalRowCount);
+  }
+
+  @Override
+  void appendEmptyValues(int count) {
+    Arrays.fill(values, rowCount, rowCount + count, 0);
+    rowCount += count;
   }
 }

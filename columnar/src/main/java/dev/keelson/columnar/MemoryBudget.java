@@ -41,9 +41,9 @@ public record MemoryBudget(long heapBytes) {
     return Math.min(heapBytes / 12, 256L << 20);
   }
 
-  /** Returns the share for the shuffle writers' sort arrays that are kept for reuse. */
-  public long getSortArrayPoolBytes() {
-    return Math.min(heapBytes / 64, 32L << 20);
+  /** Returns the share for the arrays of packed rows that are kept for reuse. */
+  public long getArrayPoolBytes() {
+    return Math.min(heapBytes / 64, 256L << 20);
   }
 
   /** Returns the share that caches file footers, measured by their encoded size. */

@@ -26,19 +26,8 @@ public final class BatchSizes {
           switch (column) {
             case LongColumn _ -> Long.BYTES * rowCount;
             case Int128Column _ -> 2 * Long.BYTES * rowCount;
-            case BytesColumn bytes -> Integer.BYTES * rowCount + sumLengths(bytes);
+            case BytesColumn bytes -> Integer.BYTES * rowCount + bytes.computeValueBytes();
           };
-    }
-    return byteCount;
-  }
-
-  private static long sumLengths(BytesColumn column) {
-    if (column.getEntryIndexes() == null) {
-      return (long) column.getOffsets()[column.getRowCount()] - column.getOffsets()[0];
-    }
-    long byteCount = 0;
-    for (int row = 0; row < column.getRowCount(); row++) {
-      byteCount += column.getLength(row);
     }
     return byteCount;
   }

@@ -1,5 +1,7 @@
 package dev.keelson.worker.shuffle;
 
+import dev.keelson.columnar.ArrayArena;
+import dev.keelson.columnar.ArrayPool;
 import dev.keelson.columnar.BatchCodec;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.BatchDecoder;
@@ -36,7 +38,9 @@ final class BlockReader implements Chunk.PieceConsumer {
    */
   static void decodeRows(SliceData data, BatchConsumer output) {
     BatchDecoder decoder =
-        new BatchDecoder((int) Math.min(data.getRowCount(), RowBatch.TARGET_ROW_COUNT));
+        new BatchDecoder(
+            (int) Math.min(data.getRowCount(), RowBatch.TARGET_ROW_COUNT),
+            ArrayArena.forConsumer(output));
     new BlockReader(block -> decoder.readBlock(block, output)).readData(data);
     decoder.flush(output);
   }
@@ -54,7 +58,9 @@ final class BlockReader implements Chunk.PieceConsumer {
         maxFileChunkBytes = Math.max(maxFileChunkBytes, chunk.length());
       }
     }
-    byte[] buffer = new byte[(int) Math.min(maxFileChunkBytes + Long.BYTES, FILE_BUFFER_BYTES)];
+    byte[] buffer =
+        ArrayPool.BYTES.acquireArray(
+            (int) Math.min(maxFileChunkBytes + Long.BYTES, FILE_BUFFER_BYTES));
     try {
       for (Chunk chunk : data.getChunks()) {
         chunk.readBytes(buffer, this);
@@ -62,6 +68,7 @@ final class BlockReader implements Chunk.PieceConsumer {
     } catch (IOException e) {
       throw new InvalidInputException(e.toString(), e);
     }
+    ArrayPool.BYTES.releaseArray(buffer);
     if (remainingBytes != 0 || rowCount != data.getRowCount()) {
       throw new InvalidInputException(
           "it has %d rows and %d further bytes; expected %d rows"

@@ -3,9 +3,12 @@ package dev.keelson.worker.shuffle;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.columnar.PartitionedRows;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatchBuilder;
 import dev.keelson.columnar.RowHasher;
+import dev.keelson.columnar.RowPacker;
+import dev.keelson.columnar.RowScatterer;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.hash.BoundsSampler;
 import dev.keelson.protocol.control.ExchangeSize;
@@ -43,7 +46,6 @@ public final class ExchangeWriter implements Operator {
   private final RowScatterer scatterer;
   private final RowBatchBuilder smallBatches;
   private final SegmentBuffer segment;
-  private final int[] partitionEnds;
   private final long[] partitionRowCounts;
   private final BoundsSampler boundsSampler;
   private long[] hashes = {};
@@ -78,10 +80,9 @@ public final class ExchangeWriter implements Operator {
     this.reservation = reservation;
     List<ColumnLayout> layouts =
         inputTypes.stream().limit(storedColumns.length).map(DataType::getLayout).toList();
-    this.scatterer = new RowScatterer(layouts, partitionCount);
+    this.scatterer = new RowScatterer(RowPacker.forBlocks(layouts), partitionCount);
     this.smallBatches = new RowBatchBuilder(layouts, 0);
     this.segment = new SegmentBuffer(nodeIndex, partitionCount, file);
-    this.partitionEnds = new int[partitionCount];
     this.partitionRowCounts = new long[partitionCount];
     this.boundsSampler = new BoundsSampler(inputTypes.subList(0, storedColumns.length));
     reservation.setRevocationHandler(this::releaseMemory);
@@ -96,18 +97,22 @@ public final class ExchangeWriter implements Operator {
     } else if (batch.getRowCount() < MIN_UNMERGED_ROW_COUNT) {
       smallBatches.appendBatch(batch);
     } else {
-      partitionEnds[0] = batch.getRowCount();
       encodeRun(batch.selectColumns(storedColumns));
     }
     long runBytes = scatterer.getRetainedBytes() + smallBatches.getRetainedBytes();
-    // The encoded run is assumed to be at most a quarter of the two copies that runBytes counts.
-    if (!tryReserve(runBytes + runBytes / 4 + segment.getRetainedBytes())) {
+    // The encoded run is at most as large as one of the two copies that runBytes counts.
+    if (!tryReserve(runBytes + runBytes / 2 + segment.getRetainedBytes())) {
       releaseMemory();
     } else if (runBytes >= MAX_RUN_BYTES
         || smallBatches.isFull()
         || scatterer.getRowCount() >= runRowCount) {
       flushRun();
     }
+  }
+
+  @Override
+  public boolean retainsInput(int inputIndex) {
+    return false;
   }
 
   private void releaseMemory() {
@@ -145,28 +150,34 @@ public final class ExchangeWriter implements Operator {
 
   private void flushRun() {
     if (scatterer.getRowCount() > 0) {
-      encodeRun(scatterer.sortRows(partitionEnds));
+      PartitionedRows rows = sortRows();
+      segment.addRun(rows);
+      finishRun(rows.getRowCount());
     } else if (!smallBatches.isEmpty()) {
-      partitionEnds[0] = smallBatches.getRowCount();
       encodeRun(smallBatches.build());
     }
   }
 
-  private void encodeRun(RowBatch sortedRows) {
-    segment.addRun(sortedRows, partitionEnds);
-    countPartitionRows();
-    segmentRowCount += sortedRows.getRowCount();
+  private PartitionedRows sortRows() {
+    PartitionedRows rows = scatterer.sortRows();
+    for (int partition = 0; partition < partitionCount; partition++) {
+      partitionRowCounts[partition] += rows.getRowCount(partition);
+    }
+    return rows;
+  }
+
+  private void encodeRun(RowBatch batch) {
+    segment.addRun(batch);
+    partitionRowCounts[0] += batch.getRowCount();
+    finishRun(batch.getRowCount());
+  }
+
+  private void finishRun(int encodedRowCount) {
+    segmentRowCount += encodedRowCount;
     long targetBytes = (long) partitionCount * TARGET_PARTITION_BYTES;
     if (segment.getBufferedBytes() >= Math.clamp(targetBytes, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES)
         || segmentRowCount > Integer.MAX_VALUE / 2) {
       writeSegment();
-    }
-  }
-
-  private void countPartitionRows() {
-    for (int partition = 0; partition < partitionCount; partition++) {
-      partitionRowCounts[partition] +=
-          partitionEnds[partition] - (partition == 0 ? 0 : partitionEnds[partition - 1]);
     }
   }
 
@@ -184,10 +195,7 @@ public final class ExchangeWriter implements Operator {
         && bufferedRowCount == rowCount
         && PartitionGrouping.isWorthGrouping(
             partitionCount, bufferedRowCount, scatterer.getRetainedBytes())) {
-      RowBatch sortedRows =
-          rowCount == 0 ? smallBatches.build() : scatterer.sortRows(partitionEnds);
-      groupedBytes = PartitionGrouping.writeSegment(nodeIndex, sortedRows, partitionEnds, file);
-      countPartitionRows();
+      groupedBytes = PartitionGrouping.writeSegment(nodeIndex, sortRows(), file);
     } else {
       flushRun();
       // An exchange without rows gets a segment too, so that empty differs from missing.

@@ -1,10 +1,13 @@
 package dev.keelson.worker.shuffle;
 
-import dev.keelson.columnar.BatchEncoder;
+import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnLayout;
+import dev.keelson.columnar.PartitionedRows;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.RowPacker;
+import dev.keelson.columnar.RowScatterer;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -48,7 +51,7 @@ final class MergedWindow {
       segment.appendEntries(index, firstMixedEntry, entry, mixedBlocks);
     }
     Splitter splitter = new Splitter();
-    BlockReader.decodeRows(mixedBlocks, splitter::addRows);
+    BlockReader.decodeRows(mixedBlocks, splitter);
     splitter.encodeRun();
     if (splitter.scatterer != null) {
       splitter.scatterer.releaseBuffers();
@@ -78,18 +81,23 @@ final class MergedWindow {
   }
 
   /** Sorts rows by their partition column and encodes them without it. */
-  private final class Splitter {
-    private final BatchEncoder encoder = new BatchEncoder();
+  private final class Splitter implements BatchConsumer {
     private final ByteWriter bytes = new ByteWriter(0);
     private @Nullable RowScatterer scatterer;
 
-    void addRows(RowBatch batch) {
+    @Override
+    public boolean retainsBatches() {
+      return false;
+    }
+
+    @Override
+    public void addBatch(RowBatch batch) {
       int partitionColumn = batch.getColumnCount() - 1;
       if (scatterer == null) {
         List<ColumnLayout> layouts =
             batch.getColumns().stream().limit(partitionColumn).map(Column::getLayout).toList();
         // The last partition takes the rows of blocks that extend beyond this window.
-        scatterer = new RowScatterer(layouts, partitions.length + 1);
+        scatterer = new RowScatterer(RowPacker.forBlocks(layouts), partitions.length + 1);
       }
       long[] values = batch.getLongColumn(partitionColumn).getValues();
       int[] indexes = new int[batch.getRowCount()];
@@ -107,14 +115,12 @@ final class MergedWindow {
       if (scatterer == null || scatterer.getRowCount() == 0) {
         return;
       }
-      int[] ends = new int[partitions.length + 1];
-      RowBatch sortedRows = scatterer.sortRows(ends);
+      PartitionedRows rows = scatterer.sortRows();
       for (int index = 0; index < partitions.length; index++) {
-        int start = index == 0 ? 0 : ends[index - 1];
         bytes.setSize(0);
-        encoder.writeBlocks(sortedRows, start, ends[index] - start, bytes);
+        rows.writeBlocks(index, index + 1, bytes);
         partitions[index].addChunk(new Chunk.InMemory(ByteBuffer.wrap(bytes.toByteArray())));
-        partitions[index].addRows(ends[index] - start);
+        partitions[index].addRows(rows.getRowCount(index));
         memoryBytes += bytes.getSize();
       }
     }

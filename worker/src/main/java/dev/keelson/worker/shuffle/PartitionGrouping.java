@@ -1,11 +1,8 @@
 package dev.keelson.worker.shuffle;
 
-import dev.keelson.columnar.BatchEncoder;
 import dev.keelson.columnar.ByteWriter;
-import dev.keelson.columnar.Column;
-import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.PartitionedRows;
 import dev.keelson.columnar.RowBatch;
-import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
@@ -37,63 +34,37 @@ final class PartitionGrouping {
     return Integer.highestOneBit(Math.clamp(width, 1, 2 * partitionCount));
   }
 
-  /**
-   * Writes {@code rows}, in which partition p ends before row {@code partitionEnds[p]}, and returns
-   * the size of the segment.
-   */
-  static int writeSegment(
-      int nodeIndex, RowBatch rows, int[] partitionEnds, OutputFileWriter file) {
-    int partitionCount = partitionEnds.length;
+  /** Writes {@code rows} and returns the size of the segment. */
+  static int writeSegment(int nodeIndex, PartitionedRows rows, OutputFileWriter file) {
+    int partitionCount = rows.getPartitionCount();
     int width = computeGroupWidth(partitionCount, rows.getRowCount());
-    RowBatch labelledRows = addPartitionColumn(rows, partitionEnds);
     IntStream.Builder partitionStarts = IntStream.builder().add(0);
     IntStream.Builder byteOffsets = IntStream.builder().add(0);
     IntStream.Builder rowOffsets = IntStream.builder().add(0);
-    BatchEncoder encoder = new BatchEncoder();
-    ByteWriter bytes = new ByteWriter(2 * rows.getRowCount() * labelledRows.getColumnCount());
-    int startPartition = 0;
-    int startRow = 0;
+    ByteWriter bytes = new ByteWriter(0);
+    int byteCount = 0;
+    int start = 0;
     for (int end = 1; end <= partitionCount; end++) {
       if (end == partitionCount
           || (end & (width - 1)) == 0
-          || isHot(partitionEnds, end - 1)
-          || isHot(partitionEnds, end)) {
-        int count = partitionEnds[end - 1] - startRow;
-
-        encoder.writeBlocks(end - startPartition > 1 ? labelledRows : rows, startRow, count, bytes);
-
-        startPartition = end;
-        startRow += count;
+          || rows.getRowCount(end - 1) >= HOT_PARTITION_ROW_COUNT
+          || rows.getRowCount(end) >= HOT_PARTITION_ROW_COUNT) {
+        bytes.setSize(0);
+        rows.writeBlocks(start, end, bytes);
+        file.appendBytes(bytes.getArray(), 0, bytes.getSize());
+        byteCount += bytes.getSize();
+        start = end;
         partitionStarts.add(end);
-        byteOffsets.add(bytes.getSize());
-        rowOffsets.add(startRow);
+        byteOffsets.add(byteCount);
+        rowOffsets.add(rows.getStartRow(end));
       }
     }
-    file.appendBytes(bytes.getArray(), 0, bytes.getSize());
     file.finishSegment(
         nodeIndex,
         new SegmentIndex(
             partitionStarts.build().toArray(),
             byteOffsets.build().toArray(),
             rowOffsets.build().toArray()));
-    return bytes.getSize();
-  }
-
-  private static boolean isHot(int[] partitionEnds, int partition) {
-    int start = partition == 0 ? 0 : partitionEnds[partition - 1];
-    return partitionEnds[partition] - start >= HOT_PARTITION_ROW_COUNT;
-  }
-
-  private static RowBatch addPartitionColumn(RowBatch rows, int[] partitionEnds) {
-    long[] partitions = new long[rows.getRowCount()];
-    int row = 0;
-    for (int partition = 0; partition < partitionEnds.length; partition++) {
-      Arrays.fill(partitions, row, partitionEnds[partition], partition);
-      row = partitionEnds[partition];
-    }
-    Column[] columns =
-        Arrays.copyOf(rows.getColumns().toArray(Column[]::new), rows.getColumnCount() + 1);
-    columns[rows.getColumnCount()] = new LongColumn(row, partitions, null);
-    return new RowBatch(row, columns);
+    return byteCount;
   }
 }

@@ -2,6 +2,7 @@ package dev.keelson.worker.shuffle;
 
 import dev.keelson.columnar.BatchEncoder;
 import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.PartitionedRows;
 import dev.keelson.columnar.RowBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,7 +20,7 @@ final class SegmentBuffer {
   private final int[] segmentRowCounts;
   // For each run, the offset in `bytes` of each partition and of the run's end.
   private final List<int[]> runOffsets = new ArrayList<>();
-  private ByteWriter bytes = new ByteWriter(0);
+  private final ByteWriter bytes = ByteWriter.createPooled();
   private long writtenBytes;
 
   SegmentBuffer(int nodeIndex, int partitionCount, OutputFileWriter file) {
@@ -41,19 +42,23 @@ final class SegmentBuffer {
     return bytes.getArray().length + (long) Integer.BYTES * partitionCount * runOffsets.size();
   }
 
-  /** Encodes {@code batch}, in which partition p ends before row {@code partitionEnds[p]}. */
-  void addRun(RowBatch batch, int[] partitionEnds) {
+  void addRun(PartitionedRows rows) {
     int[] offsets = new int[partitionCount + 1];
     offsets[0] = bytes.getSize();
-    int row = 0;
     for (int partition = 0; partition < partitionCount; partition++) {
-      int end = partitionEnds[partition];
-      segmentRowCounts[partition] += end - row;
-      encoder.writeBlocks(batch, row, end - row, bytes);
-      row = end;
+      segmentRowCounts[partition] += rows.getRowCount(partition);
+      rows.writeBlocks(partition, partition + 1, bytes);
       offsets[partition + 1] = bytes.getSize();
     }
     runOffsets.add(offsets);
+  }
+
+  /** Adds a run to a segment that has only one partition. */
+  void addRun(RowBatch batch) {
+    int start = bytes.getSize();
+    segmentRowCounts[0] += batch.getRowCount();
+    encoder.writeBlocks(batch, 0, batch.getRowCount(), bytes);
+    runOffsets.add(new int[] {start, bytes.getSize()});
   }
 
   void writeSegment() {
@@ -77,6 +82,6 @@ final class SegmentBuffer {
 
   /** Frees the buffer, which must be empty. */
   void releaseBuffer() {
-    bytes = new ByteWriter(0);
+    bytes.releaseArray();
   }
 }

@@ -1,0 +1,214 @@
+package dev.keelson.columnar;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Packs one column of the batches of a run, in a form that suits all of them so far. */
+final class ColumnPacker {
+  /** A column is sparse while it has at least this many rows per value. */
+  private static final int MIN_SPARSE_RATIO = 32;
+
+  /** This many NULLs are too few to estimate their share of the run. */
+  private static final int IGNORED_NULL_COUNT = 32;
+
+  /** The kinds of {@link PackedColumn}. Within a run, a column only moves to a later one. */
+  private enum Storage {
+    SPARSE,
+    INLINE,
+    DENSE
+  }
+
+  /** Arrays with an element per row, which the columns of a batch use in turn. */
+  static final class Scratch {
+    private int[] rowIndexes = {};
+    private long[] values = {};
+
+    void reserveRows(int rowCount) {
+      if (Math.min(rowIndexes.length, values.length) < rowCount) {
+        releaseArrays();
+        rowIndexes = ArrayPool.INTS.acquireArray(rowCount);
+        values = ArrayPool.LONGS.acquireArray(rowCount);
+      }
+    }
+
+    void releaseArrays() {
+      ArrayPool.INTS.releaseArray(rowIndexes);
+      ArrayPool.LONGS.releaseArray(values);
+      rowIndexes = new int[0];
+      values = new long[0];
+    }
+  }
+
+  private final int maxWastedBitsPerRow;
+  private final Scratch scratch;
+  private final FieldStatistics[] statistics;
+  private final @Nullable InlineDictionary dictionary;
+  private Storage storage = Storage.SPARSE;
+  private long rowCount;
+  private long nullCount;
+
+  /** Takes the mean number of bits per row that the fields of NULL rows may occupy. */
+  ColumnPacker(ColumnLayout layout, int maxWastedBitsPerRow, Scratch scratch) {
+    this.maxWastedBitsPerRow = maxWastedBitsPerRow;
+    this.scratch = scratch;
+    this.statistics = new FieldStatistics[layout == ColumnLayout.INT128 ? 2 : 1];
+    Arrays.setAll(statistics, _ -> new FieldStatistics());
+    this.dictionary = layout == ColumnLayout.BYTES ? new InlineDictionary() : null;
+  }
+
+  void startRun() {
+    for (FieldStatistics field : statistics) {
+      field.startRun(nullCount > 0);
+    }
+    storage = Storage.SPARSE;
+    rowCount = 0;
+    nullCount = 0;
+  }
+
+  /** Adds {@code column} to the run. Its fields, if any, start at {@code bitOffset} of each row. */
+  PackedColumn addColumn(Column column, RowWords rows, int bitOffset) {
+    int count = column.getRowCount();
+    long previousValueCount = rowCount - nullCount;
+    rowCount += count;
+    boolean[] nulls = column.getNulls();
+    if (storage == Storage.SPARSE) {
+      if (nulls != null) {
+        int valueCount = FlagSearch.listRows(nulls, count, false, scratch.rowIndexes);
+        if ((previousValueCount + valueCount) * MIN_SPARSE_RATIO <= rowCount) {
+          nullCount += count - valueCount;
+          int[] rowIndexes = Arrays.copyOf(scratch.rowIndexes, valueCount);
+          return new PackedColumn.Sparse(
+              detachColumn(column.gather(rowIndexes, 0, valueCount)), rowIndexes);
+        }
+      }
+      // The statistics lack the values of sparse batches.
+      storage = previousValueCount == 0 ? Storage.INLINE : Storage.DENSE;
+    }
+    if (storage == Storage.INLINE) {
+      int nullRowCount = listNullRows(column);
+      nullCount += nullRowCount;
+      long[][] fieldValues = loadFieldValues(column, nullRowCount);
+      PackedColumn.Inline inline =
+          fieldValues == null ? null : chooseFields(fieldValues, count, nullRowCount);
+      if (fieldValues != null && inline != null) {
+        packFields(inline, fieldValues, count, nullRowCount, rows, bitOffset);
+        return inline;
+      }
+      storage = Storage.DENSE;
+    }
+    return new PackedColumn.Dense(detachColumn(column));
+  }
+
+  /** Packs a column of this run again, like {@code last}, the run's last and not sparse. */
+  PackedColumn repackColumn(Column column, PackedColumn last, RowWords rows, int bitOffset) {
+    if (!(last instanceof PackedColumn.Inline inline)) {
+      return new PackedColumn.Dense(detachColumn(column));
+    }
+    int nullRowCount = listNullRows(column);
+    long[][] fieldValues = requireNonNull(loadFieldValues(column, nullRowCount));
+    packFields(inline, fieldValues, column.getRowCount(), nullRowCount, rows, bitOffset);
+    return inline;
+  }
+
+  /** Stores the indexes of the NULL rows in the scratch array, and returns their number. */
+  private int listNullRows(Column column) {
+    boolean[] nulls = column.getNulls();
+    return nulls == null
+        ? 0
+        : FlagSearch.listRows(nulls, column.getRowCount(), true, scratch.rowIndexes);
+  }
+
+  /** Returns the values of each field, or null if the column has too many distinct strings. */
+  private long @Nullable [][] loadFieldValues(Column column, int nullRowCount) {
+    int count = column.getRowCount();
+    long[][] fieldValues =
+        switch (column) {
+          case LongColumn longs -> new long[][] {longs.getValues()};
+          case Int128Column decimals ->
+              new long[][] {decimals.getHighWords(), decimals.getLowWords()};
+          case BytesColumn strings ->
+              nullRowCount == count
+                      || requireNonNull(dictionary).encodeRows(strings, scratch.values)
+                  ? new long[][] {scratch.values}
+                  : null;
+        };
+    if (fieldValues != null && nullRowCount > 0 && nullRowCount < count) {
+      for (int index = 0; index < fieldValues.length; index++) {
+        long[] copy = index == 0 ? scratch.values : new long[count];
+        System.arraycopy(fieldValues[index], 0, copy, 0, count);
+        replaceNulls(copy, scratch.rowIndexes, nullRowCount);
+        fieldValues[index] = copy;
+      }
+    }
+    return fieldValues;
+  }
+
+  /** Gives the NULL rows the value of another row, since their zeros would widen the range. */
+  private static void replaceNulls(long[] values, int[] nullRows, int nullRowCount) {
+    int valueRow = 0;
+    while (valueRow < nullRowCount && nullRows[valueRow] == valueRow) {
+      valueRow++;
+    }
+    long value = values[valueRow];
+    for (int index = 0; index < nullRowCount; index++) {
+      values[nullRows[index]] = value;
+    }
+  }
+
+  /** Adds the values to the statistics. Returns null if the NULLs make fields unsuitable. */
+  private PackedColumn.@Nullable Inline chooseFields(
+      long[][] fieldValues, int count, int nullRowCount) {
+    PackedField[] fields = new PackedField[statistics.length];
+    for (int index = 0; index < fields.length; index++) {
+      if (nullRowCount < count) {
+        statistics[index].addValues(fieldValues[index], count);
+      }
+      fields[index] = statistics[index].chooseField(nullCount > 0);
+    }
+    PackedColumn.Inline inline =
+        new PackedColumn.Inline(
+            List.of(fields), dictionary == null ? null : dictionary.getEntries());
+    boolean lacksNullCode = nullCount > 0 && !inline.isNullable();
+    long wastedBitCount = (nullCount - IGNORED_NULL_COUNT) * inline.getBitCount();
+    return lacksNullCode || wastedBitCount > rowCount * maxWastedBitsPerRow ? null : inline;
+  }
+
+  private void packFields(
+      PackedColumn.Inline inline,
+      long[][] fieldValues,
+      int count,
+      int nullRowCount,
+      RowWords rows,
+      int bitOffset) {
+    int fieldOffset = bitOffset;
+    for (int index = 0; index < fieldValues.length; index++) {
+      PackedField field = inline.fields().get(index);
+      long[] values = fieldValues[index];
+      if (nullRowCount == count) {
+        values = scratch.values;
+        Arrays.fill(values, 0, count, field.base());
+      }
+      field.packValues(values, count, rows, fieldOffset, scratch.values);
+      if (nullRowCount > 0) {
+        field.packNulls(scratch.rowIndexes, nullRowCount, rows, fieldOffset);
+      }
+      fieldOffset += field.width();
+    }
+  }
+
+  /** Copies {@code column} if its producer may reuse it, or if it has many unreferenced bytes. */
+  private static Column detachColumn(Column column) {
+    int count = column.getRowCount();
+    return switch (column) {
+      case LongColumn longs -> longs.slice(0, count);
+      case BytesColumn strings
+          when strings.getRetainedBytes()
+              > 2 * (strings.computeValueBytes() + (long) Long.BYTES * count) ->
+          RowBatches.compact(new RowBatch(count, strings)).getColumn(0);
+      default -> column;
+    };
+  }
+}

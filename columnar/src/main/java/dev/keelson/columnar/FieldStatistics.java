@@ -1,0 +1,78 @@
+package dev.keelson.columnar;
+
+import org.jspecify.annotations.Nullable;
+
+/** The range and unit of the 64-bit values of a run, and a {@link PackedField} that covers them. */
+final class FieldStatistics {
+  private final long[] batchRange = new long[2];
+  private boolean hasValues;
+  private long min;
+  private long max;
+  private IntegerUnit unit = IntegerUnit.ONE;
+  private @Nullable PackedField field;
+
+  /** Adds {@code values[0..count)}. {@code count} must be positive. */
+  void addValues(long[] values, int count) {
+    batchRange[0] = Long.MAX_VALUE;
+    batchRange[1] = Long.MIN_VALUE;
+    LongRanges.extendRange(values, 0, count, batchRange);
+    long batchMin = batchRange[0];
+    if (!hasValues) {
+      hasValues = true;
+      min = batchMin;
+      max = batchMin;
+      unit = IntegerUnit.MILLION;
+    }
+    long largerMin = Math.max(min, batchMin);
+    min = Math.min(min, batchMin);
+    max = Math.max(max, batchRange[1]);
+    unit =
+        unit.findDivisor(max - min)
+            .findDivisor(largerMin - min)
+            .findDivisor(values, 0, count, batchMin);
+  }
+
+  /** Returns the previous field while it covers all values, so that few rows are packed again. */
+  PackedField chooseField(boolean hasNulls) {
+    if (field == null || (hasNulls && !field.isNullable()) || !isCoveredBy(field)) {
+      field = createNarrowestField(hasNulls);
+    }
+    return field;
+  }
+
+  /** Removes all values. The next run starts with this run's field, unless that was too wide. */
+  void startRun(boolean hadNulls) {
+    if (field != null && field.width() > createNarrowestField(hadNulls).width()) {
+      field = null;
+    }
+    hasValues = false;
+    min = 0;
+    max = 0;
+  }
+
+  private boolean isCoveredBy(PackedField candidate) {
+    long minCode = candidate.encodeValue(min);
+    long maxCode = candidate.encodeValue(max);
+    return !hasValues
+        || candidate.width() == Long.SIZE
+        || (candidate.unit().size <= unit.size
+            && Long.compareUnsigned(minCode, maxCode) <= 0
+            && Long.compareUnsigned(maxCode, candidate.getMaxCode()) <= 0);
+  }
+
+  /** The result is not nullable if the values need all 64 bits. */
+  private PackedField createNarrowestField(boolean hasNulls) {
+    IntegerUnit fieldUnit = min == max ? IntegerUnit.ONE : unit;
+    long span = fieldUnit.divideExactly(max - min);
+    long maxCode = span + (hasNulls ? 1 : 0);
+    int width = Long.SIZE - Long.numberOfLeadingZeros(span | maxCode);
+    if (width > PackedField.MAX_NULLABLE_WIDTH) {
+      return new PackedField(0, IntegerUnit.ONE, Long.SIZE, false);
+    }
+    // The spare codes are for later values on both sides. A base of zero has the shortest header.
+    long spareCodeCount = (1L << width) - 1 - maxCode;
+    boolean startsAtZero = fieldUnit == IntegerUnit.ONE && min >= 0 && min <= spareCodeCount;
+    long base = startsAtZero ? 0 : min - spareCodeCount / 2 * fieldUnit.size;
+    return new PackedField(base, fieldUnit, width, hasNulls);
+  }
+}

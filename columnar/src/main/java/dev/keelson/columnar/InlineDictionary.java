@@ -1,0 +1,71 @@
+package dev.keelson.columnar;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbers the few distinct strings of a column, so that a packed row holds only the number. It is
+ * small because every block repeats it. Entry 0 is the empty string, which NULL rows hold.
+ */
+final class InlineDictionary {
+  private static final int MAX_ENTRY_COUNT = 16;
+  private static final int MAX_BYTE_COUNT = 128;
+
+  private final BytesDictionary dictionary = new BytesDictionary(MAX_ENTRY_COUNT, MAX_BYTE_COUNT);
+  private @Nullable BytesColumn entries;
+
+  // Maps each entry of the columns that have mappedOffsets to its number.
+  private final long[] entryMapping = new long[MAX_ENTRY_COUNT];
+  private int @Nullable [] mappedOffsets;
+
+  InlineDictionary() {
+    dictionary.intern(new byte[0], 0, 0);
+  }
+
+  /** Stores each row's number in {@code numbers}; returns false if the strings are too many. */
+  boolean encodeRows(BytesColumn column, long[] numbers) {
+    int[] entryIndexes = column.getEntryIndexes();
+    if (entryIndexes == null || column.getEntryCount() > MAX_ENTRY_COUNT || !mapEntries(column)) {
+      return false;
+    }
+    mapRows(entryIndexes, column.getRowCount(), entryMapping, numbers);
+    return true;
+  }
+
+  private static void mapRows(int[] entryIndexes, int count, long[] mapping, long[] numbers) {
+    for (int row = 0; row < count; row++) {
+      numbers[row] = mapping[entryIndexes[row]];
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The array's identity stands for its entries.
+  private boolean mapEntries(BytesColumn column) {
+    int[] offsets = column.getOffsets();
+    if (offsets != mappedOffsets) {
+      mappedOffsets = null;
+      for (int entry = 0; entry < column.getEntryCount(); entry++) {
+        entryMapping[entry] =
+            dictionary.intern(column.getData(), offsets[entry], offsets[entry + 1]);
+        if (entryMapping[entry] == BytesDictionary.FULL) {
+          return false;
+        }
+      }
+      mappedOffsets = offsets;
+    }
+    return true;
+  }
+
+  /** Returns an immutable copy of the entries so far. */
+  BytesColumn getEntries() {
+    int entryCount = dictionary.getEntryCount();
+    if (entries == null || entries.getRowCount() < entryCount) {
+      entries =
+          new BytesColumn(
+              entryCount,
+              dictionary.getData().clone(),
+              Arrays.copyOf(dictionary.getOffsets(), entryCount + 1),
+              null);
+    }
+    return entries;
+  }
+}

@@ -1,0 +1,154 @@
+package dev.keelson.columnar;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One column of packed rows: either fields of those rows, or values that are kept beside them. */
+sealed interface PackedColumn {
+  /** Returns the number of bits that this column takes of each row. */
+  default int getBitCount() {
+    return 0;
+  }
+
+  /** Returns the size of the values that are kept beside the rows. */
+  long getRetainedBytes();
+
+  /** Returns this column for the rows {@code [offset, offset + count)}. */
+  PackedColumn slice(int offset, int count);
+
+  /** Returns the values of all {@code rowCount} rows. The fields start at {@code bitOffset}. */
+  Column unpackColumn(RowWords rows, int bitOffset, int rowCount, ArrayArena arena);
+
+  /**
+   * One field for a 64-bit value or for an index into {@code dictionary}, whose row 0 is the empty
+   * string; two fields for the high and the low word of a 128-bit value.
+   */
+  record Inline(List<PackedField> fields, @Nullable BytesColumn dictionary)
+      implements PackedColumn {
+    @Override
+    public int getBitCount() {
+      return fields.getFirst().width() + (fields.size() > 1 ? fields.getLast().width() : 0);
+    }
+
+    @Override
+    public long getRetainedBytes() {
+      return 0;
+    }
+
+    @Override
+    public PackedColumn slice(int offset, int count) {
+      return this;
+    }
+
+    ColumnLayout getLayout() {
+      if (dictionary != null) {
+        return ColumnLayout.BYTES;
+      }
+      return fields.size() > 1 ? ColumnLayout.INT128 : ColumnLayout.LONG;
+    }
+
+    boolean isNullable() {
+      return fields.getFirst().isNullable() && fields.getLast().isNullable();
+    }
+
+    @Override
+    public Column unpackColumn(RowWords rows, int bitOffset, int rowCount, ArrayArena arena) {
+      boolean[] nulls = isNullable() ? new boolean[rowCount] : null;
+      long[] values = arena.allocateLongs(rowCount);
+      fields.getFirst().unpackValues(rows, bitOffset, 0, rowCount, values, nulls);
+      if (fields.size() > 1) {
+        long[] lowWords = new long[rowCount];
+        fields
+            .getLast()
+            .unpackValues(rows, bitOffset + fields.getFirst().width(), 0, rowCount, lowWords, null);
+        return new Int128Column(rowCount, Arrays.copyOf(values, rowCount), lowWords, nulls);
+      }
+      return dictionary == null
+          ? new LongColumn(rowCount, values, nulls)
+          : new BytesColumn(
+              rowCount,
+              dictionary.getData(),
+              dictionary.getOffsets(),
+              dictionary.getEntryCount(),
+              narrowValues(values, rowCount),
+              nulls);
+    }
+
+    private static int[] narrowValues(long[] values, int count) {
+      int[] result = new int[count];
+      for (int index = 0; index < count; index++) {
+        result[index] = (int) values[index];
+      }
+      return result;
+    }
+  }
+
+  /** A column whose values are kept beside the rows. */
+  sealed interface Separate extends PackedColumn {
+    Column values();
+  }
+
+  /** A value or NULL for every row. */
+  record Dense(Column values) implements Separate {
+    @Override
+    public long getRetainedBytes() {
+      return values.getRetainedBytes();
+    }
+
+    @Override
+    public PackedColumn slice(int offset, int count) {
+      return new Dense(values.slice(offset, count));
+    }
+
+    @Override
+    public Column unpackColumn(RowWords rows, int bitOffset, int rowCount, ArrayArena arena) {
+      return values;
+    }
+  }
+
+  /** The values of the ascending {@code rowIndexes}. All other rows are NULL. */
+  @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
+  record Sparse(Column values, int[] rowIndexes) implements Separate {
+    @Override
+    public long getRetainedBytes() {
+      return values.getRetainedBytes() + (long) Integer.BYTES * rowIndexes.length;
+    }
+
+    /** Returns the number of values in the rows before {@code rowIndex}. */
+    int countValuesBefore(int rowIndex) {
+      int index = Arrays.binarySearch(rowIndexes, rowIndex);
+      return index < 0 ? ~index : index;
+    }
+
+    @Override
+    public PackedColumn slice(int offset, int count) {
+      int start = countValuesBefore(offset);
+      int[] slicedIndexes =
+          Arrays.copyOfRange(rowIndexes, start, countValuesBefore(offset + count));
+      for (int index = 0; index < slicedIndexes.length; index++) {
+        slicedIndexes[index] -= offset;
+      }
+      return new Sparse(values.slice(start, slicedIndexes.length), slicedIndexes);
+    }
+
+    @Override
+    public Column unpackColumn(RowWords rows, int bitOffset, int rowCount, ArrayArena arena) {
+      ColumnBuilder builder = ColumnBuilder.create(values.getLayout(), rowCount);
+      builder.reserveCapacity(rowCount, arena);
+      appendTo(builder, rowCount);
+      return builder.build();
+    }
+
+    /** Appends all {@code rowCount} rows to {@code builder}. */
+    void appendTo(ColumnBuilder builder, int rowCount) {
+      int nextRow = 0;
+      for (int index = 0; index < rowIndexes.length; index++) {
+        builder.appendNulls(rowIndexes[index] - nextRow);
+        builder.appendRow(values, index);
+        nextRow = rowIndexes[index] + 1;
+      }
+      builder.appendNulls(rowCount - nextRow);
+    }
+  }
+}

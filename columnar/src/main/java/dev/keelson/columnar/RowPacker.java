@@ -1,0 +1,116 @@
+package dev.keelson.columnar;
+
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Packs the rows of batches into a few words each, so that buffering or moving a row costs the same
+ * as for one or two columns. A run is a sequence of batches, and the layout of its last batch suits
+ * all of them. See journal/packed-rows.md. Not thread-safe.
+ */
+public final class RowPacker {
+  /** The bits per row that NULLs may waste in blocks, where a bitmap would take one. */
+  private static final int MAX_WASTED_BLOCK_BITS = 3;
+
+  private final ColumnPacker.Scratch scratch = new ColumnPacker.Scratch();
+  private final ColumnPacker[] packers;
+  private final int unpackedRowBytes;
+
+  private RowPacker(List<ColumnLayout> layouts, int maxWastedBitsPerRow) {
+    unpackedRowBytes =
+        Long.BYTES * (layouts.size() + Collections.frequency(layouts, ColumnLayout.INT128));
+    packers = new ColumnPacker[layouts.size()];
+    for (int index = 0; index < packers.length; index++) {
+      packers[index] = new ColumnPacker(layouts.get(index), maxWastedBitsPerRow, scratch);
+    }
+  }
+
+  /** Creates a packer for rows that are encoded, which keeps columns with many NULLs unpacked. */
+  public static RowPacker forBlocks(List<ColumnLayout> layouts) {
+    return new RowPacker(layouts, MAX_WASTED_BLOCK_BITS);
+  }
+
+  /** Creates a packer for rows that stay in memory. */
+  public static RowPacker forMemory(List<DataType> types) {
+    return new RowPacker(types.stream().map(DataType::getLayout).toList(), 2 * Long.SIZE);
+  }
+
+  /** Returns the size of a row in columns, without the bytes of its strings. */
+  public int getUnpackedRowBytes() {
+    return unpackedRowBytes;
+  }
+
+  /**
+   * Adds the leading columns of {@code batch}, which must have rows, to the run. It does not retain
+   * the batch in the sense of {@link BatchConsumer#retainsBatches}.
+   */
+  public PackedBatch packBatch(RowBatch batch) {
+    scratch.reserveRows(batch.getRowCount());
+    RowWords rows = new RowWords(batch.getRowCount());
+    PackedColumn[] columns = new PackedColumn[packers.length];
+    int bitOffset = 0;
+    for (int index = 0; index < columns.length; index++) {
+      columns[index] = packers[index].addColumn(batch.getColumn(index), rows, bitOffset);
+      bitOffset += columns[index].getBitCount();
+    }
+    return new PackedBatch(batch.getRowCount(), rows, columns);
+  }
+
+  /** Replaces each of the run's {@code batches} whose layout differs from that of the last. */
+  void unifyLayouts(List<PackedBatch> batches) {
+    ArrayArena arena = ArrayArena.createReusing();
+    PackedBatch last = batches.getLast();
+    batches.replaceAll(
+        batch -> haveEqualLayouts(batch, last) ? batch : repackBatch(batch, last, arena));
+  }
+
+  /** Starts a run, whose layout need not suit the earlier batches. */
+  public void startRun() {
+    scratch.releaseArrays();
+    for (ColumnPacker packer : packers) {
+      packer.startRun();
+    }
+  }
+
+  private static boolean haveEqualLayouts(PackedBatch left, PackedBatch right) {
+    for (int index = 0; index < left.getColumnCount(); index++) {
+      if (!haveEqualLayouts(left.getColumn(index), right.getColumn(index))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Dictionaries need no comparison, since a later one only appends entries. */
+  private static boolean haveEqualLayouts(PackedColumn left, PackedColumn right) {
+    return switch (left) {
+      case PackedColumn.Inline inline ->
+          right instanceof PackedColumn.Inline other && inline.fields().equals(other.fields());
+      case PackedColumn.Dense _ -> right instanceof PackedColumn.Dense;
+      case PackedColumn.Sparse _ -> right instanceof PackedColumn.Sparse;
+    };
+  }
+
+  private PackedBatch repackBatch(PackedBatch batch, PackedBatch last, ArrayArena arena) {
+    int rowCount = batch.getRowCount();
+    RowWords rows = new RowWords(rowCount);
+    PackedColumn[] columns = new PackedColumn[packers.length];
+    int sourceOffset = 0;
+    int targetOffset = 0;
+    for (int index = 0; index < columns.length; index++) {
+      PackedColumn source = batch.getColumn(index);
+      PackedColumn target = last.getColumn(index);
+      if (source instanceof PackedColumn.Inline || !haveEqualLayouts(source, target)) {
+        Column values = source.unpackColumn(batch.getRows(), sourceOffset, rowCount, arena);
+        columns[index] = packers[index].repackColumn(values, target, rows, targetOffset);
+        arena.releaseArrays();
+      } else {
+        columns[index] = source;
+      }
+      sourceOffset += source.getBitCount();
+      targetOffset += target.getBitCount();
+    }
+    batch.releaseArrays();
+    return new PackedBatch(rowCount, rows, columns);
+  }
+}
