@@ -206,11 +206,14 @@ final class FileMatcher {
       return INCOMPLETE_FILE_TIMEOUT;
     }
     String baseName = original.getName().substring(original.getName().lastIndexOf('/') + 1);
-    String stem = EXTENSIONS.matcher(baseName).replaceFirst("");
-    if ((ObjectUris.getFileName(file.uri()) + ".").startsWith(stem + ".")) {
+    if (hasSameStem(ObjectUris.getFileName(file.uri()), baseName)) {
       return INCOMPLETE_FILE_TIMEOUT;
     }
     return matchCount == 1 ? SHORT_COPY_TIMEOUT : Duration.ZERO;
+  }
+
+  private static boolean hasSameStem(String name, String originalName) {
+    return (name + ".").startsWith(EXTENSIONS.matcher(originalName).replaceFirst("") + ".");
   }
 
   private boolean isMovedFile(
@@ -223,8 +226,10 @@ final class FileMatcher {
         !position.hasMissingSinceMillis()
             || clock.millis() - position.getMissingSinceMillis()
                 <= 2 * directory.interval().toMillis();
-    boolean hasEvidence =
-        position.getOffset() >= FileHead.MAX_LENGTH
+    // Equal text alone is no evidence: a periodic export may repeat one that was deleted.
+    boolean isRestored =
+        position.getOffset() >= FileHead.MAX_LENGTH && hasSameStem(name, position.getName());
+    boolean hasEvidence = isRestored
             || position.getCompletedVersion().isEmpty()
             || hasSameVersion
             || (wasJustDeleted && getCopyTimeout(file, position, matchCount).isPositive());

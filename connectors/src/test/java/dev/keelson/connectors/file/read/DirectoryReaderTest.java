@@ -212,6 +212,29 @@ final class DirectoryReaderTest {
   }
 
   @Test
+  void readsLongFileThatRepeatsDeletedOneUnderAnotherName() throws IOException {
+    Path file = appendEvents(directory.resolve("monday.json"), 500);
+    String text = Files.readString(file);
+    byte[] compressedText = compressFile(file);
+    Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+    startReaders(2);
+    Files.delete(file);
+    waitForScans();
+    nowMillis.addAndGet(1000);
+    Path temporaryFile = outsideDirectory.resolve("next");
+
+    Files.move(Files.writeString(temporaryFile, text), directory.resolve("tuesday.json"));
+    waitForScans();
+    assertThat(ids).hasSize(1000);
+
+    Files.move(Files.write(temporaryFile, compressedText), directory.resolve("monday.json.gz"));
+    waitForScans();
+    nowMillis.addAndGet(61_000);
+    waitForScans();
+    assertThat(ids).hasSize(1000);
+  }
+
+  @Test
   void continuesPositionsThatAreKeyedByName() throws IOException {
     for (String name :
         List.of("grown.json", "renamed.json", "unchanged.json.gz", "renamed.json.gz")) {
