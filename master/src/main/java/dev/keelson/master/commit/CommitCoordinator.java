@@ -40,7 +40,7 @@ import java.util.stream.Collectors;
  * that it returns.
  *
  * <p>Invariant: the operations on a table run one at a time, in the order of the queue, and a batch
- * job keeps its position from its verification until its publication is in the log. No commit of
+ * job keeps its position from its successful verification until its publication is in the log. No commit of
  * this cluster can therefore invalidate a verification.
  */
 public final class CommitCoordinator {
@@ -176,7 +176,7 @@ public final class CommitCoordinator {
 
   /** Ignores the response of a publisher that has been replaced. */
   public void handleResponse(PublishResponse response, long nowMillis) {
-    for (QueuedOperation queued : queue) {
+    for (QueuedOperation queued : List.copyOf(queue)) {
       if (queued.getState() instanceof Running(PublisherAssignment publisher, _)
           && publisher.publisherId() == response.getPublisherId()) {
         if (response.hasFailure()) {
@@ -245,6 +245,12 @@ public final class CommitCoordinator {
       return;
     }
     queued.scheduleRetry(nowMillis + queued.failures.getRetryDelayMillis());
+    if (queued.operation instanceof Verification) {
+      // The retry verifies every table again. Keeping the position would let the outage of one
+      // sink block other jobs' commits to the remaining ones.
+      queue.remove(queued);
+      queue.add(queued);
+    }
     String cause = queued.setFailureCause(response);
     if (queued.failures.isFirstFailure() && !queued.isCall()) {
       appendRecord(DecisionLog.createWarning(queued.operation.jobId(), cause));

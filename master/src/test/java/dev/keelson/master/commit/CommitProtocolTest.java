@@ -146,6 +146,23 @@ class CommitProtocolTest {
   }
 
   @Test
+  void outageBeforeTheDecisionDoesNotBlockOtherWritersOfTheJobsTables() {
+    fixture.submitJob("batch", false, "a", "b");
+    fixture.submitJob("job", true, "a");
+    failStep("verify b", ErrorCode.SERVICE_UNAVAILABLE);
+    fixture.commitBatchJob("batch");
+
+    decideCheckpoint();
+    fixture.advanceTime(2000);
+
+    assertThat(fixture.getTable("a").writes).containsExactly("1");
+    assertThat(getWaitCause("batch")).startsWith("Verifying the commit to table b failed");
+    fixture.stepHook = _ -> {};
+    fixture.advanceTime(2000);
+    assertThat(fixture.getTable("a").writes).containsExactly("1", "batch");
+  }
+
+  @Test
   void refusalAfterTheDecisionHoldsBackReadersAndLaterWritersUntilTheJobIsResolved() {
     fixture.submitJob("first", false, "a", "b");
     fixture.submitJob("second", false, "a");
