@@ -1,5 +1,7 @@
 package dev.keelson.execution.stream;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.columnar.LongColumn;
@@ -20,10 +22,19 @@ final class WatermarkTrackerTest {
   private static final String PARTITION = "events-0";
 
   private long nowSeconds = 1000;
-  private final WatermarkTracker tracker =
-      new WatermarkTracker(
-          SourceNode.newBuilder().setWatermarkDelayMicros(2_000_000).build(),
-          () -> Instant.ofEpochSecond(nowSeconds));
+  private WatermarkTracker tracker = createTracker(0);
+
+  @ParameterizedTest
+  @ValueSource(longs = {7200, -600})
+  void followsEventsOnlyUpToClockSkew(long skewSeconds) {
+    tracker = createTracker(skewSeconds);
+    addEvents(990 + skewSeconds, 1100 + skewSeconds);
+    recordStatus(PartitionState.CAUGHT_UP);
+
+    assertThat(getWatermarkSeconds()).isEqualTo(988 + skewSeconds);
+    assertThat(tracker.getProgress().getMaxWatermarkMicros())
+        .isEqualTo(TimeUnit.SECONDS.toMicros(998 + skewSeconds));
+  }
 
   @Test
   void ignoresEventsOfOneProducerWithFastClock() {
@@ -96,6 +107,12 @@ final class WatermarkTrackerTest {
     nowSeconds += 1;
     recordStatus(PartitionState.CAUGHT_UP);
     assertThat(tracker.getProgress().getMaxWatermarkMicros()).isEqualTo(1_008_000_000);
+  }
+
+  private WatermarkTracker createTracker(long skewSeconds) {
+    return new WatermarkTracker(
+        SourceNode.newBuilder().setWatermarkDelayMicros(2_000_000).setMaxClockSkewMillis(skewSeconds * 1000).build(),
+        () -> Instant.ofEpochSecond(nowSeconds));
   }
 
   private void addEvents(long... timesSeconds) {

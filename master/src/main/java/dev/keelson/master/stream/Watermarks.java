@@ -1,5 +1,7 @@
 package dev.keelson.master.stream;
 
+import dev.keelson.planner.script.JobOptions;
+import java.util.concurrent.TimeUnit;
 import dev.keelson.protocol.control.EventTimeProgress;
 import dev.keelson.protocol.control.PartitionProgress;
 import dev.keelson.protocol.control.PartitionWatermarks;
@@ -30,10 +32,15 @@ final class Watermarks {
   static StreamCheckpoint applyReset(StreamJobDefinition job) {
     StreamCheckpoint checkpoint = job.checkpoint();
     StreamSettings settings = job.plan().getStream().getSettings();
+    // With a clock skew, a valid effective watermark is ahead of the time of submission.
+    long clockMicros =
+        job.plan().getSettings().getSubmissionTimeMicros()
+            + TimeUnit.MICROSECONDS.convert(
+                JobOptions.getMaxClockSkew(job.plan().getSettings().getOptionsMap()));
     if (!settings.hasWatermarkResetMicros()
         || checkpoint.getExecution().getJobId().equals(job.jobId())
         || checkpoint.getEffectiveWatermarkMicros()
-            <= job.plan().getSettings().getSubmissionTimeMicros()) {
+            <= clockMicros) {
       return checkpoint;
     }
     long resetMicros =

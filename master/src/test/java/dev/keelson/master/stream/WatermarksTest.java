@@ -1,5 +1,6 @@
 package dev.keelson.master.stream;
 
+import dev.keelson.planner.script.JobOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.protocol.control.EventTimeProgress;
@@ -97,9 +98,9 @@ final class WatermarksTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"9000,predecessor,700", "900,predecessor,900", "9000,job,9000"})
+  @CsvSource({"9000,predecessor,0 s,700", "900,predecessor,0 s,900", "9000,job,0 s,9000", "9000,predecessor,2 h,9000", "900,predecessor,-5 h,700"})
   void resetsOnlyResumedWatermarkInTheFuture(
-      long storedMicros, String writerJobId, long expectedMicros) {
+      long storedMicros, String writerJobId, String clockSkew, long expectedMicros) {
     StreamCheckpoint stored =
         StreamCheckpoint.newBuilder()
             .setExecution(ExecutionId.newBuilder().setJobId(writerJobId))
@@ -107,7 +108,7 @@ final class WatermarksTest {
             .putWatermarksBySource("a", storedMicros)
             .build();
     JobPlan.Builder plan = JobPlan.newBuilder();
-    plan.getSettingsBuilder().setSubmissionTimeMicros(CLOCK_MICROS);
+    plan.getSettingsBuilder().setSubmissionTimeMicros(CLOCK_MICROS).putOptions(JobOptions.MAX_CLOCK_SKEW, clockSkew);
     plan.getStreamBuilder().getSettingsBuilder().setWatermarkResetMicros(700);
     checkpoint =
         Watermarks.applyReset(new StreamJobDefinition("job", plan.build(), "", stored, 0, false));

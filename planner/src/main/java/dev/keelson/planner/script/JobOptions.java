@@ -1,5 +1,7 @@
 package dev.keelson.planner.script;
 
+import java.time.Duration;
+import java.util.Optional;
 import dev.keelson.columnar.Durations;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -58,7 +60,7 @@ public final class JobOptions {
           Map.entry(STATE_RETENTION, POSITIVE_DURATION),
           Map.entry(RELOAD_TABLES, requireChoice("true", "false")),
           Map.entry(IDLE_TIMEOUT, POSITIVE_DURATION),
-          Map.entry(MAX_CLOCK_SKEW, POSITIVE_DURATION),
+          Map.entry(MAX_CLOCK_SKEW, new Rule(Durations.SYNTAX + ", optionally with a minus sign", value -> parseSignedDuration(value).isPresent())),
           Map.entry(
               WATERMARK_RESET,
               new Rule(
@@ -94,6 +96,17 @@ public final class JobOptions {
         .setMaxScanTaskRowCount(Long.parseLong(options.getOrDefault(SCAN_MAX_TASK_ROWS, "0")))
         .setMinHotRowCount(Long.parseLong(options.getOrDefault(SKEW_MIN_ROWS, "250000")))
         .build();
+  }
+
+  /** Returns how far a plausible event time may be ahead of UTC, given validated {@code options}. */
+  public static Duration getMaxClockSkew(Map<String, String> options) {
+    return parseSignedDuration(options.getOrDefault(MAX_CLOCK_SKEW, "0 s")).orElseThrow();
+  }
+
+  private static Optional<Duration> parseSignedDuration(String text) {
+    return text.startsWith("-")
+        ? Durations.parseDuration(text.substring(1)).map(Duration::negated)
+        : Durations.parseDuration(text);
   }
 
   /** Returns the microseconds since the Unix epoch, or nothing if {@code text} is no timestamp. */

@@ -103,7 +103,7 @@ public final class StreamPlanner {
             retentionMicros,
             deadLetterSink.isPresent(),
             parseDuration(options.getOrDefault(JobOptions.IDLE_TIMEOUT, "0 s")),
-            parseDuration(options.getOrDefault(JobOptions.MAX_CLOCK_SKEW, "0 s")));
+            JobOptions.getMaxClockSkew(options));
     return new SinkPlanner(
         sources,
         new RelationPlanner(sources, sourceNodes, retentionMicros.isPresent(), aggregatesSessions));
