@@ -113,7 +113,7 @@ final class LocalJobRunner {
     this.context = createContext(directory);
   }
 
-  private static ConnectorContext createContext(Path directory) {
+  static ConnectorContext createContext(Path directory) {
     return new ConnectorContext(
         new ObjectStores(), ObjectUris.toUri(directory.resolve("storage")), Map.of());
   }

@@ -1,5 +1,6 @@
 package dev.keelson.planner;
 
+import dev.keelson.planner.job.ScriptPlanner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -58,6 +59,20 @@ class RefusalTest {
             LocalJobRunner.planScript(script, Map.of("stream.snapshot-tables", "RATES"), directory)
                 .hasStream())
         .isTrue();
+  }
+
+  @Test
+  void resumesUnchangedScriptWithOneWarningPerRefusedClause() {
+    String script =
+        DECLARATIONS.replace("t TIMESTAMP)", "t TIMESTAMP, PRIMARY KEY (id) NOT ENFORCED)")
+            + "INSERT INTO output SELECT id FROM events JOIN rates USING (id) WHERE t <= CURRENT_TIMESTAMP";
+    ScriptRequest request = new ScriptRequest("job", script, Map.of(), directory.toString(), 0, List.of(), true);
+
+    assertThat(ScriptPlanner.planScript(request, LocalJobRunner.createContext(directory)).getWarningsList())
+        .satisfiesExactly(
+            warning -> assertThat(warning).contains("PRIMARY KEY"),
+            warning -> assertThat(warning).contains("CURRENT_TIMESTAMP"),
+            warning -> assertThat(warning).contains("stream.snapshot-tables"));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.keelson.master.leader;
 
+import com.google.common.collect.Sets;
 import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
 import dev.keelson.api.client.ApiJson;
@@ -15,7 +16,7 @@ import java.util.TreeMap;
 record RequestDigests(EncryptionKey key) {
   /** A stream plan takes these options without a change to its operators. */
   private static final Set<String> TUNING_OPTIONS =
-      Set.of(JobOptions.PARALLELISM, JobOptions.CHECKPOINT_INTERVAL, JobOptions.RELOAD_TABLES);
+      Set.of(JobOptions.PARALLELISM, JobOptions.CHECKPOINT_INTERVAL, JobOptions.RELOAD_TABLES, JobOptions.REJECTED_ROWS, JobOptions.SNAPSHOT_TABLES, JobOptions.IDLE_TIMEOUT, JobOptions.MAX_CLOCK_SKEW, JobOptions.WATERMARK_RESET);
 
   long computeRequestDigest(SubmitJobRequest request) {
     String text =
@@ -26,7 +27,7 @@ record RequestDigests(EncryptionKey key) {
   }
 
   long computeScriptDigest(SubmitJobRequest request) {
-    return computeRequestDigest(removeTuningOptions(request).withResumeJobId(null));
+    return computeRequestDigest(removeOptions(request, TUNING_OPTIONS).withResumeJobId(null));
   }
 
   /** Returns whether {@code request} has the script and the variables of {@code submission}. */
@@ -36,12 +37,14 @@ record RequestDigests(EncryptionKey key) {
     }
     SubmitJobRequest original =
         request.withResumeJobId(Strings.emptyToNull(submission.getResumedJobId()));
-    return submission.getRequestDigest() == computeRequestDigest(original)
-        || submission.getRequestDigest() == computeRequestDigest(removeTuningOptions(original));
+    // The release f316c2a stored only a digest of all options, so any of these may be an addition.
+    return Sets.powerSet(Sets.intersection(TUNING_OPTIONS, request.options().keySet())).stream()
+        .map(addedOptions -> removeOptions(original, addedOptions))
+        .anyMatch(candidate -> submission.getRequestDigest() == computeRequestDigest(candidate));
   }
 
-  private static SubmitJobRequest removeTuningOptions(SubmitJobRequest request) {
+  private static SubmitJobRequest removeOptions(SubmitJobRequest request, Set<String> names) {
     return request.withOptions(
-        Maps.filterKeys(request.options(), name -> !TUNING_OPTIONS.contains(name)));
+        Maps.filterKeys(request.options(), name -> !names.contains(name)));
   }
 }

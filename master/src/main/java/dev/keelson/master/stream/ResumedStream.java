@@ -1,5 +1,6 @@
 package dev.keelson.master.stream;
 
+import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.control.OperatorSnapshot;
@@ -55,12 +56,7 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint) {
     }
     StreamPlan previous = previousPlan.get();
     StreamPlan.Builder adapted = copySplits(plan, previous, _ -> true);
-    adapted
-        .getSettingsBuilder()
-        .setParallelism(plan.getSettings().getParallelism())
-        .setCheckpointIntervalMillis(plan.getSettings().getCheckpointIntervalMillis())
-        .clearRetainedTableNames()
-        .addAllRetainedTableNames(plan.getSettings().getRetainedTableNamesList());
+    copyOptions(adapted);
     List<StatefulOperator> operators = StatefulOperator.listOperators(previous);
     if (!matchesPairwise(
         operators, StatefulOperator.listOperators(plan), StatefulOperator::hasSameLayout)) {
@@ -91,6 +87,31 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint) {
   /** Makes the plan read the rows of its retained tables that {@code previousPlan} pinned. */
   public ResumedStream retainTables(StreamPlan previousPlan) {
     return new ResumedStream(copySplits(previousPlan, plan, this::isRetained).build(), checkpoint);
+  }
+
+  /** Gives {@code target} the options that may differ between two runs of an unchanged script. */
+  private void copyOptions(StreamPlan.Builder target) {
+    target.setSettings(
+        plan.getSettings().toBuilder()
+            .clearMaxStageParallelisms()
+            .addAllMaxStageParallelisms(target.getSettings().getMaxStageParallelismsList()));
+    Map<String, SourceNode> sourcesById = new HashMap<>();
+    plan.getStagesList().stream()
+        .flatMap(stage -> stage.getFragment().getNodesList().stream())
+        .filter(node -> node.getStream().hasSource())
+        .map(node -> node.getStream().getSource())
+        .forEach(source -> sourcesById.put(source.getSourceId(), source));
+    for (Stage.Builder stage : target.getStagesBuilderList()) {
+      for (PlanNode.Builder node : stage.getFragmentBuilder().getNodesBuilderList()) {
+        SourceNode source = sourcesById.get(node.getStream().getSource().getSourceId());
+        if (source != null) {
+          node.getStreamBuilder()
+              .getSourceBuilder()
+              .setIdleTimeoutMillis(source.getIdleTimeoutMillis())
+              .setMaxClockSkewMillis(source.getMaxClockSkewMillis());
+        }
+      }
+    }
   }
 
   private void checkStoredTypes(StatefulOperator operator) {

@@ -1,5 +1,7 @@
 package dev.keelson.master.stream;
 
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.SourceNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -32,6 +34,21 @@ final class ResumedStreamTest {
   }
 
   @Test
+  void appliesEventTimeOptionsToPreviousPlan() {
+    StreamPlan.Builder previous = createPlan(OLD_ID, "cast", 2).toBuilder();
+    addSource(previous);
+    StreamPlan.Builder plan = createPlan(NEW_ID, "exact_cast", 2).toBuilder();
+    SourceNode source = addSource(plan).setIdleTimeoutMillis(5).setMaxClockSkewMillis(6).build();
+    plan.getSettingsBuilder().setWatermarkResetMicros(700);
+
+    StreamPlan adapted = adaptPlan(plan.build(), Optional.of(previous.build())).plan();
+
+    assertThat(adapted.getSettings().getWatermarkResetMicros()).isEqualTo(700);
+    assertThat(adapted.getStages(0).getFragment().getNodes(2).getStream().getSource())
+        .isEqualTo(source);
+  }
+
+  @Test
   void keepsOldIdsIfStateHasOtherTypes() {
     StreamPlan previous = createPlan(OLD_ID, "cast", 2);
 
@@ -53,6 +70,11 @@ final class ResumedStreamTest {
         .isEqualTo(CHECKPOINT);
     assertThatThrownBy(() -> adaptPlan(createPlan(NEW_ID, "cast", 3), Optional.empty()))
         .hasMessageContaining("aggregation with other numeric types");
+  }
+
+  private static SourceNode.Builder addSource(StreamPlan.Builder plan) {
+    PlanNode.Builder node = plan.getStagesBuilder(0).getFragmentBuilder().addNodesBuilder();
+    return node.getStreamBuilder().getSourceBuilder().setSourceId("events");
   }
 
   private static ResumedStream adaptPlan(StreamPlan plan, Optional<StreamPlan> previousPlan) {

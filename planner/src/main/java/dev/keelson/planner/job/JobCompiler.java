@@ -288,9 +288,16 @@ public final class JobCompiler {
           ErrorCode.UNSUPPORTED,
           "EXPLAIN ANALYZE expects bounded tables, and no other query or output in its script");
     }
-    // A refusal would strand the state of a job that an earlier version accepted.
-    if (!request.resumesUnchangedScript()) {
-      refuseIneffectiveClauses(plan, isStream);
+    for (Runnable check : listClauseChecks(plan, isStream)) {
+      try {
+        check.run();
+      } catch (KeelsonException e) {
+        if (!request.resumesUnchangedScript()) {
+          throw e;
+        }
+        // A refusal would strand the state of a job that an earlier version accepted.
+        job.addWarnings("The job resumes, but a new job with this script is refused: " + e.getMessage());
+      }
     }
     if (isStream) {
       if (plan.listNodes().stream().anyMatch(node -> node.getOperator().hasRecursion())) {
@@ -348,17 +355,20 @@ public final class JobCompiler {
     }
   }
 
-  private void refuseIneffectiveClauses(LogicalPlan plan, boolean isStream) {
+  /** Each check throws if a clause would not have the effect that its author expects. */
+  private List<Runnable> listClauseChecks(LogicalPlan plan, boolean isStream) {
+    List<Runnable> checks = new ArrayList<>();
     if (!hasExplain) {
-      options.validateJobKind(isStream);
-      tables.forEach(Table::validateUse);
+      checks.add(() -> options.validateJobKind(isStream));
+      tables.forEach(table -> checks.add(table::validateUse));
     }
     if (isStream) {
-      if (!streamErrors.isEmpty()) {
-        throw streamErrors.getFirst();
+      for (KeelsonException error : streamErrors) {
+        checks.add(() -> { throw error; });
       }
-      validateSnapshotTables(plan);
+      checks.add(() -> validateSnapshotTables(plan));
     }
+    return checks;
   }
 
   /** Adds the sink of the dead-letter table to the outputs, if the job has one, and returns it. */
