@@ -347,6 +347,28 @@ class PostgresTableTest {
         "not currently accepting");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "numeric(9,3)|19.490|19.495",
+        "numeric|19.4900|19.49001",
+        "double precision|19.49|1e-07",
+        "timestamp|2024-01-01 00:00:00|2024-01-01 23:30:00"
+      })
+  void readsOnlyValuesThatDeclaredTypeHolds(String storedType, String heldValue, String changedValue)
+      throws SQLException {
+    DataType type = storedType.equals("timestamp") ? DataType.DATE : DataType.ofDecimal(9, 2);
+    TableDefinition table = defineTable(List.of(new Field("value", type)));
+    execute("CREATE TABLE target (value %s)".formatted(storedType));
+    execute("INSERT INTO target VALUES ('%s'), (NULL)".formatted(heldValue));
+    assertThat(tables.readRows(table)).hasSize(2);
+
+    execute("INSERT INTO target VALUES ('%s')".formatted(changedValue));
+
+    TestTables.assertFailure(ErrorCode.SCHEMA_MISMATCH, () -> tables.readRows(table), changedValue);
+  }
+
   @Test
   void overridesSessionSettingsOfRole() throws SQLException {
     for (String setting :

@@ -1,5 +1,11 @@
 package dev.keelson.connectors.jdbc.metadata;
 
+import dev.keelson.columnar.DataType;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.StringJoiner;
+import dev.keelson.columnar.TypeKind;
 import com.google.common.collect.Lists;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
@@ -62,6 +68,65 @@ public record SourceTable(String identity, TableName name, List<Field> columns) 
             Long.parseLong(estimate.group(2)),
             (long) Long.BYTES * Math.max(1, selectedColumns.size()));
     return new SizeEstimate((long) rowCount, (long) (rowCount * rowBytes));
+  }
+
+  /** Throws if a declared DECIMAL would round a value, or a declared DATE drop its time of day. */
+  public void checkValues(SqlSession session, List<Field> selectedColumns) throws SQLException {
+    Map<Field, String> conditions = new LinkedHashMap<>();
+    selectedColumns.forEach(
+        column -> findChangeCondition(column).ifPresent(text -> conditions.put(column, text)));
+    if (conditions.isEmpty()) {
+      return;
+    }
+    StringJoiner checks = new StringJoiner(", ");
+    conditions.forEach(
+        (column, condition) ->
+            checks.add(
+                "(%d, CAST(%s AS text), %s)"
+                    .formatted(selectedColumns.indexOf(column), formatReference(column), condition)));
+    List<List<String>> rows =
+        session.executeUnbounded(
+            "SELECT c.number, left(c.value, 100) FROM %s t, LATERAL (VALUES %s) c (number, value, is_changed) WHERE c.is_changed LIMIT 1"
+                .formatted(name.getQualifiedName(), checks));
+    if (!rows.isEmpty()) {
+      Field column = selectedColumns.get(Integer.parseInt(rows.getFirst().getFirst()));
+      throw new KeelsonException(
+          ErrorCode.SCHEMA_MISMATCH,
+          "Column %s of %s has the value '%s', which the declared type %s cannot hold; declare a wider type, and cast the value in the query"
+              .formatted(column.name(), identity, rows.getFirst().getLast(), column.type()));
+    }
+  }
+
+  /** Returns a condition for the values that the declared type changes, if there can be any. */
+  private Optional<String> findChangeCondition(Field column) {
+    DataType source = findColumn(column).type();
+    DataType declared = column.type();
+    String value = formatReference(column);
+    if (declared.kind() == TypeKind.DATE
+        && (source.kind() == TypeKind.TIMESTAMP || source.kind() == TypeKind.TIMESTAMP_TZ)) {
+      return Optional.of("CAST(%1$s AS date) <> %1$s".formatted(value));
+    }
+    if (declared.kind() != TypeKind.DECIMAL) {
+      return Optional.empty();
+    }
+    String condition = "CAST(%s AS text) COLLATE \"C\" ~ '[.][0-9]{%d,}[1-9]'";
+    return switch (source.kind()) {
+      // The text of a floating-point value may have an exponent, and that of a numeric has none.
+      case REAL, DOUBLE ->
+          Optional.of(
+              condition.formatted(
+                  "CAST(CAST(%s AS text) AS numeric)".formatted(value), declared.scale()));
+      // A numeric without a precision is inferred as VARCHAR.
+      case DECIMAL, VARCHAR ->
+          source.kind() == TypeKind.DECIMAL && source.scale() <= declared.scale()
+              ? Optional.empty()
+              : Optional.of(condition.formatted(value, declared.scale()));
+      default -> Optional.empty();
+    };
+  }
+
+  private String formatReference(Field column) {
+    return "t." + SqlSession.quoteIdentifier(findColumn(column).name());
   }
 
   /** Returns a query for {@code selectedColumns} as text that the CSV format parses. */

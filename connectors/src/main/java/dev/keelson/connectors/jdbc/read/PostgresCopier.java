@@ -92,7 +92,9 @@ public final class PostgresCopier implements TableCopier {
   public void copyRows(MemoryReservation memory) {
     SqlSession session = new SqlSession(requireNonNull(connection));
     try {
-      String query = SourceTable.readCatalog(session, database, tableName).createTextQuery(columns);
+      SourceTable table = SourceTable.readCatalog(session, database, tableName);
+      table.checkValues(session, columns);
+      String query = table.createTextQuery(columns);
       session.extendSocketTimeout();
       // The server is idle once it has sent the last row, while a write to storage may be slow.
       session.execute("SET LOCAL idle_in_transaction_session_timeout = '10min'");
