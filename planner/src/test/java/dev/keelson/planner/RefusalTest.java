@@ -1,10 +1,10 @@
 package dev.keelson.planner;
 
-import dev.keelson.planner.job.ScriptPlanner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.planner.job.ScriptPlanner;
 import dev.keelson.protocol.plan.SinkDefinition;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -66,9 +66,12 @@ class RefusalTest {
     String script =
         DECLARATIONS.replace("t TIMESTAMP)", "t TIMESTAMP, PRIMARY KEY (id) NOT ENFORCED)")
             + "INSERT INTO output SELECT id FROM events JOIN rates USING (id) WHERE t <= CURRENT_TIMESTAMP";
-    ScriptRequest request = new ScriptRequest("job", script, Map.of(), directory.toString(), 0, List.of(), true);
+    ScriptRequest request =
+        new ScriptRequest("job", script, Map.of(), directory.toString(), 0, List.of(), true);
 
-    assertThat(ScriptPlanner.planScript(request, LocalJobRunner.createContext(directory)).getWarningsList())
+    assertThat(
+            ScriptPlanner.planScript(request, LocalJobRunner.createContext(directory))
+                .getWarningsList())
         .satisfiesExactly(
             warning -> assertThat(warning).contains("PRIMARY KEY"),
             warning -> assertThat(warning).contains("CURRENT_TIMESTAMP"),

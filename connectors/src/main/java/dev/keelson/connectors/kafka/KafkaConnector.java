@@ -23,6 +23,7 @@ import java.util.OptionalLong;
 /** Kafka topics whose record values are JSON objects. */
 public final class KafkaConnector implements Connector {
   private static final String LAST_APPLIED_COMMIT = "sink.last-applied-commit";
+  private static final String OFFSET_RESET = "properties.auto.offset.reset";
   private static final Duration DEFAULT_DISCOVERY_INTERVAL = Duration.ofSeconds(5);
 
   @Override
@@ -78,6 +79,14 @@ public final class KafkaConnector implements Connector {
     String boundedMode =
         options.getChoice(
             "scan.bounded.mode", "unbounded", "latest-offset", "timestamp", "specific-offsets");
+    if (options.findString("scan.startup.mode").isEmpty()
+        && options
+            .findString(OFFSET_RESET)
+            .filter(value -> !value.matches("earliest|none"))
+            .isPresent()) {
+      throw options.createValueError(
+          OFFSET_RESET, "'earliest', because only 'scan.startup.mode' selects the first offset");
+    }
     OffsetSelector start = OffsetSelector.createSelector(startupMode, "scan.startup.", options);
     OffsetSelector end = OffsetSelector.createSelector(boundedMode, "scan.bounded.", options);
     Duration discoveryInterval =

@@ -356,8 +356,8 @@ class PostgresTableTest {
         "double precision|19.49|1e-07",
         "timestamp|2024-01-01 00:00:00|2024-01-01 23:30:00"
       })
-  void readsOnlyValuesThatDeclaredTypeHolds(String storedType, String heldValue, String changedValue)
-      throws SQLException {
+  void readsOnlyValuesThatDeclaredTypeHolds(
+      String storedType, String heldValue, String changedValue) throws SQLException {
     DataType type = storedType.equals("timestamp") ? DataType.DATE : DataType.ofDecimal(9, 2);
     TableDefinition table = defineTable(List.of(new Field("value", type)));
     execute("CREATE TABLE target (value %s)".formatted(storedType));

@@ -5,6 +5,7 @@ import static dev.keelson.connectors.TestTables.assertFailure;
 import static dev.keelson.connectors.TestTables.createRow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -31,6 +32,8 @@ import dev.keelson.storage.ObjectUris;
 import dev.keelson.testservices.KafkaServer;
 import dev.keelson.testservices.LoopbackPorts;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -102,6 +105,34 @@ class KafkaTest extends SinkContract {
         "json",
         "scan.topic-partition-discovery.interval",
         "50 ms");
+  }
+
+  @Test
+  void refusesOffsetResetThatWouldNotSelectTheFirstOffset() {
+    TableDefinition source =
+        table.toBuilder()
+            .putOptions("properties.auto.offset.reset", "latest")
+            .putOptions("scan.bounded.mode", "latest-offset")
+            .build();
+
+    TestTables.assertFailure(
+        ErrorCode.INVALID_OPTION, () -> tables.readRows(source), "scan.startup.mode");
+  }
+
+  @Test
+  void postponesMarkerRenewalWhileBrokerIsUnresponsive() throws IOException {
+    try (ServerSocket broker = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      table =
+          table.toBuilder()
+              .putOptions("properties.bootstrap.servers", "127.0.0.1:" + broker.getLocalPort())
+              .putOptions("properties.default.api.timeout.ms", "200")
+              .putOptions("properties.request.timeout.ms", "200")
+              .build();
+      SinkCommitter committer = createCommitter(SinkDefinition.Mode.APPEND, NEXT_TOKEN);
+
+      assertThatCode(() -> committer.renewMarker(new SinkCommit("job", 1, true, List.of())))
+          .doesNotThrowAnyException();
+    }
   }
 
   @Test
@@ -358,6 +389,21 @@ class KafkaTest extends SinkContract {
           .containsEntry(topic + "-1", ReaderStatus.PartitionState.CAUGHT_UP);
       assertThat(status.waitCause().orElseThrow()).contains("open transaction at offset 0");
       producer.abortTransaction();
+    }
+  }
+
+  @Test
+  void isNotCaughtUpByResponseThatPrecedesPause() throws InterruptedException {
+    try (StreamReader reader = openReader(0, 1, Map.of())) {
+      while (reader.pollStatus().backlogRecordCount().isEmpty()) {
+        Thread.sleep(10);
+      }
+      // Exceeds the response timeout. The broker responds to the pending fetch without records.
+      Thread.sleep(3100);
+      sendTransaction(true, 0, "{}");
+
+      assertThat(reader.pollStatus().partitions())
+          .containsEntry(topic + "-0", ReaderStatus.PartitionState.BEHIND);
     }
   }
 

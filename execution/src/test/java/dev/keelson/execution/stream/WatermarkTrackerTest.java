@@ -1,7 +1,5 @@
 package dev.keelson.execution.stream;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.columnar.LongColumn;
@@ -16,6 +14,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All times are in seconds. The watermark delay is 2 s. */
 final class WatermarkTrackerTest {
@@ -111,7 +111,10 @@ final class WatermarkTrackerTest {
 
   private WatermarkTracker createTracker(long skewSeconds) {
     return new WatermarkTracker(
-        SourceNode.newBuilder().setWatermarkDelayMicros(2_000_000).setMaxClockSkewMillis(skewSeconds * 1000).build(),
+        SourceNode.newBuilder()
+            .setWatermarkDelayMicros(2_000_000)
+            .setMaxClockSkewMillis(skewSeconds * 1000)
+            .build(),
         () -> Instant.ofEpochSecond(nowSeconds));
   }
 

@@ -40,8 +40,8 @@ import java.util.stream.Collectors;
  * that it returns.
  *
  * <p>Invariant: the operations on a table run one at a time, in the order of the queue, and a batch
- * job keeps its position from its successful verification until its publication is in the log. No commit of
- * this cluster can therefore invalidate a verification.
+ * job keeps its position from its successful verification until its publication is in the log. No
+ * commit of this cluster can therefore invalidate a verification.
  */
 public final class CommitCoordinator {
   /**

@@ -1,8 +1,8 @@
 package dev.keelson.master.leader;
 
-import com.google.common.collect.Sets;
 import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.keelson.api.client.ApiJson;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.master.state.EncryptionKey;
@@ -16,7 +16,15 @@ import java.util.TreeMap;
 record RequestDigests(EncryptionKey key) {
   /** A stream plan takes these options without a change to its operators. */
   private static final Set<String> TUNING_OPTIONS =
-      Set.of(JobOptions.PARALLELISM, JobOptions.CHECKPOINT_INTERVAL, JobOptions.RELOAD_TABLES, JobOptions.REJECTED_ROWS, JobOptions.SNAPSHOT_TABLES, JobOptions.IDLE_TIMEOUT, JobOptions.MAX_CLOCK_SKEW, JobOptions.WATERMARK_RESET);
+      Set.of(
+          JobOptions.PARALLELISM,
+          JobOptions.CHECKPOINT_INTERVAL,
+          JobOptions.RELOAD_TABLES,
+          JobOptions.REJECTED_ROWS,
+          JobOptions.SNAPSHOT_TABLES,
+          JobOptions.IDLE_TIMEOUT,
+          JobOptions.MAX_CLOCK_SKEW,
+          JobOptions.WATERMARK_RESET);
 
   long computeRequestDigest(SubmitJobRequest request) {
     String text =
@@ -44,7 +52,6 @@ record RequestDigests(EncryptionKey key) {
   }
 
   private static SubmitJobRequest removeOptions(SubmitJobRequest request, Set<String> names) {
-    return request.withOptions(
-        Maps.filterKeys(request.options(), name -> !names.contains(name)));
+    return request.withOptions(Maps.filterKeys(request.options(), name -> !names.contains(name)));
   }
 }

@@ -1,6 +1,5 @@
 package dev.keelson.master.stream;
 
-import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.control.OperatorSnapshot;
@@ -8,6 +7,7 @@ import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ScanSplit;
+import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.protocol.plan.Stage;
 import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.protocol.plan.TableDefinition;

@@ -1,7 +1,6 @@
 package dev.keelson.master.stream;
 
 import dev.keelson.planner.script.JobOptions;
-import java.util.concurrent.TimeUnit;
 import dev.keelson.protocol.control.EventTimeProgress;
 import dev.keelson.protocol.control.PartitionProgress;
 import dev.keelson.protocol.control.PartitionWatermarks;
@@ -10,6 +9,7 @@ import dev.keelson.protocol.control.TaskSnapshot;
 import dev.keelson.protocol.plan.StreamSettings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /**
@@ -39,8 +39,7 @@ final class Watermarks {
                 JobOptions.getMaxClockSkew(job.plan().getSettings().getOptionsMap()));
     if (!settings.hasWatermarkResetMicros()
         || checkpoint.getExecution().getJobId().equals(job.jobId())
-        || checkpoint.getEffectiveWatermarkMicros()
-            <= clockMicros) {
+        || checkpoint.getEffectiveWatermarkMicros() <= clockMicros) {
       return checkpoint;
     }
     long resetMicros =

@@ -1,7 +1,5 @@
 package dev.keelson.master.stream;
 
-import dev.keelson.protocol.plan.PlanNode;
-import dev.keelson.protocol.plan.SourceNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +7,8 @@ import dev.keelson.protocol.control.OperatorSnapshot;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.Fragment;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.protocol.plan.TypeDescriptor;
 import java.util.Optional;

@@ -1,8 +1,8 @@
 package dev.keelson.master.stream;
 
-import dev.keelson.planner.script.JobOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.planner.script.JobOptions;
 import dev.keelson.protocol.control.EventTimeProgress;
 import dev.keelson.protocol.control.ExecutionId;
 import dev.keelson.protocol.control.PartitionProgress;
@@ -98,7 +98,13 @@ final class WatermarksTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"9000,predecessor,0 s,700", "900,predecessor,0 s,900", "9000,job,0 s,9000", "9000,predecessor,2 h,9000", "900,predecessor,-5 h,700"})
+  @CsvSource({
+    "9000,predecessor,0 s,700",
+    "900,predecessor,0 s,900",
+    "9000,job,0 s,9000",
+    "9000,predecessor,2 h,9000",
+    "900,predecessor,-5 h,700"
+  })
   void resetsOnlyResumedWatermarkInTheFuture(
       long storedMicros, String writerJobId, String clockSkew, long expectedMicros) {
     StreamCheckpoint stored =
@@ -108,7 +114,9 @@ final class WatermarksTest {
             .putWatermarksBySource("a", storedMicros)
             .build();
     JobPlan.Builder plan = JobPlan.newBuilder();
-    plan.getSettingsBuilder().setSubmissionTimeMicros(CLOCK_MICROS).putOptions(JobOptions.MAX_CLOCK_SKEW, clockSkew);
+    plan.getSettingsBuilder()
+        .setSubmissionTimeMicros(CLOCK_MICROS)
+        .putOptions(JobOptions.MAX_CLOCK_SKEW, clockSkew);
     plan.getStreamBuilder().getSettingsBuilder().setWatermarkResetMicros(700);
     checkpoint =
         Watermarks.applyReset(new StreamJobDefinition("job", plan.build(), "", stored, 0, false));

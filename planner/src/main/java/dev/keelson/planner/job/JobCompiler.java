@@ -296,7 +296,8 @@ public final class JobCompiler {
           throw e;
         }
         // A refusal would strand the state of a job that an earlier version accepted.
-        job.addWarnings("The job resumes, but a new job with this script is refused: " + e.getMessage());
+        job.addWarnings(
+            "The job resumes, but a new job with this script is refused: " + e.getMessage());
       }
     }
     if (isStream) {
@@ -364,7 +365,10 @@ public final class JobCompiler {
     }
     if (isStream) {
       for (KeelsonException error : streamErrors) {
-        checks.add(() -> { throw error; });
+        checks.add(
+            () -> {
+              throw error;
+            });
       }
       checks.add(() -> validateSnapshotTables(plan));
     }

@@ -128,11 +128,11 @@ final class Table implements Relation {
 
   /**
    * Returns the definition for an INSERT. Without declared columns it has those of the existing
-   * table, or none if the table does not exist yet.
+   * table, or none if the table does not exist yet or is a topic.
    */
   TableDefinition getSinkDefinition() {
     isUsed = true;
-    if (isReplaced || definition.getColumnsCount() > 0) {
+    if (isReplaced || definition.getColumnsCount() > 0 || hasConnector("kafka")) {
       return definition;
     }
     try {

@@ -1,19 +1,19 @@
 package dev.keelson.planner.script;
 
-import java.time.Duration;
-import java.util.Optional;
 import dev.keelson.columnar.Durations;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.execution.stream.state.KeyGroupRange;
 import dev.keelson.protocol.planner.StageOptions;
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -60,7 +60,11 @@ public final class JobOptions {
           Map.entry(STATE_RETENTION, POSITIVE_DURATION),
           Map.entry(RELOAD_TABLES, requireChoice("true", "false")),
           Map.entry(IDLE_TIMEOUT, POSITIVE_DURATION),
-          Map.entry(MAX_CLOCK_SKEW, new Rule(Durations.SYNTAX + ", optionally with a minus sign", value -> parseSignedDuration(value).isPresent())),
+          Map.entry(
+              MAX_CLOCK_SKEW,
+              new Rule(
+                  Durations.SYNTAX + ", optionally with a minus sign",
+                  value -> parseSignedDuration(value).isPresent())),
           Map.entry(
               WATERMARK_RESET,
               new Rule(
@@ -98,7 +102,9 @@ public final class JobOptions {
         .build();
   }
 
-  /** Returns how far a plausible event time may be ahead of UTC, given validated {@code options}. */
+  /**
+   * Returns how far a plausible event time may be ahead of UTC, given validated {@code options}.
+   */
   public static Duration getMaxClockSkew(Map<String, String> options) {
     return parseSignedDuration(options.getOrDefault(MAX_CLOCK_SKEW, "0 s")).orElseThrow();
   }

@@ -1,6 +1,5 @@
 package dev.keelson.systemtests.upgrade;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.api.client.JobState;
@@ -15,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -123,7 +123,8 @@ final class UpgradeTest {
 
   private void resumeJob(UpgradeJob job, JobState state) {
     client.submitJob(
-        SubmitJobRequest.forScript(job.formatScript(state)).withOptions(RECOVERY_OPTIONS)
+        SubmitJobRequest.forScript(job.formatScript(state))
+            .withOptions(RECOVERY_OPTIONS)
             .withResumeJobId(fixture.getJobId(job.getInstanceName(state))));
   }
 

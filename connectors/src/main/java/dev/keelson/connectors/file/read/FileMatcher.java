@@ -229,7 +229,8 @@ final class FileMatcher {
     // Equal text alone is no evidence: a periodic export may repeat one that was deleted.
     boolean isRestored =
         position.getOffset() >= FileHead.MAX_LENGTH && hasSameStem(name, position.getName());
-    boolean hasEvidence = isRestored
+    boolean hasEvidence =
+        isRestored
             || position.getCompletedVersion().isEmpty()
             || hasSameVersion
             || (wasJustDeleted && getCopyTimeout(file, position, matchCount).isPositive());

@@ -110,7 +110,11 @@ public final class PostgresDatabase {
                   ? ErrorCode.SINK_CONFLICT
                   : ErrorCode.SERVICE_UNAVAILABLE;
           case "42", "0A" ->
-              state.equals("42501") ? ErrorCode.ACCESS_DENIED : ErrorCode.SCHEMA_MISMATCH;
+              switch (state) {
+                case "42501" -> ErrorCode.ACCESS_DENIED;
+                case "42P01" -> ErrorCode.PATH_NOT_FOUND;
+                default -> ErrorCode.SCHEMA_MISMATCH;
+              };
           case String stateClass when ROW_ERROR_CLASSES.contains(stateClass) ->
               ErrorCode.SINK_CONFLICT;
           default ->

@@ -1,18 +1,18 @@
 package dev.keelson.connectors.jdbc.metadata;
 
-import dev.keelson.columnar.DataType;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Optional;
-import java.util.StringJoiner;
-import dev.keelson.columnar.TypeKind;
 import com.google.common.collect.Lists;
+import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.TypeKind;
 import dev.keelson.spi.TableColumns;
 import java.sql.SQLException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -83,7 +83,8 @@ public record SourceTable(String identity, TableName name, List<Field> columns) 
         (column, condition) ->
             checks.add(
                 "(%d, CAST(%s AS text), %s)"
-                    .formatted(selectedColumns.indexOf(column), formatReference(column), condition)));
+                    .formatted(
+                        selectedColumns.indexOf(column), formatReference(column), condition)));
     List<List<String>> rows =
         session.executeUnbounded(
             "SELECT c.number, left(c.value, 100) FROM %s t, LATERAL (VALUES %s) c (number, value, is_changed) WHERE c.is_changed LIMIT 1"

@@ -204,7 +204,7 @@ public final class KafkaCommitter implements SinkCommitter {
   }
 
   /**
-   * A failure postpones the renewal, so that an idle topic does not block the job's other sinks.
+   * An outage postpones the renewal, so that an idle topic does not block the job's other sinks.
    */
   @Override
   public void renewMarker(SinkCommit lastCommit) {
@@ -212,13 +212,21 @@ public final class KafkaCommitter implements SinkCommitter {
       return;
     }
     nextRenewalNanos = System.nanoTime() + RENEWAL_INTERVAL.toNanos();
-    runTransaction(
-        sender -> {
-          OffsetAndMetadata marker = readState(getMarkerGroup(lastCommit), true);
-          if (marker.offset() > 0) {
-            writeState(sender, getMarkerGroup(lastCommit), marker);
-          }
-        });
+    try {
+      runTransaction(
+          sender -> {
+            OffsetAndMetadata marker = readState(getMarkerGroup(lastCommit), true);
+            if (marker.offset() > 0) {
+              writeState(sender, getMarkerGroup(lastCommit), marker);
+            }
+          });
+    } catch (KeelsonException e) {
+      if (e.getErrorCode() != ErrorCode.SERVICE_UNAVAILABLE) {
+        throw e;
+      }
+      LOGGER.warn(
+          "Cannot renew the commit marker of job {}: {}", lastCommit.ownerId(), e.getMessage());
+    }
   }
 
   /** The records are in the job's directory, which the leader deletes. This saves the marker. */

@@ -150,6 +150,13 @@ public final class TopicReader implements AutoCloseable {
             "partition %d of %s has an open transaction at offset %d"
                 .formatted(cursor.getPartition().partition(), table, cursor.getStableOffset());
       }
+      if (partitionBacklog.equals(OptionalLong.of(0))
+          && cursor.getCompleteTimeMillis()
+              < System.currentTimeMillis() - RESPONSE_TIMEOUT.toMillis()) {
+        // The response waited in the socket while the task was blocked or its process was paused.
+        // A busy partition must not become idle because of it.
+        partitionBacklog = OptionalLong.empty();
+      }
       states.put(
           cursor.getName(),
           partitionBacklog.equals(OptionalLong.of(0))
