@@ -73,6 +73,15 @@ public final class PackedBatch {
     return new RowBatch(rowCount, result);
   }
 
+  /** Returns a copy of the ascending rows {@code rowIndexes[0..count)}. */
+  public PackedBatch selectRows(int[] rowIndexes, int count) {
+    PackedColumn[] result = new PackedColumn[columns.length];
+    for (int index = 0; index < result.length; index++) {
+      result[index] = columns[index].selectRows(rowIndexes, count);
+    }
+    return new PackedBatch(count, rows.gatherRows(rowIndexes, count), result);
+  }
+
   /** Passes the arrays to {@link ArrayPool}. This batch must not be used again. */
   public void releaseArrays() {
     rows.releaseArrays();

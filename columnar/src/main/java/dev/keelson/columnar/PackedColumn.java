@@ -17,6 +17,9 @@ sealed interface PackedColumn {
   /** Returns this column for the rows {@code [offset, offset + count)}. */
   PackedColumn slice(int offset, int count);
 
+  /** Returns this column for the ascending rows {@code selectedRows[0..count)}. */
+  PackedColumn selectRows(int[] selectedRows, int count);
+
   /** Returns the values of all {@code rowCount} rows. The fields start at {@code bitOffset}. */
   Column unpackColumn(RowWords rows, int bitOffset, int rowCount, ArrayArena arena);
 
@@ -38,6 +41,11 @@ sealed interface PackedColumn {
 
     @Override
     public PackedColumn slice(int offset, int count) {
+      return this;
+    }
+
+    @Override
+    public PackedColumn selectRows(int[] selectedRows, int count) {
       return this;
     }
 
@@ -102,6 +110,11 @@ sealed interface PackedColumn {
     }
 
     @Override
+    public PackedColumn selectRows(int[] selectedRows, int count) {
+      return new Dense(values.gather(selectedRows, 0, count));
+    }
+
+    @Override
     public Column unpackColumn(RowWords rows, int bitOffset, int rowCount, ArrayArena arena) {
       return values;
     }
@@ -130,6 +143,22 @@ sealed interface PackedColumn {
         slicedIndexes[index] -= offset;
       }
       return new Sparse(values.slice(start, slicedIndexes.length), slicedIndexes);
+    }
+
+    @Override
+    public PackedColumn selectRows(int[] selectedRows, int count) {
+      int[] valueIndexes = new int[rowIndexes.length];
+      int[] newRowIndexes = new int[rowIndexes.length];
+      int valueCount = 0;
+      for (int index = 0; index < rowIndexes.length; index++) {
+        int row = Arrays.binarySearch(selectedRows, 0, count, rowIndexes[index]);
+        if (row >= 0) {
+          valueIndexes[valueCount] = index;
+          newRowIndexes[valueCount++] = row;
+        }
+      }
+      return new Sparse(
+          values.gather(valueIndexes, 0, valueCount), Arrays.copyOf(newRowIndexes, valueCount));
     }
 
     @Override

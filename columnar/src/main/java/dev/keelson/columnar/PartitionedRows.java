@@ -8,12 +8,13 @@ import java.util.List;
  * Packed rows of one layout, ordered by partition. A range of them is unpacked, or copied into
  * blocks in the format of {@link BatchCodec}. Not thread-safe.
  */
-public final class PartitionedRows {
+public final class PartitionedRows implements AutoCloseable {
   /** The padding before the rows that {@link RowWords#loadRows} needs. */
   static final int FIRST_ROW_OFFSET = Long.BYTES;
 
+  private static final byte[] NO_BYTES = {};
+
   private final int[] startRows;
-  private final byte[] bytes;
   private final int rowBytes;
   private final PackedColumn[] columns;
   private final BatchEncoder encoder = new BatchEncoder();
@@ -24,6 +25,7 @@ public final class PartitionedRows {
   // The bodies of the inline columns, which all blocks share, and the offset of each column's.
   private final ByteWriter inlineBodies = new ByteWriter(0);
   private final int[] inlineBodyOffsets;
+  private byte[] bytes;
   private long[] integers = {};
 
   PartitionedRows(int[] startRows, byte[] bytes, int rowBytes, PackedColumn[] columns) {
@@ -59,6 +61,14 @@ public final class PartitionedRows {
   /** Returns the number of rows before {@code partition}, which may be the partition count. */
   public int getStartRow(int partition) {
     return startRows[partition];
+  }
+
+  public long getRetainedBytes() {
+    long byteCount = bytes.length + (long) Integer.BYTES * startRows.length;
+    for (PackedColumn column : columns) {
+      byteCount += column.getRetainedBytes();
+    }
+    return byteCount;
   }
 
   /** Returns how many of the rows {@code [start, end)} belong in one batch or block. */
@@ -189,5 +199,12 @@ public final class PartitionedRows {
       integers = new long[count + count / 4];
     }
     return integers;
+  }
+
+  /** Passes the rows' array to {@link ArrayPool}. */
+  @Override
+  public void close() {
+    ArrayPool.BYTES.releaseArray(bytes);
+    bytes = NO_BYTES;
   }
 }

@@ -13,7 +13,6 @@ public final class RowScatterer {
 
   // For each batch, each row's partition, and during sortRows its position in the result.
   private final List<int[]> destinations = new ArrayList<>();
-  private byte[] sortedBytes = {};
   private int rowCount;
 
   /** The size of the batches, and of the sorted copies of the values beside their rows. */
@@ -35,9 +34,7 @@ public final class RowScatterer {
    */
   public long getRetainedBytes() {
     long stride = batches.isEmpty() ? 0 : Math.max(Long.BYTES, batches.getLast().getRowBytes());
-    long packedBytes =
-        Math.max(bufferedBytes, stride * rowCount)
-            + Math.max(sortedBytes.length, stride * rowCount);
+    long packedBytes = Math.max(bufferedBytes, stride * rowCount) + stride * rowCount;
     return Math.max(packedBytes, (long) packer.getUnpackedRowBytes() * rowCount);
   }
 
@@ -79,12 +76,12 @@ public final class RowScatterer {
 
   /**
    * Removes the buffered rows and returns them ordered by partition, and within a partition in the
-   * order of their arrival. The result is valid until the next call or {@link #releaseBuffers}.
+   * order of their arrival.
    */
   public PartitionedRows sortRows() {
     int[] startRows = new int[partitionCount + 1];
     if (rowCount == 0) {
-      return new PartitionedRows(startRows, sortedBytes, 0, new PackedColumn[0]);
+      return new PartitionedRows(startRows, new byte[0], 0, new PackedColumn[0]);
     }
     for (int partition = 0; partition < partitionCount; partition++) {
       startRows[partition + 1] = startRows[partition] + partitionRowCounts[partition];
@@ -96,7 +93,7 @@ public final class RowScatterer {
     }
     packer.unifyLayouts(batches);
     PackedBatch last = batches.getLast();
-    scatterPackedRows(last.getRowBytes());
+    byte[] sortedBytes = scatterPackedRows(last.getRowBytes());
     PackedColumn[] columns = new PackedColumn[last.getColumnCount()];
     for (int index = 0; index < columns.length; index++) {
       columns[index] =
@@ -117,16 +114,13 @@ public final class RowScatterer {
     }
   }
 
-  private void scatterPackedRows(int rowBytes) {
+  private byte[] scatterPackedRows(int rowBytes) {
     // A narrower row is stored as a whole word, which would overwrite the next row.
     int stride = rowBytes == 0 ? 0 : Math.max(Long.BYTES, rowBytes);
     int byteCount = Math.toIntExact(PartitionedRows.FIRST_ROW_OFFSET + (long) stride * rowCount);
-    if (sortedBytes.length < byteCount) {
-      releaseSortedBytes();
-      sortedBytes = ArrayPool.BYTES.acquireArray(byteCount);
-    }
+    byte[] sortedBytes = ArrayPool.BYTES.acquireArray(byteCount);
     if (rowBytes == 0) {
-      return;
+      return sortedBytes;
     }
     // Sequential stores load the array into the cache faster than the scattered ones would.
     Arrays.fill(sortedBytes, 0, byteCount, (byte) 0);
@@ -144,6 +138,7 @@ public final class RowScatterer {
     if (rowBytes < stride) {
       compactNarrowRows(sortedBytes, rowCount, rowBytes);
     }
+    return sortedBytes;
   }
 
   private static void compactNarrowRows(byte[] bytes, int count, int rowBytes) {
@@ -228,7 +223,11 @@ public final class RowScatterer {
     return ((PackedColumn.Separate) batch.getColumn(columnIndex)).values();
   }
 
-  private void removeRows() {
+  /** Discards the buffered rows. */
+  public void removeRows() {
+    if (rowCount == 0) {
+      return;
+    }
     batches.forEach(PackedBatch::releaseArrays);
     batches.clear();
     while (!destinations.isEmpty()) {
@@ -238,19 +237,5 @@ public final class RowScatterer {
     rowCount = 0;
     bufferedBytes = 0;
     packer.startRun();
-  }
-
-  /** Discards the buffered rows and frees the arrays that are kept for reuse. */
-  public void releaseBuffers() {
-    if (rowCount > 0) {
-      removeRows();
-    }
-    releaseSortedBytes();
-  }
-
-  private void releaseSortedBytes() {
-    byte[] releasedBytes = sortedBytes;
-    sortedBytes = new byte[0];
-    ArrayPool.BYTES.releaseArray(releasedBytes);
   }
 }

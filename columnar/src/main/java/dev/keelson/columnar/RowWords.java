@@ -38,6 +38,14 @@ final class RowWords {
     return byteCount;
   }
 
+  RowWords gatherRows(int[] rowIndexes, int count) {
+    RowWords result = new RowWords(count);
+    for (int index = 0; index < words.length; index++) {
+      Column.gatherLongs(words[index], rowIndexes, 0, count, result.getWords(index));
+    }
+    return result;
+  }
+
   void releaseArrays() {
     for (long[] array : words) {
       ArrayPool.LONGS.releaseArray(array);

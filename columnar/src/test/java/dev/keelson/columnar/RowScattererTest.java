@@ -84,7 +84,6 @@ final class RowScattererTest {
       }
       assertPartitions(scatterer.sortRows(), expectedRows);
     }
-    scatterer.releaseBuffers();
   }
 
   private static RowBatch createBatch(Random random, Distribution[] distributions) {

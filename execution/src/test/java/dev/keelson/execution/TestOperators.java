@@ -2,6 +2,7 @@ package dev.keelson.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnValues;
@@ -42,18 +43,37 @@ public final class TestOperators {
         new TaskContext(
             JobSettings.getDefaultInstance(), TestOperators.class.getClassLoader(),
             memory.createTaskMemory(MemoryManager.TaskKind.BATCH), Path.of("target", "spill"))) {
-      try (Operator operator =
-          factory.apply(context, batch -> rows.addAll(readRows(outputTypes, batch)))) {
+      BatchConsumer output =
+          new BatchConsumer() {
+            @Override
+            public void addBatch(RowBatch batch) {
+              rows.addAll(readRows(outputTypes, batch));
+            }
+
+            @Override
+            public boolean retainsBatches() {
+              return false;
+            }
+          };
+      try (Operator operator = factory.apply(context, output)) {
         List<List<Object>> shuffledRows = new ArrayList<>(table.rows());
         Collections.shuffle(shuffledRows, random);
         new RandomTable(table.types(), shuffledRows)
             .createBatches(random)
-            .forEach(batch -> operator.addBatch(0, batch));
+            .forEach(batch -> addBatch(operator, batch));
         operator.finishInput(0);
       }
       assertThat(memory.getReservedBytes()).isZero();
     }
     return rows;
+  }
+
+  /** Passes a copy of {@code batch}, and poisons it afterwards unless the operator retains it. */
+  private static void addBatch(Operator operator, RowBatch batch) {
+    ArrayArena arena = operator.retainsInput(0) ? ArrayArena.NO_REUSE : ArrayArena.createReusing();
+    int[] allRows = IntStream.range(0, batch.getRowCount()).toArray();
+    operator.addBatch(0, batch.gather(allRows, 0, allRows.length, arena));
+    arena.releaseArrays();
   }
 
   /** Also checks the invariant that a NULL row holds zero or no bytes. */

@@ -1,141 +1,120 @@
 package dev.keelson.execution.sort;
 
-import dev.keelson.columnar.Column;
-import dev.keelson.columnar.ColumnBuilder;
-import dev.keelson.columnar.ColumnLayout;
-import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.ArrayArena;
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.PartitionedRows;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowHasher;
+import dev.keelson.columnar.RowPacker;
+import dev.keelson.columnar.RowScatterer;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The rows of several batches as one batch, in which the rows of each hash bucket are adjacent. */
+/**
+ * Packed rows in memory, divided into buckets by the hash of their keys. Rows are added to an open
+ * run, and can be read once {@link #finishRun} has ordered them by bucket.
+ */
 final class BucketedRows {
-  static final int BUCKET_COUNT = 64;
+  static final int BUCKET_COUNT = 256;
 
   /** Bits that neither exchanges (the highest) nor spilling operators (the lowest) have used. */
   private static final int HASH_SHIFT = 24;
 
-  private static final int LONGS_PER_CACHE_LINE = 8;
-  private static final int MAX_PREFETCH_ROW_COUNT = 1 << 16;
+  private final int[] keyColumns;
+  private final RowScatterer scatterer;
+  private final int unpackedRowBytes;
+  private final List<PartitionedRows> runs = new ArrayList<>();
+  private final ArrayArena arena = ArrayArena.createReusing();
+  private long finishedRunBytes;
+  private long[] hashes = {};
+  private int[] buckets = {};
 
-  private final int[] offsets = new int[BUCKET_COUNT + 1];
-  private final RowBatch batch;
-
-  /** Keeps the JIT compiler from removing the reads of {@link #prefetchBucket}. */
-  @SuppressWarnings("UnusedVariable")
-  private long prefetchedBits;
-
-  /** Takes a list that is not empty. */
-  BucketedRows(List<RowBatch> batches, int[] keyColumns) {
-    List<int[]> positions = new ArrayList<>();
-    for (RowBatch input : batches) {
-      positions.add(findBuckets(input, keyColumns));
-    }
-    for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
-      offsets[bucket + 1] += offsets[bucket];
-    }
-    int[] nextPositions = offsets.clone();
-    for (int[] buckets : positions) {
-      replaceBucketsByPositions(buckets, nextPositions);
-    }
-    Column[] columns = new Column[batches.getFirst().getColumnCount()];
-    for (int index = 0; index < columns.length; index++) {
-      List<Column> pieces = new ArrayList<>(batches.size());
-      for (RowBatch input : batches) {
-        pieces.add(input.getColumn(index));
-      }
-      columns[index] = scatterColumn(pieces, positions, offsets[BUCKET_COUNT]);
-    }
-    this.batch = new RowBatch(offsets[BUCKET_COUNT], columns);
+  BucketedRows(List<DataType> types, int[] keyColumns) {
+    RowPacker packer = RowPacker.forMemory(types);
+    this.keyColumns = keyColumns;
+    this.scatterer = new RowScatterer(packer, BUCKET_COUNT);
+    this.unpackedRowBytes = packer.getUnpackedRowBytes();
   }
 
-  RowBatch getBatch() {
-    return batch;
+  void addBatch(RowBatch batch) {
+    int count = batch.getRowCount();
+    if (hashes.length < count) {
+      hashes = new long[count + count / 8];
+      buckets = new int[hashes.length];
+    }
+    RowHasher.hashRows(batch, keyColumns, hashes);
+    findBuckets(hashes, count, buckets);
+    scatterer.addRows(batch, buckets);
   }
 
-  int getStart(int bucket) {
-    return offsets[bucket];
-  }
-
-  int getEnd(int bucket) {
-    return offsets[bucket + 1];
-  }
-
-  /** Loads a bucket into the CPU cache by sequential reads, ahead of the random ones of a sort. */
-  void prefetchBucket(int bucket) {
-    int end = Math.min(getEnd(bucket), getStart(bucket) + MAX_PREFETCH_ROW_COUNT);
-    for (Column column : batch.getColumns()) {
-      if (column instanceof LongColumn longs) {
-        prefetchedBits ^= readCacheLines(longs.getValues(), getStart(bucket), end);
-      }
+  private static void findBuckets(long[] hashes, int count, int[] buckets) {
+    for (int row = 0; row < count; row++) {
+      buckets[row] = (int) (hashes[row] >>> HASH_SHIFT) & (BUCKET_COUNT - 1);
     }
   }
 
-  private static long readCacheLines(long[] values, int start, int end) {
-    long bits = 0;
-    for (int index = start; index < end; index += LONGS_PER_CACHE_LINE) {
-      bits ^= values[index];
-    }
-    return bits;
+  boolean isEmpty() {
+    return runs.isEmpty() && scatterer.getRowCount() == 0;
   }
 
-  private int[] findBuckets(RowBatch input, int[] keyColumns) {
-    long[] hashes = RowHasher.hashRows(input, keyColumns);
-    int[] buckets = new int[hashes.length];
-    for (int rowIndex = 0; rowIndex < buckets.length; rowIndex++) {
-      buckets[rowIndex] = (int) (hashes[rowIndex] >>> HASH_SHIFT) & (BUCKET_COUNT - 1);
-      offsets[buckets[rowIndex] + 1]++;
-    }
-    return buckets;
+  int getUnpackedRowBytes() {
+    return unpackedRowBytes;
   }
 
-  private static void replaceBucketsByPositions(int[] buckets, int[] nextPositions) {
-    for (int rowIndex = 0; rowIndex < buckets.length; rowIndex++) {
-      buckets[rowIndex] = nextPositions[buckets[rowIndex]]++;
+  /** Returns the memory that the open run needs, which is several times its finished size. */
+  long getOpenRunBytes() {
+    return scatterer.getRetainedBytes();
+  }
+
+  long getRetainedBytes() {
+    return finishedRunBytes + getOpenRunBytes();
+  }
+
+  void finishRun() {
+    if (scatterer.getRowCount() > 0) {
+      runs.add(scatterer.sortRows());
+      finishedRunBytes += runs.getLast().getRetainedBytes();
     }
   }
 
-  private static Column scatterColumn(List<Column> pieces, List<int[]> positions, int rowCount) {
-    ColumnLayout layout = pieces.getFirst().getLayout();
-    if (layout != ColumnLayout.LONG) {
-      ColumnBuilder builder = ColumnBuilder.create(layout, rowCount);
-      int[] sourceRows = new int[rowCount];
-      for (int index = 0; index < pieces.size(); index++) {
-        scatterSequence(builder.getRowCount(), positions.get(index), sourceRows);
-        builder.appendRange(pieces.get(index), 0, pieces.get(index).getRowCount());
-      }
-      return builder.build().gather(sourceRows, 0, rowCount);
+  int getRunCount() {
+    return runs.size();
+  }
+
+  /** Returns the number of rows in the buckets {@code [startBucket, endBucket)}. */
+  long countRows(int startBucket, int endBucket) {
+    long rowCount = 0;
+    for (PartitionedRows run : runs) {
+      rowCount += run.getStartRow(endBucket) - run.getStartRow(startBucket);
     }
-    long[] values = new long[rowCount];
-    boolean[] nulls = null;
-    for (int index = 0; index < pieces.size(); index++) {
-      LongColumn piece = (LongColumn) pieces.get(index);
-      scatterLongs(piece.getValues(), positions.get(index), values);
-      boolean[] pieceNulls = piece.getNulls();
-      if (pieceNulls != null) {
-        nulls = nulls == null ? new boolean[rowCount] : nulls;
-        scatterFlags(pieceNulls, positions.get(index), nulls);
+    return rowCount;
+  }
+
+  /** Passes a range of buckets to {@code consumer}, which must not retain its batches. */
+  void readBuckets(int startBucket, int endBucket, BatchConsumer consumer) {
+    for (PartitionedRows run : runs) {
+      for (int row = run.getStartRow(startBucket); row < run.getStartRow(endBucket); ) {
+        int count = run.countBatchRows(row, run.getStartRow(endBucket));
+        arena.releaseArrays();
+        consumer.addBatch(run.unpackRows(row, count, arena));
+        row += count;
       }
     }
-    return new LongColumn(rowCount, values, nulls);
   }
 
-  private static void scatterSequence(int firstValue, int[] positions, int[] target) {
-    for (int index = 0; index < positions.length; index++) {
-      target[positions[index]] = firstValue + index;
-    }
+  /** Returns a range of buckets of the only run as one batch, valid until the next read. */
+  RowBatch unpackBuckets(int startBucket, int endBucket) {
+    PartitionedRows run = runs.getFirst();
+    arena.releaseArrays();
+    return run.unpackRows(
+        run.getStartRow(startBucket), (int) countRows(startBucket, endBucket), arena);
   }
 
-  private static void scatterLongs(long[] source, int[] positions, long[] target) {
-    for (int index = 0; index < positions.length; index++) {
-      target[positions[index]] = source[index];
-    }
-  }
-
-  private static void scatterFlags(boolean[] source, int[] positions, boolean[] target) {
-    for (int index = 0; index < positions.length; index++) {
-      target[positions[index]] = source[index];
-    }
+  void removeRows() {
+    scatterer.removeRows();
+    runs.forEach(PartitionedRows::close);
+    runs.clear();
+    finishedRunBytes = 0;
   }
 }

@@ -1,8 +1,10 @@
 package dev.keelson.execution.sort;
 
-import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.ArrayArena;
+import dev.keelson.columnar.PackedBatch;
 import dev.keelson.columnar.RowHasher;
 import dev.keelson.execution.hash.ArrayGrowth;
+import dev.keelson.execution.hash.GroupTable;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -23,13 +25,14 @@ final class DuplicateFilter {
 
   /** Returns, for each batch, a bit set of the rows that may be duplicates. */
   static Deque<long[]> findCandidates(
-      Collection<RowBatch> batches, int rowCount, int[] keyColumns) {
-    long[] hashes = new long[batches.stream().mapToInt(RowBatch::getRowCount).max().orElse(0)];
+      Collection<PackedBatch> batches, int rowCount, int[] keyColumns) {
+    long[] hashes = new long[batches.stream().mapToInt(PackedBatch::getRowCount).max().orElse(0)];
+    ArrayArena arena = ArrayArena.createReusing();
     long[] seenWords = createWords(rowCount / KEYS_PER_WORD);
     long[] repeatedHashes = new long[hashes.length];
     int repeatedCount = 0;
-    for (RowBatch batch : batches) {
-      RowHasher.hashRows(batch, keyColumns, hashes);
+    for (PackedBatch batch : batches) {
+      hashKeys(batch, keyColumns, arena, hashes);
       repeatedHashes =
           ArrayGrowth.ensureLength(repeatedHashes, repeatedCount + (long) batch.getRowCount());
       repeatedCount =
@@ -38,11 +41,20 @@ final class DuplicateFilter {
     long[] repeatedWords = createWords(repeatedCount / REPEATED_KEYS_PER_WORD);
     addHashes(repeatedHashes, repeatedCount, repeatedWords, repeatedHashes, 0);
     Deque<long[]> candidates = new ArrayDeque<>();
-    for (RowBatch batch : batches) {
-      RowHasher.hashRows(batch, keyColumns, hashes);
+    for (PackedBatch batch : batches) {
+      hashKeys(batch, keyColumns, arena, hashes);
       candidates.add(testHashes(hashes, batch.getRowCount(), repeatedWords));
     }
     return candidates;
+  }
+
+  private static void hashKeys(
+      PackedBatch batch, int[] keyColumns, ArrayArena arena, long[] hashes) {
+    RowHasher.hashRows(
+        batch.unpackColumns(keyColumns, arena),
+        GroupTable.createSequence(0, keyColumns.length),
+        hashes);
+    arena.releaseArrays();
   }
 
   private static long[] createWords(int minWordCount) {

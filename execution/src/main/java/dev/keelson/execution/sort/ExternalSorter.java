@@ -1,5 +1,6 @@
 package dev.keelson.execution.sort;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.MemoryReservation;
@@ -16,7 +17,7 @@ import java.util.function.Consumer;
 /** Sorts any number of rows: in memory while they fit, otherwise as runs on disk that it merges. */
 public final class ExternalSorter implements BatchConsumer, AutoCloseable {
   /** Keeps a column's arrays within Java's limit. */
-  static final long MAX_BUFFER_BYTES = 1L << 30;
+  private static final long MAX_BUFFER_BYTES = 1L << 30;
 
   /** A smaller buffer is never spilled, so that low memory cannot produce a run per batch. */
   private static final long MIN_RUN_BYTES = 1 << 16;
@@ -150,9 +151,11 @@ public final class ExternalSorter implements BatchConsumer, AutoCloseable {
 
   private void emitRows(PermutedRows rows, long limit, int batchRowCount, BatchConsumer output) {
     int rowCount = (int) Math.min(limit, rows.getRowCount());
+    ArrayArena arena = ArrayArena.forConsumer(output);
     for (int offset = 0; offset < rowCount; offset += batchRowCount) {
       context.checkCancellation();
-      output.addBatch(rows.readRows(offset, Math.min(batchRowCount, rowCount - offset)));
+      output.addBatch(rows.readRows(offset, Math.min(batchRowCount, rowCount - offset), arena));
+      arena.releaseArrays();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.execution.sort;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.memory.BatchSizes;
@@ -35,7 +36,12 @@ final class PermutedRows implements SortedRows {
 
   @Override
   public RowBatch readRange(int[] columnIndexes, int offset, int count) {
-    return batch.selectColumns(columnIndexes).gather(permutation, offset, count);
+    return readRange(columnIndexes, offset, count, ArrayArena.NO_REUSE);
+  }
+
+  @Override
+  public RowBatch readRange(int[] columnIndexes, int offset, int count, ArrayArena arena) {
+    return batch.selectColumns(columnIndexes).gather(permutation, offset, count, arena);
   }
 
   @Override
@@ -48,7 +54,7 @@ final class PermutedRows implements SortedRows {
   }
 
   /** Returns all columns of the rows {@code [offset, offset + count)}. */
-  RowBatch readRows(int offset, int count) {
-    return batch.gather(permutation, offset, count);
+  RowBatch readRows(int offset, int count, ArrayArena arena) {
+    return batch.gather(permutation, offset, count, arena);
   }
 }

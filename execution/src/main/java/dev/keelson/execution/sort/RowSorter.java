@@ -37,13 +37,9 @@ final class RowSorter {
     this.order = order;
   }
 
+  /** Returns the sorted rows, which are valid until the next call. */
   PermutedRows sortRows(RowBatch batch) {
-    return sortRows(batch, 0, batch.getRowCount());
-  }
-
-  /** Sorts the rows {@code [start, end)}. The result is valid until the next call. */
-  PermutedRows sortRows(RowBatch batch, int start, int end) {
-    int rowCount = end - start;
+    int rowCount = batch.getRowCount();
     if (rows.length < rowCount) {
       int capacity = rows.length == 0 ? rowCount : rowCount + rowCount / 8;
       rows = new int[capacity];
@@ -51,7 +47,7 @@ final class RowSorter {
       words = new long[capacity];
     }
     for (int index = 0; index < rowCount; index++) {
-      rows[index] = start + index;
+      rows[index] = index;
     }
     KeyWords keyWords = new KeyWords(order, batch, rowCount);
     sortTies(batch, 0, rowCount, KeyWords.Position.FIRST);

@@ -63,6 +63,11 @@ public final class SortOperator implements Operator {
     }
   }
 
+  @Override
+  public boolean retainsInput(int inputIndex) {
+    return false;
+  }
+
   private RowBatch selectPrecedingRows(RowBatch batch, RowBatch bound) {
     int[] rowIndexes = new int[batch.getRowCount()];
     int candidateCount = order.selectByFirstKey(batch, bound, rowIndexes);
@@ -90,7 +95,7 @@ public final class SortOperator implements Operator {
 
   @Override
   public void finishInput(int inputIndex) {
-    sorter.drainRows(topCount, this::emitAfterOffset);
+    sorter.drainRows(topCount, remainingOffset == 0 ? output : this::emitAfterOffset);
     close();
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.execution.sort;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.RowBatch;
 
 /** Random access to sorted rows, which may be on disk. Nearby accesses are cheap. */
@@ -11,6 +12,11 @@ public interface SortedRows {
 
   /** Returns the given columns of the rows {@code [offset, offset + count)}. */
   RowBatch readRange(int[] columnIndexes, int offset, int count);
+
+  /** Like {@link #readRange(int[], int, int)}, but the values may be in {@code arena}. */
+  default RowBatch readRange(int[] columnIndexes, int offset, int count, ArrayArena arena) {
+    return readRange(columnIndexes, offset, count);
+  }
 
   /** Returns the given columns of the rows {@code rowIndexes[0..count)}. */
   RowBatch gatherRows(int[] columnIndexes, int[] rowIndexes, int count);

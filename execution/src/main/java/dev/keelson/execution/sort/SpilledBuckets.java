@@ -3,7 +3,6 @@ package dev.keelson.execution.sort;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.RowBatch;
-import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.SpillFile;
 import dev.keelson.execution.hash.ArrayGrowth;
@@ -11,9 +10,12 @@ import java.util.List;
 
 /** The rows of several {@link BucketedRows} in one spill file, readable by bucket. */
 final class SpilledBuckets implements AutoCloseable {
+  /** Each bucket of the file is a range of those in memory, so that its batches are larger. */
+  static final int BUCKET_COUNT = 64;
+
   private final OperatorContext context;
   private final SpillFile file;
-  private final long[] rowCounts = new long[BucketedRows.BUCKET_COUNT];
+  private final long[] rowCounts = new long[BUCKET_COUNT];
 
   /** The bucket of each batch of the file. */
   private byte[] batchBuckets = {};
@@ -26,19 +28,19 @@ final class SpilledBuckets implements AutoCloseable {
   }
 
   void addBuckets(BucketedRows buckets) {
-    RowBatch batch = buckets.getBatch();
-    for (int bucket = 0; bucket < BucketedRows.BUCKET_COUNT; bucket++) {
-      context.checkCancellation();
-      rowCounts[bucket] += buckets.getEnd(bucket) - buckets.getStart(bucket);
-      for (int start = buckets.getStart(bucket); start < buckets.getEnd(bucket); ) {
-        int maxCount = Math.min(RowBatch.TARGET_ROW_COUNT, buckets.getEnd(bucket) - start);
-        int count = RowBatches.countRowsWithinTargetBytes(batch, start, maxCount);
-        file.addBatch(batch.slice(start, count));
-        batchBuckets = ArrayGrowth.ensureLength(batchBuckets, batchCount + 1L);
-        batchBuckets[batchCount++] = (byte) bucket;
-        start += count;
-      }
+    int width = BucketedRows.BUCKET_COUNT / BUCKET_COUNT;
+    for (int index = 0; index < BUCKET_COUNT; index++) {
+      int bucket = index;
+      buckets.readBuckets(bucket * width, (bucket + 1) * width, batch -> addBatch(bucket, batch));
     }
+  }
+
+  private void addBatch(int bucket, RowBatch batch) {
+    context.checkCancellation();
+    file.addBatch(batch);
+    rowCounts[bucket] += batch.getRowCount();
+    batchBuckets = ArrayGrowth.ensureLength(batchBuckets, batchCount + 1L);
+    batchBuckets[batchCount++] = (byte) bucket;
   }
 
   long getRowCount(int bucket) {

@@ -1,11 +1,14 @@
 package dev.keelson.execution.sort;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.columnar.PackedBatch;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
+import dev.keelson.columnar.RowPacker;
 import dev.keelson.execution.ColumnIndexes;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorContext;
@@ -23,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Emits the rows of each partition up to a rank.
  *
- * <p>It keeps its input batches as they are. A hash filter identifies the rows that are alone in
+ * <p>It keeps its input as packed batches. A hash filter identifies the rows that are alone in
  * their partition, which is most of them in a deduplication; these have rank 1, and only the others
  * are sorted. While most rows exceed the limit, it reduces the buffer early. If the remaining rows
  * exceed memory, it divides them by hash among spill files, each of which is processed in the same
@@ -51,7 +54,8 @@ public final class TopRankOperator implements Operator {
   private final MemoryReservation reservation;
   private final RankFilter rankFilter;
   private final SortOrder order;
-  private Deque<RowBatch> batches = new ArrayDeque<>();
+  private final RowPacker packer;
+  private Deque<PackedBatch> batches = new ArrayDeque<>();
   private long rowCount;
   private long retainedBytes;
   private long reductionRowCount = MIN_REDUCTION_ROW_COUNT;
@@ -86,6 +90,7 @@ public final class TopRankOperator implements Operator {
     this.spillLevel = spillLevel;
     this.reservation = context.createReservation("Top rank");
     this.rankFilter = new RankFilter(node, types.size(), context);
+    this.packer = RowPacker.forMemory(types);
     this.order =
         SortOrder.forPartitions(
             node.getPartitionColumnsList(), node.getOrderList(), node.getTieBreakersList(), types);
@@ -105,35 +110,41 @@ public final class TopRankOperator implements Operator {
     }
   }
 
+  @Override
+  public boolean retainsInput(int inputIndex) {
+    return false;
+  }
+
   private void bufferBatch(RowBatch batch) {
     BatchConsumer overflow = spill != null ? spill : overflowSorter;
     if (overflow != null) {
       overflow.addBatch(batch);
       return;
     }
-    RowBatch compactBatch = RetainedBatches.compactIfSparse(batch);
-    batches.add(compactBatch);
+    PackedBatch packedBatch = packer.packBatch(batch);
+    batches.add(packedBatch);
     rowCount += batch.getRowCount();
     retainedBytes +=
-        compactBatch.getRetainedBytes() + (long) OVERHEAD_BYTES_PER_ROW * batch.getRowCount();
+        packedBatch.getRetainedBytes() + (long) OVERHEAD_BYTES_PER_ROW * batch.getRowCount();
     if (rowCount > MAX_BUFFER_ROW_COUNT || !reservation.tryResize(retainedBytes)) {
       if (spillLevel < MAX_SPILL_LEVEL && partitionColumns.length > 0) {
         spill = new PartitionedSpill(types, partitionColumns, spillLevel, context);
       } else {
         overflowSorter = createSorter();
       }
-      Deque<RowBatch> buffered = takeBatches();
+      Deque<PackedBatch> buffered = takeBatches();
       while (!buffered.isEmpty()) {
-        bufferBatch(buffered.remove());
+        bufferBatch(unpackAndRelease(buffered.remove(), ArrayArena.NO_REUSE));
       }
     }
   }
 
-  private Deque<RowBatch> takeBatches() {
-    Deque<RowBatch> result = batches;
+  private Deque<PackedBatch> takeBatches() {
+    Deque<PackedBatch> result = batches;
     batches = new ArrayDeque<>();
     rowCount = 0;
     retainedBytes = 0;
+    packer.startRun();
     return result;
   }
 
@@ -186,7 +197,8 @@ public final class TopRankOperator implements Operator {
   private void emitBufferedRows(BatchConsumer consumer) {
     Deque<long[]> candidates =
         DuplicateFilter.findCandidates(batches, (int) rowCount, partitionColumns);
-    Deque<RowBatch> buffered = takeBatches();
+    Deque<PackedBatch> buffered = takeBatches();
+    ArrayArena arena = ArrayArena.forConsumer(consumer);
     try (PartitionSorter sorter = createSorter()) {
       while (!buffered.isEmpty()) {
         context.checkCancellation();
@@ -195,34 +207,49 @@ public final class TopRankOperator implements Operator {
             Math.max(
                 retainedBytes,
                 reservation.getReservedBytes() / buffered.size() * (buffered.size() - 1)));
-        divideBatch(buffered.remove(), candidates.remove(), consumer, sorter);
+        divideBatch(buffered.remove(), candidates.remove(), consumer, sorter, arena);
+        arena.releaseArrays();
       }
       sorter.drainBuckets(rows -> rankFilter.emitTopRows(rows, consumer));
     }
   }
 
   private void divideBatch(
-      RowBatch batch, long[] candidateBits, BatchConsumer consumer, PartitionSorter sorter) {
+      PackedBatch batch,
+      long[] candidateBits,
+      BatchConsumer consumer,
+      PartitionSorter sorter,
+      ArrayArena arena) {
     int batchRowCount = batch.getRowCount();
     if (firstRanks.length < batchRowCount) {
-      firstRanks = new long[batchRowCount];
+      firstRanks = new long[batchRowCount + batchRowCount / 8];
       Arrays.fill(firstRanks, 1);
-      uniqueRows = new int[batchRowCount];
-      candidateRows = new int[batchRowCount];
+      uniqueRows = new int[firstRanks.length];
+      candidateRows = new int[firstRanks.length];
     }
     int candidateCount = divideRows(candidateBits, batchRowCount);
     int uniqueCount = batchRowCount - candidateCount;
     // Sorting a few rows that need no sort costs less than copying the others.
     if (uniqueCount <= batchRowCount / 8) {
-      sorter.addBatch(batch);
+      sorter.addBatch(unpackAndRelease(batch, arena));
       return;
     }
+    PackedBatch uniqueBatch = batch;
     if (candidateCount > 0) {
-      sorter.addBatch(batch.gather(candidateRows, 0, candidateCount));
+      sorter.addBatch(unpackAndRelease(batch.selectRows(candidateRows, candidateCount), arena));
+      arena.releaseArrays();
+      uniqueBatch = batch.selectRows(uniqueRows, uniqueCount);
+      batch.releaseArrays();
     }
-    RowBatch uniqueBatch = candidateCount == 0 ? batch : batch.gather(uniqueRows, 0, uniqueCount);
     consumer.addBatch(
-        RowBatches.appendColumns(uniqueBatch, new LongColumn(uniqueCount, firstRanks, null)));
+        RowBatches.appendColumns(
+            unpackAndRelease(uniqueBatch, arena), new LongColumn(uniqueCount, firstRanks, null)));
+  }
+
+  private static RowBatch unpackAndRelease(PackedBatch batch, ArrayArena arena) {
+    RowBatch rows = batch.unpackRows(arena);
+    batch.releaseArrays();
+    return rows;
   }
 
   /** Fills {@link #uniqueRows} and {@link #candidateRows}, and returns the number of candidates. */

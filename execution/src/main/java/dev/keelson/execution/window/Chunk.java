@@ -1,5 +1,6 @@
 package dev.keelson.execution.window;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.RowBatch;
 import org.jspecify.annotations.Nullable;
 
@@ -11,15 +12,17 @@ final class Chunk {
   private final WindowRows window;
   private final int offset;
   private final RowBatch batch;
+  private final ArrayArena arena;
   private int @Nullable [] partitionStarts;
   private int @Nullable [] partitionEnds;
   private int @Nullable [] peerStarts;
   private int @Nullable [] peerEnds;
 
-  Chunk(WindowRows window, int offset, RowBatch batch) {
+  Chunk(WindowRows window, int offset, RowBatch batch, ArrayArena arena) {
     this.window = window;
     this.offset = offset;
     this.batch = batch;
+    this.arena = arena;
   }
 
   /** Returns the index of the first row. */
@@ -33,6 +36,11 @@ final class Chunk {
 
   RowBatch getBatch() {
     return batch;
+  }
+
+  /** Returns the arena for results. Like the batch, they are valid only until the next chunk. */
+  ArrayArena getArena() {
+    return arena;
   }
 
   int[] getPartitionStarts() {

@@ -57,7 +57,7 @@ final class PartitionAggregate implements WindowFunction {
     }
     return accumulator
         .gatherResults(GroupTable.createSequence(0, lastGroup + 1), lastGroup + 1)
-        .gather(groupIndexes, 0, count);
+        .gather(groupIndexes, 0, count, chunk.getArena());
   }
 
   private void addFollowingRows(Accumulator accumulator, int groupIndex, int firstRow) {

@@ -100,7 +100,7 @@ final class ValueFunction implements WindowFunction {
   private Column shiftColumn(Chunk chunk, LongColumn column, int direction) {
     int count = chunk.getRowCount();
     int sourceStart = Math.max(direction, 0);
-    long[] values = new long[count];
+    long[] values = chunk.getArena().allocateLongs(count);
     boolean[] nulls = new boolean[count];
     System.arraycopy(column.getValues(), sourceStart, values, 1 - sourceStart, count - 1);
     boolean[] sourceNulls = column.getNulls();
@@ -109,6 +109,7 @@ final class ValueFunction implements WindowFunction {
     }
     int edgeIndex = direction < 0 ? 0 : count - 1;
     int neighborRow = chunk.getOffset() + edgeIndex + direction;
+    values[edgeIndex] = 0;
     nulls[edgeIndex] = true;
     if (neighborRow >= 0 && neighborRow < rows.getRowCount()) {
       LongColumn neighbor =

@@ -1,5 +1,6 @@
 package dev.keelson.execution.window;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnLayout;
@@ -36,6 +37,7 @@ public final class WindowOperator implements Operator {
   private final OperatorContext context;
   private final BatchConsumer output;
   private final PartitionSorter sorter;
+  private final ArrayArena arena;
 
   /** Whether a result may be larger than any input value, as that of ARRAY_AGG is. */
   private final boolean hasGrowingResults;
@@ -49,6 +51,7 @@ public final class WindowOperator implements Operator {
     this.partitionColumns = ColumnIndexes.toArray(node.getPartitionColumnsList());
     this.context = context;
     this.output = output;
+    this.arena = ArrayArena.forConsumer(output);
     this.hasGrowingResults =
         node.getCallsList().stream()
             .map(WindowCall::getFunction)
@@ -78,6 +81,11 @@ public final class WindowOperator implements Operator {
   }
 
   @Override
+  public boolean retainsInput(int inputIndex) {
+    return sorter.retainsBatches();
+  }
+
+  @Override
   public void finishInput(int inputIndex) {
     sorter.drainBuckets(this::computeBucket);
     close();
@@ -95,7 +103,8 @@ public final class WindowOperator implements Operator {
       context.checkCancellation();
       int count = Math.min(rows.getChunkRowCount(), rows.getRowCount() - offset);
       count = hasGrowingResults ? Math.min(count, pieceSizer.getRowCount()) : count;
-      Chunk chunk = new Chunk(window, offset, rows.readRange(allColumns, offset, count));
+      Chunk chunk =
+          new Chunk(window, offset, rows.readRange(allColumns, offset, count, arena), arena);
       Column[] results = new Column[functions.size()];
       for (int index = 0; index < results.length; index++) {
         results[index] = functions.get(index).computeChunk(chunk);
@@ -104,6 +113,7 @@ public final class WindowOperator implements Operator {
         pieceSizer.recordPiece(count, BatchSizes.computeCopyBytes(new RowBatch(count, results)));
       }
       output.addBatch(RowBatches.appendColumns(chunk.getBatch(), results));
+      arena.releaseArrays();
       offset += count;
     }
     functions.forEach(WindowFunction::close);

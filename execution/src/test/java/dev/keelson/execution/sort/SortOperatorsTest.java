@@ -3,6 +3,7 @@ package dev.keelson.execution.sort;
 import static dev.keelson.execution.RandomTable.chooseElement;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.RowBatch;
@@ -117,7 +118,9 @@ class SortOperatorsTest {
 
     PermutedRows sorted = new RowSorter(new SortOrder(keys, types)).sortRows(batch);
 
-    assertThat(ColumnValues.getRows(types, sorted.readRows(0, batch.getRowCount())))
+    assertThat(
+            ColumnValues.getRows(
+                types, sorted.readRows(0, batch.getRowCount(), ArrayArena.NO_REUSE)))
         .isEqualTo(table.rows().stream().sorted(createComparator(keys)).toList());
   }
 

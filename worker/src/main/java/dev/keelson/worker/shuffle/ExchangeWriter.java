@@ -118,7 +118,6 @@ public final class ExchangeWriter implements Operator {
   private void releaseMemory() {
     flushRun();
     writeSegment();
-    scatterer.releaseBuffers();
     segment.releaseBuffer();
     reservation.resize(0);
   }
@@ -150,9 +149,11 @@ public final class ExchangeWriter implements Operator {
 
   private void flushRun() {
     if (scatterer.getRowCount() > 0) {
-      PartitionedRows rows = sortRows();
-      segment.addRun(rows);
-      finishRun(rows.getRowCount());
+      int bufferedRowCount = scatterer.getRowCount();
+      try (PartitionedRows rows = sortRows()) {
+        segment.addRun(rows);
+      }
+      finishRun(bufferedRowCount);
     } else if (!smallBatches.isEmpty()) {
       encodeRun(smallBatches.build());
     }
@@ -195,7 +196,9 @@ public final class ExchangeWriter implements Operator {
         && bufferedRowCount == rowCount
         && PartitionGrouping.isWorthGrouping(
             partitionCount, bufferedRowCount, scatterer.getRetainedBytes())) {
-      groupedBytes = PartitionGrouping.writeSegment(nodeIndex, sortRows(), file);
+      try (PartitionedRows rows = sortRows()) {
+        groupedBytes = PartitionGrouping.writeSegment(nodeIndex, rows, file);
+      }
     } else {
       flushRun();
       // An exchange without rows gets a segment too, so that empty differs from missing.
@@ -221,7 +224,7 @@ public final class ExchangeWriter implements Operator {
 
   @Override
   public void close() {
-    scatterer.releaseBuffers();
+    scatterer.removeRows();
     segment.releaseBuffer();
     reservation.close();
   }

@@ -53,9 +53,6 @@ final class MergedWindow {
     Splitter splitter = new Splitter();
     BlockReader.decodeRows(mixedBlocks, splitter);
     splitter.encodeRun();
-    if (splitter.scatterer != null) {
-      splitter.scatterer.releaseBuffers();
-    }
     for (SliceData partition : partitions) {
       memoryBytes += CHUNK_OVERHEAD_BYTES * (2L + partition.getChunks().size());
     }
@@ -115,13 +112,14 @@ final class MergedWindow {
       if (scatterer == null || scatterer.getRowCount() == 0) {
         return;
       }
-      PartitionedRows rows = scatterer.sortRows();
-      for (int index = 0; index < partitions.length; index++) {
-        bytes.setSize(0);
-        rows.writeBlocks(index, index + 1, bytes);
-        partitions[index].addChunk(new Chunk.InMemory(ByteBuffer.wrap(bytes.toByteArray())));
-        partitions[index].addRows(rows.getRowCount(index));
-        memoryBytes += bytes.getSize();
+      try (PartitionedRows rows = scatterer.sortRows()) {
+        for (int index = 0; index < partitions.length; index++) {
+          bytes.setSize(0);
+          rows.writeBlocks(index, index + 1, bytes);
+          partitions[index].addChunk(new Chunk.InMemory(ByteBuffer.wrap(bytes.toByteArray())));
+          partitions[index].addRows(rows.getRowCount(index));
+          memoryBytes += bytes.getSize();
+        }
       }
     }
   }
