@@ -44,7 +44,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * Stops the leader's writes to two Delta tables on S3 at exact steps of a commit, and injects
+ * Stops a publisher's writes to two Delta tables on S3 at exact steps of a commit, and injects
  * faults there. Every job appends, so a commit that is applied twice shows as duplicate rows.
  */
 @Timeout(180)
@@ -151,6 +151,32 @@ class CommitFaultTest {
     appendEvents();
 
     killLeaderAt(breakpoint);
+    appendEvents();
+
+    waitUntilPublished(jobId);
+    assertTablesHoldInput();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, BEFORE_WRITE", "a, AFTER_WRITE", "b, BEFORE_WRITE", "b, AFTER_WRITE"})
+  void batchCommitSurvivesAPublisherCrash(String table, Phase phase) throws Exception {
+    Breakpoint breakpoint = addCommitBreakpoint(table, phase);
+    String jobId = submitBatchJob();
+
+    restartWorkersAt(breakpoint);
+
+    assertThat(waitForJob(jobId).state()).isEqualTo(JobState.SUCCEEDED);
+    assertTablesHoldInput();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, BEFORE_WRITE", "a, AFTER_WRITE", "b, BEFORE_WRITE", "b, AFTER_WRITE"})
+  void streamCommitSurvivesAPublisherCrash(String table, Phase phase) throws Exception {
+    String jobId = startStreamJob(null);
+    Breakpoint breakpoint = addCommitBreakpoint(table, phase);
+    appendEvents();
+
+    restartWorkersAt(breakpoint);
     appendEvents();
 
     waitUntilPublished(jobId);
@@ -390,6 +416,13 @@ class CommitFaultTest {
     breakpoint.waitUntilReached();
     cluster.killNodes(List.of(cluster.getLeaderId()));
     breakpoint.dropConnection();
+  }
+
+  private static void restartWorkersAt(Breakpoint breakpoint) throws IOException, InterruptedException {
+    breakpoint.waitUntilReached();
+    cluster.killNodes(List.of("worker-1", "worker-2"));
+    breakpoint.dropConnection();
+    cluster.restoreAllNodes();
   }
 
   private SubmitJobRequest createRequest(String script) {

@@ -108,6 +108,26 @@ class FullDiskTest extends ServiceClusterFixture {
         .contains(disks.get("worker-1").getErrorMessage(), "The job needs about");
   }
 
+  /** The job may free enough space by deleting the outputs that it has read, so it can also succeed. */
+  @Test
+  void batchJobWithoutCheckpointsIsExactOrNamesTheCauseWhenAllDisksAreFull() throws Exception {
+    BlockedJob job = new BlockedJob(cluster, declarations, directory, "off");
+    for (String workerId : NODE_IDS.subList(3, 6)) {
+      fillDisk(workerId);
+    }
+
+    job.unblockLastStage();
+
+    JobStatus status = client.waitForJob(job.getStatus().id(), _ -> {});
+    System.out.println("OUTCOME " + status.error());
+    if (status.error() == null) {
+      job.finishJob();
+    } else {
+      assertThat(status.error().code()).isEqualTo("LOCAL_DISK_FAILURE");
+      assertThat(status.error().message()).contains(disks.get("worker-1").getErrorMessage());
+    }
+  }
+
   @Test
   void batchJobWritesMoreThanTheDisksHold() throws Exception {
     try (IsolationMonitor _ = startIsolationMonitor()) {

@@ -78,6 +78,14 @@ final class ServiceProcess implements AutoCloseable {
     }
   }
 
+  /** Sends a signal such as {@code STOP}. It has no effect on a server that has exited. */
+  void sendSignal(String signalName) throws IOException {
+    Process running = process;
+    if (running != null && running.isAlive()) {
+      launch(List.of("sh", "-c", "kill -s %s %d".formatted(signalName, running.pid())), Map.of()).onExit().join();
+    }
+  }
+
   private Process launch(List<String> command, Map<String, String> environment) throws IOException {
     ProcessBuilder builder =
         new ProcessBuilder(command)

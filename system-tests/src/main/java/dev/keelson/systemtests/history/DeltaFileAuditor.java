@@ -15,13 +15,18 @@ import java.util.function.LongPredicate;
 final class DeltaFileAuditor {
   static final Duration RETENTION = Duration.ofSeconds(40);
 
+  /** The shortest retention of a table without options. */
+  static final Duration DEFAULT_RETENTION = Duration.ofMinutes(15);
+
   /** The cleanup runs at a checkpoint of the log, and a failover may skip one. */
   private static final int MAX_CLEANUP_VERSION_COUNT = 300;
 
-  private final Map<String, Long> removalMicrosByUri = new HashMap<>();
+  private final Duration retention; private final Map<String, Long> removalMicrosByUri = new HashMap<>();
   private final List<Long> versionMicros = new ArrayList<>();
 
-  void addVersion(long micros) {
+  DeltaFileAuditor(Duration retention) { this.retention = retention; }
+
+ void addVersion(long micros) {
     versionMicros.add(micros);
   }
 
@@ -30,7 +35,7 @@ final class DeltaFileAuditor {
   }
 
   DeltaAudit auditFiles(String table, Set<String> liveUris, Set<String> storedUris, long micros) {
-    long retentionMicros = RETENTION.toMillis() * 1000;
+    long retentionMicros = retention.toMillis() * 1000;
     long cleanupMicros =
         versionMicros.size() < MAX_CLEANUP_VERSION_COUNT
             ? 0

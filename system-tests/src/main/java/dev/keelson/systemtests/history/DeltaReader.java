@@ -1,5 +1,8 @@
 package dev.keelson.systemtests.history;
 
+import dev.keelson.systemtests.history.Event.FileRemoval;
+import dev.keelson.systemtests.history.Event.Content;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -27,7 +30,7 @@ final class DeltaReader extends SinkReader {
   private final Connection duckDb;
   private final Path temporaryFile;
   private final Map<String, List<double[]>> rowsByUri = new HashMap<>();
-  private final DeltaFileAuditor auditor = new DeltaFileAuditor();
+  private final DeltaFileAuditor auditor;
   private long nextVersion;
   private long previousStartMicros;
 
@@ -36,16 +39,29 @@ final class DeltaReader extends SinkReader {
       throws SQLException {
     super(history, table, services, clusterId);
     this.temporaryFile = temporaryFile;
+    auditor = new DeltaFileAuditor(table.hasDefaultRetention() ? DeltaFileAuditor.DEFAULT_RETENTION : DeltaFileAuditor.RETENTION);
+    duckDb = openDuckDb();
+  }
+
+  static Connection openDuckDb() throws SQLException {
     Properties properties = new Properties();
     properties.putAll(
         Map.of(
             "autoinstall_known_extensions", "false",
             "enable_external_file_cache", "false",
             "threads", "1"));
-    duckDb = DriverManager.getConnection("jdbc:duckdb:", properties);
+    return DriverManager.getConnection("jdbc:duckdb:", properties);
   }
 
-  @Override
+  static String getCommitUri(String tableUri, long version) { return "%s/_delta_log/%020d.json".formatted(tableUri, version); }
+
+static List<JsonNode> parseActions(byte[] commit) throws IOException {
+ List<JsonNode> actions = new ArrayList<>();
+ for (String line : new String(commit, UTF_8).lines().toList()) { actions.add(ApiJson.decode(line.getBytes(UTF_8), JsonNode.class)); }
+ return actions;
+}
+
+@Override
   void readTable() throws IOException, SQLException {
     long startMicros = history.getTimeMicros();
     try {
@@ -81,22 +97,29 @@ final class DeltaReader extends SinkReader {
     Optional<byte[]> commit =
         services
             .store()
-            .readObject("%s/_delta_log/%020d.json".formatted(table.location(), nextVersion));
+            .readObject(getCommitUri(table.location(), nextVersion));
     if (commit.isEmpty()) {
       return false;
     }
-    for (String line : new String(commit.get(), UTF_8).lines().toList()) {
-      JsonNode action = ApiJson.decode(line.getBytes(UTF_8), JsonNode.class);
+    Map<String, Long> transactionVersions = new HashMap<>(); String operation = ""; boolean removesFiles = false; for (JsonNode action : parseActions(commit.get())) {
       if (action.has("add")) {
         String uri = resolvePath(action.at("/add/path"));
         rowsByUri.put(uri, readDataFile(uri));
       } else if (action.has("remove")) {
         String uri = resolvePath(action.at("/remove/path"));
-        rowsByUri.remove(uri);
+        rowsByUri.remove(uri); removesFiles = true;
         auditor.addRemoval(uri, history.getTimeMicros());
-      } else if (action.at("/txn/appId").asText().equals("keelson/v1/epoch/" + clusterId)) {
-        recordEpoch(action.at("/txn/version").asLong());
-      }
+      } else if (action.has("txn")) {
+        transactionVersions.put(action.at("/txn/appId").asText(), action.at("/txn/version").asLong());
+      } else if (action.has("commitInfo")) {
+        operation = action.at("/commitInfo/engineInfo").asText() + " " + action.at("/commitInfo/operation").asText();
+      } }
+    Long epoch = transactionVersions.get("keelson/v1/epoch/" + clusterId);
+    if (epoch != null) {
+      recordToken(epoch, transactionVersions.getOrDefault("keelson/v1/attempt/" + clusterId, 0L));
+    }
+    if (removesFiles && table.getContent() == Content.LEDGER) {
+      history.addEvent(new FileRemoval(previousStartMicros, history.getTimeMicros(), operation));
     }
     nextVersion++;
     auditor.addVersion(history.getTimeMicros());

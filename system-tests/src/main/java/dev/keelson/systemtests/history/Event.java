@@ -1,5 +1,6 @@
 package dev.keelson.systemtests.history;
 
+import dev.keelson.columnar.ErrorCode;
 import dev.keelson.api.client.JobState;
 import dev.keelson.systemtests.nemesis.WorkerDrain;
 import java.util.List;
@@ -32,14 +33,22 @@ sealed interface Event {
     /** The rows of one {@link StreamQuery}. */
     FINAL_ROWS,
     /** Rows (event id). */
-    LATE_EVENTS
+    LATE_EVENTS,
+    /** Rows (event id, event id) of the {@link SampledEvents} that a constraint accepts. */
+    ACCEPTED_EVENTS,
+    /** Rows (index of the sink, event id) of the {@link SampledEvents} that it rejects. */
+    REJECTED_EVENTS,
+    /** Rows (event id) of all {@link SampledEvents}. */
+    SAMPLED_EVENTS,
+    /** The rows of {@link LedgerRow#toValues}. */
+    LEDGER
   }
 
   /**
    * One attempt to submit a job.
    *
    * @param batchNumber identifies the rows of a batch job; otherwise {@link #QUERY}, {@link
-   *     #CONFLICT} or the number of a {@link StreamJob}
+   *     #CONFLICT}, {@link #LEDGER} or the number of a {@link StreamJob}
    * @param detail the job id if acknowledged, and otherwise the error
    */
   record Submission(
@@ -54,6 +63,11 @@ sealed interface Event {
 
     /** A stream job for sinks that hold the results of another one. */
     static final long CONFLICT = -5;
+
+    /** A batch job that makes a {@link LedgerWrite}. */
+    static final long LEDGER = -6;
+
+    boolean isBatchJob() { return batchNumber >= QUERY || batchNumber == LEDGER; }
   }
 
   /** A request that is about to be sent, and ends the job as {@code state} if it takes effect. */
@@ -61,8 +75,27 @@ sealed interface Event {
 
   /** A response about an acknowledged job. {@code state} is null if the job was not found. */
   record StatusRead(
-      long startMicros, long endMicros, String jobId, @Nullable JobState state, String error)
-      implements Event {}
+      long startMicros, long endMicros, String jobId, @Nullable JobState state, String error) implements Event {
+    boolean hasErrorCode(ErrorCode code) { return error.startsWith(code + ": "); }
+  }
+
+  /** From {@code startMicros}, the workload gives the job a reason to fail with {@code code}. */
+  record ExpectedError(long startMicros, String jobId, ErrorCode code) implements Event {}
+
+  /**
+   * An append to the ledger, or a rewrite of all its rows, whose outcome is known.
+   *
+   * @param number is positive, and unique among appends and rewrites
+   * @param isExternal whether the {@link ExternalDeltaWriter} made it instead of a job
+   * @param state {@code SUCCEEDED}, {@code CANCELLED}, or {@code FAILED} after a conflict
+   */
+  record LedgerWrite(long startMicros, long endMicros, long number, boolean isRewrite, boolean isExternal, JobState state) implements Event {}
+
+  /** A version of the ledger that removes data files. */
+  record FileRemoval(long startMicros, long endMicros, String operation) implements Event {}
+
+  /** A committed transaction with all events of one input partition in its interval. */
+  record InputTransaction(long startMicros, long endMicros, int partition) implements Event {}
 
   /** Input events that are about to be sent; each partition then has {@code eventCount}. */
   record Append(long startMicros, long eventCount) implements Event {}
@@ -82,11 +115,11 @@ sealed interface Event {
       List<List<Long>> rows)
       implements Event {}
 
-  /** The epoch that a table stores. The reads of one table are sequential. */
-  record EpochRead(long endMicros, String table, long epoch) implements Event {}
+  /** The fencing token that a table stores. The reads of one table are sequential. */
+  record TokenRead(long endMicros, String table, long epoch, long attempt) implements Event {}
 
-  /** A commit with an epoch below the table's. {@code errorCode} is null if it was applied. */
-  record StaleWrite(long endMicros, String table, long epoch, @Nullable String errorCode)
+  /** A commit with a token below the table's. {@code errorCode} is null if it was applied. */
+  record StaleWrite(long endMicros, String table, String staleField, @Nullable String errorCode)
       implements Event {}
 
   record Fault(long startMicros, long endMicros, String kind, String target) implements Event {}

@@ -56,8 +56,8 @@ final class EventTimeChecker {
     List<TableRead> lateReads = HistoryChecker.listReads(history, Content.LATE_EVENTS);
     List<TableRead> finalReads = HistoryChecker.listReads(history, Content.FINAL_ROWS);
     lateReads.forEach(this::checkLateEvents);
-    HistoryChecker.forEachOrderedPair(lateReads, this::checkGrowth);
-    HistoryChecker.forEachOrderedPair(finalReads, this::checkGrowth);
+    HistoryChecker.forEachOrderedPair(lateReads, violations::checkNoLostRows);
+    HistoryChecker.forEachOrderedPair(finalReads, violations::checkNoLostRows);
     // Before quiescence, the set of late events is incomplete.
     if (!history.listEvents(Quiescence.class).isEmpty() && !lateReads.isEmpty()) {
       Set<Long> lateIds =
@@ -88,15 +88,7 @@ final class EventTimeChecker {
         read.rows().stream().filter(row -> !TimedEvent.isDelayed(row.getFirst())).toList());
   }
 
-  private void checkGrowth(TableRead earlier, TableRead later) {
-    if (!earlier.rows().equals(later.rows())) {
-      violations.checkEmpty(
-          later,
-          "lost rows",
-          Multisets.difference(
-              HashMultiset.create(earlier.rows()), HashMultiset.create(later.rows())));
-    }
-  }
+  
 
   /** The reads of a table only grow, so the last one has every row that was ever visible. */
   private void checkFinalRows(List<TableRead> reads, Multiset<List<Long>> expectedRows) {

@@ -1,5 +1,7 @@
 package dev.keelson.systemtests.history;
 
+import java.util.ArrayList;
+import dev.keelson.systemtests.nemesis.PublisherFaults;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.api.client.KeelsonClient;
@@ -115,6 +117,12 @@ public final class HistoryCheckCommand implements Callable<Integer> {
       description = "The faults of the local masters.")
   private List<MasterNemesis.Kind> masterFaults = List.of(MasterNemesis.Kind.values());
 
+  @Option(names = "--no-master-faults", description = "Keep one epoch, so that only attempt numbers fence publishers.")
+  private boolean skipMasterFaults;
+
+  @Option(names = "--worker-faults", split = ",", paramLabel = "KIND", description = "The faults of the local workers.")
+  private List<WorkerNemesis.Kind> workerFaults = List.of(WorkerNemesis.Kind.values());
+
   @Option(
       names = "--no-stale-writer",
       description =
@@ -224,10 +232,8 @@ public final class HistoryCheckCommand implements Callable<Integer> {
     if (cluster == null || skipFaults) {
       return List.of(random -> drainWorkerOnce(client, drainListener, random));
     }
-    return List.of(
-        new MasterNemesis(cluster, client, masterFaults, Set.of()),
-        new WorkerNemesis(cluster, List.of(WorkerNemesis.Kind.values()), Set.of(), drainListener),
-        new ServerNemesis(kafka, postgres));
+    List<Nemesis> nemeses = new ArrayList<>(); if (!skipMasterFaults) { nemeses.add(new MasterNemesis(cluster, client, masterFaults, Set.of())); } nemeses.add(
+        new WorkerNemesis(cluster, workerFaults, Set.of(), kafka == null ? null : new PublisherFaults(cluster, client, kafka), drainListener)); nemeses.add(new ServerNemesis(kafka, postgres)); return nemeses;
   }
 
   private Optional<InjectedFault> drainWorkerOnce(

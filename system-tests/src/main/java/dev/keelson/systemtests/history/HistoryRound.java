@@ -27,7 +27,7 @@ import java.util.function.Predicate;
 /** Runs the workload on new tables for a given time, lets it settle, and records the history. */
 final class HistoryRound {
   private static final int BATCH_CLIENT_COUNT = 3;
-  private static final Duration READ_INTERVAL = Duration.ofMillis(200);
+  private static final int LEDGER_CLIENT_COUNT = 2; private static final Duration READ_INTERVAL = Duration.ofMillis(200);
 
   /** Keeps a round of three minutes within the masters' default {@code jobs.max-history}. */
   private static final Duration JOB_INTERVAL = Duration.ofMillis(1500);
@@ -35,7 +35,7 @@ final class HistoryRound {
   private final History history;
   private final KeelsonClient client;
   private final Workload workload;
-  private final JobClients jobs;
+  private final RecordingClient recordingClient; private final JobClients jobs;
   private final List<StreamClient> streams;
   private final boolean hasStaleWriter;
   private final Random seeds;
@@ -51,7 +51,7 @@ final class HistoryRound {
     this.history = history;
     this.client = client;
     this.workload = workload;
-    RecordingClient recordingClient = new RecordingClient(history, client);
+    recordingClient = new RecordingClient(history, client);
     jobs = new JobClients(history, recordingClient, workload);
     streams =
         Arrays.stream(StreamJob.values())
@@ -64,13 +64,13 @@ final class HistoryRound {
     workload.createTopics();
     String clusterId = Retries.retryRequest("a leader", client::getCluster).clusterId();
     try (EventAppender appender = new EventAppender(history, workload);
-        ClientGroup observers = new ClientGroup()) {
+        ExternalDeltaWriter externalWriter = new ExternalDeltaWriter(workload.getServices().store(), workload.getLedger().location(), directory); ClientGroup observers = new ClientGroup()) {
       for (SinkTable table : workload.listTables()) {
         SinkReader reader = createReader(table, clusterId, directory);
         readers.add(reader);
         observers.startClient("reader of " + table.name(), READ_INTERVAL, _ -> reader.readTable());
       }
-      runStep("round", _ -> runLoad(duration, nemeses, appender));
+      runStep("round", _ -> runLoad(duration, nemeses, appender, externalWriter));
       runStep("batch retries", _ -> jobs.retryAllJobs());
       if (!hasFailed()) {
         runStep("last events", _ -> appender.finishCycle());
@@ -96,10 +96,10 @@ final class HistoryRound {
     }
   }
 
-  private void runLoad(Duration duration, List<Nemesis> nemeses, EventAppender appender)
+  private void runLoad(Duration duration, List<Nemesis> nemeses, EventAppender appender, ExternalDeltaWriter externalWriter)
       throws InterruptedException {
     try (ClientGroup users = new ClientGroup()) {
-      users.startClient("appender", Duration.ofMillis(100), _ -> appender.appendEvents());
+      users.startClient("appender", Duration.ofMillis(100), random -> { appender.advanceTransaction(random); appender.appendEvents(); });
       users.startClient(
           "aborted writer",
           Duration.ofSeconds(3),
@@ -115,16 +115,7 @@ final class HistoryRound {
       for (Content content : List.of(Content.BATCH_RESULTS, Content.STREAM_TOTALS)) {
         users.startClient("query of " + content, JOB_INTERVAL, _ -> jobs.queryTables(content));
       }
-      for (StreamClient stream : streams) {
-        users.startClient(
-            "stream client",
-            Duration.ZERO,
-            random -> {
-              users.waitUnlessClosed(Duration.ofMillis(random.nextInt(2000, 30_000)));
-              stream.submitConflictingJob(random);
-              stream.restartJob(random);
-            });
-      }
+      startStreamClients(users); startLedgerClients(users, externalWriter);
       for (SinkReader reader : readers) {
         if (hasStaleWriter && workload.listBatchTables().contains(reader.table)) {
           users.startClient(
@@ -141,7 +132,34 @@ final class HistoryRound {
     }
   }
 
-  private void injectFault(Nemesis nemesis, Random random)
+  private void startStreamClients(ClientGroup users) {
+ for (StreamClient stream : streams) {
+   if (stream.getJob() == StreamJob.REPAIRS) {
+     SinkRepairClient repairs = new SinkRepairClient(recordingClient, stream, workload);
+     users.startClient("sink repair client", Duration.ZERO, random -> {
+        repairs.endJobWithBrokenSink(random);
+        stream.restartJob(random);
+        users.waitUnlessClosed(Duration.ofMillis(random.nextInt(10_000)));
+     });
+   } else {
+        users.startClient( "stream client", Duration.ZERO, random -> {
+              users.waitUnlessClosed(Duration.ofMillis(random.nextInt(2000, 30_000)));
+              stream.submitConflictingJob(random);
+              stream.restartJob(random);
+            });
+   }
+ }
+}
+
+private void startLedgerClients(ClientGroup users, ExternalDeltaWriter externalWriter) {
+  LedgerClients ledger = new LedgerClients(history, recordingClient, workload);
+  for (int index = 0; index < LEDGER_CLIENT_COUNT; index++) {
+    users.startClient("ledger client " + index, JOB_INTERVAL.multipliedBy(2), ledger::runJob);
+  }
+  users.startClient("external writer", Duration.ofSeconds(4), random -> ledger.writeExternally(externalWriter, random));
+}
+
+private void injectFault(Nemesis nemesis, Random random)
       throws IOException, InterruptedException {
     long startMicros = history.getTimeMicros();
     nemesis
@@ -168,7 +186,11 @@ final class HistoryRound {
               case FINAL_ROWS ->
                   EventTimeChecker.hasRecentRow(
                       reader.getLastRows(), TimedEvent.countEvents(eventCount));
-              case DEAD_LETTERS ->
+              case ACCEPTED_EVENTS -> reader.getLastRows().size() >= SampledEvents.countEvents(eventCount, id -> !SampledEvents.isRejected(id));
+case REJECTED_EVENTS -> reader.getLastRows().size() >= RejectionChecker.SINK_COUNT * SampledEvents.countEvents(eventCount, SampledEvents::isRejected);
+case SAMPLED_EVENTS -> reader.getLastRows().size() >= SampledEvents.countEvents(eventCount, _ -> true);
+case LEDGER -> LedgerChecker.hasLastEvents(reader.getLastRows(), eventCount);
+case DEAD_LETTERS ->
                   reader.getLastRows().size() >= StreamModel.countMalformedRecords(eventCount);
             });
   }

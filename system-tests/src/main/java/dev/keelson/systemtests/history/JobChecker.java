@@ -1,5 +1,6 @@
 package dev.keelson.systemtests.history;
 
+import dev.keelson.systemtests.history.Event.ExpectedError;
 import dev.keelson.api.client.JobState;
 import dev.keelson.systemtests.history.Event.EndRequest;
 import dev.keelson.systemtests.history.Event.Outcome;
@@ -87,7 +88,7 @@ final class JobChecker {
       violations.add(Violation.create(Promise.COMPLETION, "Job %s did not end", jobId));
       return;
     }
-    if (terminal.state() != JobState.SUCCEEDED && !isRequested(terminal)) {
+    if (terminal.state() != JobState.SUCCEEDED && !isRequested(terminal) && !isExpectedFailure(terminal)) {
       violations.add(Violation.create(Promise.COMPLETION, "No client requested %s", terminal));
     }
     listReads(jobId).stream()
@@ -99,14 +100,17 @@ final class JobChecker {
                     Violation.create(Promise.ATOMIC_OUTPUT, "%s contradicts %s", read, terminal)));
   }
 
-  private static boolean contradicts(StatusRead read, StatusRead terminal, Submission submission) {
+  private boolean contradicts(StatusRead read, StatusRead terminal, Submission submission) {
     JobState state = Objects.requireNonNull(read.state());
     if (state.isTerminal() || read.startMicros() > terminal.endMicros()) {
       return state != terminal.state();
     }
     return state == JobState.COMMITTING
-        && submission.batchNumber() >= Submission.QUERY
-        && terminal.state() != JobState.SUCCEEDED;
+        && submission.isBatchJob() && terminal.state() != JobState.SUCCEEDED && !isExpectedFailure(terminal); }
+
+  private boolean isExpectedFailure(StatusRead terminal) {
+    return terminal.state() == JobState.FAILED && history.listEvents(ExpectedError.class).stream()
+        .anyMatch(error -> error.jobId().equals(terminal.jobId()) && terminal.hasErrorCode(error.code()) && error.startMicros() <= terminal.endMicros());
   }
 
   private boolean isRequested(StatusRead terminal) {

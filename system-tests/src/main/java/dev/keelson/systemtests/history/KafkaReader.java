@@ -22,7 +22,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
-/** Reads the committed records of a topic with one partition, and its epoch. */
+/** Reads the committed records of a topic with one partition, and its fencing token. */
 final class KafkaReader extends SinkReader {
   private final TopicPartition partition;
   private final KafkaConsumer<byte[], byte[]> consumer;
@@ -67,19 +67,19 @@ final class KafkaReader extends SinkReader {
         applyRecord(fetchedRecords.remove());
       }
       recordRows(startMicros, new ArrayList<>(rowsByKey.values()));
-      OffsetAndMetadata epoch =
+      OffsetAndMetadata token =
           admin
               .listConsumerGroupOffsets(
                   "keelson-v1-%s-epoch-%s".formatted(table.location(), clusterId))
               .partitionsToOffsetAndMetadata()
               .get()
               .get(partition);
-      recordEpoch(epoch == null ? 0 : epoch.offset());
+      if (token == null) { recordToken(0, 0); } else { recordToken(token.offset(), Long.parseLong(token.metadata())); }
     } catch (RetriableException _) {
       // The broker is unavailable.
     } catch (ExecutionException e) {
       if (!(e.getCause() instanceof RetriableException)) {
-        throw new IOException("Cannot read the epoch of " + table.location(), e);
+        throw new IOException("Cannot read the fencing token of " + table.location(), e);
       }
     }
   }

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a PostgreSQL table and its epoch. */
+/** Reads a PostgreSQL table and its fencing token. */
 final class PostgresReader extends SinkReader {
   private static final String UNDEFINED_TABLE = "42P01";
 
@@ -21,7 +21,9 @@ final class PostgresReader extends SinkReader {
     super(history, table, services, clusterId);
   }
 
-  @Override
+  static boolean isOutage(SQLException failure) { return OUTAGE_STATES.matcher(String.valueOf(failure.getSQLState())).matches(); }
+
+@Override
   void readTable() throws SQLException {
     long startMicros = history.getTimeMicros();
     try {
@@ -29,11 +31,11 @@ final class PostgresReader extends SinkReader {
         connection = services.openConnection();
       }
       recordRows(startMicros, queryRows(connection, table.location()));
-      readEpoch(connection);
+      readToken(connection);
     } catch (SQLException e) {
       if (UNDEFINED_TABLE.equals(e.getSQLState())) {
         recordRows(startMicros, List.of());
-      } else if (OUTAGE_STATES.matcher(String.valueOf(e.getSQLState())).matches()) {
+      } else if (isOutage(e)) {
         close();
       } else {
         throw e;
@@ -41,15 +43,15 @@ final class PostgresReader extends SinkReader {
     }
   }
 
-  private void readEpoch(Connection openConnection) throws SQLException {
+  private void readToken(Connection openConnection) throws SQLException {
     try (PreparedStatement statement =
         openConnection.prepareStatement(
-            "SELECT max(counter) FROM keelson_commits_v1 WHERE table_id = CAST(? AS regclass) AND kind = 'epoch' AND owner_id = ?")) {
+            "SELECT max(counter), max(digest) FROM keelson_commits_v1 WHERE table_id = CAST(? AS regclass) AND kind = 'epoch' AND owner_id = ?")) {
       statement.setString(1, table.location());
       statement.setString(2, clusterId);
       try (ResultSet result = statement.executeQuery()) {
         result.next();
-        recordEpoch(result.getLong(1));
+        recordToken(result.getLong(1), result.getLong(2));
       }
     }
   }

@@ -1,5 +1,7 @@
 package dev.keelson.systemtests.history;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multisets;
 import dev.keelson.systemtests.history.Event.TableRead;
 import dev.keelson.systemtests.history.Violation.Promise;
 import java.util.Collection;
@@ -24,7 +26,13 @@ final class ReadViolations {
     }
   }
 
-  List<Violation> listViolations() {
+  void checkNoLostRows(TableRead earlier, TableRead later) {
+    if (!earlier.rows().equals(later.rows())) {
+      checkEmpty(later, "lost rows", Multisets.difference(HashMultiset.create(earlier.rows()), HashMultiset.create(later.rows())));
+    }
+  }
+
+List<Violation> listViolations() {
     return List.copyOf(violationsByKey.values());
   }
 

@@ -1,5 +1,7 @@
 package dev.keelson.systemtests.history;
 
+import dev.keelson.systemtests.history.Event.ExpectedError;
+import dev.keelson.columnar.ErrorCode;
 import dev.keelson.api.client.ClientException;
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
@@ -82,6 +84,10 @@ final class RecordingClient {
             requestStatus(jobId, state == JobState.STOPPED ? client::stopJob : client::cancelJob));
   }
 
+  void expectError(String jobId, ErrorCode code) {
+    history.addEvent(new ExpectedError(history.getTimeMicros(), jobId, code));
+  }
+
   /** Returns the job's terminal read, whose state is null if the job does not exist. */
   StatusRead waitForEnd(String jobId) throws InterruptedException {
     return Retries.retryUntilPresent(
@@ -117,7 +123,7 @@ final class RecordingClient {
       error =
           status.error() == null
               ? String.join("; ", status.waitCauses())
-              : status.error().toString();
+              : status.error().code() + ": " + status.error().message();
     } catch (ClientException e) {
       if (e.getKind() != ClientException.Kind.INVALID_REQUEST) {
         return Optional.empty();

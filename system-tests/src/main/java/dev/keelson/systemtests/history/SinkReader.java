@@ -1,6 +1,6 @@
 package dev.keelson.systemtests.history;
 
-import dev.keelson.systemtests.history.Event.EpochRead;
+import dev.keelson.systemtests.history.Event.TokenRead;
 import dev.keelson.systemtests.history.Event.TableRead;
 import java.io.IOException;
 import java.sql.Connection;
@@ -10,14 +10,14 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Reads one table without Keelson's code, and records each state and epoch that it sees. */
+/** Reads one table without Keelson's code, and records each state and token that it sees. */
 abstract class SinkReader implements AutoCloseable {
   final History history;
   final SinkTable table;
   final Services services;
   final String clusterId;
   private volatile List<List<Long>> lastRows = List.of();
-  private volatile long lastEpoch;
+  private volatile long lastEpoch; private long lastAttempt;
 
   SinkReader(History history, SinkTable table, Services services, String clusterId) {
     this.history = history;
@@ -50,10 +50,8 @@ abstract class SinkReader implements AutoCloseable {
     lastRows = shared;
   }
 
-  final void recordEpoch(long epoch) {
-    if (epoch != lastEpoch) {
-      history.addEvent(new EpochRead(history.getTimeMicros(), table.name(), epoch));
-      lastEpoch = epoch;
+  final void recordToken(long epoch, long attempt) { if (epoch != lastEpoch || attempt != lastAttempt) {
+      history.addEvent(new TokenRead(history.getTimeMicros(), table.name(), epoch, attempt)); lastEpoch = epoch; lastAttempt = attempt;
     }
   }
 

@@ -15,7 +15,9 @@ import java.util.stream.Collectors;
  * @param location the URI of a Delta table, a topic, or the name of a PostgreSQL table
  */
 record SinkTable(String name, Connector connector, Schema schema, String location) {
-  enum Connector {
+  private static final String RECORD_ID_EXPRESSION = "CAST(regexp_extract(decode(record), '[0-9]{10}') AS BIGINT)";
+
+ enum Connector {
     DELTA,
     POSTGRES,
     KAFKA
@@ -29,10 +31,10 @@ record SinkTable(String name, Connector connector, Schema schema, String locatio
     TIMED_EVENTS,
     OPERATOR_TOTALS,
     FINAL_ROWS,
-    LATE_EVENTS
+    LATE_EVENTS, ACCEPTED_EVENTS, REJECTED_EVENTS, SAMPLED_EVENTS, LEDGER
   }
 
-  /** Returns the columns that a reader selects; for late events, an expression of DuckDB. */
+  /** Returns the columns that a reader selects; for dead letters, expressions of DuckDB. */
   List<String> getColumnNames() {
     return switch (schema) {
       case BATCH_RESULTS -> BatchModel.COLUMNS;
@@ -42,7 +44,11 @@ record SinkTable(String name, Connector connector, Schema schema, String locatio
       case TIMED_EVENTS -> List.of("p", "id", "k", "t");
       case OPERATOR_TOTALS -> OperatorModel.COLUMNS;
       case FINAL_ROWS -> List.of("seconds", "g", "x", "y");
-      case LATE_EVENTS -> List.of("CAST(regexp_extract(decode(record), '[0-9]{10}') AS BIGINT)");
+      case LATE_EVENTS -> List.of(RECORD_ID_EXPRESSION);
+case ACCEPTED_EVENTS -> List.of("id", "accepted_id");
+case REJECTED_EVENTS -> List.of("CAST(starts_with(source_table, 'delta') AS INT)", RECORD_ID_EXPRESSION);
+case SAMPLED_EVENTS -> List.of("id");
+case LEDGER -> LedgerRow.COLUMNS;
     };
   }
 
@@ -67,9 +73,9 @@ record SinkTable(String name, Connector connector, Schema schema, String locatio
       case DEAD_LETTERS -> Content.DEAD_LETTERS;
       case OPERATOR_TOTALS -> Content.OPERATOR_TOTALS;
       case TIMED_EVENTS, FINAL_ROWS -> Content.FINAL_ROWS;
-      case LATE_EVENTS -> Content.LATE_EVENTS;
-    };
-  }
+      case LATE_EVENTS -> Content.LATE_EVENTS; case ACCEPTED_EVENTS -> Content.ACCEPTED_EVENTS; case REJECTED_EVENTS -> Content.REJECTED_EVENTS; case SAMPLED_EVENTS -> Content.SAMPLED_EVENTS; case LEDGER -> Content.LEDGER; }; }
+
+boolean hasDefaultRetention() { return schema == Schema.LEDGER; }
 
   /** Returns the table's rows in the form that {@link #getContent} defines. */
   List<List<Long>> summarizeRows(List<double[]> rows) {
@@ -83,8 +89,7 @@ record SinkTable(String name, Connector connector, Schema schema, String locatio
   Map<String, String> createOptions(Services services) {
     return new TreeMap<>(
         switch (connector) {
-          case DELTA ->
-              Map.of(
+          case DELTA -> hasDefaultRetention() ? Map.of("connector", "delta", "path", location) : Map.of(
                   "connector",
                   "delta",
                   "path",
@@ -119,7 +124,7 @@ record SinkTable(String name, Connector connector, Schema schema, String locatio
   }
 
   boolean holdsDeadLetters() {
-    return schema == Schema.DEAD_LETTERS || schema == Schema.LATE_EVENTS;
+    return schema == Schema.DEAD_LETTERS || schema == Schema.LATE_EVENTS || schema == Schema.REJECTED_EVENTS;
   }
 
   private String getConstraint() {
@@ -129,7 +134,7 @@ record SinkTable(String name, Connector connector, Schema schema, String locatio
       case TIMED_EVENTS ->
           ", WATERMARK FOR t AS t - INTERVAL '%d' SECOND"
               .formatted(TimedEvent.WATERMARK_DELAY_SECONDS);
-      default -> "";
+      case ACCEPTED_EVENTS -> " NOT NULL"; default -> "";
     };
   }
 
@@ -141,12 +146,14 @@ record SinkTable(String name, Connector connector, Schema schema, String locatio
     return "CREATE TABLE %s %s WITH (%s);\n"
         .formatted(
             name,
-            holdsDeadLetters() ? "" : columns,
+            holdsDeadLetters() ? "" : columns, formatOptions(services)); }
+
+String formatOptions(Services services) { return 
             createOptions(services).entrySet().stream()
                 .map(
                     option ->
                         "'%s' = '%s'"
                             .formatted(option.getKey(), option.getValue().replace("'", "''")))
-                .collect(Collectors.joining(", ")));
+                .collect(Collectors.joining(", "));
   }
 }

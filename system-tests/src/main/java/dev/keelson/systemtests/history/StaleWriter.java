@@ -30,14 +30,14 @@ final class StaleWriter {
     if (epoch < 0) {
       return;
     }
-    publishCommit(reader, new FencingToken(reader.clusterId, epoch));
+    publishCommit(reader, new FencingToken(reader.clusterId, epoch), "epoch");
     // With a cluster id of its own, the fence does not reject the cluster's publishers.
     try (SinkCommitter successor = createCommitter(reader, new FencingToken(CLUSTER_ID, 1, 2))) {
       successor.fenceTable();
     } catch (KeelsonException e) {
       return; // The sink is unavailable, so it may not have seen the successor.
     }
-    publishCommit(reader, new FencingToken(CLUSTER_ID, 1, 1));
+    publishCommit(reader, new FencingToken(CLUSTER_ID, 1, 1), "attempt");
   }
 
   private static SinkCommitter createCommitter(SinkReader reader, FencingToken token) {
@@ -59,7 +59,7 @@ final class StaleWriter {
     return new ConnectorRegistry(context).createSink(sink).createCommitter(token);
   }
 
-  private static void publishCommit(SinkReader reader, FencingToken token) {
+  private static void publishCommit(SinkReader reader, FencingToken token, String staleField) {
     String errorCode = null;
     try (SinkCommitter committer = createCommitter(reader, token)) {
       committer.publishCommit(new SinkCommit(UUID.randomUUID().toString(), 1, false, List.of()));
@@ -68,6 +68,6 @@ final class StaleWriter {
     }
     reader.history.addEvent(
         new StaleWrite(
-            reader.history.getTimeMicros(), reader.table.name(), token.epoch(), errorCode));
+            reader.history.getTimeMicros(), reader.table.name(), staleField, errorCode));
   }
 }

@@ -50,10 +50,7 @@ final class StreamChecker {
       eventCountsByMicros.put(append.startMicros(), model.getPartitionLength(append.eventCount()));
     }
     quiescenceMicros =
-        history.listEvents(Quiescence.class).stream()
-            .mapToLong(Quiescence::startMicros)
-            .min()
-            .orElse(Long.MAX_VALUE);
+        HistoryChecker.getQuiescenceMicros(history);
   }
 
   /** Returns the first violation of each kind per table. */

@@ -1,5 +1,6 @@
 package dev.keelson.systemtests.history;
 
+import java.util.Objects;
 import dev.keelson.api.client.JobState;
 import dev.keelson.systemtests.history.Event.Submission;
 import java.util.Random;
@@ -22,7 +23,7 @@ final class StreamClient {
   /** Starts the job, or ends it and resumes it at a random parallelism. */
   void restartJob(Random random) throws InterruptedException {
     if (jobId != null) {
-      endJob(random.nextBoolean() ? JobState.STOPPED : JobState.CANCELLED);
+      stopOrCancelJob(random);
       // The readers see the sinks without a job.
       Thread.sleep(1500);
     }
@@ -40,13 +41,19 @@ final class StreamClient {
         Submission.CONFLICT);
   }
 
-  void requestCancellation() throws InterruptedException {
+  StreamJob getJob() { return job; }
+
+String getJobId() { return Objects.requireNonNull(jobId, "the job has not started"); }
+
+void requestCancellation() throws InterruptedException {
     if (jobId != null) {
       client.endJob(jobId, JobState.CANCELLED);
     }
   }
 
-  void endJob(JobState state) throws InterruptedException {
+  void stopOrCancelJob(Random random) throws InterruptedException { endJob(random.nextBoolean() ? JobState.STOPPED : JobState.CANCELLED); }
+
+void endJob(JobState state) throws InterruptedException {
     if (jobId != null) {
       client.endJob(jobId, state);
       client.waitForEnd(jobId);

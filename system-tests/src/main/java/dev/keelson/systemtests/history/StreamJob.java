@@ -7,7 +7,13 @@ enum StreamJob {
   /** Updates the result of every {@link StreamQuery} at each checkpoint. */
   OPERATORS(-3),
   /** Appends windows and interval joins once they are final, and late events as dead letters. */
-  EVENT_TIME(-4);
+  EVENT_TIME(-4),
+  /** Appends to a table that batch jobs and another engine also append to and rewrite. */
+  LEDGER(-7),
+  /** Writes rows that its sinks reject, and has a dead-letter table for them. */
+  REJECTIONS(-8),
+  /** Has no dead-letter table, and a sink that {@link SinkRepairClient} breaks and repairs. */
+  REPAIRS(-9);
 
   private final long batchNumber;
 

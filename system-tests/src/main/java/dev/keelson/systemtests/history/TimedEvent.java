@@ -29,14 +29,16 @@ record TimedEvent(int partition, long id, long key, long seconds) {
       DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss", Locale.ROOT).withZone(ZoneOffset.UTC);
 
   static TimedEvent create(int partition, long index) {
-    long id = FIRST_ID + index * StreamModel.PARTITION_COUNT + partition;
+    long id = getId(partition, index);
     SplittableRandom random = new SplittableRandom(id);
     long key = index + random.nextInt(8);
     int disorderSeconds = isDelayed(id) ? random.nextInt(50, 300) * 2 : random.nextInt(3) * 2;
     return new TimedEvent(partition, id, key, getNominalSeconds(index) - disorderSeconds);
   }
 
-  /** Returns the events of a prefix of each partition. */
+  static long getId(int partition, long index) { return FIRST_ID + index * StreamModel.PARTITION_COUNT + partition; }
+
+/** Returns the events of a prefix of each partition. */
   static List<TimedEvent> listEvents(List<Long> prefixLengths) {
     List<TimedEvent> events = new ArrayList<>();
     for (int partition = 0; partition < prefixLengths.size(); partition++) {

@@ -214,10 +214,11 @@ public final class SoakCommand implements Callable<Integer> {
     // A disk image of a worker with a batch job's shuffle files would not fit in this process.
     List<WorkerNemesis.Kind> workerFaults = new ArrayList<>(List.of(WorkerNemesis.Kind.values()));
     workerFaults.remove(WorkerNemesis.Kind.ROLL_BACK_WORKER_DISK);
-    Random seeds = new Random(seed);
+    // These need a Kafka sink.
+ workerFaults.removeAll(List.of(WorkerNemesis.Kind.PAUSE_PUBLISHER, WorkerNemesis.Kind.KILL_PUBLISHER)); Random seeds = new Random(seed);
     return Stream.of(
             new MasterNemesis(cluster, client, List.of(MasterNemesis.Kind.values()), longLivedIds),
-            new WorkerNemesis(cluster, workerFaults, longLivedIds, _ -> {}),
+            new WorkerNemesis(cluster, workerFaults, longLivedIds, null, _ -> {}),
             new ServerNemesis(kafka, null))
         .map(nemesis -> startNemesis(nemesis, new Random(seeds.nextLong())))
         .toList();

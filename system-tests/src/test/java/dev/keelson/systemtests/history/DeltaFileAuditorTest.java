@@ -11,7 +11,7 @@ final class DeltaFileAuditorTest {
   private static final long SECOND_MICROS = 1_000_000;
   private static final long END_MICROS = 500 * SECOND_MICROS;
 
-  private final DeltaFileAuditor auditor = new DeltaFileAuditor();
+  private final DeltaFileAuditor auditor = new DeltaFileAuditor(DeltaFileAuditor.RETENTION);
 
   @BeforeEach
   void addLog() {

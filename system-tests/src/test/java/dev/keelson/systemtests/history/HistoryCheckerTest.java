@@ -1,5 +1,7 @@
 package dev.keelson.systemtests.history;
 
+import dev.keelson.systemtests.history.Event.ExpectedError;
+import dev.keelson.columnar.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.api.client.JobState;
@@ -10,7 +12,7 @@ import dev.keelson.systemtests.history.Event.Content;
 import dev.keelson.systemtests.history.Event.DeltaAudit;
 import dev.keelson.systemtests.history.Event.Drain;
 import dev.keelson.systemtests.history.Event.EndRequest;
-import dev.keelson.systemtests.history.Event.EpochRead;
+import dev.keelson.systemtests.history.Event.TokenRead;
 import dev.keelson.systemtests.history.Event.Outcome;
 import dev.keelson.systemtests.history.Event.Quiescence;
 import dev.keelson.systemtests.history.Event.StaleWrite;
@@ -65,9 +67,9 @@ final class HistoryCheckerTest {
           readDeadLetters(95, 0, 998),
           new EndRequest(100, "job-4", JobState.STOPPED),
           readStatus(110, "job-4", JobState.STOPPED),
-          new EpochRead(10, "left", 1),
-          new EpochRead(20, "left", 3),
-          new StaleWrite(30, "left", 2, "STALE_EPOCH"),
+          new TokenRead(10, "left", 1, 1),
+          new TokenRead(20, "left", 3, 1),
+          new StaleWrite(30, "left", "epoch", "STALE_EPOCH"),
           new Submission(
               60, 61, "second job", Submission.CONFLICT, Outcome.INVALID, "SINK_CONFLICT"),
           readRows(60, "operators", Content.OPERATOR_TOTALS, computeOperatorTotals(30, 20, 25, 40)),
@@ -150,8 +152,9 @@ final class HistoryCheckerTest {
             "conflicts with job job-1",
             new Submission(60, 61, "first", 0, Outcome.ACKNOWLEDGED, "job-5"),
             readStatus(70, "job-5", JobState.SUCCEEDED)),
-        createAnomaly(Promise.FENCING, "follows epoch 3", new EpochRead(30, "left", 2)),
-        createAnomaly(Promise.FENCING, "was applied", new StaleWrite(40, "left", 2, null)),
+        createAnomaly(Promise.FENCING, "follows epoch 3", new TokenRead(30, "left", 2, 1)),
+        createAnomaly(Promise.FENCING, "follows epoch 3, attempt 1", new TokenRead(30, "left", 3, 0)),
+createAnomaly(Promise.COMPLETION, "No client requested", otherJob, new ExpectedError(62, "job-5", ErrorCode.SINK_CONFLICT), new StatusRead(70, 71, "job-5", JobState.FAILED, "ROW_REJECTED: too long")), createAnomaly(Promise.FENCING, "was applied", new StaleWrite(40, "left", "epoch", null)),
         createAnomaly(
             Promise.EXACTLY_ONCE,
             "over a prefix",

@@ -1,0 +1,90 @@
+package dev.keelson.systemtests.history;
+
+import java.time.Duration;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.systemtests.nemesis.FaultQueue;
+import dev.keelson.api.client.JobState;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import dev.keelson.systemtests.nemesis.Retries;
+import java.sql.SQLException;
+import java.sql.Connection;
+import java.sql.Statement;
+
+/** Breaks the PostgreSQL sink of {@link StreamJob#REPAIRS}, and repairs it only after the job has ended. */
+final class SinkRepairClient {
+  private static final Duration REJECTION_TIMEOUT = Duration.ofSeconds(10);
+
+  private enum SinkFault { CONSTRAINT, CONSTRAINT_DURING_RESUME, LOCK }
+
+  private final RecordingClient client;
+  private final StreamClient stream;
+  private final Services services;
+  private final String tableName;
+  private final FaultQueue<SinkFault> faults = new FaultQueue<>(List.of(SinkFault.values()));
+
+  SinkRepairClient(RecordingClient client, StreamClient stream, Workload workload) {
+    this.client = client;
+    this.stream = stream;
+    services = workload.getServices();
+    tableName = workload.getRepairedTable().location();
+  }
+
+  /** Returns when the job has ended and its sink is repaired. */
+  void endJobWithBrokenSink(Random random) throws InterruptedException, SQLException {
+    SinkFault fault = faults.drawFault(random);
+    if (fault == SinkFault.LOCK) {
+      // This mode blocks writers but not readers.
+      try (Connection _ = executeSql("BEGIN; LOCK TABLE %s IN EXCLUSIVE MODE".formatted(tableName))) {
+        Thread.sleep(random.nextInt(1000, 4000));
+        stream.stopOrCancelJob(random);
+      }
+      return;
+    }
+    String dropStatement = "ALTER TABLE %s DROP CONSTRAINT IF EXISTS acceptance".formatted(tableName);
+    client.expectError(stream.getJobId(), ErrorCode.ROW_REJECTED);
+    executeSql("%s, ADD CONSTRAINT acceptance CHECK (%s) NOT VALID".formatted(dropStatement, SampledEvents.ACCEPTANCE_CONDITION)).close();
+    waitForRejection(random);
+    if (fault == SinkFault.CONSTRAINT_DURING_RESUME) {
+      stream.restartJob(random);
+      client.expectError(stream.getJobId(), ErrorCode.ROW_REJECTED);
+      waitForRejection(random);
+    }
+    executeSql(dropStatement).close();
+  }
+
+  /** Other faults or the end of the input can withhold the rejected row, so this also ends the job. */
+  private void waitForRejection(Random random) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + REJECTION_TIMEOUT.toNanos();
+    while (System.nanoTime() - deadlineNanos < 0 && client.pollJob(stream.getJobId()).filter(read -> read.state() == JobState.FAILED).isEmpty()) {
+      Thread.sleep(100);
+    }
+    stream.stopOrCancelJob(random);
+  }
+
+  /** Repeats {@code sql} during an outage of the server, and returns its open connection. */
+  private Connection executeSql(String sql) throws InterruptedException {
+    return Retries.retryUntilPresent("the statement " + sql, () -> {
+      try {
+        return Optional.of(executeOnNewConnection(sql));
+      } catch (SQLException e) {
+        if (PostgresReader.isOutage(e)) {
+          return Optional.empty();
+        }
+        throw new IllegalStateException("The statement %s failed".formatted(sql), e);
+      }
+    });
+  }
+
+  private Connection executeOnNewConnection(String sql) throws SQLException {
+    Connection connection = services.openConnection();
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+      return connection;
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
+    }
+  }
+}

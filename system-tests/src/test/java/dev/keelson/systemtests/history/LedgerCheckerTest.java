@@ -1,0 +1,125 @@
+package dev.keelson.systemtests.history;
+
+import dev.keelson.systemtests.history.Event.TableRead;
+import dev.keelson.systemtests.history.Event.FileRemoval;
+import dev.keelson.systemtests.history.Event.LedgerWrite;
+import dev.keelson.systemtests.history.Event.Content;
+import java.util.ArrayList;
+import org.junit.jupiter.api.BeforeEach;
+import dev.keelson.api.client.JobState;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Each test starts with the rows of append 1. */
+final class LedgerCheckerTest {
+  private final History history = new History();
+
+  @BeforeEach
+  void appendFirstRows() {
+    addWrite(0, 1, false, JobState.SUCCEEDED);
+    addVersion(5, new AppendedRows(1, 0, 0));
+  }
+
+  @Test
+  void acceptsRewriteThatKeepsConcurrentAppend() {
+    addConcurrentAppendAndRewrite(20);
+    addVersion(26, new AppendedRows(1, 1, 3), new AppendedRows(2, 0, 0));
+
+    assertThat(new LedgerChecker(history).findViolations()).isEmpty();
+  }
+
+  @Test
+  void rejectsRewriteThatErasesConcurrentAppend() {
+    addConcurrentAppendAndRewrite(20);
+    addVersion(26, new AppendedRows(1, 1, 3));
+
+    assertViolation("lost rows");
+  }
+
+  @Test
+  void rejectsRewriteThatSkipsEarlierAppend() {
+    addConcurrentAppendAndRewrite(25);
+    addVersion(26, new AppendedRows(1, 1, 3), new AppendedRows(2, 0, 0));
+
+    assertViolation("a later rewrite skipped");
+  }
+
+  @Test
+  void rejectsLostUpdate() {
+    addWrite(20, 2, true, JobState.SUCCEEDED);
+    addWrite(20, 3, true, JobState.SUCCEEDED);
+    addVersion(22, new AppendedRows(1, 1, 2));
+    addVersion(24, new AppendedRows(1, 1, 3));
+
+    assertViolation("lost an update");
+  }
+
+  @Test
+  void rejectsRepeatedRewrite() {
+    addWrite(20, 2, true, JobState.SUCCEEDED);
+    addVersion(22, new AppendedRows(1, 1, 2));
+    addVersion(24, new AppendedRows(1, 2, 2));
+
+    assertViolation("for the second time");
+  }
+
+  @Test
+  void rejectsDuplicateRows() {
+    addVersion(22, new AppendedRows(1, 0, 0), new AppendedRows(1, 0, 0));
+
+    assertViolation("duplicate rows");
+  }
+
+  @Test
+  void rejectsCancelledWriteThatIsVisible() {
+    addWrite(20, 2, true, JobState.CANCELLED);
+    addVersion(22, new AppendedRows(1, 1, 2));
+
+    assertViolation("did not succeed");
+  }
+
+  @Test
+  void rejectsSuccessfulWriteWithoutEffect() {
+    addWrite(20, 2, true, JobState.SUCCEEDED);
+    addVersion(40, new AppendedRows(1, 0, 0));
+
+    assertViolation("lacks a write");
+  }
+
+  @Test
+  void acceptsConflictOnlyWithConcurrentRemoval() {
+    addWrite(20, 2, true, JobState.FAILED);
+    history.addEvent(new FileRemoval(10, 11, "OPTIMIZE"));
+    assertViolation("no conflicting writer");
+
+    history.addEvent(new FileRemoval(25, 26, "OPTIMIZE"));
+    assertThat(new LedgerChecker(history).findViolations()).isEmpty();
+  }
+
+  private void addConcurrentAppendAndRewrite(long rewriteStartMicros) {
+    addWrite(20, 2, false, JobState.SUCCEEDED);
+    addWrite(rewriteStartMicros, 3, true, JobState.SUCCEEDED);
+    addVersion(22, new AppendedRows(1, 0, 0), new AppendedRows(2, 0, 0));
+  }
+
+  private void addWrite(long startMicros, long number, boolean isRewrite, JobState state) {
+    history.addEvent(new LedgerWrite(startMicros, startMicros + 10, number, isRewrite, false, state));
+  }
+
+  private void addVersion(long micros, AppendedRows... appends) {
+    List<List<Long>> rows = new ArrayList<>();
+    for (AppendedRows append : appends) {
+      for (LedgerRow row : LedgerRow.listAppendedRows(append.number())) {
+        rows.add(new LedgerRow(append.number(), row.id(), append.rewriteCount(), append.rewriteNumber()).toValues());
+      }
+    }
+    history.addEvent(new TableRead(micros, micros + 1, "ledger", Content.LEDGER, "", rows));
+  }
+
+  private void assertViolation(String expectedText) {
+    assertThat(new LedgerChecker(history).findViolations()).singleElement().asString().contains(expectedText);
+  }
+
+  private record AppendedRows(long number, long rewriteCount, long rewriteNumber) {}
+}
