@@ -49,7 +49,7 @@ public final class DeltaConnector implements Connector {
             options.format,
             layout,
             sink.getMode(),
-            keyIndexes,
+            keyIndexes, table.getNotNullColumnsList(),
             options.retention,
             sink.getReadSet()));
   }

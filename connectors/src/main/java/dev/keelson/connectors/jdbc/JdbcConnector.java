@@ -54,7 +54,7 @@ public final class JdbcConnector implements Connector {
             options.database,
             options.tableName,
             columns,
-            table.getMaxLengthsMap(),
+            table.getMaxLengthsMap(), table.getNotNullColumnsList(),
             keyIndexes,
             hasNullableKey,
             sink.getMode(),

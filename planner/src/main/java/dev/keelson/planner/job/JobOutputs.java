@@ -222,9 +222,10 @@ final class JobOutputs {
     for (Sink sink : sinks.values()) {
       TableDefinition table = sink.getDefinition().getTable();
       LogicalNode rows = sink.node().getInput(0);
-      // The database rejects a stream's over-long value itself, which makes it a dead letter.
-      boolean checksLengths =
-          !(isStream && table.getOptionsOrDefault("connector", "").equals("jdbc"));
+      // These sinks reject a stream's row themselves, which makes it a dead letter.
+String connector = table.getOptionsOrDefault("connector", "");
+boolean checksLengths = !(isStream && connector.equals("jdbc"));
+boolean checksNulls = !(isStream && Set.of("jdbc", "delta").contains(connector));
       List<Expression> checks = new ArrayList<>();
       for (int index = 0; index < table.getColumnsCount(); index++) {
         String name = table.getColumns(index).getName();
@@ -237,7 +238,7 @@ final class JobOutputs {
                   Expressions.createLiteral(table.getMaxLengthsOrThrow(name), Expressions.INTEGER),
                   Expressions.createString(table.getName() + "." + name)));
         }
-        if (table.getNotNullColumnsList().contains(name)) {
+        if (checksNulls && table.getNotNullColumnsList().contains(name)) {
           checks.add(
               Expressions.createCall(
                   BuiltInScalar.REQUIRE_NOT_NULL,

@@ -1,5 +1,6 @@
 package dev.keelson.connectors.delta.publish;
 
+import java.util.ArrayList;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -56,10 +57,9 @@ final class CommitAttempt implements AutoCloseable {
         definesSchema()
             ? target.layout()
             : DeltaCompatibility.resolveLayout(snapshot, target.layout(), allowsOmittedColumns);
-    constraints =
-        new RowConstraints(
-            target,
-            definesSchema() ? List.of() : DeltaCompatibility.listNotNullColumns(snapshot),
+    List<String> notNullColumns = new ArrayList<>(target.notNullColumns());
+if (!definesSchema()) { notNullColumns.addAll(DeltaCompatibility.listNotNullColumns(snapshot)); }
+constraints = new RowConstraints(target, notNullColumns,
             omitsRejectedRows);
     replacedFiles = new ReplacedFiles(target, log, mode);
   }

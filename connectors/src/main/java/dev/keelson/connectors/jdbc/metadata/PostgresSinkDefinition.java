@@ -13,7 +13,7 @@ public record PostgresSinkDefinition(
     PostgresDatabase database,
     String tableName,
     List<Field> columns,
-    Map<String, Integer> maxLengths,
+    Map<String, Integer> maxLengths, List<String> notNullColumns,
     List<Integer> keyIndexes,
     boolean hasNullableKey,
     SinkDefinition.Mode mode,

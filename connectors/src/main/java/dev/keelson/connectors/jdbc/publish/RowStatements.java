@@ -107,9 +107,10 @@ final class RowStatements {
           || column.field().type().kind() == TypeKind.VARBINARY) {
         checkStrings(column, rows.getBytesColumn(column.index()));
       }
-      if (isUpsert
-          && keys.contains(column)
-          && IntStream.range(0, rows.getRowCount()).anyMatch(rows.getColumn(column.index())::isNull)
+      if (sink.notNullColumns().contains(column.field().name()) && hasNull(rows, column)) {
+ throw createRejection("column %s is declared NOT NULL, but the job writes NULL to it".formatted(column.name()));
+}
+if (isUpsert && keys.contains(column) && hasNull(rows, column)
           && !hasNullsNotDistinctKey()) {
         throw createRejection(
             "the key column %s is NULL; replace the table's key with UNIQUE NULLS NOT DISTINCT (%s) on nullable columns, or use COALESCE in the query"
@@ -124,7 +125,9 @@ final class RowStatements {
     }
   }
 
-  /** The script's declared length also applies if the table's column has none. */
+  private static boolean hasNull(RowBatch rows, TargetColumn column) { return IntStream.range(0, rows.getRowCount()).anyMatch(rows.getColumn(column.index())::isNull); }
+
+/** The script's declared length also applies if the table's column has none. */
   private void checkStrings(TargetColumn column, BytesColumn strings) {
     boolean isText = column.field().type().kind() == TypeKind.VARCHAR;
     int maxLength = sink.maxLengths().getOrDefault(column.field().name(), Integer.MAX_VALUE);
