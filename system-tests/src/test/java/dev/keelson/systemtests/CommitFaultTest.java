@@ -418,7 +418,8 @@ class CommitFaultTest {
     breakpoint.dropConnection();
   }
 
-  private static void restartWorkersAt(Breakpoint breakpoint) throws IOException, InterruptedException {
+  private static void restartWorkersAt(Breakpoint breakpoint)
+      throws IOException, InterruptedException {
     breakpoint.waitUntilReached();
     cluster.killNodes(List.of("worker-1", "worker-2"));
     breakpoint.dropConnection();

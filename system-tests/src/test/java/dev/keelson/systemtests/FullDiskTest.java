@@ -108,7 +108,9 @@ class FullDiskTest extends ServiceClusterFixture {
         .contains(disks.get("worker-1").getErrorMessage(), "The job needs about");
   }
 
-  /** The job may free enough space by deleting the outputs that it has read, so it can also succeed. */
+  /**
+   * The job may free enough space by deleting the outputs that it has read, so it can also succeed.
+   */
   @Test
   void batchJobWithoutCheckpointsIsExactOrNamesTheCauseWhenAllDisksAreFull() throws Exception {
     BlockedJob job = new BlockedJob(cluster, declarations, directory, "off");
@@ -119,7 +121,7 @@ class FullDiskTest extends ServiceClusterFixture {
     job.unblockLastStage();
 
     JobStatus status = client.waitForJob(job.getStatus().id(), _ -> {});
-    System.out.println("OUTCOME " + status.error());
+
     if (status.error() == null) {
       job.finishJob();
     } else {

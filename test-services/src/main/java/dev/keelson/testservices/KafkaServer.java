@@ -102,9 +102,13 @@ public final class KafkaServer implements AutoCloseable {
   }
 
   /** Freezes the broker's process. Its connections stay open. */
-  public void pause() throws IOException { process.sendSignal("STOP"); }
+  public void pause() throws IOException {
+    process.sendSignal("STOP");
+  }
 
-  public void resume() throws IOException { process.sendSignal("CONT"); }
+  public void resume() throws IOException {
+    process.sendSignal("CONT");
+  }
 
   /** Kills the broker and keeps its data. */
   public void kill() {

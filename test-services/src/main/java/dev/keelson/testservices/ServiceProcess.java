@@ -82,7 +82,9 @@ final class ServiceProcess implements AutoCloseable {
   void sendSignal(String signalName) throws IOException {
     Process running = process;
     if (running != null && running.isAlive()) {
-      launch(List.of("sh", "-c", "kill -s %s %d".formatted(signalName, running.pid())), Map.of()).onExit().join();
+      launch(List.of("sh", "-c", "kill -s %s %d".formatted(signalName, running.pid())), Map.of())
+          .onExit()
+          .join();
     }
   }
 

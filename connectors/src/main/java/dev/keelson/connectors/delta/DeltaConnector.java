@@ -49,7 +49,8 @@ public final class DeltaConnector implements Connector {
             options.format,
             layout,
             sink.getMode(),
-            keyIndexes, table.getNotNullColumnsList(),
+            keyIndexes,
+            table.getNotNullColumnsList(),
             options.retention,
             sink.getReadSet()));
   }

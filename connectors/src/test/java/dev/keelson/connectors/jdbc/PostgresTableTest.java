@@ -274,11 +274,21 @@ class PostgresTableTest {
 
   @Test
   void rejectsNullInDeclaredNotNullColumnButNotInDeletion() {
-    TableDefinition table = defineTable(COLUMNS, "id").toBuilder().addNotNullColumns("name").build();
+    TableDefinition table =
+        defineTable(COLUMNS, "id").toBuilder().addNotNullColumns("name").build();
 
-    List<RejectedRow> rejectedRows = publishUpserts(table, 1, List.of(createRow(1L, "a", false), createRow(2L, null, false), createRow(3L, null, true)));
+    List<RejectedRow> rejectedRows =
+        publishUpserts(
+            table,
+            1,
+            List.of(
+                createRow(1L, "a", false), createRow(2L, null, false), createRow(3L, null, true)));
 
-    assertThat(rejectedRows).extracting(RejectedRow::reason).singleElement().asString().contains("NOT NULL");
+    assertThat(rejectedRows)
+        .extracting(RejectedRow::reason)
+        .singleElement()
+        .asString()
+        .contains("NOT NULL");
     assertThat(tables.readRows(table)).containsExactly(createRow(1L, "a"));
   }
 

@@ -223,9 +223,9 @@ final class JobOutputs {
       TableDefinition table = sink.getDefinition().getTable();
       LogicalNode rows = sink.node().getInput(0);
       // These sinks reject a stream's row themselves, which makes it a dead letter.
-String connector = table.getOptionsOrDefault("connector", "");
-boolean checksLengths = !(isStream && connector.equals("jdbc"));
-boolean checksNulls = !(isStream && Set.of("jdbc", "delta").contains(connector));
+      String connector = table.getOptionsOrDefault("connector", "");
+      boolean checksLengths = !(isStream && connector.equals("jdbc"));
+      boolean checksNulls = !(isStream && Set.of("jdbc", "delta").contains(connector));
       List<Expression> checks = new ArrayList<>();
       for (int index = 0; index < table.getColumnsCount(); index++) {
         String name = table.getColumns(index).getName();

@@ -21,12 +21,15 @@ final class DeltaFileAuditor {
   /** The cleanup runs at a checkpoint of the log, and a failover may skip one. */
   private static final int MAX_CLEANUP_VERSION_COUNT = 300;
 
-  private final Duration retention; private final Map<String, Long> removalMicrosByUri = new HashMap<>();
+  private final Duration retention;
+  private final Map<String, Long> removalMicrosByUri = new HashMap<>();
   private final List<Long> versionMicros = new ArrayList<>();
 
-  DeltaFileAuditor(Duration retention) { this.retention = retention; }
+  DeltaFileAuditor(Duration retention) {
+    this.retention = retention;
+  }
 
- void addVersion(long micros) {
+  void addVersion(long micros) {
     versionMicros.add(micros);
   }
 

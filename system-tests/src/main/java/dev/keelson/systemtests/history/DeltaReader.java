@@ -1,8 +1,5 @@
 package dev.keelson.systemtests.history;
 
-import dev.keelson.systemtests.history.Event.FileRemoval;
-import dev.keelson.systemtests.history.Event.Content;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,6 +7,8 @@ import dev.keelson.api.client.ApiJson;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.storage.ObjectMetadata;
+import dev.keelson.systemtests.history.Event.Content;
+import dev.keelson.systemtests.history.Event.FileRemoval;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -17,6 +16,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +39,11 @@ final class DeltaReader extends SinkReader {
       throws SQLException {
     super(history, table, services, clusterId);
     this.temporaryFile = temporaryFile;
-    auditor = new DeltaFileAuditor(table.hasDefaultRetention() ? DeltaFileAuditor.DEFAULT_RETENTION : DeltaFileAuditor.RETENTION);
+    auditor =
+        new DeltaFileAuditor(
+            table.hasDefaultRetention()
+                ? DeltaFileAuditor.DEFAULT_RETENTION
+                : DeltaFileAuditor.RETENTION);
     duckDb = openDuckDb();
   }
 
@@ -53,15 +57,19 @@ final class DeltaReader extends SinkReader {
     return DriverManager.getConnection("jdbc:duckdb:", properties);
   }
 
-  static String getCommitUri(String tableUri, long version) { return "%s/_delta_log/%020d.json".formatted(tableUri, version); }
+  static String getCommitUri(String tableUri, long version) {
+    return "%s/_delta_log/%020d.json".formatted(tableUri, version);
+  }
 
-static List<JsonNode> parseActions(byte[] commit) throws IOException {
- List<JsonNode> actions = new ArrayList<>();
- for (String line : new String(commit, UTF_8).lines().toList()) { actions.add(ApiJson.decode(line.getBytes(UTF_8), JsonNode.class)); }
- return actions;
-}
+  static List<JsonNode> parseActions(byte[] commit) throws IOException {
+    List<JsonNode> actions = new ArrayList<>();
+    for (String line : new String(commit, UTF_8).lines().toList()) {
+      actions.add(ApiJson.decode(line.getBytes(UTF_8), JsonNode.class));
+    }
+    return actions;
+  }
 
-@Override
+  @Override
   void readTable() throws IOException, SQLException {
     long startMicros = history.getTimeMicros();
     try {
@@ -95,25 +103,32 @@ static List<JsonNode> parseActions(byte[] commit) throws IOException {
 
   private boolean applyNextVersion() throws IOException, SQLException {
     Optional<byte[]> commit =
-        services
-            .store()
-            .readObject(getCommitUri(table.location(), nextVersion));
+        services.store().readObject(getCommitUri(table.location(), nextVersion));
     if (commit.isEmpty()) {
       return false;
     }
-    Map<String, Long> transactionVersions = new HashMap<>(); String operation = ""; boolean removesFiles = false; for (JsonNode action : parseActions(commit.get())) {
+    Map<String, Long> transactionVersions = new HashMap<>();
+    String operation = "";
+    boolean removesFiles = false;
+    for (JsonNode action : parseActions(commit.get())) {
       if (action.has("add")) {
         String uri = resolvePath(action.at("/add/path"));
         rowsByUri.put(uri, readDataFile(uri));
       } else if (action.has("remove")) {
         String uri = resolvePath(action.at("/remove/path"));
-        rowsByUri.remove(uri); removesFiles = true;
+        rowsByUri.remove(uri);
+        removesFiles = true;
         auditor.addRemoval(uri, history.getTimeMicros());
       } else if (action.has("txn")) {
-        transactionVersions.put(action.at("/txn/appId").asText(), action.at("/txn/version").asLong());
+        transactionVersions.put(
+            action.at("/txn/appId").asText(), action.at("/txn/version").asLong());
       } else if (action.has("commitInfo")) {
-        operation = action.at("/commitInfo/engineInfo").asText() + " " + action.at("/commitInfo/operation").asText();
-      } }
+        operation =
+            action.at("/commitInfo/engineInfo").asText()
+                + " "
+                + action.at("/commitInfo/operation").asText();
+      }
+    }
     Long epoch = transactionVersions.get("keelson/v1/epoch/" + clusterId);
     if (epoch != null) {
       recordToken(epoch, transactionVersions.getOrDefault("keelson/v1/attempt/" + clusterId, 0L));

@@ -1,7 +1,7 @@
 package dev.keelson.systemtests.history;
 
-import dev.keelson.columnar.ErrorCode;
 import dev.keelson.api.client.JobState;
+import dev.keelson.columnar.ErrorCode;
 import dev.keelson.systemtests.nemesis.WorkerDrain;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +67,9 @@ sealed interface Event {
     /** A batch job that makes a {@link LedgerWrite}. */
     static final long LEDGER = -6;
 
-    boolean isBatchJob() { return batchNumber >= QUERY || batchNumber == LEDGER; }
+    boolean isBatchJob() {
+      return batchNumber >= QUERY || batchNumber == LEDGER;
+    }
   }
 
   /** A request that is about to be sent, and ends the job as {@code state} if it takes effect. */
@@ -75,8 +77,11 @@ sealed interface Event {
 
   /** A response about an acknowledged job. {@code state} is null if the job was not found. */
   record StatusRead(
-      long startMicros, long endMicros, String jobId, @Nullable JobState state, String error) implements Event {
-    boolean hasErrorCode(ErrorCode code) { return error.startsWith(code + ": "); }
+      long startMicros, long endMicros, String jobId, @Nullable JobState state, String error)
+      implements Event {
+    boolean hasErrorCode(ErrorCode code) {
+      return error.startsWith(code + ": ");
+    }
   }
 
   /** From {@code startMicros}, the workload gives the job a reason to fail with {@code code}. */
@@ -89,7 +94,14 @@ sealed interface Event {
    * @param isExternal whether the {@link ExternalDeltaWriter} made it instead of a job
    * @param state {@code SUCCEEDED}, {@code CANCELLED}, or {@code FAILED} after a conflict
    */
-  record LedgerWrite(long startMicros, long endMicros, long number, boolean isRewrite, boolean isExternal, JobState state) implements Event {}
+  record LedgerWrite(
+      long startMicros,
+      long endMicros,
+      long number,
+      boolean isRewrite,
+      boolean isExternal,
+      JobState state)
+      implements Event {}
 
   /** A version of the ledger that removes data files. */
   record FileRemoval(long startMicros, long endMicros, String operation) implements Event {}

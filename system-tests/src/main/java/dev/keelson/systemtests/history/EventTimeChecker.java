@@ -88,8 +88,6 @@ final class EventTimeChecker {
         read.rows().stream().filter(row -> !TimedEvent.isDelayed(row.getFirst())).toList());
   }
 
-  
-
   /** The reads of a table only grow, so the last one has every row that was ever visible. */
   private void checkFinalRows(List<TableRead> reads, Multiset<List<Long>> expectedRows) {
     if (reads.isEmpty()) {

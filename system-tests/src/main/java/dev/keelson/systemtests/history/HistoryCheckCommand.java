@@ -1,7 +1,5 @@
 package dev.keelson.systemtests.history;
 
-import java.util.ArrayList;
-import dev.keelson.systemtests.nemesis.PublisherFaults;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.api.client.KeelsonClient;
@@ -20,6 +18,7 @@ import dev.keelson.systemtests.history.Event.Drain;
 import dev.keelson.systemtests.nemesis.InjectedFault;
 import dev.keelson.systemtests.nemesis.MasterNemesis;
 import dev.keelson.systemtests.nemesis.Nemesis;
+import dev.keelson.systemtests.nemesis.PublisherFaults;
 import dev.keelson.systemtests.nemesis.ServerNemesis;
 import dev.keelson.systemtests.nemesis.WorkerDrain;
 import dev.keelson.systemtests.nemesis.WorkerNemesis;
@@ -31,6 +30,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -117,10 +117,16 @@ public final class HistoryCheckCommand implements Callable<Integer> {
       description = "The faults of the local masters.")
   private List<MasterNemesis.Kind> masterFaults = List.of(MasterNemesis.Kind.values());
 
-  @Option(names = "--no-master-faults", description = "Keep one epoch, so that only attempt numbers fence publishers.")
+  @Option(
+      names = "--no-master-faults",
+      description = "Keep one epoch, so that only attempt numbers fence publishers.")
   private boolean skipMasterFaults;
 
-  @Option(names = "--worker-faults", split = ",", paramLabel = "KIND", description = "The faults of the local workers.")
+  @Option(
+      names = "--worker-faults",
+      split = ",",
+      paramLabel = "KIND",
+      description = "The faults of the local workers.")
   private List<WorkerNemesis.Kind> workerFaults = List.of(WorkerNemesis.Kind.values());
 
   @Option(
@@ -232,8 +238,19 @@ public final class HistoryCheckCommand implements Callable<Integer> {
     if (cluster == null || skipFaults) {
       return List.of(random -> drainWorkerOnce(client, drainListener, random));
     }
-    List<Nemesis> nemeses = new ArrayList<>(); if (!skipMasterFaults) { nemeses.add(new MasterNemesis(cluster, client, masterFaults, Set.of())); } nemeses.add(
-        new WorkerNemesis(cluster, workerFaults, Set.of(), kafka == null ? null : new PublisherFaults(cluster, client, kafka), drainListener)); nemeses.add(new ServerNemesis(kafka, postgres)); return nemeses;
+    List<Nemesis> nemeses = new ArrayList<>();
+    if (!skipMasterFaults) {
+      nemeses.add(new MasterNemesis(cluster, client, masterFaults, Set.of()));
+    }
+    nemeses.add(
+        new WorkerNemesis(
+            cluster,
+            workerFaults,
+            Set.of(),
+            kafka == null ? null : new PublisherFaults(cluster, client, kafka),
+            drainListener));
+    nemeses.add(new ServerNemesis(kafka, postgres));
+    return nemeses;
   }
 
   private Optional<InjectedFault> drainWorkerOnce(

@@ -1,14 +1,14 @@
 package dev.keelson.systemtests.history;
 
-import dev.keelson.systemtests.history.Event.Quiescence;
-import dev.keelson.systemtests.history.Event.TokenRead;
 import dev.keelson.systemtests.history.Event.AccessProbe;
 import dev.keelson.systemtests.history.Event.ClientFailure;
 import dev.keelson.systemtests.history.Event.Content;
 import dev.keelson.systemtests.history.Event.DeltaAudit;
 import dev.keelson.systemtests.history.Event.Drain;
+import dev.keelson.systemtests.history.Event.Quiescence;
 import dev.keelson.systemtests.history.Event.StaleWrite;
 import dev.keelson.systemtests.history.Event.TableRead;
+import dev.keelson.systemtests.history.Event.TokenRead;
 import dev.keelson.systemtests.history.Violation.Promise;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -30,7 +30,8 @@ final class HistoryChecker {
     violations.addAll(StreamChecker.createOperatorChecker(history, jobs).findViolations());
     violations.addAll(new EventTimeChecker(history).findViolations());
     violations.addAll(new RejectionChecker(history).findViolations());
-violations.addAll(new LedgerChecker(history).findViolations()); checkOperations(history, violations);
+    violations.addAll(new LedgerChecker(history).findViolations());
+    checkOperations(history, violations);
     checkQueries(history, violations);
     checkFencing(history, violations);
     for (ClientFailure failure : history.listEvents(ClientFailure.class)) {
@@ -40,9 +41,14 @@ violations.addAll(new LedgerChecker(history).findViolations()); checkOperations(
   }
 
   /** Returns {@code Long.MAX_VALUE} if the round did not reach quiescence. */
-static long getQuiescenceMicros(History history) { return history.listEvents(Quiescence.class).stream().mapToLong(Quiescence::startMicros).min().orElse(Long.MAX_VALUE);}
+  static long getQuiescenceMicros(History history) {
+    return history.listEvents(Quiescence.class).stream()
+        .mapToLong(Quiescence::startMicros)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
 
-static List<TableRead> listReads(History history, Content content) {
+  static List<TableRead> listReads(History history, Content content) {
     return history.listEvents(TableRead.class).stream()
         .filter(read -> read.content() == content)
         .toList();
@@ -125,13 +131,19 @@ static List<TableRead> listReads(History history, Content content) {
   }
 
   private static void checkFencing(History history, List<Violation> violations) {
-    Comparator<TokenRead> tokenOrder = Comparator.comparingLong(TokenRead::epoch).thenComparingLong(TokenRead::attempt);
+    Comparator<TokenRead> tokenOrder =
+        Comparator.comparingLong(TokenRead::epoch).thenComparingLong(TokenRead::attempt);
     Map<String, TokenRead> lastReadsByTable = new HashMap<>();
     for (TokenRead read : history.listEvents(TokenRead.class)) {
       TokenRead previous = lastReadsByTable.put(read.table(), read);
       if (previous != null && tokenOrder.compare(read, previous) < 0) {
         violations.add(
-            Violation.create(Promise.FENCING, "%s follows epoch %d, attempt %d", read, previous.epoch(), previous.attempt()));
+            Violation.create(
+                Promise.FENCING,
+                "%s follows epoch %d, attempt %d",
+                read,
+                previous.epoch(),
+                previous.attempt()));
       }
     }
     for (StaleWrite write : history.listEvents(StaleWrite.class)) {

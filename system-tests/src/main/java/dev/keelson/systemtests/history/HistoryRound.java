@@ -27,7 +27,8 @@ import java.util.function.Predicate;
 /** Runs the workload on new tables for a given time, lets it settle, and records the history. */
 final class HistoryRound {
   private static final int BATCH_CLIENT_COUNT = 3;
-  private static final int LEDGER_CLIENT_COUNT = 2; private static final Duration READ_INTERVAL = Duration.ofMillis(200);
+  private static final int LEDGER_CLIENT_COUNT = 2;
+  private static final Duration READ_INTERVAL = Duration.ofMillis(200);
 
   /** Keeps a round of three minutes within the masters' default {@code jobs.max-history}. */
   private static final Duration JOB_INTERVAL = Duration.ofMillis(1500);
@@ -35,7 +36,8 @@ final class HistoryRound {
   private final History history;
   private final KeelsonClient client;
   private final Workload workload;
-  private final RecordingClient recordingClient; private final JobClients jobs;
+  private final RecordingClient recordingClient;
+  private final JobClients jobs;
   private final List<StreamClient> streams;
   private final boolean hasStaleWriter;
   private final Random seeds;
@@ -64,7 +66,10 @@ final class HistoryRound {
     workload.createTopics();
     String clusterId = Retries.retryRequest("a leader", client::getCluster).clusterId();
     try (EventAppender appender = new EventAppender(history, workload);
-        ExternalDeltaWriter externalWriter = new ExternalDeltaWriter(workload.getServices().store(), workload.getLedger().location(), directory); ClientGroup observers = new ClientGroup()) {
+        ExternalDeltaWriter externalWriter =
+            new ExternalDeltaWriter(
+                workload.getServices().store(), workload.getLedger().location(), directory);
+        ClientGroup observers = new ClientGroup()) {
       for (SinkTable table : workload.listTables()) {
         SinkReader reader = createReader(table, clusterId, directory);
         readers.add(reader);
@@ -96,10 +101,20 @@ final class HistoryRound {
     }
   }
 
-  private void runLoad(Duration duration, List<Nemesis> nemeses, EventAppender appender, ExternalDeltaWriter externalWriter)
+  private void runLoad(
+      Duration duration,
+      List<Nemesis> nemeses,
+      EventAppender appender,
+      ExternalDeltaWriter externalWriter)
       throws InterruptedException {
     try (ClientGroup users = new ClientGroup()) {
-      users.startClient("appender", Duration.ofMillis(100), random -> { appender.advanceTransaction(random); appender.appendEvents(); });
+      users.startClient(
+          "appender",
+          Duration.ofMillis(100),
+          random -> {
+            appender.advanceTransaction(random);
+            appender.appendEvents();
+          });
       users.startClient(
           "aborted writer",
           Duration.ofSeconds(3),
@@ -115,7 +130,8 @@ final class HistoryRound {
       for (Content content : List.of(Content.BATCH_RESULTS, Content.STREAM_TOTALS)) {
         users.startClient("query of " + content, JOB_INTERVAL, _ -> jobs.queryTables(content));
       }
-      startStreamClients(users); startLedgerClients(users, externalWriter);
+      startStreamClients(users);
+      startLedgerClients(users, externalWriter);
       for (SinkReader reader : readers) {
         if (hasStaleWriter && workload.listBatchTables().contains(reader.table)) {
           users.startClient(
@@ -133,33 +149,42 @@ final class HistoryRound {
   }
 
   private void startStreamClients(ClientGroup users) {
- for (StreamClient stream : streams) {
-   if (stream.getJob() == StreamJob.REPAIRS) {
-     SinkRepairClient repairs = new SinkRepairClient(recordingClient, stream, workload);
-     users.startClient("sink repair client", Duration.ZERO, random -> {
-        repairs.endJobWithBrokenSink(random);
-        stream.restartJob(random);
-        users.waitUnlessClosed(Duration.ofMillis(random.nextInt(10_000)));
-     });
-   } else {
-        users.startClient( "stream client", Duration.ZERO, random -> {
+    for (StreamClient stream : streams) {
+      if (stream.getJob() == StreamJob.REPAIRS) {
+        SinkRepairClient repairs = new SinkRepairClient(recordingClient, stream, workload);
+        users.startClient(
+            "sink repair client",
+            Duration.ZERO,
+            random -> {
+              repairs.endJobWithBrokenSink(random);
+              stream.restartJob(random);
+              users.waitUnlessClosed(Duration.ofMillis(random.nextInt(10_000)));
+            });
+      } else {
+        users.startClient(
+            "stream client",
+            Duration.ZERO,
+            random -> {
               users.waitUnlessClosed(Duration.ofMillis(random.nextInt(2000, 30_000)));
               stream.submitConflictingJob(random);
               stream.restartJob(random);
             });
-   }
- }
-}
-
-private void startLedgerClients(ClientGroup users, ExternalDeltaWriter externalWriter) {
-  LedgerClients ledger = new LedgerClients(history, recordingClient, workload);
-  for (int index = 0; index < LEDGER_CLIENT_COUNT; index++) {
-    users.startClient("ledger client " + index, JOB_INTERVAL.multipliedBy(2), ledger::runJob);
+      }
+    }
   }
-  users.startClient("external writer", Duration.ofSeconds(4), random -> ledger.writeExternally(externalWriter, random));
-}
 
-private void injectFault(Nemesis nemesis, Random random)
+  private void startLedgerClients(ClientGroup users, ExternalDeltaWriter externalWriter) {
+    LedgerClients ledger = new LedgerClients(history, recordingClient, workload);
+    for (int index = 0; index < LEDGER_CLIENT_COUNT; index++) {
+      users.startClient("ledger client " + index, JOB_INTERVAL.multipliedBy(2), ledger::runJob);
+    }
+    users.startClient(
+        "external writer",
+        Duration.ofSeconds(4),
+        random -> ledger.writeExternally(externalWriter, random));
+  }
+
+  private void injectFault(Nemesis nemesis, Random random)
       throws IOException, InterruptedException {
     long startMicros = history.getTimeMicros();
     nemesis
@@ -186,11 +211,17 @@ private void injectFault(Nemesis nemesis, Random random)
               case FINAL_ROWS ->
                   EventTimeChecker.hasRecentRow(
                       reader.getLastRows(), TimedEvent.countEvents(eventCount));
-              case ACCEPTED_EVENTS -> reader.getLastRows().size() >= SampledEvents.countEvents(eventCount, id -> !SampledEvents.isRejected(id));
-case REJECTED_EVENTS -> reader.getLastRows().size() >= RejectionChecker.SINK_COUNT * SampledEvents.countEvents(eventCount, SampledEvents::isRejected);
-case SAMPLED_EVENTS -> reader.getLastRows().size() >= SampledEvents.countEvents(eventCount, _ -> true);
-case LEDGER -> LedgerChecker.hasLastEvents(reader.getLastRows(), eventCount);
-case DEAD_LETTERS ->
+              case ACCEPTED_EVENTS ->
+                  reader.getLastRows().size()
+                      >= SampledEvents.countEvents(eventCount, id -> !SampledEvents.isRejected(id));
+              case REJECTED_EVENTS ->
+                  reader.getLastRows().size()
+                      >= RejectionChecker.SINK_COUNT
+                          * SampledEvents.countEvents(eventCount, SampledEvents::isRejected);
+              case SAMPLED_EVENTS ->
+                  reader.getLastRows().size() >= SampledEvents.countEvents(eventCount, _ -> true);
+              case LEDGER -> LedgerChecker.hasLastEvents(reader.getLastRows(), eventCount);
+              case DEAD_LETTERS ->
                   reader.getLastRows().size() >= StreamModel.countMalformedRecords(eventCount);
             });
   }

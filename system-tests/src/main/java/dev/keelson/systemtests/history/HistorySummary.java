@@ -1,18 +1,18 @@
 package dev.keelson.systemtests.history;
 
-import dev.keelson.systemtests.history.Event.TokenRead;
-import dev.keelson.systemtests.history.Event.InputTransaction;
-import dev.keelson.systemtests.history.Event.FileRemoval;
-import dev.keelson.systemtests.history.Event.LedgerWrite;
-import dev.keelson.systemtests.history.Event.StatusRead;
-import java.util.Arrays;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.systemtests.history.Event.Content;
 import dev.keelson.systemtests.history.Event.DeltaAudit;
 import dev.keelson.systemtests.history.Event.Fault;
+import dev.keelson.systemtests.history.Event.FileRemoval;
+import dev.keelson.systemtests.history.Event.InputTransaction;
+import dev.keelson.systemtests.history.Event.LedgerWrite;
 import dev.keelson.systemtests.history.Event.StaleWrite;
+import dev.keelson.systemtests.history.Event.StatusRead;
 import dev.keelson.systemtests.history.Event.Submission;
 import dev.keelson.systemtests.history.Event.TableRead;
+import dev.keelson.systemtests.history.Event.TokenRead;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,15 +46,33 @@ final class HistorySummary {
             history.listEvents(TableRead.class).stream(),
             read -> read.queryId().isEmpty() ? read.content().name() : "through Keelson"));
     lines.put("rows at the end", countLastRows(history));
-    lines.put("ledger writes", countByKey(history.listEvents(LedgerWrite.class).stream(), write -> "%s%s %s".formatted(write.isExternal() ? "external " : "", write.isRewrite() ? "rewrite" : "append", write.state())));
-lines.put("ledger versions that remove files", countByKey(history.listEvents(FileRemoval.class).stream(), FileRemoval::operation));
-lines.put("input transactions", history.listEvents(InputTransaction.class).size());
-lines.put("highest attempt by epoch", history.listEvents(TokenRead.class).stream().collect(Collectors.toMap(TokenRead::epoch, TokenRead::attempt, Math::max, TreeMap::new)));
+    lines.put(
+        "ledger writes",
+        countByKey(
+            history.listEvents(LedgerWrite.class).stream(),
+            write ->
+                "%s%s %s"
+                    .formatted(
+                        write.isExternal() ? "external " : "",
+                        write.isRewrite() ? "rewrite" : "append",
+                        write.state())));
+    lines.put(
+        "ledger versions that remove files",
+        countByKey(history.listEvents(FileRemoval.class).stream(), FileRemoval::operation));
+    lines.put("input transactions", history.listEvents(InputTransaction.class).size());
+    lines.put(
+        "highest attempt by epoch",
+        history.listEvents(TokenRead.class).stream()
+            .collect(
+                Collectors.toMap(TokenRead::epoch, TokenRead::attempt, Math::max, TreeMap::new)));
     lines.put(
         "stale writes",
         countByKey(
             history.listEvents(StaleWrite.class).stream(),
-            write -> write.staleField() + " " + Objects.requireNonNullElse(write.errorCode(), "applied")));
+            write ->
+                write.staleField()
+                    + " "
+                    + Objects.requireNonNullElse(write.errorCode(), "applied")));
     List<DeltaAudit> audits = history.listEvents(DeltaAudit.class);
     lines.put(
         "Delta files",
@@ -80,12 +98,22 @@ lines.put("highest attempt by epoch", history.listEvents(TokenRead.class).stream
   }
 
   private static String describeEnd(StatusRead read) {
- return read.state() + Arrays.stream(ErrorCode.values()).filter(read::hasErrorCode).map(code -> " with " + code).collect(Collectors.joining());
-}
+    return read.state()
+        + Arrays.stream(ErrorCode.values())
+            .filter(read::hasErrorCode)
+            .map(code -> " with " + code)
+            .collect(Collectors.joining());
+  }
 
-private static Map<String, Integer> countLastRows(History history) {
+  private static Map<String, Integer> countLastRows(History history) {
     Map<String, Integer> rowCounts = new TreeMap<>();
-    for (Content content : List.of(Content.DEAD_LETTERS, Content.LATE_EVENTS, Content.FINAL_ROWS, Content.REJECTED_EVENTS, Content.LEDGER)) {
+    for (Content content :
+        List.of(
+            Content.DEAD_LETTERS,
+            Content.LATE_EVENTS,
+            Content.FINAL_ROWS,
+            Content.REJECTED_EVENTS,
+            Content.LEDGER)) {
       HistoryChecker.listReads(history, content)
           .forEach(read -> rowCounts.put(read.table(), read.rows().size()));
     }

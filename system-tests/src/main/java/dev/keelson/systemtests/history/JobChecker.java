@@ -1,8 +1,8 @@
 package dev.keelson.systemtests.history;
 
-import dev.keelson.systemtests.history.Event.ExpectedError;
 import dev.keelson.api.client.JobState;
 import dev.keelson.systemtests.history.Event.EndRequest;
+import dev.keelson.systemtests.history.Event.ExpectedError;
 import dev.keelson.systemtests.history.Event.Outcome;
 import dev.keelson.systemtests.history.Event.StatusRead;
 import dev.keelson.systemtests.history.Event.Submission;
@@ -88,7 +88,9 @@ final class JobChecker {
       violations.add(Violation.create(Promise.COMPLETION, "Job %s did not end", jobId));
       return;
     }
-    if (terminal.state() != JobState.SUCCEEDED && !isRequested(terminal) && !isExpectedFailure(terminal)) {
+    if (terminal.state() != JobState.SUCCEEDED
+        && !isRequested(terminal)
+        && !isExpectedFailure(terminal)) {
       violations.add(Violation.create(Promise.COMPLETION, "No client requested %s", terminal));
     }
     listReads(jobId).stream()
@@ -106,11 +108,19 @@ final class JobChecker {
       return state != terminal.state();
     }
     return state == JobState.COMMITTING
-        && submission.isBatchJob() && terminal.state() != JobState.SUCCEEDED && !isExpectedFailure(terminal); }
+        && submission.isBatchJob()
+        && terminal.state() != JobState.SUCCEEDED
+        && !isExpectedFailure(terminal);
+  }
 
   private boolean isExpectedFailure(StatusRead terminal) {
-    return terminal.state() == JobState.FAILED && history.listEvents(ExpectedError.class).stream()
-        .anyMatch(error -> error.jobId().equals(terminal.jobId()) && terminal.hasErrorCode(error.code()) && error.startMicros() <= terminal.endMicros());
+    return terminal.state() == JobState.FAILED
+        && history.listEvents(ExpectedError.class).stream()
+            .anyMatch(
+                error ->
+                    error.jobId().equals(terminal.jobId())
+                        && terminal.hasErrorCode(error.code())
+                        && error.startMicros() <= terminal.endMicros());
   }
 
   private boolean isRequested(StatusRead terminal) {

@@ -74,7 +74,11 @@ final class KafkaReader extends SinkReader {
               .partitionsToOffsetAndMetadata()
               .get()
               .get(partition);
-      if (token == null) { recordToken(0, 0); } else { recordToken(token.offset(), Long.parseLong(token.metadata())); }
+      if (token == null) {
+        recordToken(0, 0);
+      } else {
+        recordToken(token.offset(), Long.parseLong(token.metadata()));
+      }
     } catch (RetriableException _) {
       // The broker is unavailable.
     } catch (ExecutionException e) {

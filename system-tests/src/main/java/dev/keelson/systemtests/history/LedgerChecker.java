@@ -1,30 +1,32 @@
 package dev.keelson.systemtests.history;
 
-import dev.keelson.systemtests.history.Violation.Promise;
-import dev.keelson.systemtests.history.Event.TableRead;
+import com.google.common.collect.MapDifference;
+import com.google.common.collect.Maps;
+import dev.keelson.api.client.JobState;
+import dev.keelson.systemtests.history.Event.Content;
 import dev.keelson.systemtests.history.Event.FileRemoval;
 import dev.keelson.systemtests.history.Event.LedgerWrite;
+import dev.keelson.systemtests.history.Event.TableRead;
+import dev.keelson.systemtests.history.Violation.Promise;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.stream.Collectors;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.stream.IntStream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import com.google.common.collect.Maps;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import dev.keelson.systemtests.history.Event.Content;
-import com.google.common.collect.MapDifference;
-import dev.keelson.api.client.JobState;
 
 /**
  * Checks that the versions of the ledger are those of a serial order of its writers.
  *
- * <p>Each version must add the rows of one append, apply one rewrite, or change nothing. A rewrite may skip the latest appends, which then follow it in the serial order, but none that was visible before it started.
+ * <p>Each version must add the rows of one append, apply one rewrite, or change nothing. A rewrite
+ * may skip the latest appends, which then follow it in the serial order, but none that was visible
+ * before it started.
  */
 final class LedgerChecker {
   private final History history;
@@ -42,12 +44,17 @@ final class LedgerChecker {
   }
 
   /** Returns whether the stream job has caught up. A lost row must not turn into a timeout. */
-static boolean hasLastEvents(List<List<Long>> rows, long eventCount) {
-  Set<Long> ids = rows.stream().map(values -> LedgerRow.fromValues(values).id()).collect(Collectors.toSet());
-  return IntStream.range(0, StreamModel.PARTITION_COUNT).allMatch(partition -> SampledEvents.listIds(partition, TimedEvent.countEvents(eventCount)).max().stream().allMatch(ids::contains));
-}
+  static boolean hasLastEvents(List<List<Long>> rows, long eventCount) {
+    Set<Long> ids =
+        rows.stream().map(values -> LedgerRow.fromValues(values).id()).collect(Collectors.toSet());
+    return IntStream.range(0, StreamModel.PARTITION_COUNT)
+        .allMatch(
+            partition ->
+                SampledEvents.listIds(partition, TimedEvent.countEvents(eventCount)).max().stream()
+                    .allMatch(ids::contains));
+  }
 
-List<Violation> findViolations() {
+  List<Violation> findViolations() {
     // One reader records every version, in order.
     HistoryChecker.listReads(history, Content.LEDGER).forEach(this::checkVersion);
     List<Violation> result = new ArrayList<>(violations.listViolations());
@@ -60,8 +67,12 @@ List<Violation> findViolations() {
   }
 
   private boolean hasPossibleConflict(LedgerWrite write) {
-    return write.isRewrite() && history.listEvents(FileRemoval.class).stream()
-        .anyMatch(removal -> removal.startMicros() <= write.endMicros() && write.startMicros() <= removal.endMicros());
+    return write.isRewrite()
+        && history.listEvents(FileRemoval.class).stream()
+            .anyMatch(
+                removal ->
+                    removal.startMicros() <= write.endMicros()
+                        && write.startMicros() <= removal.endMicros());
   }
 
   private void checkVersion(TableRead read) {
@@ -70,21 +81,36 @@ List<Violation> findViolations() {
     if (rows.size() < read.rows().size()) {
       violations.addViolation(Promise.SERIALIZABLE_COMMITS, read, "has duplicate rows");
     }
-    checkEmpty(read, "lost rows", previousRows.values().stream().filter(row -> !rows.containsKey(row.getKey())));
-    checkAppend(read, rows.values().stream().filter(row -> !previousRows.containsKey(row.getKey())).toList());
+    checkEmpty(
+        read,
+        "lost rows",
+        previousRows.values().stream().filter(row -> !rows.containsKey(row.getKey())));
+    checkAppend(
+        read,
+        rows.values().stream().filter(row -> !previousRows.containsKey(row.getKey())).toList());
     checkRewrite(read, rows);
     for (LedgerWrite write : writesByNumber.values()) {
-      if (write.state() == JobState.SUCCEEDED && write.endMicros() < read.startMicros() && !appliedNumbers.contains(write.number())) {
+      if (write.state() == JobState.SUCCEEDED
+          && write.endMicros() < read.startMicros()
+          && !appliedNumbers.contains(write.number())) {
         addViolation(read, "lacks a write that has succeeded", write.number());
       }
     }
-    events.checkPrefixes(read, rows.values().stream().filter(row -> row.appendNumber() == LedgerRow.STREAM_NUMBER).map(LedgerRow::id).toList(), _ -> true, violations);
+    events.checkPrefixes(
+        read,
+        rows.values().stream()
+            .filter(row -> row.appendNumber() == LedgerRow.STREAM_NUMBER)
+            .map(LedgerRow::id)
+            .toList(),
+        _ -> true,
+        violations);
     previousRows = rows;
   }
 
   private void checkAppend(TableRead read, List<LedgerRow> addedRows) {
     addedRows.forEach(row -> visibleMicrosByKey.put(row.getKey(), read.endMicros()));
-    if (addedRows.stream().allMatch(row -> row.equals(new LedgerRow(LedgerRow.STREAM_NUMBER, row.id(), 0, 0)))) {
+    if (addedRows.stream()
+        .allMatch(row -> row.equals(new LedgerRow(LedgerRow.STREAM_NUMBER, row.id(), 0, 0)))) {
       return;
     }
     long number = addedRows.getLast().appendNumber();
@@ -97,19 +123,29 @@ List<Violation> findViolations() {
 
   private void checkRewrite(TableRead read, Map<LedgerRow.Key, LedgerRow> rows) {
     MapDifference<LedgerRow.Key, LedgerRow> difference = Maps.difference(previousRows, rows);
-    Collection<MapDifference.ValueDifference<LedgerRow>> changes = difference.entriesDiffering().values();
+    Collection<MapDifference.ValueDifference<LedgerRow>> changes =
+        difference.entriesDiffering().values();
     if (changes.isEmpty()) {
       return;
     }
     long number = changes.iterator().next().rightValue().rewriteNumber();
     checkWrite(read, number);
-    checkEmpty(read, "lost an update", changes.stream()
-        .filter(change -> !change.leftValue().applyRewrite(number).equals(change.rightValue())).map(MapDifference.ValueDifference::rightValue));
+    checkEmpty(
+        read,
+        "lost an update",
+        changes.stream()
+            .filter(change -> !change.leftValue().applyRewrite(number).equals(change.rightValue()))
+            .map(MapDifference.ValueDifference::rightValue));
     LedgerWrite write = writesByNumber.get(number);
-    long minSnapshotMicros = difference.entriesDiffering().keySet().stream().mapToLong(this::getVisibleMicros)
-        .reduce(write == null ? 0 : write.startMicros(), Math::max);
-    checkEmpty(read, "has rows that a later rewrite skipped",
-        difference.entriesInCommon().values().stream().filter(row -> getVisibleMicros(row.getKey()) <= minSnapshotMicros));
+    long minSnapshotMicros =
+        difference.entriesDiffering().keySet().stream()
+            .mapToLong(this::getVisibleMicros)
+            .reduce(write == null ? 0 : write.startMicros(), Math::max);
+    checkEmpty(
+        read,
+        "has rows that a later rewrite skipped",
+        difference.entriesInCommon().values().stream()
+            .filter(row -> getVisibleMicros(row.getKey()) <= minSnapshotMicros));
   }
 
   /** Checks the write {@code number}, whose effect {@code read} is the first to show. */
@@ -123,10 +159,13 @@ List<Violation> findViolations() {
     }
   }
 
-  private long getVisibleMicros(LedgerRow.Key key) { return Objects.requireNonNull(visibleMicrosByKey.get(key)); }
+  private long getVisibleMicros(LedgerRow.Key key) {
+    return Objects.requireNonNull(visibleMicrosByKey.get(key));
+  }
 
   private void addViolation(TableRead read, String problem, long writeNumber) {
-    violations.addViolation(Promise.SERIALIZABLE_COMMITS, read, problem, List.of(List.of(writeNumber)));
+    violations.addViolation(
+        Promise.SERIALIZABLE_COMMITS, read, problem, List.of(List.of(writeNumber)));
   }
 
   private void checkEmpty(TableRead read, String problem, Stream<LedgerRow> wrongRows) {

@@ -1,14 +1,14 @@
 package dev.keelson.systemtests.history;
 
-import dev.keelson.systemtests.history.Event.LedgerWrite;
-import java.util.concurrent.atomic.AtomicLong;
-import dev.keelson.columnar.ErrorCode;
-import java.io.IOException;
-import java.util.Random;
-import java.sql.SQLException;
-import java.util.Set;
-import dev.keelson.systemtests.history.Event.Submission;
 import dev.keelson.api.client.JobState;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.systemtests.history.Event.LedgerWrite;
+import dev.keelson.systemtests.history.Event.Submission;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The writers of the ledger besides its stream job. Each method is one step of one client. */
 final class LedgerClients {
@@ -27,7 +27,10 @@ final class LedgerClients {
   void runJob(Random random) throws InterruptedException {
     long number = lastNumber.incrementAndGet();
     boolean isRewrite = random.nextInt(3) > 0;
-    String statement = isRewrite ? createRewriteStatement(number, random) : "INSERT INTO ledger " + LedgerRow.createAppendQuery(number);
+    String statement =
+        isRewrite
+            ? createRewriteStatement(number, random)
+            : "INSERT INTO ledger " + LedgerRow.createAppendQuery(number);
     long startMicros = history.getTimeMicros();
     String jobId = client.submitJob(workload.createLedgerRequest(statement), Submission.LEDGER);
     if (isRewrite) {
@@ -39,12 +42,14 @@ final class LedgerClients {
     }
     JobState state = client.waitForEnd(jobId).state();
     if (state != null) {
-      history.addEvent(new LedgerWrite(startMicros, history.getTimeMicros(), number, isRewrite, false, state));
+      history.addEvent(
+          new LedgerWrite(startMicros, history.getTimeMicros(), number, isRewrite, false, state));
     }
   }
 
   /** Lets the other engine append, rewrite or compact, with a snapshot that is up to 1 s old. */
-  void writeExternally(ExternalDeltaWriter writer, Random random) throws IOException, SQLException, InterruptedException {
+  void writeExternally(ExternalDeltaWriter writer, Random random)
+      throws IOException, SQLException, InterruptedException {
     long startMicros = history.getTimeMicros();
     Set<String> paths = writer.listLivePaths();
     Thread.sleep(random.nextInt(1000));
@@ -55,13 +60,23 @@ final class LedgerClients {
     }
     long number = lastNumber.incrementAndGet();
     boolean isRewrite = choice == 2;
-    boolean isCommitted = isRewrite ? writer.tryRewriteRows(number, paths) : writer.tryAppendRows(number);
-    history.addEvent(new LedgerWrite(startMicros, history.getTimeMicros(), number, isRewrite, true, isCommitted ? JobState.SUCCEEDED : JobState.FAILED));
+    boolean isCommitted =
+        isRewrite ? writer.tryRewriteRows(number, paths) : writer.tryAppendRows(number);
+    history.addEvent(
+        new LedgerWrite(
+            startMicros,
+            history.getTimeMicros(),
+            number,
+            isRewrite,
+            true,
+            isCommitted ? JobState.SUCCEEDED : JobState.FAILED));
   }
 
   private String createRewriteStatement(long number, Random random) {
     String query = LedgerRow.createRewriteQuery(number, "ledger");
-    return random.nextBoolean() ? "INSERT OVERWRITE ledger " + query
-        : "CREATE OR REPLACE TABLE ledger WITH (%s) AS %s".formatted(workload.getLedger().formatOptions(workload.getServices()), query);
+    return random.nextBoolean()
+        ? "INSERT OVERWRITE ledger " + query
+        : "CREATE OR REPLACE TABLE ledger WITH (%s) AS %s"
+            .formatted(workload.getLedger().formatOptions(workload.getServices()), query);
   }
 }

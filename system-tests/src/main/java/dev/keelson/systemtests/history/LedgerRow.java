@@ -3,14 +3,16 @@ package dev.keelson.systemtests.history;
 import java.util.List;
 
 /**
- * A row of the ledger, the Delta table with concurrent writers. A rewrite reads all rows and replaces each by {@link #applyRewrite}.
+ * A row of the ledger, the Delta table with concurrent writers. A rewrite reads all rows and
+ * replaces each by {@link #applyRewrite}.
  *
  * @param appendNumber the {@link Event.LedgerWrite} that added the row, or {@link #STREAM_NUMBER}
  * @param id unique among the rows with one {@code appendNumber}
  * @param rewriteNumber the last rewrite that has changed the row, or 0
  */
 record LedgerRow(long appendNumber, long id, long rewriteCount, long rewriteNumber) {
-  static final List<String> COLUMNS = List.of("append_number", "id", "rewrite_count", "rewrite_number");
+  static final List<String> COLUMNS =
+      List.of("append_number", "id", "rewrite_count", "rewrite_number");
   static final long STREAM_NUMBER = 0;
 
   record Key(long appendNumber, long id) {}
@@ -30,12 +32,19 @@ record LedgerRow(long appendNumber, long id, long rewriteCount, long rewriteNumb
 
   /** Returns a query for {@link #applyRewrite} on each row of {@code source}. */
   static String createRewriteQuery(long number, String source) {
-    return "SELECT append_number, id, rewrite_count + 1 AS rewrite_count, CAST(%d AS BIGINT) AS rewrite_number FROM %s".formatted(number, source);
+    return "SELECT append_number, id, rewrite_count + 1 AS rewrite_count, CAST(%d AS BIGINT) AS rewrite_number FROM %s"
+        .formatted(number, source);
   }
 
-  Key getKey() { return new Key(appendNumber, id); }
+  Key getKey() {
+    return new Key(appendNumber, id);
+  }
 
-  LedgerRow applyRewrite(long number) { return new LedgerRow(appendNumber, id, rewriteCount + 1, number); }
+  LedgerRow applyRewrite(long number) {
+    return new LedgerRow(appendNumber, id, rewriteCount + 1, number);
+  }
 
-  List<Long> toValues() { return List.of(appendNumber, id, rewriteCount, rewriteNumber); }
+  List<Long> toValues() {
+    return List.of(appendNumber, id, rewriteCount, rewriteNumber);
+  }
 }

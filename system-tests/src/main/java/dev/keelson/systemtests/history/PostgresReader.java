@@ -21,9 +21,11 @@ final class PostgresReader extends SinkReader {
     super(history, table, services, clusterId);
   }
 
-  static boolean isOutage(SQLException failure) { return OUTAGE_STATES.matcher(String.valueOf(failure.getSQLState())).matches(); }
+  static boolean isOutage(SQLException failure) {
+    return OUTAGE_STATES.matcher(String.valueOf(failure.getSQLState())).matches();
+  }
 
-@Override
+  @Override
   void readTable() throws SQLException {
     long startMicros = history.getTimeMicros();
     try {

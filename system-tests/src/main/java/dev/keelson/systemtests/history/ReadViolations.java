@@ -28,11 +28,15 @@ final class ReadViolations {
 
   void checkNoLostRows(TableRead earlier, TableRead later) {
     if (!earlier.rows().equals(later.rows())) {
-      checkEmpty(later, "lost rows", Multisets.difference(HashMultiset.create(earlier.rows()), HashMultiset.create(later.rows())));
+      checkEmpty(
+          later,
+          "lost rows",
+          Multisets.difference(
+              HashMultiset.create(earlier.rows()), HashMultiset.create(later.rows())));
     }
   }
 
-List<Violation> listViolations() {
+  List<Violation> listViolations() {
     return List.copyOf(violationsByKey.values());
   }
 

@@ -1,13 +1,13 @@
 package dev.keelson.systemtests.history;
 
-import dev.keelson.systemtests.history.Event.ExpectedError;
-import dev.keelson.columnar.ErrorCode;
 import dev.keelson.api.client.ClientException;
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.columnar.ErrorCode;
 import dev.keelson.systemtests.history.Event.EndRequest;
+import dev.keelson.systemtests.history.Event.ExpectedError;
 import dev.keelson.systemtests.history.Event.Outcome;
 import dev.keelson.systemtests.history.Event.StatusRead;
 import dev.keelson.systemtests.history.Event.Submission;

@@ -1,14 +1,17 @@
 package dev.keelson.systemtests.history;
 
+import dev.keelson.systemtests.history.Event.Content;
 import dev.keelson.systemtests.history.Event.TableRead;
-import java.util.function.Consumer;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import dev.keelson.systemtests.history.Event.Content;
 
-/** Checks that a row which a sink rejects ends up exactly once in the dead-letter table or, after a repair, in the sink. */
+/**
+ * Checks that a row which a sink rejects ends up exactly once in the dead-letter table or, after a
+ * repair, in the sink.
+ */
 final class RejectionChecker {
   /** The sinks of {@link StreamJob#REJECTIONS}, each of which adds its own dead letters. */
   static final int SINK_COUNT = 2;
@@ -24,7 +27,9 @@ final class RejectionChecker {
 
   List<Violation> findViolations() {
     checkReads(Content.SAMPLED_EVENTS, read -> checkRows(read, read.rows().stream(), _ -> true));
-    checkReads(Content.ACCEPTED_EVENTS, read -> checkRows(read, read.rows().stream(), id -> !SampledEvents.isRejected(id)));
+    checkReads(
+        Content.ACCEPTED_EVENTS,
+        read -> checkRows(read, read.rows().stream(), id -> !SampledEvents.isRejected(id)));
     checkReads(Content.REJECTED_EVENTS, this::checkDeadLetters);
     return violations.listViolations();
   }
@@ -36,8 +41,13 @@ final class RejectionChecker {
   }
 
   private void checkDeadLetters(TableRead read) {
-    LongStream.range(0, SINK_COUNT).forEach(sinkIndex ->
-        checkRows(read, read.rows().stream().filter(row -> row.getFirst() == sinkIndex), SampledEvents::isRejected));
+    LongStream.range(0, SINK_COUNT)
+        .forEach(
+            sinkIndex ->
+                checkRows(
+                    read,
+                    read.rows().stream().filter(row -> row.getFirst() == sinkIndex),
+                    SampledEvents::isRejected));
   }
 
   private void checkRows(TableRead read, Stream<List<Long>> rows, LongPredicate filter) {

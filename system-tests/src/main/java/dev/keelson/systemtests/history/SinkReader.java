@@ -1,7 +1,7 @@
 package dev.keelson.systemtests.history;
 
-import dev.keelson.systemtests.history.Event.TokenRead;
 import dev.keelson.systemtests.history.Event.TableRead;
+import dev.keelson.systemtests.history.Event.TokenRead;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -17,7 +17,8 @@ abstract class SinkReader implements AutoCloseable {
   final Services services;
   final String clusterId;
   private volatile List<List<Long>> lastRows = List.of();
-  private volatile long lastEpoch; private long lastAttempt;
+  private volatile long lastEpoch;
+  private long lastAttempt;
 
   SinkReader(History history, SinkTable table, Services services, String clusterId) {
     this.history = history;
@@ -50,8 +51,11 @@ abstract class SinkReader implements AutoCloseable {
     lastRows = shared;
   }
 
-  final void recordToken(long epoch, long attempt) { if (epoch != lastEpoch || attempt != lastAttempt) {
-      history.addEvent(new TokenRead(history.getTimeMicros(), table.name(), epoch, attempt)); lastEpoch = epoch; lastAttempt = attempt;
+  final void recordToken(long epoch, long attempt) {
+    if (epoch != lastEpoch || attempt != lastAttempt) {
+      history.addEvent(new TokenRead(history.getTimeMicros(), table.name(), epoch, attempt));
+      lastEpoch = epoch;
+      lastAttempt = attempt;
     }
   }
 

@@ -1,22 +1,29 @@
 package dev.keelson.systemtests.history;
 
-import java.time.Duration;
+import dev.keelson.api.client.JobState;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.systemtests.nemesis.FaultQueue;
-import dev.keelson.api.client.JobState;
+import dev.keelson.systemtests.nemesis.Retries;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
-import dev.keelson.systemtests.nemesis.Retries;
-import java.sql.SQLException;
-import java.sql.Connection;
-import java.sql.Statement;
 
-/** Breaks the PostgreSQL sink of {@link StreamJob#REPAIRS}, and repairs it only after the job has ended. */
+/**
+ * Breaks the PostgreSQL sink of {@link StreamJob#REPAIRS}, and repairs it only after the job has
+ * ended.
+ */
 final class SinkRepairClient {
   private static final Duration REJECTION_TIMEOUT = Duration.ofSeconds(10);
 
-  private enum SinkFault { CONSTRAINT, CONSTRAINT_DURING_RESUME, LOCK }
+  private enum SinkFault {
+    CONSTRAINT,
+    CONSTRAINT_DURING_RESUME,
+    LOCK
+  }
 
   private final RecordingClient client;
   private final StreamClient stream;
@@ -36,15 +43,20 @@ final class SinkRepairClient {
     SinkFault fault = faults.drawFault(random);
     if (fault == SinkFault.LOCK) {
       // This mode blocks writers but not readers.
-      try (Connection _ = executeSql("BEGIN; LOCK TABLE %s IN EXCLUSIVE MODE".formatted(tableName))) {
+      try (Connection _ =
+          executeSql("BEGIN; LOCK TABLE %s IN EXCLUSIVE MODE".formatted(tableName))) {
         Thread.sleep(random.nextInt(1000, 4000));
         stream.stopOrCancelJob(random);
       }
       return;
     }
-    String dropStatement = "ALTER TABLE %s DROP CONSTRAINT IF EXISTS acceptance".formatted(tableName);
+    String dropStatement =
+        "ALTER TABLE %s DROP CONSTRAINT IF EXISTS acceptance".formatted(tableName);
     client.expectError(stream.getJobId(), ErrorCode.ROW_REJECTED);
-    executeSql("%s, ADD CONSTRAINT acceptance CHECK (%s) NOT VALID".formatted(dropStatement, SampledEvents.ACCEPTANCE_CONDITION)).close();
+    executeSql(
+            "%s, ADD CONSTRAINT acceptance CHECK (%s) NOT VALID"
+                .formatted(dropStatement, SampledEvents.ACCEPTANCE_CONDITION))
+        .close();
     waitForRejection(random);
     if (fault == SinkFault.CONSTRAINT_DURING_RESUME) {
       stream.restartJob(random);
@@ -54,10 +66,16 @@ final class SinkRepairClient {
     executeSql(dropStatement).close();
   }
 
-  /** Other faults or the end of the input can withhold the rejected row, so this also ends the job. */
+  /**
+   * Other faults or the end of the input can withhold the rejected row, so this also ends the job.
+   */
   private void waitForRejection(Random random) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + REJECTION_TIMEOUT.toNanos();
-    while (System.nanoTime() - deadlineNanos < 0 && client.pollJob(stream.getJobId()).filter(read -> read.state() == JobState.FAILED).isEmpty()) {
+    while (System.nanoTime() - deadlineNanos < 0
+        && client
+            .pollJob(stream.getJobId())
+            .filter(read -> read.state() == JobState.FAILED)
+            .isEmpty()) {
       Thread.sleep(100);
     }
     stream.stopOrCancelJob(random);
@@ -65,16 +83,18 @@ final class SinkRepairClient {
 
   /** Repeats {@code sql} during an outage of the server, and returns its open connection. */
   private Connection executeSql(String sql) throws InterruptedException {
-    return Retries.retryUntilPresent("the statement " + sql, () -> {
-      try {
-        return Optional.of(executeOnNewConnection(sql));
-      } catch (SQLException e) {
-        if (PostgresReader.isOutage(e)) {
-          return Optional.empty();
-        }
-        throw new IllegalStateException("The statement %s failed".formatted(sql), e);
-      }
-    });
+    return Retries.retryUntilPresent(
+        "the statement " + sql,
+        () -> {
+          try {
+            return Optional.of(executeOnNewConnection(sql));
+          } catch (SQLException e) {
+            if (PostgresReader.isOutage(e)) {
+              return Optional.empty();
+            }
+            throw new IllegalStateException("The statement %s failed".formatted(sql), e);
+          }
+        });
   }
 
   private Connection executeOnNewConnection(String sql) throws SQLException {

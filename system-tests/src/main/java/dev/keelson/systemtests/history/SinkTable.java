@@ -15,9 +15,10 @@ import java.util.stream.Collectors;
  * @param location the URI of a Delta table, a topic, or the name of a PostgreSQL table
  */
 record SinkTable(String name, Connector connector, Schema schema, String location) {
-  private static final String RECORD_ID_EXPRESSION = "CAST(regexp_extract(decode(record), '[0-9]{10}') AS BIGINT)";
+  private static final String RECORD_ID_EXPRESSION =
+      "CAST(regexp_extract(decode(record), '[0-9]{10}') AS BIGINT)";
 
- enum Connector {
+  enum Connector {
     DELTA,
     POSTGRES,
     KAFKA
@@ -31,7 +32,11 @@ record SinkTable(String name, Connector connector, Schema schema, String locatio
     TIMED_EVENTS,
     OPERATOR_TOTALS,
     FINAL_ROWS,
-    LATE_EVENTS, ACCEPTED_EVENTS, REJECTED_EVENTS, SAMPLED_EVENTS, LEDGER
+    LATE_EVENTS,
+    ACCEPTED_EVENTS,
+    REJECTED_EVENTS,
+    SAMPLED_EVENTS,
+    LEDGER
   }
 
   /** Returns the columns that a reader selects; for dead letters, expressions of DuckDB. */
@@ -45,10 +50,11 @@ record SinkTable(String name, Connector connector, Schema schema, String locatio
       case OPERATOR_TOTALS -> OperatorModel.COLUMNS;
       case FINAL_ROWS -> List.of("seconds", "g", "x", "y");
       case LATE_EVENTS -> List.of(RECORD_ID_EXPRESSION);
-case ACCEPTED_EVENTS -> List.of("id", "accepted_id");
-case REJECTED_EVENTS -> List.of("CAST(starts_with(source_table, 'delta') AS INT)", RECORD_ID_EXPRESSION);
-case SAMPLED_EVENTS -> List.of("id");
-case LEDGER -> LedgerRow.COLUMNS;
+      case ACCEPTED_EVENTS -> List.of("id", "accepted_id");
+      case REJECTED_EVENTS ->
+          List.of("CAST(starts_with(source_table, 'delta') AS INT)", RECORD_ID_EXPRESSION);
+      case SAMPLED_EVENTS -> List.of("id");
+      case LEDGER -> LedgerRow.COLUMNS;
     };
   }
 
@@ -73,9 +79,17 @@ case LEDGER -> LedgerRow.COLUMNS;
       case DEAD_LETTERS -> Content.DEAD_LETTERS;
       case OPERATOR_TOTALS -> Content.OPERATOR_TOTALS;
       case TIMED_EVENTS, FINAL_ROWS -> Content.FINAL_ROWS;
-      case LATE_EVENTS -> Content.LATE_EVENTS; case ACCEPTED_EVENTS -> Content.ACCEPTED_EVENTS; case REJECTED_EVENTS -> Content.REJECTED_EVENTS; case SAMPLED_EVENTS -> Content.SAMPLED_EVENTS; case LEDGER -> Content.LEDGER; }; }
+      case LATE_EVENTS -> Content.LATE_EVENTS;
+      case ACCEPTED_EVENTS -> Content.ACCEPTED_EVENTS;
+      case REJECTED_EVENTS -> Content.REJECTED_EVENTS;
+      case SAMPLED_EVENTS -> Content.SAMPLED_EVENTS;
+      case LEDGER -> Content.LEDGER;
+    };
+  }
 
-boolean hasDefaultRetention() { return schema == Schema.LEDGER; }
+  boolean hasDefaultRetention() {
+    return schema == Schema.LEDGER;
+  }
 
   /** Returns the table's rows in the form that {@link #getContent} defines. */
   List<List<Long>> summarizeRows(List<double[]> rows) {
@@ -89,15 +103,18 @@ boolean hasDefaultRetention() { return schema == Schema.LEDGER; }
   Map<String, String> createOptions(Services services) {
     return new TreeMap<>(
         switch (connector) {
-          case DELTA -> hasDefaultRetention() ? Map.of("connector", "delta", "path", location) : Map.of(
-                  "connector",
-                  "delta",
-                  "path",
-                  location,
-                  "vacuum.retention",
-                  DeltaFileAuditor.RETENTION.toSeconds() + " s",
-                  "log.retention",
-                  DeltaFileAuditor.RETENTION.toSeconds() + " s");
+          case DELTA ->
+              hasDefaultRetention()
+                  ? Map.of("connector", "delta", "path", location)
+                  : Map.of(
+                      "connector",
+                      "delta",
+                      "path",
+                      location,
+                      "vacuum.retention",
+                      DeltaFileAuditor.RETENTION.toSeconds() + " s",
+                      "log.retention",
+                      DeltaFileAuditor.RETENTION.toSeconds() + " s");
           case POSTGRES ->
               Map.of(
                   "connector",
@@ -124,7 +141,9 @@ boolean hasDefaultRetention() { return schema == Schema.LEDGER; }
   }
 
   boolean holdsDeadLetters() {
-    return schema == Schema.DEAD_LETTERS || schema == Schema.LATE_EVENTS || schema == Schema.REJECTED_EVENTS;
+    return schema == Schema.DEAD_LETTERS
+        || schema == Schema.LATE_EVENTS
+        || schema == Schema.REJECTED_EVENTS;
   }
 
   private String getConstraint() {
@@ -134,7 +153,8 @@ boolean hasDefaultRetention() { return schema == Schema.LEDGER; }
       case TIMED_EVENTS ->
           ", WATERMARK FOR t AS t - INTERVAL '%d' SECOND"
               .formatted(TimedEvent.WATERMARK_DELAY_SECONDS);
-      case ACCEPTED_EVENTS -> " NOT NULL"; default -> "";
+      case ACCEPTED_EVENTS -> " NOT NULL";
+      default -> "";
     };
   }
 
@@ -144,16 +164,14 @@ boolean hasDefaultRetention() { return schema == Schema.LEDGER; }
             .map(column -> column.name() + " " + column.type())
             .collect(Collectors.joining(", ", "(", getConstraint() + ")"));
     return "CREATE TABLE %s %s WITH (%s);\n"
-        .formatted(
-            name,
-            holdsDeadLetters() ? "" : columns, formatOptions(services)); }
+        .formatted(name, holdsDeadLetters() ? "" : columns, formatOptions(services));
+  }
 
-String formatOptions(Services services) { return 
-            createOptions(services).entrySet().stream()
-                .map(
-                    option ->
-                        "'%s' = '%s'"
-                            .formatted(option.getKey(), option.getValue().replace("'", "''")))
-                .collect(Collectors.joining(", "));
+  String formatOptions(Services services) {
+    return createOptions(services).entrySet().stream()
+        .map(
+            option ->
+                "'%s' = '%s'".formatted(option.getKey(), option.getValue().replace("'", "''")))
+        .collect(Collectors.joining(", "));
   }
 }

@@ -67,7 +67,6 @@ final class StaleWriter {
       errorCode = e.getErrorCode().name();
     }
     reader.history.addEvent(
-        new StaleWrite(
-            reader.history.getTimeMicros(), reader.table.name(), staleField, errorCode));
+        new StaleWrite(reader.history.getTimeMicros(), reader.table.name(), staleField, errorCode));
   }
 }

@@ -3,7 +3,6 @@ package dev.keelson.systemtests.history;
 import com.google.common.collect.Sets;
 import dev.keelson.systemtests.history.Event.Append;
 import dev.keelson.systemtests.history.Event.Content;
-import dev.keelson.systemtests.history.Event.Quiescence;
 import dev.keelson.systemtests.history.Event.StatusRead;
 import dev.keelson.systemtests.history.Event.Submission;
 import dev.keelson.systemtests.history.Event.TableRead;
@@ -49,8 +48,7 @@ final class StreamChecker {
     for (Append append : history.listEvents(Append.class)) {
       eventCountsByMicros.put(append.startMicros(), model.getPartitionLength(append.eventCount()));
     }
-    quiescenceMicros =
-        HistoryChecker.getQuiescenceMicros(history);
+    quiescenceMicros = HistoryChecker.getQuiescenceMicros(history);
   }
 
   /** Returns the first violation of each kind per table. */

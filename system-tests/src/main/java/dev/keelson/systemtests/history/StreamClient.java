@@ -1,8 +1,12 @@
 package dev.keelson.systemtests.history;
 
-import java.util.Objects;
 import dev.keelson.api.client.JobState;
+import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.systemtests.history.Event.Outcome;
 import dev.keelson.systemtests.history.Event.Submission;
+import dev.keelson.systemtests.nemesis.Retries;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
@@ -35,25 +39,35 @@ final class StreamClient {
   }
 
   /** Submits a second job for the same sinks: a new one, or one that resumes a job again. */
-  void submitConflictingJob(Random random) {
-    client.trySubmit(
-        workload.createStreamRequest(job, 1, random.nextBoolean() ? resumedJobId : null),
-        Submission.CONFLICT);
+  void submitConflictingJob(Random random) throws InterruptedException {
+    SubmitJobRequest request =
+        workload.createStreamRequest(job, 1, random.nextBoolean() ? resumedJobId : null);
+    Retries.retryUntilPresent(
+        "the response to a conflicting job",
+        () ->
+            Optional.of(client.trySubmit(request, Submission.CONFLICT).outcome())
+                .filter(outcome -> outcome == Outcome.INVALID || outcome == Outcome.ACKNOWLEDGED));
   }
 
-  StreamJob getJob() { return job; }
+  StreamJob getJob() {
+    return job;
+  }
 
-String getJobId() { return Objects.requireNonNull(jobId, "the job has not started"); }
+  String getJobId() {
+    return Objects.requireNonNull(jobId, "the job has not started");
+  }
 
-void requestCancellation() throws InterruptedException {
+  void requestCancellation() throws InterruptedException {
     if (jobId != null) {
       client.endJob(jobId, JobState.CANCELLED);
     }
   }
 
-  void stopOrCancelJob(Random random) throws InterruptedException { endJob(random.nextBoolean() ? JobState.STOPPED : JobState.CANCELLED); }
+  void stopOrCancelJob(Random random) throws InterruptedException {
+    endJob(random.nextBoolean() ? JobState.STOPPED : JobState.CANCELLED);
+  }
 
-void endJob(JobState state) throws InterruptedException {
+  void endJob(JobState state) throws InterruptedException {
     if (jobId != null) {
       client.endJob(jobId, state);
       client.waitForEnd(jobId);

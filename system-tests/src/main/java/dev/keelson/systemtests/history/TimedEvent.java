@@ -36,9 +36,11 @@ record TimedEvent(int partition, long id, long key, long seconds) {
     return new TimedEvent(partition, id, key, getNominalSeconds(index) - disorderSeconds);
   }
 
-  static long getId(int partition, long index) { return FIRST_ID + index * StreamModel.PARTITION_COUNT + partition; }
+  static long getId(int partition, long index) {
+    return FIRST_ID + index * StreamModel.PARTITION_COUNT + partition;
+  }
 
-/** Returns the events of a prefix of each partition. */
+  /** Returns the events of a prefix of each partition. */
   static List<TimedEvent> listEvents(List<Long> prefixLengths) {
     List<TimedEvent> events = new ArrayList<>();
     for (int partition = 0; partition < prefixLengths.size(); partition++) {

@@ -8,7 +8,8 @@ public record Violation(Promise promise, String description) {
   public enum Promise {
     IDENTICAL_OUTPUT,
     ATOMIC_OUTPUT,
-    EXACTLY_ONCE, SERIALIZABLE_COMMITS,
+    EXACTLY_ONCE,
+    SERIALIZABLE_COMMITS,
     BOUNDED_LAG,
     DURABLE_SUBMISSION,
     FENCING,

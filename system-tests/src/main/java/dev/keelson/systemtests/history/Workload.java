@@ -31,7 +31,9 @@ final class Workload {
   private final Map<StreamJob, List<SinkTable>> streamTables = new EnumMap<>(StreamJob.class);
   private final SinkTable leftInput;
   private final SinkTable rightInput;
-  private final SinkTable input; private final SinkTable ledger; private final SinkTable repairedTable;
+  private final SinkTable input;
+  private final SinkTable ledger;
+  private final SinkTable repairedTable;
 
   Workload(Services services, String prefix, int extraTableCount) {
     this.services = services;
@@ -72,13 +74,22 @@ final class Workload {
                 StreamQuery.INTERVAL_JOIN.getFinalTableName(), Connector.DELTA, Schema.FINAL_ROWS),
             defineTable("late_events", Connector.DELTA, Schema.LATE_EVENTS)));
     ledger = defineTable("ledger", Connector.DELTA, Schema.LEDGER);
-streamTables.put(StreamJob.LEDGER, List.of(ledger));
-streamTables.put(StreamJob.REJECTIONS, List.of(defineTable("postgres_accepted", Connector.POSTGRES, Schema.ACCEPTED_EVENTS),
- defineTable("delta_accepted", Connector.DELTA, Schema.ACCEPTED_EVENTS), defineTable("rejected_events", Connector.DELTA, Schema.REJECTED_EVENTS)));
-repairedTable = defineTable("postgres_sample", Connector.POSTGRES, Schema.SAMPLED_EVENTS);
-// A checkpoint that the second sink refuses is already in the first, and not in the third.
-streamTables.put(StreamJob.REPAIRS, List.of(defineTable("kafka_sample", Connector.KAFKA, Schema.SAMPLED_EVENTS), repairedTable, defineTable("delta_sample", Connector.DELTA, Schema.SAMPLED_EVENTS)));
-leftInput = defineTable("left_events", Connector.KAFKA, Schema.TIMED_EVENTS);
+    streamTables.put(StreamJob.LEDGER, List.of(ledger));
+    streamTables.put(
+        StreamJob.REJECTIONS,
+        List.of(
+            defineTable("postgres_accepted", Connector.POSTGRES, Schema.ACCEPTED_EVENTS),
+            defineTable("delta_accepted", Connector.DELTA, Schema.ACCEPTED_EVENTS),
+            defineTable("rejected_events", Connector.DELTA, Schema.REJECTED_EVENTS)));
+    repairedTable = defineTable("postgres_sample", Connector.POSTGRES, Schema.SAMPLED_EVENTS);
+    // A checkpoint that the second sink refuses is already in the first, and not in the third.
+    streamTables.put(
+        StreamJob.REPAIRS,
+        List.of(
+            defineTable("kafka_sample", Connector.KAFKA, Schema.SAMPLED_EVENTS),
+            repairedTable,
+            defineTable("delta_sample", Connector.DELTA, Schema.SAMPLED_EVENTS)));
+    leftInput = defineTable("left_events", Connector.KAFKA, Schema.TIMED_EVENTS);
     rightInput = defineTable("right_events", Connector.KAFKA, Schema.TIMED_EVENTS);
     input = defineTable("events", Connector.KAFKA, Schema.EVENTS);
   }
@@ -95,11 +106,15 @@ leftInput = defineTable("left_events", Connector.KAFKA, Schema.TIMED_EVENTS);
     return (event.isLeft() ? leftInput : rightInput).location();
   }
 
-  SinkTable getLedger() { return ledger; }
+  SinkTable getLedger() {
+    return ledger;
+  }
 
-SinkTable getRepairedTable() { return repairedTable; }
+  SinkTable getRepairedTable() {
+    return repairedTable;
+  }
 
-List<SinkTable> listBatchTables() {
+  List<SinkTable> listBatchTables() {
     return batchTables;
   }
 
@@ -166,7 +181,8 @@ List<SinkTable> listBatchTables() {
         "CREATE VIEW all_events AS SELECT * FROM left_events UNION ALL SELECT * FROM right_events;\n");
     Map<String, String> options = new HashMap<>();
     options.put("execution.checkpointing.interval", "500 ms");
-    options.put("table.exec.source.idle-timeout", EventAppender.IDLE_TIMEOUT.toSeconds() + " s"); options.put("parallelism.default", Integer.toString(parallelism));
+    options.put("table.exec.source.idle-timeout", EventAppender.IDLE_TIMEOUT.toSeconds() + " s");
+    options.put("parallelism.default", Integer.toString(parallelism));
     for (SinkTable table : tables) {
       if (table.holdsDeadLetters()) {
         options.put("stream.dead-letter-table", table.name());
@@ -204,10 +220,11 @@ List<SinkTable> listBatchTables() {
               .findFirst()
               .orElseThrow()
               .getSql();
-      case ACCEPTED_EVENTS -> SampledEvents.createQuery("id, " + SampledEvents.ACCEPTED_ID_EXPRESSION);
-case SAMPLED_EVENTS -> SampledEvents.createQuery("id");
-case LEDGER -> SampledEvents.createQuery(LedgerRow.STREAM_NUMBER + ", id, 0, 0");
-default -> "SELECT * FROM events";
+      case ACCEPTED_EVENTS ->
+          SampledEvents.createQuery("id, " + SampledEvents.ACCEPTED_ID_EXPRESSION);
+      case SAMPLED_EVENTS -> SampledEvents.createQuery("id");
+      case LEDGER -> SampledEvents.createQuery(LedgerRow.STREAM_NUMBER + ", id, 0, 0");
+      default -> "SELECT * FROM events";
     };
   }
 

@@ -1,22 +1,24 @@
 package dev.keelson.systemtests.nemesis;
 
-import java.time.Duration;
-import java.io.IOException;
 import dev.keelson.api.client.JobStatus;
-import dev.keelson.testservices.KafkaServer;
 import dev.keelson.api.client.KeelsonClient;
+import dev.keelson.systemtests.harness.ProcessCluster;
+import dev.keelson.testservices.KafkaServer;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import java.util.function.Predicate;
-import dev.keelson.systemtests.harness.ProcessCluster;
+import java.util.regex.Pattern;
 
-/** Pauses and kills workers while one of their publishers is in the middle of a commit.
+/**
+ * Pauses and kills workers while one of their publishers is in the middle of a commit.
  *
  * @param client has a retry timeout of a few seconds at most
  */
 public record PublisherFaults(ProcessCluster cluster, KeelsonClient client, KafkaServer kafka) {
-  private static final Pattern WAIT_CAUSE = Pattern.compile("Publishing to the tables is slow: worker (\\S+)");
+  private static final Pattern WAIT_CAUSE =
+      Pattern.compile("Publishing to the tables is slow: worker (\\S+)");
   private static final Duration SEARCH_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_SEARCH_COUNT = 3;
 
@@ -27,14 +29,17 @@ public record PublisherFaults(ProcessCluster cluster, KeelsonClient client, Kafk
   private record ActivePublisher(String workerId, JobStatus job) {}
 
   /**
-   * Pauses a publisher until its replacement has published, and then lets it run for a while without a connection to the leader, which would close it. Returns nothing unless all of that has happened.
+   * Pauses a publisher until its replacement has published, and then lets it run for a while
+   * without a connection to the leader, which would close it. Returns nothing unless all of that
+   * has happened.
    */
   Optional<String> pausePublisher() throws IOException, InterruptedException {
     ActivePublisher publisher = pauseDuringCommit().orElse(null);
     if (publisher == null) {
       return Optional.empty();
     }
-    Optional<JobStatus> advancedJob = findJob(REPLACEMENT_TIMEOUT, job -> hasAdvanced(publisher.job(), job));
+    Optional<JobStatus> advancedJob =
+        findJob(REPLACEMENT_TIMEOUT, job -> hasAdvanced(publisher.job(), job));
     cluster.resumeNodes(List.of(publisher.workerId()));
     Thread.sleep(3000);
     setControlLinksBlocked(publisher.workerId(), false);
@@ -51,17 +56,25 @@ public record PublisherFaults(ProcessCluster cluster, KeelsonClient client, Kafk
     return workerId;
   }
 
-  /** Pauses Kafka until the status of a job names the worker whose commit waits for it, and then pauses and disconnects that worker instead. */
+  /**
+   * Pauses Kafka until the status of a job names the worker whose commit waits for it, and then
+   * pauses and disconnects that worker instead.
+   */
   private Optional<ActivePublisher> pauseDuringCommit() throws IOException, InterruptedException {
     for (int searchCount = 0; searchCount < MAX_SEARCH_COUNT; searchCount++) {
       // A fault of the masters may have stopped all commits.
       long startMillis = System.currentTimeMillis();
-      if (findJob(REPLACEMENT_TIMEOUT, job -> job.stream() != null && job.stream().checkpointTimeMillis() > startMillis).isEmpty()) {
+      if (findJob(
+              REPLACEMENT_TIMEOUT,
+              job -> job.stream() != null && job.stream().checkpointTimeMillis() > startMillis)
+          .isEmpty()) {
         break;
       }
       kafka.pause();
       try {
-        Optional<ActivePublisher> publisher = findJob(SEARCH_TIMEOUT, job -> findPublisher(job).isPresent()).flatMap(PublisherFaults::findPublisher);
+        Optional<ActivePublisher> publisher =
+            findJob(SEARCH_TIMEOUT, job -> findPublisher(job).isPresent())
+                .flatMap(PublisherFaults::findPublisher);
         if (publisher.isPresent()) {
           cluster.pauseNodes(List.of(publisher.get().workerId()));
           setControlLinksBlocked(publisher.get().workerId(), true);
@@ -79,20 +92,30 @@ public record PublisherFaults(ProcessCluster cluster, KeelsonClient client, Kafk
   }
 
   private static Optional<ActivePublisher> findPublisher(JobStatus job) {
-    return job.waitCauses().stream().flatMap(cause -> WAIT_CAUSE.matcher(cause).results()).map(match -> new ActivePublisher(match.group(1), job)).findFirst();
+    return job.waitCauses().stream()
+        .flatMap(cause -> WAIT_CAUSE.matcher(cause).results())
+        .map(match -> new ActivePublisher(match.group(1), job))
+        .findFirst();
   }
 
   private static boolean hasAdvanced(JobStatus earlier, JobStatus later) {
-    return later.id().equals(earlier.id()) && ((later.state().isTerminal() && later.error() == null)
-        || (earlier.stream() != null && later.stream() != null && later.stream().checkpointId() > earlier.stream().checkpointId()));
+    return later.id().equals(earlier.id())
+        && ((later.state().isTerminal() && later.error() == null)
+            || (earlier.stream() != null
+                && later.stream() != null
+                && later.stream().checkpointId() > earlier.stream().checkpointId()));
   }
 
-  private Optional<JobStatus> findJob(Duration timeout, Predicate<JobStatus> condition) throws InterruptedException {
+  private Optional<JobStatus> findJob(Duration timeout, Predicate<JobStatus> condition)
+      throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     Optional<JobStatus> job = Optional.empty();
     while (job.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
       Thread.sleep(100);
-      job = Retries.tryRequest(client::listJobs).orElse(List.of()).stream().filter(condition).findFirst();
+      job =
+          Retries.tryRequest(client::listJobs).orElse(List.of()).stream()
+              .filter(condition)
+              .findFirst();
     }
     return job;
   }

@@ -1,6 +1,5 @@
 package dev.keelson.systemtests.nemesis;
 
-import org.jspecify.annotations.Nullable;
 import dev.keelson.cli.cluster.NodeDefinition;
 import dev.keelson.systemtests.harness.DiskImage;
 import dev.keelson.systemtests.harness.ProcessCluster;
@@ -10,6 +9,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Injects faults into the workers of a local cluster. */
 public final class WorkerNemesis implements Nemesis {
@@ -20,13 +20,17 @@ public final class WorkerNemesis implements Nemesis {
     DRAIN_WORKER,
     ROLL_BACK_WORKER_DISK,
     BLOCK_CONTROL_LINKS,
-    BLOCK_DATA_PORT, PAUSE_PUBLISHER, KILL_PUBLISHER }
+    BLOCK_DATA_PORT,
+    PAUSE_PUBLISHER,
+    KILL_PUBLISHER
+  }
 
   private static final Set<Kind> KILLS =
       Set.of(Kind.KILL_WORKER, Kind.DESTROY_WORKER, Kind.DRAIN_WORKER, Kind.ROLL_BACK_WORKER_DISK);
 
   private final ProcessCluster cluster;
-  private final TimedFaults faults; private final @Nullable PublisherFaults publisherFaults;
+  private final TimedFaults faults;
+  private final @Nullable PublisherFaults publisherFaults;
   private final FaultQueue<Kind> kinds;
   private final List<String> workerIds;
   private final Set<String> longLivedIds;
@@ -41,7 +45,10 @@ public final class WorkerNemesis implements Nemesis {
   public WorkerNemesis(
       ProcessCluster cluster,
       List<Kind> kinds,
-      Set<String> longLivedIds, @Nullable PublisherFaults publisherFaults, Consumer<WorkerDrain> drainListener) { this.publisherFaults = publisherFaults;
+      Set<String> longLivedIds,
+      @Nullable PublisherFaults publisherFaults,
+      Consumer<WorkerDrain> drainListener) {
+    this.publisherFaults = publisherFaults;
     this.cluster = cluster;
     this.kinds = new FaultQueue<>(kinds);
     this.longLivedIds = longLivedIds;
@@ -82,18 +89,27 @@ public final class WorkerNemesis implements Nemesis {
       case BLOCK_CONTROL_LINKS ->
           faults.blockLinks(link -> link.sourceId().equals(workerId), durationMillis);
       case BLOCK_DATA_PORT ->
-          faults.blockLinks(link -> link.targetId().equals(workerId), durationMillis); case PAUSE_PUBLISHER, KILL_PUBLISHER -> { return injectPublisherFault(kind); }
+          faults.blockLinks(link -> link.targetId().equals(workerId), durationMillis);
+      case PAUSE_PUBLISHER, KILL_PUBLISHER -> {
+        return injectPublisherFault(kind);
+      }
     }
     return Optional.of(new InjectedFault(kind.name(), workerId));
   }
 
-  private Optional<InjectedFault> injectPublisherFault(Kind kind) throws IOException, InterruptedException {
- if (publisherFaults == null) { return Optional.empty(); }
- Optional<String> workerId = kind == Kind.PAUSE_PUBLISHER ? publisherFaults.pausePublisher() : publisherFaults.killPublisher();
- return workerId.map(id -> new InjectedFault(kind.name(), id));
-}
+  private Optional<InjectedFault> injectPublisherFault(Kind kind)
+      throws IOException, InterruptedException {
+    if (publisherFaults == null) {
+      return Optional.empty();
+    }
+    Optional<String> workerId =
+        kind == Kind.PAUSE_PUBLISHER
+            ? publisherFaults.pausePublisher()
+            : publisherFaults.killPublisher();
+    return workerId.map(id -> new InjectedFault(kind.name(), id));
+  }
 
-private void destroyWorker(String workerId, int downtimeMillis)
+  private void destroyWorker(String workerId, int downtimeMillis)
       throws IOException, InterruptedException {
     cluster.destroyNodes(List.of(workerId));
     faults.restartNodes(List.of(workerId), downtimeMillis);

@@ -215,7 +215,9 @@ public final class SoakCommand implements Callable<Integer> {
     List<WorkerNemesis.Kind> workerFaults = new ArrayList<>(List.of(WorkerNemesis.Kind.values()));
     workerFaults.remove(WorkerNemesis.Kind.ROLL_BACK_WORKER_DISK);
     // These need a Kafka sink.
- workerFaults.removeAll(List.of(WorkerNemesis.Kind.PAUSE_PUBLISHER, WorkerNemesis.Kind.KILL_PUBLISHER)); Random seeds = new Random(seed);
+    workerFaults.removeAll(
+        List.of(WorkerNemesis.Kind.PAUSE_PUBLISHER, WorkerNemesis.Kind.KILL_PUBLISHER));
+    Random seeds = new Random(seed);
     return Stream.of(
             new MasterNemesis(cluster, client, List.of(MasterNemesis.Kind.values()), longLivedIds),
             new WorkerNemesis(cluster, workerFaults, longLivedIds, null, _ -> {}),

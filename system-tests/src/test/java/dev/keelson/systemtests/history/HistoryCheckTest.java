@@ -26,6 +26,12 @@ final class HistoryCheckTest {
             "--directory=" + directory);
 
     assertThat(exitStatus).as(output.toString()).isZero();
-    assertThat(output.toString()).contains("SUCCEEDED", "through Keelson", "STALE_EPOCH");
+    assertThat(output.toString())
+        .contains(
+            "SUCCEEDED",
+            "through Keelson",
+            "epoch STALE_EPOCH",
+            "attempt STALE_EPOCH",
+            "Keelson REWRITE");
   }
 }

@@ -1,10 +1,9 @@
 package dev.keelson.systemtests.history;
 
-import dev.keelson.systemtests.history.Event.ExpectedError;
-import dev.keelson.columnar.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.api.client.JobState;
+import dev.keelson.columnar.ErrorCode;
 import dev.keelson.systemtests.history.Event.AccessProbe;
 import dev.keelson.systemtests.history.Event.Append;
 import dev.keelson.systemtests.history.Event.ClientFailure;
@@ -12,13 +11,14 @@ import dev.keelson.systemtests.history.Event.Content;
 import dev.keelson.systemtests.history.Event.DeltaAudit;
 import dev.keelson.systemtests.history.Event.Drain;
 import dev.keelson.systemtests.history.Event.EndRequest;
-import dev.keelson.systemtests.history.Event.TokenRead;
+import dev.keelson.systemtests.history.Event.ExpectedError;
 import dev.keelson.systemtests.history.Event.Outcome;
 import dev.keelson.systemtests.history.Event.Quiescence;
 import dev.keelson.systemtests.history.Event.StaleWrite;
 import dev.keelson.systemtests.history.Event.StatusRead;
 import dev.keelson.systemtests.history.Event.Submission;
 import dev.keelson.systemtests.history.Event.TableRead;
+import dev.keelson.systemtests.history.Event.TokenRead;
 import dev.keelson.systemtests.history.Violation.Promise;
 import dev.keelson.systemtests.nemesis.WorkerDrain;
 import java.util.ArrayList;
@@ -153,8 +153,15 @@ final class HistoryCheckerTest {
             new Submission(60, 61, "first", 0, Outcome.ACKNOWLEDGED, "job-5"),
             readStatus(70, "job-5", JobState.SUCCEEDED)),
         createAnomaly(Promise.FENCING, "follows epoch 3", new TokenRead(30, "left", 2, 1)),
-        createAnomaly(Promise.FENCING, "follows epoch 3, attempt 1", new TokenRead(30, "left", 3, 0)),
-createAnomaly(Promise.COMPLETION, "No client requested", otherJob, new ExpectedError(62, "job-5", ErrorCode.SINK_CONFLICT), new StatusRead(70, 71, "job-5", JobState.FAILED, "ROW_REJECTED: too long")), createAnomaly(Promise.FENCING, "was applied", new StaleWrite(40, "left", "epoch", null)),
+        createAnomaly(
+            Promise.FENCING, "follows epoch 3, attempt 1", new TokenRead(30, "left", 3, 0)),
+        createAnomaly(
+            Promise.COMPLETION,
+            "No client requested",
+            otherJob,
+            new ExpectedError(62, "job-5", ErrorCode.SINK_CONFLICT),
+            new StatusRead(70, 71, "job-5", JobState.FAILED, "ROW_REJECTED: too long")),
+        createAnomaly(Promise.FENCING, "was applied", new StaleWrite(40, "left", "epoch", null)),
         createAnomaly(
             Promise.EXACTLY_ONCE,
             "over a prefix",

@@ -1,15 +1,16 @@
 package dev.keelson.systemtests.history;
 
-import dev.keelson.systemtests.history.Event.TableRead;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.api.client.JobState;
+import dev.keelson.systemtests.history.Event.Content;
 import dev.keelson.systemtests.history.Event.FileRemoval;
 import dev.keelson.systemtests.history.Event.LedgerWrite;
-import dev.keelson.systemtests.history.Event.Content;
+import dev.keelson.systemtests.history.Event.TableRead;
 import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import dev.keelson.api.client.JobState;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Each test starts with the rows of append 1. */
 final class LedgerCheckerTest {
@@ -104,21 +105,27 @@ final class LedgerCheckerTest {
   }
 
   private void addWrite(long startMicros, long number, boolean isRewrite, JobState state) {
-    history.addEvent(new LedgerWrite(startMicros, startMicros + 10, number, isRewrite, false, state));
+    history.addEvent(
+        new LedgerWrite(startMicros, startMicros + 10, number, isRewrite, false, state));
   }
 
   private void addVersion(long micros, AppendedRows... appends) {
     List<List<Long>> rows = new ArrayList<>();
     for (AppendedRows append : appends) {
       for (LedgerRow row : LedgerRow.listAppendedRows(append.number())) {
-        rows.add(new LedgerRow(append.number(), row.id(), append.rewriteCount(), append.rewriteNumber()).toValues());
+        rows.add(
+            new LedgerRow(append.number(), row.id(), append.rewriteCount(), append.rewriteNumber())
+                .toValues());
       }
     }
     history.addEvent(new TableRead(micros, micros + 1, "ledger", Content.LEDGER, "", rows));
   }
 
   private void assertViolation(String expectedText) {
-    assertThat(new LedgerChecker(history).findViolations()).singleElement().asString().contains(expectedText);
+    assertThat(new LedgerChecker(history).findViolations())
+        .singleElement()
+        .asString()
+        .contains(expectedText);
   }
 
   private record AppendedRows(long number, long rewriteCount, long rewriteNumber) {}

@@ -1,14 +1,15 @@
 package dev.keelson.systemtests.history;
 
-import dev.keelson.systemtests.history.Event.Quiescence;
-import dev.keelson.systemtests.history.Event.TableRead;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.keelson.systemtests.history.Event.Append;
 import dev.keelson.systemtests.history.Event.Content;
+import dev.keelson.systemtests.history.Event.Quiescence;
+import dev.keelson.systemtests.history.Event.TableRead;
 import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 final class RejectionCheckerTest {
   private static final long EVENT_COUNT = 15_000;
@@ -22,7 +23,10 @@ final class RejectionCheckerTest {
     history.addEvent(new Quiescence(100));
     for (long sinkIndex = 0; sinkIndex < RejectionChecker.SINK_COUNT; sinkIndex++) {
       for (int partition = 0; partition < StreamModel.PARTITION_COUNT; partition++) {
-        for (long id : SampledEvents.listIds(partition, TimedEvent.countEvents(EVENT_COUNT)).filter(SampledEvents::isRejected).toArray()) {
+        for (long id :
+            SampledEvents.listIds(partition, TimedEvent.countEvents(EVENT_COUNT))
+                .filter(SampledEvents::isRejected)
+                .toArray()) {
           deadLetters.add(List.of(sinkIndex, id));
         }
       }
@@ -68,10 +72,14 @@ final class RejectionCheckerTest {
   }
 
   private void addRead(long micros, List<List<Long>> rows) {
-    history.addEvent(new TableRead(micros, micros + 1, "rejected", Content.REJECTED_EVENTS, "", rows));
+    history.addEvent(
+        new TableRead(micros, micros + 1, "rejected", Content.REJECTED_EVENTS, "", rows));
   }
 
   private void assertViolation(String expectedText) {
-    assertThat(new RejectionChecker(history).findViolations()).singleElement().asString().contains(expectedText);
+    assertThat(new RejectionChecker(history).findViolations())
+        .singleElement()
+        .asString()
+        .contains(expectedText);
   }
 }

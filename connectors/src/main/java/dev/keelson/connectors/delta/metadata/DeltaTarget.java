@@ -15,7 +15,8 @@ public record DeltaTarget(
     ParquetFormat format,
     TableLayout layout,
     SinkDefinition.Mode mode,
-    List<Integer> keyIndexes, List<String> notNullColumns,
+    List<Integer> keyIndexes,
+    List<String> notNullColumns,
     DeltaRetention retention,
     ReadSet readSet) {
 

@@ -1,6 +1,5 @@
 package dev.keelson.connectors.delta.publish;
 
-import java.util.ArrayList;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -25,6 +24,7 @@ import dev.keelson.protocol.connector.StagedFile;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.spi.publish.RejectedRow;
 import dev.keelson.spi.publish.SinkCommit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -58,9 +58,10 @@ final class CommitAttempt implements AutoCloseable {
             ? target.layout()
             : DeltaCompatibility.resolveLayout(snapshot, target.layout(), allowsOmittedColumns);
     List<String> notNullColumns = new ArrayList<>(target.notNullColumns());
-if (!definesSchema()) { notNullColumns.addAll(DeltaCompatibility.listNotNullColumns(snapshot)); }
-constraints = new RowConstraints(target, notNullColumns,
-            omitsRejectedRows);
+    if (!definesSchema()) {
+      notNullColumns.addAll(DeltaCompatibility.listNotNullColumns(snapshot));
+    }
+    constraints = new RowConstraints(target, notNullColumns, omitsRejectedRows);
     replacedFiles = new ReplacedFiles(target, log, mode);
   }
 

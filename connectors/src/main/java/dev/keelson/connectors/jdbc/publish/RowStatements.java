@@ -108,10 +108,11 @@ final class RowStatements {
         checkStrings(column, rows.getBytesColumn(column.index()));
       }
       if (sink.notNullColumns().contains(column.field().name()) && hasNull(rows, column)) {
- throw createRejection("column %s is declared NOT NULL, but the job writes NULL to it".formatted(column.name()));
-}
-if (isUpsert && keys.contains(column) && hasNull(rows, column)
-          && !hasNullsNotDistinctKey()) {
+        throw createRejection(
+            "column %s is declared NOT NULL, but the job writes NULL to it"
+                .formatted(column.name()));
+      }
+      if (isUpsert && keys.contains(column) && hasNull(rows, column) && !hasNullsNotDistinctKey()) {
         throw createRejection(
             "the key column %s is NULL; replace the table's key with UNIQUE NULLS NOT DISTINCT (%s) on nullable columns, or use COALESCE in the query"
                 .formatted(column.name(), joinNames(keys)));
@@ -125,9 +126,11 @@ if (isUpsert && keys.contains(column) && hasNull(rows, column)
     }
   }
 
-  private static boolean hasNull(RowBatch rows, TargetColumn column) { return IntStream.range(0, rows.getRowCount()).anyMatch(rows.getColumn(column.index())::isNull); }
+  private static boolean hasNull(RowBatch rows, TargetColumn column) {
+    return IntStream.range(0, rows.getRowCount()).anyMatch(rows.getColumn(column.index())::isNull);
+  }
 
-/** The script's declared length also applies if the table's column has none. */
+  /** The script's declared length also applies if the table's column has none. */
   private void checkStrings(TargetColumn column, BytesColumn strings) {
     boolean isText = column.field().type().kind() == TypeKind.VARCHAR;
     int maxLength = sink.maxLengths().getOrDefault(column.field().name(), Integer.MAX_VALUE);
