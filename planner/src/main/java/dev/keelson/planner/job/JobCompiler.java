@@ -57,7 +57,7 @@ public final class JobCompiler {
   private final ScriptRequest request;
 
   private final ConnectorRegistry connectors;
-  private final Catalog catalog = new Catalog();
+  private final Catalog catalog = new Catalog(this::readsUnboundedTable);
   private final List<Table> tables = new ArrayList<>();
   private final Map<LogicalNode, TableSource> scanSources = new HashMap<>();
   private final JobSettings.Builder settings = JobSettings.newBuilder();
@@ -260,9 +260,13 @@ public final class JobCompiler {
                 .toList()));
   }
 
+  private boolean readsUnboundedTable() {
+    return scanSources.values().stream().anyMatch(TableSource.Unbounded.class::isInstance);
+  }
+
   /** Returns the splits of each scan of a bounded table. */
   private Map<LogicalNode, List<PinnedSplit>> optimizePlan(LogicalPlan plan) {
-    Optimizer.simplifyPlan(plan);
+    Optimizer.simplifyPlan(plan, readsUnboundedTable());
     Map<LogicalNode, List<PinnedSplit>> splits = SplitListing.listSplits(plan, scanSources);
     boolean isBounded =
         plan.listNodes().stream()

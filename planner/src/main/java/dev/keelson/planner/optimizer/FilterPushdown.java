@@ -15,12 +15,15 @@ import dev.keelson.protocol.plan.WindowNode;
 import dev.keelson.spi.function.BuiltInAggregate;
 import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Moves conjuncts toward the scans. A node with several consumers takes the conjuncts that all of
@@ -30,6 +33,9 @@ final class FilterPushdown {
   /** Substitution through a chain of views can grow an expression exponentially. */
   private static final int MAX_CONJUNCT_BYTES = 1 << 16;
 
+  /** A redundant filter is worth its cost only if it is small. */
+  private static final int MAX_INFERRED_FILTER_BYTES = 512;
+
   private static final Set<BuiltInAggregate> RANK_FUNCTIONS =
       Set.of(BuiltInAggregate.ROW_NUMBER, BuiltInAggregate.RANK, BuiltInAggregate.DENSE_RANK);
 
@@ -38,10 +44,15 @@ final class FilterPushdown {
 
   private final Map<LogicalNode, List<Request>> requests = new HashMap<>();
 
-  private FilterPushdown() {}
+  private final boolean infersFilters;
 
-  static void pushFilters(LogicalPlan plan) {
-    FilterPushdown pushdown = new FilterPushdown();
+  private FilterPushdown(boolean infersFilters) {
+    this.infersFilters = infersFilters;
+  }
+
+  /** With {@code infersFilters}, also adds redundant filters that drop rows earlier. */
+  static void pushFilters(LogicalPlan plan, boolean infersFilters) {
+    FilterPushdown pushdown = new FilterPushdown(infersFilters);
     plan.listNodes().reversed().forEach(pushdown::visitNode);
   }
 
@@ -52,12 +63,81 @@ final class FilterPushdown {
             ? List.of()
             : Predicates.findCommonConjuncts(
                 nodeRequests.stream().map(request -> List.copyOf(request.conjuncts())).toList());
-    List<Expression> remaining = pushConjuncts(node, common);
+    nodeRequests.forEach(request -> common.forEach(request.conjuncts()::remove));
+    List<Expression> inferred =
+        infersFilters && nodeRequests.size() > 1 ? inferSharedFilters(nodeRequests) : List.of();
+    List<Expression> remaining =
+        new ArrayList<>(pushConjuncts(node, Nodes.concatenate(common, inferred)));
+    inferred.forEach(remaining::remove);
     LogicalNode filtered = node.addFilter(remaining);
     for (Request request : nodeRequests) {
-      common.forEach(request.conjuncts()::remove);
       request.edge().setInput(filtered.addFilter(List.copyOf(request.conjuncts())));
     }
+  }
+
+  /**
+   * Returns, for each column that every consumer restricts, the disjunction of their restrictions.
+   * Unlike the disjunction of their whole filters, it can move into an input of a join.
+   */
+  private static List<Expression> inferSharedFilters(List<Request> nodeRequests) {
+    List<Map<BitSet, List<Expression>>> restrictions =
+        nodeRequests.stream()
+            .map(
+                request ->
+                    request.conjuncts().stream()
+                        .filter(Predicates::isInfallible)
+                        .collect(Collectors.groupingBy(Expressions::findColumns)))
+            .toList();
+    List<Expression> filters = new ArrayList<>();
+    for (BitSet columns : restrictions.getFirst().keySet()) {
+      if (columns.cardinality() == 1
+          && restrictions.stream().allMatch(terms -> terms.containsKey(columns))) {
+        filters.add(
+            Expressions.combineDisjuncts(
+                restrictions.stream()
+                    .map(
+                        terms ->
+                            Expressions.combineConjuncts(terms.getOrDefault(columns, List.of())))
+                    .distinct()
+                    .toList()));
+      }
+    }
+    filters.removeIf(filter -> filter.getSerializedSize() > MAX_INFERRED_FILTER_BYTES);
+    return filters;
+  }
+
+  /**
+   * Restates the filters on the first input of INTERSECT or EXCEPT for the second, whose other rows
+   * have no match.
+   */
+  private static List<Expression> inferBuildFilters(
+      LogicalNode node, List<Expression> probeConjuncts) {
+    if (!Joins.isFiltering(node.getOperator().getJoin().getType())) {
+      return List.of();
+    }
+    int probeColumnCount = node.getInput(0).getColumnCount();
+    Map<Integer, Integer> buildColumns = new HashMap<>();
+    Joins.listConjuncts(node).stream()
+        .flatMap(conjunct -> JoinKeys.Equality.parseConjunct(conjunct).stream())
+        .filter(
+            key ->
+                key.matchesNulls()
+                    && key.left().hasColumnIndex()
+                    && key.right().getColumnIndex() >= probeColumnCount)
+        .forEach(
+            key ->
+                buildColumns.put(
+                    key.left().getColumnIndex(), key.right().getColumnIndex() - probeColumnCount));
+    return probeConjuncts.stream()
+        .filter(Predicates::isInfallible)
+        .filter(
+            conjunct ->
+                Expressions.findColumns(conjunct).stream().allMatch(buildColumns::containsKey))
+        .map(
+            conjunct ->
+                Expressions.remapColumns(
+                    conjunct, column -> Objects.requireNonNull(buildColumns.get(column))))
+        .toList();
   }
 
   private void requestConjuncts(LogicalNode consumer, int inputIndex, List<Expression> conjuncts) {
@@ -76,7 +156,12 @@ final class FilterPushdown {
         node.replaceWith(
             Joins.createJoin(join.buildOperator(), node.getInput(0), node.getInput(1)));
         requestConjuncts(node, 0, join.getInputConjuncts(0));
-        requestConjuncts(node, 1, join.getInputConjuncts(1));
+        requestConjuncts(
+            node,
+            1,
+            Nodes.concatenate(
+                join.getInputConjuncts(1),
+                infersFilters ? inferBuildFilters(node, join.getInputConjuncts(0)) : List.of()));
         yield join.getRemainingConjuncts();
       }
       case AGGREGATE -> {

@@ -16,9 +16,10 @@ public final class Optimizer {
   private Optimizer() {}
 
   /** Brings each scan to the columns and the condition with which its splits can be listed. */
-  public static void simplifyPlan(LogicalPlan plan) {
+  public static void simplifyPlan(LogicalPlan plan, boolean isStream) {
     SortRemoval.removeUnobservableSorts(plan);
-    FilterPushdown.pushFilters(plan);
+    // A stream job's state must not depend on the filters above it, which a resume may edit.
+    FilterPushdown.pushFilters(plan, !isStream);
     narrowPlan(plan);
     NestingLimits.checkPlanDepth(plan);
   }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlOperatorTable;
 
@@ -20,8 +21,18 @@ public final class Catalog implements Environment {
   private final Map<String, Relation> relations = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
   private final Map<String, SqlOperator> functions = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private final BooleanSupplier readsUnboundedTable;
   private long lastRecursionId;
   private ClassLoader userClassLoader = Catalog.class.getClassLoader();
+
+  /** {@code readsUnboundedTable} tells whether the queries translated so far read a stream. */
+  public Catalog(BooleanSupplier readsUnboundedTable) {
+    this.readsUnboundedTable = readsUnboundedTable;
+  }
+
+  boolean readsUnboundedTable() {
+    return readsUnboundedTable.getAsBoolean();
+  }
 
   public Optional<Relation> findRelation(String name) {
     return Optional.ofNullable(relations.get(name));

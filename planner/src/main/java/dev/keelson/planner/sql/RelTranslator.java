@@ -60,6 +60,11 @@ final class RelTranslator {
     this.expressions = expressions;
   }
 
+  /** In a stream job the form of a subquery determines the stored state, so it must stay fixed. */
+  boolean isStream() {
+    return catalog.readsUnboundedTable();
+  }
+
   /** Translates a query without parameters, and gives {@code name} to its new nodes. */
   LogicalNode translateQuery(BoundRelation query, String name) {
     LogicalNode node = translateRelation(query, Domain.createEmpty());

@@ -161,18 +161,63 @@ final class SubqueryTranslator {
     List<Expression> operands = scope.translateExpressions(call.comparedValues());
     Subquery subquery = planSubquery(call.relation(), call.arguments());
     return switch (call.kind()) {
-      case SCALAR_QUERY ->
-          joinSubquery(
-                  hasAtMostOneRow(call.relation()) ? JoinNode.Type.LEFT : JoinNode.Type.SINGLE,
-                  subquery,
-                  _ -> List.of())
-              .getFirst();
+      case SCALAR_QUERY -> translateScalar(subquery, hasAtMostOneRow(call.relation()));
       case EXISTS -> isPositive(joinAggregates(subquery, countRows()).getFirst());
-      default ->
-          call.kind() == SqlKind.EQUALS && operands.size() == 1
-              ? translateIn(operands.getFirst(), subquery)
-              : translateSome(call.kind(), operands, subquery);
+      default -> translateQuantified(call.kind(), operands, subquery);
     };
+  }
+
+  private Expression translateScalar(Subquery subquery, boolean hasAtMostOneRow) {
+    if (!hasAtMostOneRow && subquery.outerValues().isEmpty() && !translator.isStream()) {
+      // Only a join without the check for a second row can be reordered, so check before the join.
+      LogicalNode emptyRow = Nodes.createValues(List.of(), List.of(List.of()));
+      return translateScalar(
+          new Subquery(
+              Joins.createJoin(JoinNode.Type.SINGLE, emptyRow, subquery.node(), List.of()),
+              List.of()),
+          true);
+    }
+    return joinSubquery(
+            hasAtMostOneRow ? JoinNode.Type.LEFT : JoinNode.Type.SINGLE, subquery, _ -> List.of())
+        .getFirst();
+  }
+
+  private Expression translateQuantified(
+      SqlKind kind, List<Expression> operands, Subquery subquery) {
+    if (operands.size() == 1 && kind == SqlKind.EQUALS) {
+      return translateIn(operands.getFirst(), subquery);
+    }
+    return operands.size() == 1 && areScalar(operands) && !translator.isStream()
+        ? compareWithExtremes(kind, operands.getFirst(), subquery)
+        : translateSome(kind, operands, subquery);
+  }
+
+  private static boolean areScalar(List<Expression> values) {
+    return values.stream().allMatch(value -> value.getType().getFieldsCount() == 0);
+  }
+
+  /** An inequality holds for some candidate only if it does for the least or the greatest. */
+  private Expression compareWithExtremes(SqlKind kind, Expression operand, Subquery subquery) {
+    List<Expression> columns = subquery.node().getColumns();
+    List<Expression> keys =
+        Expressions.getArguments(Comparisons.createComparison(kind, operand, columns.getFirst()));
+    columns.set(0, keys.getLast());
+    LogicalNode candidates = subquery.node().addProject(columns);
+    List<Expression> key = List.of(candidates.getColumn(0));
+    List<Expression> results =
+        joinAggregates(
+            new Subquery(candidates, subquery.outerValues()),
+            Nodes.createAggregateCall(BuiltInAggregate.MIN, keys.getLast().getType(), key),
+            Nodes.createAggregateCall(BuiltInAggregate.MAX, keys.getLast().getType(), key),
+            countRows(),
+            Nodes.createAggregateCall(BuiltInAggregate.COUNT, BIGINT, key));
+    Expression hasMatch =
+        createCall(
+            BuiltInScalar.OR,
+            BOOLEAN,
+            Comparisons.createComparison(kind, keys.getFirst(), results.get(0)),
+            Comparisons.createComparison(kind, keys.getFirst(), results.get(1)));
+    return createQuantifiedResult(hasMatch, operand, results.subList(2, 4));
   }
 
   private static boolean hasAtMostOneRow(BoundRelation relation) {
@@ -185,7 +230,6 @@ final class SubqueryTranslator {
     };
   }
 
-  /** IN is unknown if there is no match, there are candidates, and a NULL is compared. */
   private Expression translateIn(Expression operand, Subquery subquery) {
     LogicalNode candidates = subquery.node();
     AggregateCall countValues =
@@ -206,7 +250,19 @@ final class SubqueryTranslator {
                         createCall(
                             BuiltInScalar.EQUAL, BOOLEAN, keys.getFirst(), fields.getFirst())))
             .getFirst();
-    List<Expression> counts = joinAggregates(subquery, countRows(), countValues);
+    return createQuantifiedResult(
+        createCall(BuiltInScalar.IS_NOT_NULL, BOOLEAN, match),
+        operand,
+        joinAggregates(subquery, countRows(), countValues));
+  }
+
+  /**
+   * The result is unknown if there is no match, there are candidates, and a NULL is compared.
+   *
+   * @param counts the numbers of all candidates and of those that are not NULL
+   */
+  private static Expression createQuantifiedResult(
+      Expression hasMatch, Expression operand, List<Expression> counts) {
     Expression comparesNull =
         createCall(
             BuiltInScalar.OR,
@@ -216,7 +272,7 @@ final class SubqueryTranslator {
     return createCall(
         BuiltInScalar.CASE,
         BOOLEAN,
-        createCall(BuiltInScalar.IS_NOT_NULL, BOOLEAN, match),
+        hasMatch,
         Expressions.TRUE,
         createCall(BuiltInScalar.AND, BOOLEAN, isPositive(counts.getFirst()), comparesNull),
         Expressions.createNull(BOOLEAN),
@@ -229,14 +285,14 @@ final class SubqueryTranslator {
     LogicalNode outerRows = Nodes.createDistinct(scope.getNode().addProject(outerValues));
     List<Expression> columns = Joins.listInputColumns(outerRows, subquery.node());
     List<Expression> innerColumns = columns.subList(outerValues.size(), columns.size());
+    List<Expression> domainEqualities =
+        Joins.createNullSafeEqualities(
+            columns.subList(operands.size(), outerValues.size()),
+            innerColumns.subList(operands.size(), innerColumns.size()));
     LogicalNode pairs =
-        Joins.createJoin(
-            JoinNode.Type.INNER,
-            outerRows,
-            subquery.node(),
-            Joins.createNullSafeEqualities(
-                columns.subList(operands.size(), outerValues.size()),
-                innerColumns.subList(operands.size(), innerColumns.size())));
+        kind == SqlKind.EQUALS && areScalar(operands) && !translator.isStream()
+            ? joinPossiblyEqualRows(outerRows, subquery.node(), operands.size(), domainEqualities)
+            : Joins.createJoin(JoinNode.Type.INNER, outerRows, subquery.node(), domainEqualities);
     Expression comparison =
         Comparisons.compareFields(
             kind, columns.subList(0, operands.size()), innerColumns.subList(0, operands.size()));
@@ -260,6 +316,37 @@ final class SubqueryTranslator {
         results.getLast(),
         Expressions.createNull(BOOLEAN),
         Expressions.FALSE);
+  }
+
+  /**
+   * Returns, at least once, each pair of rows whose first {@code fieldCount} columns are equal or
+   * include a NULL. Only the rows with a NULL are compared with all rows of the other input.
+   */
+  private static LogicalNode joinPossiblyEqualRows(
+      LogicalNode left, LogicalNode right, int fieldCount, List<Expression> conjuncts) {
+    LogicalNode candidates = Nodes.createDistinct(right);
+    List<Expression> columns = Joins.listInputColumns(left, candidates);
+    List<Expression> equalities =
+        createEqualities(
+            columns.subList(0, fieldCount), columns.subList(left.getColumnCount(), columns.size()));
+    return Nodes.createUnion(
+        List.of(
+            Joins.createJoin(
+                JoinNode.Type.INNER, left, candidates, Nodes.concatenate(equalities, conjuncts)),
+            Joins.createJoin(
+                JoinNode.Type.INNER, selectRowsWithNull(left, fieldCount), candidates, conjuncts),
+            Joins.createJoin(
+                JoinNode.Type.INNER, left, selectRowsWithNull(candidates, fieldCount), conjuncts)));
+  }
+
+  private static LogicalNode selectRowsWithNull(LogicalNode node, int fieldCount) {
+    return node.addFilter(
+        List.of(
+            Expressions.combineDisjuncts(
+                node.getColumns().stream()
+                    .limit(fieldCount)
+                    .map(field -> createCall(BuiltInScalar.IS_NULL, BOOLEAN, field))
+                    .toList())));
   }
 
   private static AggregateCall countRows() {
