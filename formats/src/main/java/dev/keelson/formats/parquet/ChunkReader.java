@@ -246,7 +246,7 @@ final class ChunkReader implements AutoCloseable {
           "a page has %d bytes; expected at most 1 GiB and a quarter of the heap"
               .formatted(length));
     }
-    pageBuffer = BufferPool.ensureCapacity(pageBuffer, length);
+    pageBuffer = BufferPool.ensureCapacity(pageBuffer, PageCodecs.getOutputCapacity(codec, length));
     PageCodecs.decompressPage(codec, body, pageBuffer, length);
     return new PageInput(pageBuffer, 0, length);
   }

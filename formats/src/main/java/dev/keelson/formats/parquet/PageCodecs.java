@@ -25,7 +25,12 @@ final class PageCodecs {
 
   private PageCodecs() {}
 
-  /** Writes exactly {@code length} bytes to the start of {@code output}. */
+  /** Returns the size of the output buffer for a page of {@code length} uncompressed bytes. */
+  static int getOutputCapacity(CompressionCodec codec, int length) {
+    return codec == CompressionCodec.SNAPPY ? length + SnappyDecoder.SCRATCH_BYTES : length;
+  }
+
+  /** Writes {@code length} bytes to the start of {@code output}; see {@link #getOutputCapacity}. */
   static void decompressPage(CompressionCodec codec, PageInput input, byte[] output, int length) {
     byte[] bytes = input.getArray();
     int size = input.getRemainingBytes();

@@ -3,34 +3,61 @@ package dev.keelson.formats.parquet;
 import dev.keelson.columnar.ByteReader;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LittleEndian;
+import dev.keelson.formats.io.BufferPool;
 
 /**
- * Decompresses a Snappy block. Columns of numbers compress to a regular alternation of a short
- * literal and a short copy, which this loop's branches predict and which fit one 8-byte store each.
- * That is faster on such pages than the branchless native library; see journal/parquet.md.
+ * Decompresses a Snappy block, which is a sequence of elements: literals and copies of earlier
+ * output. Each segment of the input is first copied to the end of the output array. A short literal
+ * and a short copy are then the same move within one array, so the loop has no branch on the type
+ * of an element; see journal/parquet.md.
  *
  * <p>Both arrays have the padding of {@link BufferPool}, which reads and writes may overrun into.
  */
 final class SnappyDecoder {
-  private static final int LITERAL = 0;
-  private static final int COPY_WITH_4_BYTE_OFFSET = 3;
-  private static final int MAX_INLINE_LITERAL_LENGTH = 60;
+  /** A segment stays in the L1 cache, and short calls let the JIT replace the loop's code early. */
+  private static final int SEGMENT_BYTES = 4096;
 
-  /** Short calls let the JIT replace the loop's code during the first page. */
-  private static final int SEGMENT_BYTES = 8192;
+  /** The output array needs this many bytes after the uncompressed length, and then its padding. */
+  static final int SCRATCH_BYTES = BufferPool.PADDING_BYTES + SEGMENT_BYTES;
+
+  // The element types, which are the low 2 bits of an element's first byte, the tag.
+  private static final int LITERAL = 0;
+  private static final int COPY_WITH_1_BYTE_OFFSET = 1;
+  private static final int COPY_WITH_2_BYTE_OFFSET = 2;
+  private static final int COPY_WITH_4_BYTE_OFFSET = 3;
+
+  private static final int MAX_INLINE_LITERAL_LENGTH = 60;
+  private static final int MAX_SHORT_LENGTH = 2 * Long.BYTES;
+  private static final long LOW_BIT_OF_EACH_BYTE = 0x0101010101010101L;
+
+  // The sections of TAG_TABLE, each indexed by the tag. One array occupies only one register.
+  private static final int LENGTHS = 0;
+  private static final int OPERAND_MASKS = 256;
+  private static final int DISTANCE_BITS = 512;
+  private static final int COPY_SIGN_BITS = 768;
+  private static final int[] TAG_TABLE = createTagTable();
 
   private final byte[] input;
   private final byte[] output;
   private final int inputEnd;
+  private final int scratchOffset;
+
+  /** For each byte of the segment, the input size of a short element that has it as its tag. */
+  private final byte[] elementSizes;
 
   private int inputOffset;
   private int outputOffset;
 
-  private SnappyDecoder(byte[] input, int start, int size, byte[] output) {
+  /** The number of the segment's short elements that are longer than one word. */
+  private int twoWordCount;
+
+  private SnappyDecoder(byte[] input, int start, int size, byte[] output, int length) {
     this.input = input;
     this.output = output;
     this.inputOffset = start;
     this.inputEnd = start + size;
+    this.scratchOffset = length + BufferPool.PADDING_BYTES;
+    this.elementSizes = new byte[Math.min(size, SEGMENT_BYTES) + Long.BYTES];
   }
 
   /**
@@ -41,7 +68,8 @@ final class SnappyDecoder {
     try {
       if (header.readVarint() == length) {
         SnappyDecoder decoder =
-            new SnappyDecoder(input, header.getPosition(), header.getRemainingBytes(), output);
+            new SnappyDecoder(
+                input, header.getPosition(), header.getRemainingBytes(), output, length);
         while (decoder.inputOffset < decoder.inputEnd && decoder.outputOffset < length) {
           decoder.decodeSegment();
         }
@@ -56,60 +84,114 @@ final class SnappyDecoder {
     throw new IllegalArgumentException("the block does not have its declared length");
   }
 
+  private static int[] createTagTable() {
+    int[] table = new int[1024];
+    for (int tag = 0; tag < 256; tag++) {
+      int type = tag & 3;
+      boolean isShort = type != COPY_WITH_4_BYTE_OFFSET && getLength(tag) <= MAX_SHORT_LENGTH;
+      table[LENGTHS + tag] = isShort ? getLength(tag) : Integer.MAX_VALUE;
+      table[COPY_SIGN_BITS + tag] = type == LITERAL ? 0 : Integer.MIN_VALUE;
+      switch (type) {
+        case LITERAL -> table[DISTANCE_BITS + tag] = MAX_SHORT_LENGTH;
+        case COPY_WITH_1_BYTE_OFFSET -> {
+          table[OPERAND_MASKS + tag] = 0xFF;
+          table[DISTANCE_BITS + tag] = tag >>> 5 << Byte.SIZE;
+        }
+        case COPY_WITH_2_BYTE_OFFSET -> table[OPERAND_MASKS + tag] = 0xFFFF;
+        default -> table[OPERAND_MASKS + tag] = -1;
+      }
+    }
+    return table;
+  }
+
+  private static int getLength(int tag) {
+    return (tag & 3) == COPY_WITH_1_BYTE_OFFSET ? ((tag >>> 2) & 7) + 4 : (tag >>> 2) + 1;
+  }
+
+  private static int getDistance(int tag, int operand) {
+    return (operand & TAG_TABLE[OPERAND_MASKS + tag]) | TAG_TABLE[DISTANCE_BITS + tag];
+  }
+
   private void decodeSegment() {
-    byte[] source = input;
-    byte[] target = output;
-    int read = inputOffset;
+    int start = inputOffset;
+    int size = Math.min(SEGMENT_BYTES, inputEnd - start);
+    System.arraycopy(input, start, output, scratchOffset, size + MAX_SHORT_LENGTH);
+    computeElementSizes(start, size);
+    // Numbers rarely need a second word. In text the need is unpredictable, so it is always moved.
+    int maxOneWordLength = twoWordCount < SEGMENT_BYTES / 128 ? Long.BYTES : 0;
+    twoWordCount = 0;
+    while (inputOffset - start < size) {
+      inputOffset = start + decodeShortElements(inputOffset - start, size, maxOneWordLength);
+      if (inputOffset - start < size) {
+        decodeElement();
+      }
+    }
+  }
+
+  /** Handles 8 bytes at a time, so that finding the next tag later takes a single load. */
+  private void computeElementSizes(int start, int size) {
+    for (int index = 0; index < size; index += Long.BYTES) {
+      long tags = LittleEndian.getLong(input, start + index);
+      long isLiteral = ~(tags | tags >>> 1) & LOW_BIT_OF_EACH_BYTE;
+      long literalLengths = ((tags >>> 2) & (isLiteral * 0x3F)) + isLiteral;
+      long offsetSizes = tags & (3 * LOW_BIT_OF_EACH_BYTE);
+      LittleEndian.setLong(
+          elementSizes, index, LOW_BIT_OF_EACH_BYTE + literalLengths + offsetSizes);
+    }
+  }
+
+  /**
+   * Decodes the segment from {@code index} up to its {@code size}, or up to an element that is long
+   * or overlaps its own output, and returns the index at which it stopped.
+   */
+  private int decodeShortElements(int index, int size, int maxOneWordLength) {
+    byte[] bytes = output;
+    byte[] sizes = elementSizes;
+    int firstOperandOffset = scratchOffset + 1;
     int written = outputOffset;
-    int readLimit = Math.min(inputEnd, read + SEGMENT_BYTES);
-    while (read < readLimit) {
-      long word = LittleEndian.getLong(source, read);
-      if ((word & 3) == LITERAL) {
-        int length = (((int) word & 0xFF) >>> 2) + 1;
-        read++;
-        if (length < Long.BYTES) {
-          LittleEndian.setLong(target, written, word >>> Byte.SIZE);
-        } else if (length <= 2 * Long.BYTES) {
-          LittleEndian.setLong(target, written, LittleEndian.getLong(source, read));
-          LittleEndian.setLong(
-              target, written + Long.BYTES, LittleEndian.getLong(source, read + Long.BYTES));
-        } else {
-          if (length > MAX_INLINE_LITERAL_LENGTH) {
-            int byteCount = length - MAX_INLINE_LITERAL_LENGTH;
-            length = (int) ((word >>> Byte.SIZE) & ((1L << (Byte.SIZE * byteCount)) - 1)) + 1;
-            read += byteCount;
-          }
-          System.arraycopy(source, read, target, written, length);
-        }
-        read += length;
-        written += length;
-        // Testing for the following copy here gives it a branch history of its own.
-        word = LittleEndian.getLong(source, read);
-        if ((word & 3) == LITERAL || read >= readLimit) {
-          continue;
-        }
+    while (index < size) {
+      int operandOffset = firstOperandOffset + index;
+      int word = LittleEndian.getInt(bytes, operandOffset - 1);
+      int tag = word & 0xFF;
+      int length = TAG_TABLE[LENGTHS + tag];
+      int distance = getDistance(tag, word >>> Byte.SIZE);
+      if (distance < length) {
+        break;
       }
-      int tag = (int) word & 0xFF;
-      int operand = (int) (word >>> Byte.SIZE);
-      int isShort = -(tag & 1);
-      int length = ((((tag >>> 2) & 7) + 4) & isShort) | (((tag >>> 2) + 1) & ~isShort);
-      int distance =
-          ((((tag & 0xE0) << 3) | (operand & 0xFF)) & isShort) | (operand & 0xFFFF & ~isShort);
-      read += (tag & 3) + 1;
-      if ((tag & 3) == COPY_WITH_4_BYTE_OFFSET) {
-        length = (tag >>> 2) + 1;
-        distance = operand;
-        read++;
-      }
-      if (length <= Long.BYTES && distance >= length) {
-        LittleEndian.setLong(target, written, LittleEndian.getLong(target, written - distance));
-      } else {
-        copyLongMatch(target, written, distance, length);
+      // A literal's bytes are after all output. For a copy, the second argument is negative.
+      int source = Math.max(written - distance, operandOffset | TAG_TABLE[COPY_SIGN_BITS + tag]);
+      LittleEndian.setLong(bytes, written, LittleEndian.getLong(bytes, source));
+      if (length > maxOneWordLength) {
+        LittleEndian.setLong(
+            bytes, written + Long.BYTES, LittleEndian.getLong(bytes, source + Long.BYTES));
+        twoWordCount += (Long.BYTES - length) >>> (Integer.SIZE - 1);
       }
       written += length;
+      index += sizes[index];
     }
-    inputOffset = read;
     outputOffset = written;
+    return index;
+  }
+
+  /** Decodes one element of any type and length. */
+  private void decodeElement() {
+    int tag = input[inputOffset++] & 0xFF;
+    int operand = LittleEndian.getInt(input, inputOffset);
+    int type = tag & 3;
+    int length = getLength(tag);
+    if (type == LITERAL) {
+      if (length > MAX_INLINE_LITERAL_LENGTH) {
+        int byteCount = length - MAX_INLINE_LITERAL_LENGTH;
+        length = (operand & (-1 >>> (Integer.SIZE - Byte.SIZE * byteCount))) + 1;
+        inputOffset += byteCount;
+      }
+      System.arraycopy(input, inputOffset, output, outputOffset, length);
+      inputOffset += length;
+    } else {
+      copyLongMatch(output, outputOffset, getDistance(tag, operand), length);
+      inputOffset += type == COPY_WITH_4_BYTE_OFFSET ? Integer.BYTES : type;
+    }
+    outputOffset += length;
   }
 
   private static void copyLongMatch(byte[] target, int written, int distance, int length) {

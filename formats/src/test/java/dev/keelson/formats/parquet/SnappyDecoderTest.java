@@ -1,12 +1,17 @@
 package dev.keelson.formats.parquet;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.keelson.columnar.LittleEndian;
 import dev.keelson.formats.io.BufferPool;
 import io.airlift.compress.v3.snappy.SnappyJavaCompressor;
+import io.airlift.compress.v3.snappy.SnappyJavaDecompressor;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SnappyDecoderTest {
   @Test
@@ -27,21 +32,51 @@ class SnappyDecoderTest {
   }
 
   @Test
-  void neverReturnsStaleBufferContentForCorruptBlock() {
+  void restoresPlainEncodedIntegers() {
+    Random random = new Random(3);
+    for (int bitCount = 1; bitCount <= Long.SIZE; bitCount++) {
+      byte[] original = new byte[5000 * Long.BYTES];
+      for (int offset = 0; offset < original.length; offset += Long.BYTES) {
+        LittleEndian.setLong(original, offset, random.nextLong() >>> (Long.SIZE - bitCount));
+      }
+
+      assertThat(decompress(compress(original), original.length)).isEqualTo(original);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(bytes = {0, 5})
+  void rejectsCopyFromOutsideTheOutput(byte distance) {
+    byte[] block = {8, 3 << 2, 'a', 'b', 'c', 'd', 1, distance};
+
+    assertThatIllegalArgumentException().isThrownBy(() -> decompress(block, 8));
+  }
+
+  @Test
+  void rejectsCorruptBlockOrAgreesWithReferenceDecoder() {
     Random random = new Random(2);
     int failureCount = 0;
     for (int iteration = 0; iteration < 20_000; iteration++) {
-      byte[] original = createData(random, 1 + random.nextInt(400));
+      byte[] original = createData(random, 1 + random.nextInt(1 << random.nextInt(16)));
       byte[] block = compress(original);
-      block[random.nextInt(block.length)] = (byte) random.nextInt();
+      for (int count = 1 + random.nextInt(2); count > 0; count--) {
+        block[random.nextInt(block.length)] = (byte) random.nextInt();
+      }
+      if (random.nextInt(10) == 0) {
+        block = Arrays.copyOf(block, random.nextInt(block.length + 20));
+      }
+      byte[] actual;
       try {
-        assertThat(decompress(block, original.length, 1))
-            .isEqualTo(decompress(block, original.length, 2));
+        actual = decompress(block, original.length, random.nextInt());
       } catch (IllegalArgumentException e) {
         failureCount++;
+        continue;
       }
+      byte[] expected = new byte[original.length];
+      new SnappyJavaDecompressor().decompress(block, 0, block.length, expected, 0, expected.length);
+      assertThat(Arrays.mismatch(actual, expected)).as("iteration %d", iteration).isEqualTo(-1);
     }
-    assertThat(failureCount).isPositive();
+    assertThat(failureCount).isBetween(1000, 19_000);
   }
 
   private static byte[] createData(Random random, int length) {
@@ -70,7 +105,7 @@ class SnappyDecoderTest {
 
   private static byte[] decompress(byte[] block, int length, int staleValue) {
     byte[] input = Arrays.copyOf(block, block.length + BufferPool.PADDING_BYTES);
-    byte[] output = new byte[length + BufferPool.PADDING_BYTES];
+    byte[] output = new byte[length + SnappyDecoder.SCRATCH_BYTES + BufferPool.PADDING_BYTES];
     Arrays.fill(input, block.length, input.length, (byte) staleValue);
     Arrays.fill(output, (byte) staleValue);
     if (SnappyDecoder.decompressBlock(input, 0, block.length, output, length) != length) {
