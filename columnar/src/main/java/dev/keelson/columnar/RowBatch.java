@@ -68,6 +68,17 @@ public final class RowBatch {
     return new RowBatch(count, result);
   }
 
+  /** Returns the same rows in arrays that no {@link ArrayArena} reuses. */
+  public RowBatch copyReusableArrays() {
+    Column[] result = columns.clone();
+    for (int index = 0; index < result.length; index++) {
+      if (result[index] instanceof LongColumn longs) {
+        result[index] = longs.slice(0, rowCount);
+      }
+    }
+    return new RowBatch(rowCount, result);
+  }
+
   /** Returns the rows {@code [offset, offset + count)}. */
   public RowBatch slice(int offset, int count) {
     if (count == rowCount) {

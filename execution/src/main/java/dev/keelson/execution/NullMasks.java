@@ -1,5 +1,6 @@
 package dev.keelson.execution;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnBuilder;
 import dev.keelson.columnar.LongColumn;
@@ -10,15 +11,16 @@ public final class NullMasks {
 
   /** Returns {@code column} with NULL in the rows whose condition is 0 and not 1. */
   public static Column maskRows(Column column, long[] conditions) {
+    return maskRows(column, conditions, ArrayArena.NO_REUSE);
+  }
+
+  /** Like {@link #maskRows(Column, long[])}; a {@link LongColumn} allocates in {@code arena}. */
+  public static Column maskRows(Column column, long[] conditions, ArrayArena arena) {
     int rowCount = column.getRowCount();
     if (column instanceof LongColumn longs) {
-      long[] values = new long[rowCount];
-      boolean[] nulls = new boolean[rowCount];
-      for (int row = 0; row < rowCount; row++) {
-        values[row] = longs.getLong(row) & -conditions[row];
-        nulls[row] = ((int) conditions[row] & (longs.isNull(row) ? 0 : 1)) == 0;
-      }
-      return new LongColumn(rowCount, values, nulls);
+      long[] values = arena.allocateLongs(rowCount);
+      maskValues(longs.getValues(), conditions, rowCount, values);
+      return new LongColumn(rowCount, values, computeNulls(column, conditions));
     }
     ColumnBuilder builder = ColumnBuilder.create(column.getLayout(), rowCount);
     for (int row = 0; row < rowCount; row++) {
@@ -29,5 +31,19 @@ public final class NullMasks {
       }
     }
     return builder.build();
+  }
+
+  private static void maskValues(long[] values, long[] conditions, int rowCount, long[] result) {
+    for (int row = 0; row < rowCount; row++) {
+      result[row] = values[row] & -conditions[row];
+    }
+  }
+
+  private static boolean[] computeNulls(Column column, long[] conditions) {
+    boolean[] nulls = new boolean[column.getRowCount()];
+    for (int row = 0; row < nulls.length; row++) {
+      nulls[row] = ((int) conditions[row] & (column.isNull(row) ? 0 : 1)) == 0;
+    }
+    return nulls;
   }
 }

@@ -7,6 +7,7 @@ import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.columnar.ValueOrder;
@@ -60,7 +61,7 @@ public final class TestOperators {
         Collections.shuffle(shuffledRows, random);
         new RandomTable(table.types(), shuffledRows)
             .createBatches(random)
-            .forEach(batch -> addBatch(operator, batch));
+            .forEach(batch -> addReusedBatch(operator, 0, batch));
         operator.finishInput(0);
       }
       assertThat(memory.getReservedBytes()).isZero();
@@ -68,12 +69,39 @@ public final class TestOperators {
     return rows;
   }
 
-  /** Passes a copy of {@code batch}, and poisons it afterwards unless the operator retains it. */
-  private static void addBatch(Operator operator, RowBatch batch) {
-    ArrayArena arena = operator.retainsInput(0) ? ArrayArena.NO_REUSE : ArrayArena.createReusing();
-    int[] allRows = IntStream.range(0, batch.getRowCount()).toArray();
-    operator.addBatch(0, batch.gather(allRows, 0, allRows.length, arena));
+  /** Adds {@code batch} in arrays that are then overwritten, unless the operator retains them. */
+  public static void addReusedBatch(Operator operator, int inputIndex, RowBatch batch) {
+    if (operator.retainsInput(inputIndex)) {
+      operator.addBatch(inputIndex, batch);
+      return;
+    }
+    ArrayArena arena = ArrayArena.createReusing();
+    int[] rowIndexes = IntStream.range(0, batch.getRowCount()).toArray();
+    Column[] columns =
+        batch.getColumns().stream()
+            .map(
+                column ->
+                    column instanceof LongColumn
+                        ? column.gather(rowIndexes, 0, rowIndexes.length, arena)
+                        : column)
+            .toArray(Column[]::new);
+    operator.addBatch(inputIndex, new RowBatch(rowIndexes.length, columns));
     arena.releaseArrays();
+  }
+
+  /** Returns a consumer that appends to {@code rows}, and lets the producer reuse its arrays. */
+  public static BatchConsumer createRowCollector(List<DataType> types, List<List<Object>> rows) {
+    return new BatchConsumer() {
+      @Override
+      public void addBatch(RowBatch batch) {
+        rows.addAll(readRows(types, batch));
+      }
+
+      @Override
+      public boolean retainsBatches() {
+        return false;
+      }
+    };
   }
 
   /** Also checks the invariant that a NULL row holds zero or no bytes. */

@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 public final class HashOperatorBenchmark {
   private static final int LARGE_ROW_COUNT = 30_000_000;
   private static final int TASK_ROW_COUNT = 2_000_000;
+  private static final int SMALL_TASK_ROW_COUNT = 400_000;
   private static final int BUILD_ROW_COUNT = 1_000_000;
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -40,6 +41,13 @@ public final class HashOperatorBenchmark {
     }
     cases.put("group-one-key", () -> sumByKey(_ -> 7));
     cases.put("group-three-zipf-keys", () -> sumByKeys(generateZipfKeys(TASK_ROW_COUNT)));
+    cases.put("group-three-zipf-small", () -> sumByKeys(generateZipfKeys(SMALL_TASK_ROW_COUNT)));
+    cases.put(
+        "group-dense-small",
+        () -> sumByKeys(generateLongs(SMALL_TASK_ROW_COUNT, _ -> random.nextInt(100_000))));
+    cases.put(
+        "group-ascending", () -> sumByKeys(generateLongs(TASK_ROW_COUNT, row -> row / 2 * 64L)));
+    cases.put("group-dependent-strings", () -> sumByKeys(generateDependentKeys()));
     cases.put("group-wide-keys", () -> sumByKeys(generateWideKeys()));
     for (int groupCount : List.of(1000, 500_000)) {
       cases.put(
@@ -80,6 +88,16 @@ public final class HashOperatorBenchmark {
     Arrays.setAll(
         columns,
         index -> generateLongs(groups.length, row -> RowHasher.combine(index, groups[row])));
+    return columns;
+  }
+
+  /** Seven string keys of which the first determines the others, as the columns of a dimension. */
+  private Column[] generateDependentKeys() {
+    int[] groups = random.ints(SMALL_TASK_ROW_COUNT, 0, 150_000).toArray();
+    Column[] columns = new Column[7];
+    Arrays.setAll(
+        columns,
+        index -> generateStrings(groups.length, row -> RowHasher.combine(index, groups[row])));
     return columns;
   }
 

@@ -4,6 +4,7 @@ import dev.keelson.columnar.Column;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
+import dev.keelson.execution.Operator;
 import dev.keelson.execution.fragment.FragmentRunner;
 import dev.keelson.execution.fragment.TaskContext;
 import dev.keelson.protocol.TypeCodec;
@@ -21,6 +22,16 @@ final class OperatorWorkload {
   private final Fragment.Builder fragment = Fragment.newBuilder();
   private final List<List<RowBatch>> inputs = new ArrayList<>();
   private long inputRowCount;
+
+  private static final class DiscardingOperator implements Operator {
+    @Override
+    public void addBatch(int inputIndex, RowBatch batch) {}
+
+    @Override
+    public boolean retainsInput(int inputIndex) {
+      return false;
+    }
+  }
 
   /** Adds an input of BIGINT and VARCHAR columns. */
   OperatorWorkload addInput(Column... columns) {
@@ -63,7 +74,7 @@ final class OperatorWorkload {
     Path spillDirectory = Path.of(System.getProperty("java.io.tmpdir"));
     try (TaskContext context = TaskContext.createStandalone(spillLimitBytes, spillDirectory);
         FragmentRunner runner =
-            new FragmentRunner(fragment.build(), 0, context, _ -> (_, _) -> {}, null)) {
+            new FragmentRunner(fragment.build(), 0, context, _ -> new DiscardingOperator(), null)) {
       runner.runToCompletion((leaf, output) -> inputs.get(leaf).forEach(output::addBatch));
       return runner.getOutputRowCount(inputs.size());
     }

@@ -99,6 +99,11 @@ public final class AggregateOperator implements Operator {
   }
 
   @Override
+  public boolean retainsInput(int inputIndex) {
+    return stages.values().stream().anyMatch(calls -> calls.stage() instanceof OrderedStage);
+  }
+
+  @Override
   public void addBatch(int inputIndex, RowBatch batch) {
     if (mergesStates) {
       aggregation.prepareTable().addStates(batch.selectColumns(stateColumns));

@@ -54,6 +54,11 @@ public final class PartialAggregateOperator implements Operator {
   }
 
   @Override
+  public boolean retainsInput(int inputIndex) {
+    return output.retainsBatches();
+  }
+
+  @Override
   public void addBatch(int inputIndex, RowBatch batch) {
     RowBatch keys = batch.selectColumns(keyColumns);
     if (remainingPassThroughRowCount > 0) {

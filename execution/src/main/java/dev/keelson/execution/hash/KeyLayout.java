@@ -1,5 +1,6 @@
 package dev.keelson.execution.hash;
 
+import dev.keelson.columnar.ArrayArena;
 import java.util.Arrays;
 
 /**
@@ -59,7 +60,7 @@ final class KeyLayout {
 
   /** Returns whether {@code componentIndex} is zero in every key that this layout can pack. */
   boolean isAlwaysZero(int componentIndex) {
-    return ranges[componentIndex].equals(ValueRange.ZERO);
+    return ranges[componentIndex].bitCount() == 0 && ranges[componentIndex].base() == 0;
   }
 
   /** Returns a layout that can also pack {@code components}, or this one if it already can. */
@@ -145,16 +146,21 @@ final class KeyLayout {
     }
   }
 
-  /** Returns one component of the keys whose words are {@code words[..][row]}. */
-  long[] unpackComponent(int componentIndex, long[][] words) {
+  /** Returns one component of the keys whose words are {@code words[..][0..count)}. */
+  long[] unpackComponent(int componentIndex, long[][] words, int count, ArrayArena arena) {
     long[] source = words[wordIndexes[componentIndex]];
     long base = ranges[componentIndex].base();
     long mask = ranges[componentIndex].getMask();
     int shift = shifts[componentIndex];
-    long[] values = new long[source.length];
-    for (int row = 0; row < values.length; row++) {
+    long[] values = arena.allocateLongs(count);
+    unpackValues(source, count, base, mask, shift, values);
+    return values;
+  }
+
+  private static void unpackValues(
+      long[] source, int count, long base, long mask, int shift, long[] values) {
+    for (int row = 0; row < count; row++) {
       values[row] = base + ((source[row] >>> shift) & mask);
     }
-    return values;
   }
 }

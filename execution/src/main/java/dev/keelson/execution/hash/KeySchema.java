@@ -1,5 +1,6 @@
 package dev.keelson.execution.hash;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnLayout;
@@ -52,6 +53,10 @@ final class KeySchema {
     return componentCount;
   }
 
+  ColumnLayout getLayout(int column) {
+    return layouts[column];
+  }
+
   int getFlagIndex(int column) {
     return flagIndexes[column];
   }
@@ -66,40 +71,46 @@ final class KeySchema {
     long[][] words = keys.gatherWords(groupIndexes, count);
     KeyComponent[] components = new KeyComponent[componentCount];
     for (int column = 0; column < layouts.length; column++) {
-      unpackColumn(layout, words, column, components);
+      unpackColumn(layout, words, count, column, components, ArrayArena.NO_REUSE);
     }
     return components;
   }
 
   /** Sets one column's elements of {@code components}. The values of a NULL row are zero. */
-  void unpackColumn(KeyLayout layout, long[][] words, int column, KeyComponent[] components) {
+  void unpackColumn(
+      KeyLayout layout,
+      long[][] words,
+      int count,
+      int column,
+      KeyComponent[] components,
+      ArrayArena arena) {
     int flagIndex = flagIndexes[column];
     boolean[] nulls = null;
     components[flagIndex] = KeyComponent.ZEROS;
     if (!layout.isAlwaysZero(flagIndex)) {
-      long[] flags = layout.unpackComponent(flagIndex, words);
+      long[] flags = layout.unpackComponent(flagIndex, words, count, arena);
       components[flagIndex] = new KeyComponent(flags, null);
-      nulls = convertFlagsToNulls(flags);
+      nulls = convertFlagsToNulls(flags, count);
     }
     for (int index = flagIndex + 1; index < getEndIndex(column); index++) {
-      long[] values = layout.unpackComponent(index, words);
+      long[] values = layout.unpackComponent(index, words, count, arena);
       if (nulls != null) {
-        clearFlaggedValues(values, components[flagIndex].getValues());
+        clearFlaggedValues(values, components[flagIndex].getValues(), count);
       }
       components[index] = new KeyComponent(values, nulls);
     }
   }
 
-  private static void clearFlaggedValues(long[] values, long[] flags) {
-    for (int row = 0; row < values.length; row++) {
+  private static void clearFlaggedValues(long[] values, long[] flags, int count) {
+    for (int row = 0; row < count; row++) {
       values[row] &= flags[row] - 1;
     }
   }
 
-  private static boolean @Nullable [] convertFlagsToNulls(long[] flags) {
-    boolean[] nulls = new boolean[flags.length];
+  private static boolean @Nullable [] convertFlagsToNulls(long[] flags, int count) {
+    boolean[] nulls = new boolean[count];
     boolean hasNull = false;
-    for (int row = 0; row < flags.length; row++) {
+    for (int row = 0; row < count; row++) {
       nulls[row] = flags[row] != 0;
       hasNull |= nulls[row];
     }
@@ -110,19 +121,18 @@ final class KeySchema {
   RowBatch createKeyColumns(KeyComponent[] components, int rowCount) {
     Column[] columns = new Column[layouts.length];
     for (int column = 0; column < layouts.length; column++) {
-      columns[column] = createColumn(components, column);
+      columns[column] = createColumn(components, column, rowCount);
     }
     return new RowBatch(rowCount, columns);
   }
 
-  Column createColumn(KeyComponent[] components, int column) {
+  Column createColumn(KeyComponent[] components, int column, int rowCount) {
     int index = flagIndexes[column] + 1;
     long[] values = components[index].getValues();
     boolean[] nulls = components[index].nulls();
     return switch (layouts[column]) {
-      case LONG -> new LongColumn(values.length, values, nulls);
-      case INT128 ->
-          new Int128Column(values.length, values, components[index + 1].getValues(), nulls);
+      case LONG -> new LongColumn(rowCount, values, nulls);
+      case INT128 -> new Int128Column(rowCount, values, components[index + 1].getValues(), nulls);
       case BYTES -> dictionaries[column].createColumn(values, nulls);
     };
   }

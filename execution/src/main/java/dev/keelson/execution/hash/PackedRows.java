@@ -1,6 +1,8 @@
 package dev.keelson.execution.hash;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.LittleEndian;
 import dev.keelson.columnar.RowBatch;
 import java.util.Arrays;
@@ -73,26 +75,31 @@ public final class PackedRows {
   }
 
   /** Returns the columns {@code columnIndexes} of the rows {@code rowIndexes[0..count)}. */
-  public Column[] gatherColumns(int[] columnIndexes, int[] rowIndexes, int count) {
+  public Column[] gatherColumns(
+      int[] columnIndexes, int[] rowIndexes, int count, ArrayArena arena) {
     Column[] columns = new Column[columnIndexes.length];
     if (columns.length > 0) {
       long[][] words = new long[layout.getWordCount()][];
-      Arrays.setAll(words, wordIndex -> loadWords(rowIndexes, count, wordOffsets[wordIndex]));
+      for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
+        words[wordIndex] = arena.allocateLongs(count);
+        loadWords(rowIndexes, count, wordOffsets[wordIndex], words[wordIndex]);
+      }
       KeyComponent[] components = new KeyComponent[schema.getComponentCount()];
       for (int index = 0; index < columns.length; index++) {
-        schema.unpackColumn(layout, words, columnIndexes[index], components);
-        columns[index] = schema.createColumn(components, columnIndexes[index]);
+        int column = columnIndexes[index];
+        ArrayArena columnArena =
+            schema.getLayout(column) == ColumnLayout.LONG ? arena : ArrayArena.NO_REUSE;
+        schema.unpackColumn(layout, words, count, column, components, columnArena);
+        columns[index] = schema.createColumn(components, column, count);
       }
     }
     return columns;
   }
 
-  private long[] loadWords(int[] rowIndexes, int count, int wordOffset) {
-    long[] words = new long[count];
+  private void loadWords(int[] rowIndexes, int count, int wordOffset, long[] words) {
     for (int row = 0; row < count; row++) {
       words[row] = LittleEndian.getLong(bytes, rowIndexes[row] * rowBytes + wordOffset);
     }
-    return words;
   }
 
   public long getRetainedBytes() {

@@ -73,7 +73,7 @@ final class BuildBuffer {
     if (spillFile != null) {
       spillFile.addBatch(batch);
     } else if (bufferedBytes + batch.getRetainedBytes() <= MAX_UNENCODED_BYTES) {
-      batches.add(batch);
+      batches.add(batch.copyReusableArrays());
       bufferedBytes += batch.getRetainedBytes();
     } else {
       byte[] encoded = BatchCodec.encode(batch);

@@ -1,5 +1,6 @@
 package dev.keelson.execution.join;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.ColumnIndexes;
@@ -57,9 +58,10 @@ final class ColumnSelection {
       JoinPayload build,
       int[] buildRows,
       int count,
-      boolean hasPadding) {
+      boolean hasPadding,
+      ArrayArena arena) {
     Column[] gathered =
-        build.gatherFixedWidthColumns(fixedWidthColumns, buildRows, count, hasPadding);
+        build.gatherFixedWidthColumns(fixedWidthColumns, buildRows, count, hasPadding, arena);
     Column[] columns = new Column[sources.size()];
     for (int position = 0; position < columns.length; position++) {
       int index = sources.get(position).index();
@@ -68,7 +70,7 @@ final class ColumnSelection {
             case PROBE ->
                 probeRows == null
                     ? probe.getColumn(index)
-                    : probe.getColumn(index).gather(probeRows, 0, count);
+                    : probe.getColumn(index).gather(probeRows, 0, count, arena);
             case FIXED_WIDTH_BUILD -> gathered[index];
             case BYTES_BUILD -> build.gatherBytesColumn(index, buildRows, count);
           };

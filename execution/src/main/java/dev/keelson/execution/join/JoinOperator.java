@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * earlier ones are buffered. A build input that exceeds memory makes it a {@link SpilledJoin}.
  */
 public final class JoinOperator implements Operator {
+  private static final int PROBE_INPUT = 0;
   private static final int BUILD_INPUT = 1;
 
   private final int nodeIndex;
@@ -94,6 +95,11 @@ public final class JoinOperator implements Operator {
   }
 
   @Override
+  public boolean retainsInput(int inputIndex) {
+    return inputIndex == PROBE_INPUT && output.retainsBatches();
+  }
+
+  @Override
   public List<KeyFilter> getKeyFilters() {
     return keyFilters;
   }
@@ -139,7 +145,7 @@ public final class JoinOperator implements Operator {
       if (earlyProbeRows == null) {
         earlyProbeRows = new SpillableBuffer("Join probe buffer", schema.probe.types, context);
       }
-      earlyProbeRows.addBatch(batch);
+      earlyProbeRows.addBatch(retainsInput(PROBE_INPUT) ? batch : batch.copyReusableArrays());
     }
   }
 

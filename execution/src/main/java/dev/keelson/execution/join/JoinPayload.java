@@ -1,5 +1,6 @@
 package dev.keelson.execution.join;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
@@ -30,15 +31,15 @@ final class JoinPayload {
    * @param hasPadding whether the padding row may be among them
    */
   Column[] gatherFixedWidthColumns(
-      int[] columnIndexes, int[] rowIndexes, int count, boolean hasPadding) {
-    Column[] columns = fixedWidthRows.gatherColumns(columnIndexes, rowIndexes, count);
+      int[] columnIndexes, int[] rowIndexes, int count, boolean hasPadding, ArrayArena arena) {
+    Column[] columns = fixedWidthRows.gatherColumns(columnIndexes, rowIndexes, count, arena);
     if (hasPadding && columns.length > 0) {
-      long[] isBuildRow = new long[count];
+      long[] isBuildRow = arena.allocateLongs(count);
       for (int index = 0; index < count; index++) {
         isBuildRow[index] = ((long) rowIndexes[index] - rowCount) >>> 63;
       }
       for (int index = 0; index < columns.length; index++) {
-        columns[index] = NullMasks.maskRows(columns[index], isBuildRow);
+        columns[index] = NullMasks.maskRows(columns[index], isBuildRow, arena);
       }
     }
     return columns;

@@ -1,5 +1,6 @@
 package dev.keelson.execution.join;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -22,6 +23,8 @@ final class JoinProber {
   private final @Nullable Filter residualFilter;
   private final OperatorContext context;
   private final BatchConsumer output;
+  private final ArrayArena outputArena;
+  private final ArrayArena residualArena = ArrayArena.createReusing();
 
   /** Empty unless the join keeps unmatched build rows. */
   private final boolean[] isBuildRowMatched;
@@ -46,6 +49,7 @@ final class JoinProber {
     this.finder = table.createFinder();
     this.residualFilter = residualFilter;
     this.output = output;
+    this.outputArena = ArrayArena.forConsumer(output);
     this.isBuildRowMatched =
         new boolean[schema.keepsUnmatchedBuildRows() ? table.getRowCount() : 0];
   }
@@ -204,8 +208,9 @@ final class JoinProber {
     selectedPairs = ArrayGrowth.ensureLength(selectedPairs, pairCount);
     RowBatch pairs =
         schema.residualColumns.gatherPairs(
-            probe, probeRows, table.getPayload(), buildRows, pairCount, false);
+            probe, probeRows, table.getPayload(), buildRows, pairCount, false, residualArena);
     int selectedCount = residualFilter.selectRows(pairs, selectedPairs);
+    residualArena.releaseArrays();
     for (int index = 0; index < selectedCount; index++) {
       probeRows[index] = probeRows[selectedPairs[index]];
       buildRows[index] = buildRows[selectedPairs[index]];
@@ -270,7 +275,14 @@ final class JoinProber {
     if (count > 0) {
       output.addBatch(
           schema.outputColumns.gatherPairs(
-              probe, probeIndexes, table.getPayload(), buildIndexes, count, hasPadding));
+              probe,
+              probeIndexes,
+              table.getPayload(),
+              buildIndexes,
+              count,
+              hasPadding,
+              outputArena));
+      outputArena.releaseArrays();
     }
   }
 }

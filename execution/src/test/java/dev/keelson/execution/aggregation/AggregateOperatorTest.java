@@ -14,6 +14,7 @@ import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.RandomTable;
+import dev.keelson.execution.TestOperators;
 import dev.keelson.execution.fragment.TaskContext;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
@@ -126,7 +127,7 @@ class AggregateOperatorTest {
               readsStates ? getStateTypes() : table.types(),
               context,
               output::add)) {
-        batches.forEach(batch -> operator.addBatch(0, batch));
+        batches.forEach(batch -> TestOperators.addReusedBatch(operator, 0, batch));
         operator.finishInput(0);
       }
       return output;

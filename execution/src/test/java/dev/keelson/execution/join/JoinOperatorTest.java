@@ -16,6 +16,7 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorSpecification;
 import dev.keelson.execution.RandomTable;
+import dev.keelson.execution.TestOperators;
 import dev.keelson.execution.TestPlans;
 import dev.keelson.execution.fragment.TaskContext;
 import dev.keelson.execution.memory.BatchSizes;
@@ -142,7 +143,7 @@ class JoinOperatorTest {
     List<List<Object>> runOperator(Random random, TaskContext context) {
       List<DataType> outputTypes = selectOutput(probe.types(), build.types());
       List<List<Object>> rows = new ArrayList<>();
-      BatchConsumer output = batch -> rows.addAll(ColumnValues.getRows(outputTypes, batch));
+      BatchConsumer output = TestOperators.createRowCollector(outputTypes, rows);
       try (Operator operator = createOperator(node, probe.types(), context, output)) {
         List<Queue<RowBatch>> inputs =
             List.of(
@@ -155,7 +156,7 @@ class JoinOperatorTest {
             operator.finishInput(input);
             openInputs.removeIf(input::equals);
           } else {
-            operator.addBatch(input, inputs.get(input).remove());
+            TestOperators.addReusedBatch(operator, input, inputs.get(input).remove());
           }
         }
       }
