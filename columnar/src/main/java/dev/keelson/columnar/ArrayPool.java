@@ -17,11 +17,11 @@ public final class ArrayPool<A> {
   private static final int MIN_LENGTH = RowBatch.TARGET_ROW_COUNT / 2;
 
   public static final ArrayPool<byte[]> BYTES =
-      new ArrayPool<>(byte[]::new, Byte.BYTES, CAPACITY_BYTES / 2);
+      new ArrayPool<>(byte[]::new, Byte.BYTES, CAPACITY_BYTES / 16);
   static final ArrayPool<int[]> INTS =
       new ArrayPool<>(int[]::new, Integer.BYTES, CAPACITY_BYTES / 8);
   static final ArrayPool<long[]> LONGS =
-      new ArrayPool<>(long[]::new, Long.BYTES, CAPACITY_BYTES * 3 / 8);
+      new ArrayPool<>(long[]::new, Long.BYTES, CAPACITY_BYTES * 13 / 16);
 
   private final IntFunction<A> allocator;
   private final long maxElementCount;

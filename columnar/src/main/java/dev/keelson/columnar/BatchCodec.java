@@ -8,9 +8,10 @@ import java.util.zip.CRC32C;
  *
  * <pre>
  * block   = payloadLength:int32 payload crc32c(payload):int32
- * payload = rowCount:varint columnCount:varint columnHeader:byte* [rowBytes:varint rows] column*
+ * payload = rowCount:varint columnCount:varint columnHeader:byte* [bitCount:varint rows] column*
  * column  = values | valueCount:varint [rowIndexes values] | [entryCount:varint strings] field+
  * values  = [nullBitmap] (integers | highWords lowWords | strings | entryCount:varint strings indexes)
+ * rows    = the first 64 bits of every row, then the next 64, ..., then the bit-packed remainders
  * strings = lengths bytes
  * </pre>
  *
@@ -18,9 +19,9 @@ import java.util.zip.CRC32C;
  * in a dictionary column an index. Blocks can be concatenated. The container of the blocks carries
  * the format version.
  *
- * <p>Only {@link PartitionedRows} writes the second and third form of a column. The second is for a
- * column that is mostly NULL. In the third, each field is the header of a {@link PackedField},
- * whose codes are the next bits of each of the packed {@code rows}.
+ * <p>Only {@link PackedBlockEncoder} writes the second and third form of a column. The second is
+ * for a column that is mostly NULL. In the third, each field is the header of a {@link
+ * PackedField}, whose codes are the next bits of each of the packed {@code rows}.
  */
 public final class BatchCodec {
   /** The size of a block's length and checksum. */

@@ -27,7 +27,7 @@ public final class BatchDecoder {
   // bits;
   // and the offset of the next field.
   private RowWords packedRows = new RowWords(0);
-  private long rowBitCount;
+  private int rowBitCount;
   private int bitOffset;
 
   /** The rows for which the pending batch is allocated. */
@@ -154,13 +154,13 @@ public final class BatchDecoder {
   }
 
   private void readPackedRows(ByteReader input, int offset, int count) {
-    int rowBytes = input.readCount(input.getRemainingBytes());
-    int start = input.skipBytes((long) rowBytes * count);
+    // The header of a field has at least two bytes.
+    rowBitCount =
+        input.readCount(Math.clamp(Long.SIZE / 2L * input.getRemainingBytes(), 0, 1 << 30));
     if (packedRows.getRowCapacity() < capacityRowCount) {
       packedRows = new RowWords(capacityRowCount);
     }
-    packedRows.loadRows(input.getArray(), start, rowBytes, offset, count);
-    rowBitCount = (long) rowBytes * Byte.SIZE;
+    packedRows.readRows(input, offset, count, rowBitCount);
     bitOffset = 0;
   }
 

@@ -1,10 +1,13 @@
 package dev.keelson.columnar;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 import java.util.Arrays;
 
 /**
  * Stores the differences between 64-bit integers and a base in {@code width} bits each, from the
- * least significant bit of the first byte on. The width is 0 to 56, or 64.
+ * least significant bit of the first byte on. The width is 0 to 64.
  */
 final class BitPacking {
   /** The widest value that one unaligned 8-byte load can read at any bit offset. */
@@ -36,10 +39,14 @@ final class BitPacking {
   /** Packs {@code values[offset..offset + count)} into {@code bytes} from {@code start}. */
   static void packLongs(
       long[] values, int offset, int count, long base, int width, byte[] bytes, int start) {
-    if (width == Long.SIZE) {
+    if (width == Long.SIZE && base == 0) {
+      wrapWords(bytes, start, count).put(values, offset, count);
+    } else if (width == Long.SIZE) {
       for (int index = 0; index < count; index++) {
         LittleEndian.setLong(bytes, start + index * Long.BYTES, values[offset + index] - base);
       }
+    } else if (width > MAX_PACKED_WIDTH) {
+      packWideValues(values, offset, count, base, width, bytes, start);
     } else if (width > 0) {
       int doneCount =
           usesVectors(count)
@@ -55,10 +62,14 @@ final class BitPacking {
       byte[] bytes, int start, long base, int width, long[] values, int offset, int count) {
     if (width == 0) {
       Arrays.fill(values, offset, offset + count, base);
+    } else if (width == Long.SIZE && base == 0) {
+      wrapWords(bytes, start, count).get(values, offset, count);
     } else if (width == Long.SIZE) {
       for (int index = 0; index < count; index++) {
         values[offset + index] = base + LittleEndian.getLong(bytes, start + index * Long.BYTES);
       }
+    } else if (width > MAX_PACKED_WIDTH) {
+      unpackWideValues(bytes, start, base, width, values, offset, count);
     } else {
       int doneCount =
           usesVectors(count)
@@ -76,6 +87,41 @@ final class BitPacking {
           values,
           offset + doneCount,
           count - doneCount);
+    }
+  }
+
+  private static LongBuffer wrapWords(byte[] bytes, int start, int count) {
+    return ByteBuffer.wrap(bytes, start, count * Long.BYTES)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .asLongBuffer();
+  }
+
+  /** Packs values that may span nine bytes. */
+  private static void packWideValues(
+      long[] values, int offset, int count, long base, int width, byte[] bytes, int start) {
+    long pendingBits = 0;
+    int pendingBitCount = 0;
+    int position = start;
+    for (int index = offset; index < offset + count; index++) {
+      long value = values[index] - base;
+      LittleEndian.setLong(bytes, position, pendingBits | (value << pendingBitCount));
+      position += (pendingBitCount + width) >>> 3;
+      pendingBitCount = (pendingBitCount + width) & 7;
+      pendingBits = value >>> (width - pendingBitCount);
+    }
+    bytes[position] = (byte) pendingBits;
+  }
+
+  private static void unpackWideValues(
+      byte[] bytes, int start, long base, int width, long[] values, int offset, int count) {
+    long mask = (1L << width) - 1;
+    long bitPosition = (long) start * Byte.SIZE;
+    for (int index = offset; index < offset + count; index++) {
+      long lowBits = LittleEndian.getLong(bytes, (int) (bitPosition >>> 3)) >>> (bitPosition & 7);
+      long lastBit = bitPosition + width - 1;
+      long highBits = (bytes[(int) (lastBit >>> 3)] & 0xFFL) << (width - 1 - (lastBit & 7));
+      values[index] = base + ((lowBits | highBits) & mask);
+      bitPosition += width;
     }
   }
 

@@ -8,29 +8,11 @@ public final class ByteWriter {
   private static final int MAX_SIZE = Integer.MAX_VALUE - 16;
   private static final int MAX_IDLE_CAPACITY = 1 << 20;
 
-  private final boolean isPooled;
   private byte[] bytes;
   private int size;
 
   public ByteWriter(int initialCapacity) {
-    this(initialCapacity, false);
-  }
-
-  private ByteWriter(int initialCapacity, boolean isPooled) {
-    this.bytes = new byte[initialCapacity];
-    this.isPooled = isPooled;
-  }
-
-  /** Creates a writer that grows through {@link ArrayPool}. */
-  public static ByteWriter createPooled() {
-    return new ByteWriter(0, true);
-  }
-
-  /** Discards the content and passes the backing array to {@link ArrayPool}. */
-  public void releaseArray() {
-    ArrayPool.BYTES.releaseArray(bytes);
-    bytes = new byte[0];
-    size = 0;
+    bytes = new byte[initialCapacity];
   }
 
   /** Returns the backing array, which is valid until the next write. */
@@ -105,14 +87,6 @@ public final class ByteWriter {
           "An encoded buffer needs %d bytes; expected at most %d"
               .formatted(requiredSize, MAX_SIZE));
     }
-    int capacity = Math.clamp(2L * bytes.length, (int) requiredSize, MAX_SIZE);
-    if (isPooled) {
-      byte[] previousBytes = bytes;
-      bytes = ArrayPool.BYTES.acquireArray(capacity);
-      System.arraycopy(previousBytes, 0, bytes, 0, size);
-      ArrayPool.BYTES.releaseArray(previousBytes);
-    } else {
-      bytes = Arrays.copyOf(bytes, capacity);
-    }
+    bytes = Arrays.copyOf(bytes, Math.clamp(2L * bytes.length, (int) requiredSize, MAX_SIZE));
   }
 }

@@ -101,7 +101,7 @@ final class IntegerCodec {
     return (header & WIDTH_MASK) == FULL_WIDTH ? Long.SIZE : header & WIDTH_MASK;
   }
 
-  private static void writePacked(
+  static void writePacked(
       long[] values, int offset, int count, long base, int width, ByteWriter output) {
     long byteCount = BitPacking.getPackedBytes(count, width);
     byte[] bytes = output.reserve(byteCount + BitPacking.PADDING_BYTES);

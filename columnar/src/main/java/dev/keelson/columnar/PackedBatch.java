@@ -31,9 +31,8 @@ public final class PackedBatch {
     return columns.length;
   }
 
-  /** Returns the size of the fields of one row. */
-  int getRowBytes() {
-    return Math.ceilDiv(getBitOffset(columns.length), Byte.SIZE);
+  int getRowBitCount() {
+    return getBitOffset(columns.length);
   }
 
   private int getBitOffset(int columnIndex) {
@@ -80,6 +79,15 @@ public final class PackedBatch {
       result[index] = columns[index].selectRows(rowIndexes, count);
     }
     return new PackedBatch(count, rows.gatherRows(rowIndexes, count), result);
+  }
+
+  /** Returns a copy of the rows {@code [offset, offset + count)}. */
+  PackedBatch slice(int offset, int count) {
+    PackedColumn[] result = new PackedColumn[columns.length];
+    for (int index = 0; index < result.length; index++) {
+      result[index] = columns[index].slice(offset, count);
+    }
+    return new PackedBatch(count, rows.slice(offset, count), result);
   }
 
   /** Passes the arrays to {@link ArrayPool}. This batch must not be used again. */

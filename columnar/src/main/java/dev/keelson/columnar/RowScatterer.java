@@ -33,8 +33,8 @@ public final class RowScatterer {
    * their unpacked size, because the next batch may widen the layout of all rows.
    */
   public long getRetainedBytes() {
-    long stride = batches.isEmpty() ? 0 : Math.max(Long.BYTES, batches.getLast().getRowBytes());
-    long packedBytes = Math.max(bufferedBytes, stride * rowCount) + stride * rowCount;
+    long rowBytes = rowCount == 0 ? 0 : (long) Long.BYTES * getWordCount();
+    long packedBytes = Math.max(bufferedBytes, rowBytes * rowCount) + rowBytes * rowCount;
     return Math.max(packedBytes, (long) packer.getUnpackedRowBytes() * rowCount);
   }
 
@@ -50,7 +50,11 @@ public final class RowScatterer {
     PackedBatch packed = packer.packBatch(batch);
     int[] rowPartitions = ArrayPool.INTS.acquireArray(count);
     System.arraycopy(partitions, 0, rowPartitions, 0, count);
-    countRows(partitions, count, partitionRowCounts);
+    if (partitionCount == 1) {
+      partitionRowCounts[0] += count;
+    } else {
+      countRows(partitions, count, partitionRowCounts);
+    }
     batches.add(packed);
     destinations.add(rowPartitions);
     rowCount += count;
@@ -81,11 +85,21 @@ public final class RowScatterer {
   public PartitionedRows sortRows() {
     int[] startRows = new int[partitionCount + 1];
     if (rowCount == 0) {
-      return new PartitionedRows(startRows, new byte[0], 0, new PackedColumn[0]);
+      return new PartitionedRows(
+          startRows, new PackedBatch(0, new RowWords(0), new PackedColumn[0]));
     }
     for (int partition = 0; partition < partitionCount; partition++) {
       startRows[partition + 1] = startRows[partition] + partitionRowCounts[partition];
     }
+    PackedBatch sortedRows =
+        partitionCount == 1 && batches.size() == 1
+            ? batches.removeLast()
+            : scatterBatches(startRows);
+    removeRows();
+    return new PartitionedRows(startRows, sortedRows);
+  }
+
+  private PackedBatch scatterBatches(int[] startRows) {
     int[] nextPositions = partitionRowCounts;
     System.arraycopy(startRows, 0, nextPositions, 0, partitionCount);
     for (int index = 0; index < batches.size(); index++) {
@@ -93,7 +107,6 @@ public final class RowScatterer {
     }
     packer.unifyLayouts(batches);
     PackedBatch last = batches.getLast();
-    byte[] sortedBytes = scatterPackedRows(last.getRowBytes());
     PackedColumn[] columns = new PackedColumn[last.getColumnCount()];
     for (int index = 0; index < columns.length; index++) {
       columns[index] =
@@ -104,8 +117,7 @@ public final class RowScatterer {
             case PackedColumn.Sparse _ -> sortSparseColumn(index);
           };
     }
-    removeRows();
-    return new PartitionedRows(startRows, sortedBytes, last.getRowBytes(), columns);
+    return new PackedBatch(rowCount, scatterPackedRows(), columns);
   }
 
   private static void assignPositions(int[] partitions, int count, int[] nextPositions) {
@@ -114,38 +126,33 @@ public final class RowScatterer {
     }
   }
 
-  private byte[] scatterPackedRows(int rowBytes) {
-    // A narrower row is stored as a whole word, which would overwrite the next row.
-    int stride = rowBytes == 0 ? 0 : Math.max(Long.BYTES, rowBytes);
-    int byteCount = Math.toIntExact(PartitionedRows.FIRST_ROW_OFFSET + (long) stride * rowCount);
-    byte[] sortedBytes = ArrayPool.BYTES.acquireArray(byteCount);
-    if (rowBytes == 0) {
-      return sortedBytes;
-    }
-    // Sequential stores load the array into the cache faster than the scattered ones would.
-    Arrays.fill(sortedBytes, 0, byteCount, (byte) 0);
-    for (int index = 0; index < batches.size(); index++) {
-      PackedBatch batch = batches.get(index);
-      batch
-          .getRows()
-          .scatterRows(
-              batch.getRowCount(),
-              destinations.get(index),
-              sortedBytes,
-              PartitionedRows.FIRST_ROW_OFFSET,
-              stride);
-    }
-    if (rowBytes < stride) {
-      compactNarrowRows(sortedBytes, rowCount, rowBytes);
-    }
-    return sortedBytes;
+  private int getWordCount() {
+    return Math.ceilDiv(batches.getLast().getRowBitCount(), Long.SIZE);
   }
 
-  private static void compactNarrowRows(byte[] bytes, int count, int rowBytes) {
-    int start = PartitionedRows.FIRST_ROW_OFFSET;
+  /** Moves one word of all rows at a time, so that the cache holds only one line per partition. */
+  private RowWords scatterPackedRows() {
+    RowWords sortedRows = new RowWords(rowCount);
+    int wordCount = getWordCount();
+    for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
+      long[] target = sortedRows.getWords(wordIndex);
+      // Sequential stores load the array into the cache faster than the scattered ones would.
+      Arrays.fill(target, 0, rowCount, 0);
+      for (int index = 0; index < batches.size(); index++) {
+        PackedBatch batch = batches.get(index);
+        scatterWords(
+            batch.getRows().getWords(wordIndex),
+            batch.getRowCount(),
+            destinations.get(index),
+            target);
+      }
+    }
+    return sortedRows;
+  }
+
+  private static void scatterWords(long[] source, int count, int[] positions, long[] target) {
     for (int row = 0; row < count; row++) {
-      LittleEndian.setLong(
-          bytes, start + row * rowBytes, LittleEndian.getLong(bytes, start + row * Long.BYTES));
+      target[positions[row]] = source[row];
     }
   }
 

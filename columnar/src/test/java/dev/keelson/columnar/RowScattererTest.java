@@ -147,7 +147,8 @@ final class RowScattererTest {
 
   private static List<RowBatch> decodePartitions(PartitionedRows rows, int start, int end) {
     ByteWriter output = new ByteWriter(0);
-    rows.writeBlocks(start, end, output);
+    new PackedBlockEncoder()
+        .writeBlocks(rows, start, end, (bytes, length) -> output.writeBytes(bytes, 0, length));
     List<RowBatch> batches = new ArrayList<>();
     BatchConsumer consumer = batch -> batches.add(RowBatches.compact(batch));
     BatchDecoder decoder = new BatchDecoder(RowBatch.TARGET_ROW_COUNT, ArrayArena.createReusing());
@@ -166,7 +167,12 @@ final class RowScattererTest {
     for (int index = 0; index < 500; index++) {
       RowBatch batch = createBatch(random, distributions);
       expectedBatches.add(batch);
-      sortAsOnePartition(batch).writeBlocks(0, 1, output);
+      new PackedBlockEncoder()
+          .writeBlocks(
+              sortAsOnePartition(batch),
+              0,
+              1,
+              (bytes, length) -> output.writeBytes(bytes, 0, length));
     }
 
     List<RowBatch> batches = new ArrayList<>();
@@ -193,9 +199,15 @@ final class RowScattererTest {
                 .gather(new Random(1).ints(rowCount, 0, 3).toArray(), 0, rowCount));
     ByteWriter output = new ByteWriter(0);
 
-    sortAsOnePartition(batch).writeBlocks(0, 1, output);
+    new PackedBlockEncoder()
+        .writeBlocks(
+            sortAsOnePartition(batch),
+            0,
+            1,
+            (bytes, length) -> output.writeBytes(bytes, 0, length));
 
-    assertThat(output.getSize()).isBetween(2 * rowCount, 2 * rowCount + 64);
+    assertThat(output.getSize())
+        .isBetween(rowCount * 14 / Byte.SIZE, rowCount * 14 / Byte.SIZE + 64);
   }
 
   @Test

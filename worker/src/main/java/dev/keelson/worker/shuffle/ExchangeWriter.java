@@ -5,7 +5,6 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.PartitionedRows;
 import dev.keelson.columnar.RowBatch;
-import dev.keelson.columnar.RowBatchBuilder;
 import dev.keelson.columnar.RowHasher;
 import dev.keelson.columnar.RowPacker;
 import dev.keelson.columnar.RowScatterer;
@@ -14,11 +13,10 @@ import dev.keelson.execution.hash.BoundsSampler;
 import dev.keelson.protocol.control.ExchangeSize;
 import dev.keelson.protocol.plan.ExchangeWriteNode;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
- * Writes one exchange of a task. It sorts rows by partition in runs that fit the cache, encodes
- * each run, and writes the runs as a segment once its partitions are large or memory is refused.
+ * Writes one exchange of a task. It sorts rows by partition in runs that fit the cache, and writes
+ * the runs as a segment once its partitions are large or memory is refused.
  */
 public final class ExchangeWriter implements Operator {
   // Smaller runs stay in the cache, but each block has a fixed cost; see journal/shuffle-speed.md.
@@ -39,12 +37,11 @@ public final class ExchangeWriter implements Operator {
   private final int runRowCount;
   private final int[] hashColumns;
   private final boolean hasPartitionColumn;
-  private final int[] storedColumns;
+  private final int storedColumnCount;
   private final boolean allowsGrouping;
   private final OutputFileWriter file;
   private final MemoryReservation reservation;
   private final RowScatterer scatterer;
-  private final RowBatchBuilder smallBatches;
   private final SegmentBuffer segment;
   private final long[] partitionRowCounts;
   private final BoundsSampler boundsSampler;
@@ -52,7 +49,9 @@ public final class ExchangeWriter implements Operator {
   private int[] partitions = {};
   private long rowCount;
   private long groupedBytes;
-  private int segmentRowCount;
+
+  /** Bounds the encoded size of the segment, in which rows no longer share their strings. */
+  private long maxSegmentBytes;
 
   /**
    * Creates a writer that appends its segments to {@code file}.
@@ -69,22 +68,24 @@ public final class ExchangeWriter implements Operator {
     this.nodeIndex = nodeIndex;
     this.partitionCount = node.getPartitionCount();
     this.runRowCount =
-        Math.clamp(
-            (long) partitionCount * TARGET_BLOCK_ROW_COUNT, MIN_RUN_ROW_COUNT, MAX_RUN_ROW_COUNT);
+        partitionCount == 1
+            ? MIN_UNMERGED_ROW_COUNT
+            : Math.clamp(
+                (long) partitionCount * TARGET_BLOCK_ROW_COUNT,
+                MIN_RUN_ROW_COUNT,
+                MAX_RUN_ROW_COUNT);
     this.hashColumns = node.getHashColumnsList().stream().mapToInt(Integer::intValue).toArray();
     this.hasPartitionColumn = node.getHasPartitionColumn();
-    this.storedColumns =
-        IntStream.range(0, inputTypes.size() - (hasPartitionColumn ? 1 : 0)).toArray();
+    this.storedColumnCount = inputTypes.size() - (hasPartitionColumn ? 1 : 0);
     this.allowsGrouping = allowsGrouping;
     this.file = file;
     this.reservation = reservation;
     List<ColumnLayout> layouts =
-        inputTypes.stream().limit(storedColumns.length).map(DataType::getLayout).toList();
+        inputTypes.stream().limit(storedColumnCount).map(DataType::getLayout).toList();
     this.scatterer = new RowScatterer(RowPacker.forBlocks(layouts), partitionCount);
-    this.smallBatches = new RowBatchBuilder(layouts, 0);
     this.segment = new SegmentBuffer(nodeIndex, partitionCount, file);
     this.partitionRowCounts = new long[partitionCount];
-    this.boundsSampler = new BoundsSampler(inputTypes.subList(0, storedColumns.length));
+    this.boundsSampler = new BoundsSampler(inputTypes.subList(0, storedColumnCount));
     reservation.setRevocationHandler(this::releaseMemory);
   }
 
@@ -92,20 +93,11 @@ public final class ExchangeWriter implements Operator {
   public void addBatch(int inputIndex, RowBatch batch) {
     rowCount += batch.getRowCount();
     boundsSampler.addBatch(batch);
-    if (partitionCount > 1) {
-      scatterer.addRows(batch, computePartitions(batch));
-    } else if (batch.getRowCount() < MIN_UNMERGED_ROW_COUNT) {
-      smallBatches.appendBatch(batch);
-    } else {
-      encodeRun(batch.selectColumns(storedColumns));
-    }
-    long runBytes = scatterer.getRetainedBytes() + smallBatches.getRetainedBytes();
-    // The encoded run is at most as large as one of the two copies that runBytes counts.
-    if (!tryReserve(runBytes + runBytes / 2 + segment.getRetainedBytes())) {
+    scatterer.addRows(batch, computePartitions(batch));
+    long runBytes = scatterer.getRetainedBytes();
+    if (!tryReserve(runBytes + segment.getRetainedBytes())) {
       releaseMemory();
-    } else if (runBytes >= MAX_RUN_BYTES
-        || smallBatches.isFull()
-        || scatterer.getRowCount() >= runRowCount) {
+    } else if (runBytes >= MAX_RUN_BYTES || scatterer.getRowCount() >= runRowCount) {
       flushRun();
     }
   }
@@ -118,7 +110,6 @@ public final class ExchangeWriter implements Operator {
   private void releaseMemory() {
     flushRun();
     writeSegment();
-    segment.releaseBuffer();
     reservation.resize(0);
   }
 
@@ -130,15 +121,15 @@ public final class ExchangeWriter implements Operator {
   private int[] computePartitions(RowBatch batch) {
     int count = batch.getRowCount();
     if (partitions.length < count) {
-      partitions = new int[count];
-      hashes = new long[count];
+      partitions = new int[count + count / 8];
+      hashes = new long[partitionCount > 1 ? partitions.length : 0];
     }
     if (hasPartitionColumn) {
-      long[] values = batch.getLongColumn(storedColumns.length).getValues();
+      long[] values = batch.getLongColumn(storedColumnCount).getValues();
       for (int row = 0; row < count; row++) {
         partitions[row] = (int) values[row];
       }
-    } else {
+    } else if (partitionCount > 1) {
       RowHasher.hashRows(batch, hashColumns, hashes);
       for (int row = 0; row < count; row++) {
         partitions[row] = RowHasher.getPartition(hashes[row], partitionCount);
@@ -148,14 +139,16 @@ public final class ExchangeWriter implements Operator {
   }
 
   private void flushRun() {
-    if (scatterer.getRowCount() > 0) {
-      int bufferedRowCount = scatterer.getRowCount();
-      try (PartitionedRows rows = sortRows()) {
-        segment.addRun(rows);
-      }
-      finishRun(bufferedRowCount);
-    } else if (!smallBatches.isEmpty()) {
-      encodeRun(smallBatches.build());
+    if (scatterer.getRowCount() == 0) {
+      return;
+    }
+    maxSegmentBytes += scatterer.getRetainedBytes();
+    segment.addRun(sortRows());
+    long targetBytes = Math.max(MIN_SEGMENT_BYTES, (long) partitionCount * TARGET_PARTITION_BYTES);
+    if (segment.getEstimatedBytes() >= targetBytes
+        || segment.getRetainedBytes() >= MAX_SEGMENT_BYTES
+        || maxSegmentBytes > Integer.MAX_VALUE / 4) {
+      writeSegment();
     }
   }
 
@@ -167,25 +160,10 @@ public final class ExchangeWriter implements Operator {
     return rows;
   }
 
-  private void encodeRun(RowBatch batch) {
-    segment.addRun(batch);
-    partitionRowCounts[0] += batch.getRowCount();
-    finishRun(batch.getRowCount());
-  }
-
-  private void finishRun(int encodedRowCount) {
-    segmentRowCount += encodedRowCount;
-    long targetBytes = (long) partitionCount * TARGET_PARTITION_BYTES;
-    if (segment.getBufferedBytes() >= Math.clamp(targetBytes, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES)
-        || segmentRowCount > Integer.MAX_VALUE / 2) {
-      writeSegment();
-    }
-  }
-
   private void writeSegment() {
-    if (segmentRowCount > 0) {
+    if (segment.getRowCount() > 0) {
       segment.writeSegment();
-      segmentRowCount = 0;
+      maxSegmentBytes = 0;
     }
   }
 
@@ -202,7 +180,7 @@ public final class ExchangeWriter implements Operator {
     } else {
       flushRun();
       // An exchange without rows gets a segment too, so that empty differs from missing.
-      if (segmentRowCount > 0 || rowCount == 0) {
+      if (segment.getRowCount() > 0 || rowCount == 0) {
         segment.writeSegment();
       }
     }
@@ -225,7 +203,7 @@ public final class ExchangeWriter implements Operator {
   @Override
   public void close() {
     scatterer.removeRows();
-    segment.releaseBuffer();
+    segment.removeRuns();
     reservation.close();
   }
 }

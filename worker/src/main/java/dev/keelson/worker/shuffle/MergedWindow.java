@@ -1,9 +1,9 @@
 package dev.keelson.worker.shuffle;
 
 import dev.keelson.columnar.BatchConsumer;
-import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnLayout;
+import dev.keelson.columnar.PackedBlockEncoder;
 import dev.keelson.columnar.PartitionedRows;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowPacker;
@@ -79,7 +79,7 @@ final class MergedWindow {
 
   /** Sorts rows by their partition column and encodes them without it. */
   private final class Splitter implements BatchConsumer {
-    private final ByteWriter bytes = new ByteWriter(0);
+    private final PackedBlockEncoder encoder = new PackedBlockEncoder();
     private @Nullable RowScatterer scatterer;
 
     @Override
@@ -114,11 +114,16 @@ final class MergedWindow {
       }
       try (PartitionedRows rows = scatterer.sortRows()) {
         for (int index = 0; index < partitions.length; index++) {
-          bytes.setSize(0);
-          rows.writeBlocks(index, index + 1, bytes);
-          partitions[index].addChunk(new Chunk.InMemory(ByteBuffer.wrap(bytes.toByteArray())));
-          partitions[index].addRows(rows.getRowCount(index));
-          memoryBytes += bytes.getSize();
+          SliceData partition = partitions[index];
+          partition.addRows(rows.getRowCount(index));
+          memoryBytes +=
+              encoder.writeBlocks(
+                  rows,
+                  index,
+                  index + 1,
+                  (bytes, length) ->
+                      partition.addChunk(
+                          new Chunk.InMemory(ByteBuffer.wrap(Arrays.copyOf(bytes, length)))));
         }
       }
     }

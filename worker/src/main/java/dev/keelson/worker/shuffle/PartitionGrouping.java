@@ -1,6 +1,6 @@
 package dev.keelson.worker.shuffle;
 
-import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.PackedBlockEncoder;
 import dev.keelson.columnar.PartitionedRows;
 import dev.keelson.columnar.RowBatch;
 import java.util.stream.IntStream;
@@ -41,7 +41,8 @@ final class PartitionGrouping {
     IntStream.Builder partitionStarts = IntStream.builder().add(0);
     IntStream.Builder byteOffsets = IntStream.builder().add(0);
     IntStream.Builder rowOffsets = IntStream.builder().add(0);
-    ByteWriter bytes = new ByteWriter(0);
+    PackedBlockEncoder encoder = new PackedBlockEncoder();
+    PackedBlockEncoder.BlockConsumer output = (bytes, length) -> file.appendBytes(bytes, 0, length);
     int byteCount = 0;
     int start = 0;
     for (int end = 1; end <= partitionCount; end++) {
@@ -49,10 +50,7 @@ final class PartitionGrouping {
           || (end & (width - 1)) == 0
           || rows.getRowCount(end - 1) >= HOT_PARTITION_ROW_COUNT
           || rows.getRowCount(end) >= HOT_PARTITION_ROW_COUNT) {
-        bytes.setSize(0);
-        rows.writeBlocks(start, end, bytes);
-        file.appendBytes(bytes.getArray(), 0, bytes.getSize());
-        byteCount += bytes.getSize();
+        byteCount += Math.toIntExact(encoder.writeBlocks(rows, start, end, output));
         start = end;
         partitionStarts.add(end);
         byteOffsets.add(byteCount);

@@ -1,87 +1,78 @@
 package dev.keelson.worker.shuffle;
 
-import dev.keelson.columnar.BatchEncoder;
-import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.PackedBlockEncoder;
 import dev.keelson.columnar.PartitionedRows;
-import dev.keelson.columnar.RowBatch;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
- * Holds encoded runs, each ordered by partition, and interleaves them into one segment, so that a
- * partition is one range of the file however many runs a task makes.
+ * Holds runs of packed rows and interleaves them into one segment, so that a partition is one range
+ * of the file however many runs a task makes.
  */
 final class SegmentBuffer {
   private final int nodeIndex;
   private final int partitionCount;
   private final OutputFileWriter file;
-  private final BatchEncoder encoder = new BatchEncoder();
-  private final int[] segmentRowCounts;
-  // For each run, the offset in `bytes` of each partition and of the run's end.
-  private final List<int[]> runOffsets = new ArrayList<>();
-  private final ByteWriter bytes = ByteWriter.createPooled();
+  private final PackedBlockEncoder encoder = new PackedBlockEncoder();
+  private final List<PartitionedRows> runs = new ArrayList<>();
+  private int rowCount;
+  private long estimatedBytes;
+  private long retainedBytes;
   private long writtenBytes;
 
   SegmentBuffer(int nodeIndex, int partitionCount, OutputFileWriter file) {
     this.nodeIndex = nodeIndex;
     this.partitionCount = partitionCount;
     this.file = file;
-    this.segmentRowCounts = new int[partitionCount];
   }
 
-  int getBufferedBytes() {
-    return bytes.getSize();
+  int getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns roughly the size that the runs will have in the file. */
+  long getEstimatedBytes() {
+    return estimatedBytes;
+  }
+
+  long getRetainedBytes() {
+    return retainedBytes;
   }
 
   long getWrittenBytes() {
     return writtenBytes;
   }
 
-  long getRetainedBytes() {
-    return bytes.getArray().length + (long) Integer.BYTES * partitionCount * runOffsets.size();
-  }
-
-  void addRun(PartitionedRows rows) {
-    int[] offsets = new int[partitionCount + 1];
-    offsets[0] = bytes.getSize();
-    for (int partition = 0; partition < partitionCount; partition++) {
-      segmentRowCounts[partition] += rows.getRowCount(partition);
-      rows.writeBlocks(partition, partition + 1, bytes);
-      offsets[partition + 1] = bytes.getSize();
-    }
-    runOffsets.add(offsets);
-  }
-
-  /** Adds a run to a segment that has only one partition. */
-  void addRun(RowBatch batch) {
-    int start = bytes.getSize();
-    segmentRowCounts[0] += batch.getRowCount();
-    encoder.writeBlocks(batch, 0, batch.getRowCount(), bytes);
-    runOffsets.add(new int[] {start, bytes.getSize()});
+  /** Takes ownership of {@code run}. */
+  void addRun(PartitionedRows run) {
+    runs.add(run);
+    rowCount += run.getRowCount();
+    estimatedBytes += run.estimateEncodedBytes();
+    retainedBytes += run.getRetainedBytes();
   }
 
   void writeSegment() {
     int[] byteOffsets = new int[partitionCount + 1];
     int[] rowOffsets = new int[partitionCount + 1];
+    PackedBlockEncoder.BlockConsumer output = (bytes, length) -> file.appendBytes(bytes, 0, length);
     for (int partition = 0; partition < partitionCount; partition++) {
-      int byteCount = 0;
-      for (int[] offsets : runOffsets) {
-        file.appendBytes(bytes.getArray(), offsets[partition], offsets[partition + 1]);
-        byteCount += offsets[partition + 1] - offsets[partition];
+      long endByte = byteOffsets[partition];
+      for (PartitionedRows run : runs) {
+        endByte += encoder.writeBlocks(run, partition, partition + 1, output);
+        rowOffsets[partition + 1] += run.getStartRow(partition + 1);
       }
-      byteOffsets[partition + 1] = byteOffsets[partition] + byteCount;
-      rowOffsets[partition + 1] = rowOffsets[partition] + segmentRowCounts[partition];
+      byteOffsets[partition + 1] = Math.toIntExact(endByte);
     }
     file.finishSegment(nodeIndex, new SegmentIndex(null, byteOffsets, rowOffsets));
-    writtenBytes += bytes.getSize();
-    bytes.setSize(0);
-    runOffsets.clear();
-    Arrays.fill(segmentRowCounts, 0);
+    writtenBytes += byteOffsets[partitionCount];
+    removeRuns();
   }
 
-  /** Frees the buffer, which must be empty. */
-  void releaseBuffer() {
-    bytes.releaseArray();
+  void removeRuns() {
+    runs.forEach(PartitionedRows::close);
+    runs.clear();
+    rowCount = 0;
+    estimatedBytes = 0;
+    retainedBytes = 0;
   }
 }

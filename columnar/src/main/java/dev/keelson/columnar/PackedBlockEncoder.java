@@ -1,0 +1,126 @@
+package dev.keelson.columnar;
+
+/** Writes packed rows as blocks in the format of {@link BatchCodec}. Not thread-safe. */
+public final class PackedBlockEncoder {
+  /** Receives one block as {@code bytes[0..length)}, which is valid only during the call. */
+  @FunctionalInterface
+  public interface BlockConsumer {
+    void addBlock(byte[] bytes, int length);
+  }
+
+  private final ByteWriter output = new ByteWriter(0);
+  private final BatchEncoder encoder = new BatchEncoder();
+  private long[] integers = {};
+
+  /**
+   * Writes the partitions {@code [startPartition, endPartition)} as blocks and returns their size.
+   * If those are several partitions, the blocks have a further column with each row's partition.
+   */
+  public long writeBlocks(
+      PartitionedRows run, int startPartition, int endPartition, BlockConsumer consumer) {
+    long byteCount = 0;
+    PackedBatch rows = run.getRows();
+    int columnCount = rows.getColumnCount();
+    boolean hasPartitionColumn = endPartition - startPartition > 1;
+    int endRow = run.getStartRow(endPartition);
+    for (int row = run.getStartRow(startPartition); row < endRow; ) {
+      int count = run.countBatchRows(row, endRow);
+      output.setSize(0);
+      int headersStart =
+          BatchEncoder.startBlock(count, columnCount + (hasPartitionColumn ? 1 : 0), output);
+      if (hasInlineColumn(rows)) {
+        output.writeVarint(run.getRowBitCount());
+        rows.getRows().writeRows(row, count, run.getRowBitCount(), output);
+      }
+      for (int index = 0; index < columnCount; index++) {
+        int header = writeColumn(rows.getColumn(index), row, count);
+        output.getArray()[headersStart + index] = (byte) header;
+      }
+      if (hasPartitionColumn) {
+        writePartitionColumn(run, startPartition, endPartition, row, count);
+        output.getArray()[headersStart + columnCount] = BatchCodec.LONG_ENCODING;
+      }
+      BatchEncoder.finishBlock(0, output);
+      consumer.addBlock(output.getArray(), output.getSize());
+      byteCount += output.getSize();
+      row += count;
+    }
+    output.clearAndShrink();
+    return byteCount;
+  }
+
+  private static boolean hasInlineColumn(PackedBatch rows) {
+    for (int index = 0; index < rows.getColumnCount(); index++) {
+      if (rows.getColumn(index) instanceof PackedColumn.Inline) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Writes the body of a column and returns its header. */
+  private int writeColumn(PackedColumn column, int offset, int count) {
+    return switch (column) {
+      case PackedColumn.Inline inline -> BatchCodec.IS_INLINE | writeInlineColumn(inline);
+      case PackedColumn.Dense dense -> encoder.writeColumn(dense.values(), offset, count, output);
+      case PackedColumn.Sparse sparse ->
+          BatchCodec.IS_SPARSE | writeSparseColumn(sparse, offset, count);
+    };
+  }
+
+  private int writeInlineColumn(PackedColumn.Inline column) {
+    BytesColumn dictionary = column.dictionary();
+    if (dictionary != null) {
+      encoder.writeAllEntries(dictionary, output);
+    }
+    for (PackedField field : column.fields()) {
+      field.writeHeader(output);
+    }
+    return getEncoding(column.getLayout()) | (column.isNullable() ? BatchCodec.HAS_NULLS : 0);
+  }
+
+  private static int getEncoding(ColumnLayout layout) {
+    return switch (layout) {
+      case LONG -> BatchCodec.LONG_ENCODING;
+      case INT128 -> BatchCodec.INT128_ENCODING;
+      case BYTES -> BatchCodec.DICTIONARY_ENCODING;
+    };
+  }
+
+  private int writeSparseColumn(PackedColumn.Sparse column, int offset, int count) {
+    int firstValue = column.countValuesBefore(offset);
+    int[] rowIndexes = column.rowIndexes();
+    long[] blockRows = reserveIntegers(count);
+    int valueCount = 0;
+    for (int index = firstValue;
+        index < rowIndexes.length && rowIndexes[index] < offset + count;
+        index++) {
+      blockRows[valueCount++] = (long) rowIndexes[index] - offset;
+    }
+    output.writeVarint(valueCount);
+    if (valueCount == 0) {
+      return getEncoding(column.values().getLayout());
+    }
+    IntegerCodec.writeBounded(blockRows, valueCount, 0, count - 1, output);
+    return encoder.writeColumn(column.values(), firstValue, valueCount, output);
+  }
+
+  private void writePartitionColumn(
+      PartitionedRows run, int startPartition, int endPartition, int offset, int count) {
+    long[] partitions = reserveIntegers(count);
+    int row = 0;
+    for (int partition = startPartition; row < count; partition++) {
+      for (int end = Math.min(count, run.getStartRow(partition + 1) - offset); row < end; row++) {
+        partitions[row] = partition;
+      }
+    }
+    IntegerCodec.writeBounded(partitions, count, startPartition, endPartition - 1, output);
+  }
+
+  private long[] reserveIntegers(int count) {
+    if (integers.length < count) {
+      integers = new long[count + count / 4];
+    }
+    return integers;
+  }
+}
