@@ -1,6 +1,5 @@
 package dev.keelson.master.commit;
 
-import com.google.common.collect.Lists;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.protocol.log.Blob;
@@ -38,8 +37,7 @@ public final class GarbageCollector {
   private static final int MAX_JOB_FAILURE_COUNT = 360;
   // Bounds the record that a pass appends.
   private static final int MAX_JOBS_PER_PASS = 200;
-  // S3 deletes a group in one request, and a file system one file after another.
-  private static final int FILES_PER_DELETION = 64;
+
   private static final long FIRST_SCAN_DELAY_MILLIS = 20_000;
   private static final long SCAN_INTERVAL_MILLIS = 300_000;
 
@@ -158,8 +156,7 @@ public final class GarbageCollector {
   }
 
   private void deleteGarbage(Garbage garbage) {
-    ParallelRequests.runInParallel(
-        Lists.partition(garbage.getFileUrisList(), FILES_PER_DELETION), objectStore::deleteObjects);
+    ParallelRequests.runInParallel(garbage.getFileUrisList(), objectStore::deleteObject);
     Set<String> retainedUris = Set.copyOf(garbage.getRetainedUrisList());
     garbage.getDirectoryUrisList().forEach(uri -> objectStore.deleteDirectory(uri, retainedUris));
     garbage
