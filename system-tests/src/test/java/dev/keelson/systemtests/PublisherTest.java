@@ -1,5 +1,6 @@
 package dev.keelson.systemtests;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static dev.keelson.systemtests.harness.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -41,7 +42,8 @@ class PublisherTest extends ServiceClusterFixture {
 
   private int testCount;
   private String name;
-  private int eventCount;
+  private String deadLetterOptions;
+ private int eventCount;
 
   PublisherTest() {
     super(
@@ -52,7 +54,8 @@ class PublisherTest extends ServiceClusterFixture {
   @BeforeEach
   void createTable() throws Exception {
     name = "items_" + ++testCount;
-    eventCount = 0;
+    deadLetterOptions = "'connector' = 'delta', 'path' = 's3://%s/%s'".formatted(MinioServer.BUCKET, name);
+ eventCount = 0;
     Files.createDirectory(directory.resolve(name));
     executeSql("CREATE TABLE %s (depot varchar(3))");
   }
@@ -128,6 +131,27 @@ class PublisherTest extends ServiceClusterFixture {
                     declareDeadLetterTable()
                         + "SELECT source_table, COUNT(*), COUNT(DISTINCT record) FROM dead_letters GROUP BY 1"))
         .containsExactly(List.of("items", "2", "2"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"jdbc", "kafka"})
+  void writesAndCountsDeadLettersInAnyConnector(String connector) throws Exception {
+    String options = "'url' = '%s', 'table-name' = 'dead_%s', 'username' = '%s', 'password' = '%s'"
+        .formatted(postgres.getJdbcUrl(), name, PostgresServer.USERNAME, PostgresServer.PASSWORD);
+    if (connector.equals("kafka")) {
+      kafka.createTopic(name, 1);
+      options = "'topic' = '%s', 'properties.bootstrap.servers' = '%s'".formatted(name, kafka.getBootstrapServers());
+    }
+    deadLetterOptions = "'connector' = '%s', %s".formatted(connector, options);
+    // The second event is malformed, and its reason quotes U+0000.
+    appendEvents("HAMBURG", "\", \"weight\": \"\\u0000", "AMS");
+
+    String jobId = submitStream(Map.of("stream.dead-letter-table", "dead_letters"), null);
+
+    waitForDepots("AMS");
+    waitUntil("both dead letters are counted", () -> client.getJob(jobId).stream().deadLetterCount() == 2);
+    client.stopJob(jobId);
+    assertThat(waitForJob(jobId).error()).isNull();
   }
 
   @Test
@@ -258,9 +282,9 @@ class PublisherTest extends ServiceClusterFixture {
             + declareDeadLetterTable()
             + """
         SET 'execution.checkpointing.interval' = '200 ms';
-        CREATE TABLE events (depot VARCHAR) WITH (
+        CREATE TABLE events (depot VARCHAR, weight INT) WITH (
           'connector' = 'filesystem', 'path' = '%s', 'format' = 'json', 'source.monitor-interval' = '50 ms');
-        INSERT INTO items SELECT depot FROM events
+        INSERT INTO items SELECT depot FROM events WHERE weight IS NULL
         """
                 .formatted(directory.resolve(name));
     return client.submitJob(
@@ -273,8 +297,7 @@ class PublisherTest extends ServiceClusterFixture {
   }
 
   private String declareDeadLetterTable() {
-    return "CREATE TABLE dead_letters WITH ('connector' = 'delta', 'path' = 's3://%s/%s');"
-        .formatted(MinioServer.BUCKET, name);
+    return "CREATE TABLE dead_letters WITH (%s);".formatted(deadLetterOptions);
   }
 
   private void appendEvents(String... depots) throws IOException {

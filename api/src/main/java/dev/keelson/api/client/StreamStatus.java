@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param parallelism the task count of the widest stage
  * @param backlogEventCount the unread events, or null if some reader cannot tell
  * @param unreachableReaderCount the source tasks that cannot reach their table
- * @param deadLetterCount the events in the dead-letter table
+ * @param deadLetterCount the malformed and late events, and the rows that a sink has rejected
  * @param stateBytes the size of the checkpoint's state files
  */
 public record StreamStatus(
@@ -32,4 +32,9 @@ public record StreamStatus(
     @Nullable Long backlogEventCount,
     int unreachableReaderCount,
     long deadLetterCount,
-    long stateBytes) {}
+    long stateBytes) {
+  /** Returns this status with {@code count} added to {@code deadLetterCount}. */
+  public StreamStatus withAddedDeadLetters(long count) {
+    return new StreamStatus(checkpointId, checkpointTimeMillis, checkpointDurationMillis, eventCount, eventsPerSecond, lagMillis, restartCount, workerIds, parallelism, backlogEventCount, unreachableReaderCount, deadLetterCount + count, stateBytes);
+  }
+}

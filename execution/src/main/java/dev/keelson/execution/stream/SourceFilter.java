@@ -208,7 +208,8 @@ public final class SourceFilter implements MalformedRecordHandler {
           "Table %s has %s: %s. Set 'stream.dead-letter-table' to keep such records and continue"
               .formatted(tableName, description, reason));
     }
-    @Nullable Object[] values = {tableName, partition, offset, record, reason};
+    // The reason can quote the input, and PostgreSQL rejects text that contains U+0000.
+    @Nullable Object[] values = {tableName, partition, offset, record, reason.replace("\0", "\\0")};
     for (int index = 0; index < values.length; index++) {
       ColumnValues.appendObject(
           deadLetters.getColumnBuilder(index), DEAD_LETTER_TYPES.get(index), values[index]);

@@ -133,7 +133,7 @@ public final class StatusReporter {
         job.getSubmission().getResultsCount() > 0,
         summary.tasks(),
         includesStages ? summary.stages() : List.of(),
-        isStream ? summary.getStreamOrEmpty() : null);
+        isStream ? summary.getStreamOrEmpty().withAddedDeadLetters(job.getRejectedRowCount()) : null);
   }
 
   /**

@@ -144,7 +144,7 @@ final class MonitoringRoutes {
             stream.stateBytes());
         page.addCounter(
             "keelson_stream_dead_letters_total",
-            "Events in the dead-letter table",
+            "Malformed and late events, and rows that a sink has rejected",
             labels,
             stream.deadLetterCount());
         page.addCounter(

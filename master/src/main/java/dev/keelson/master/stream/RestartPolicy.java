@@ -36,6 +36,7 @@ final class RestartPolicy {
   private final Deque<Long> taskErrorTimes = new ArrayDeque<>();
   private final Deque<Long> relocationTimes = new ArrayDeque<>();
   private int crashCount;
+  private long outageStartMillis = Long.MAX_VALUE;
   private int restartCountSinceProgress;
 
   /** Returns the job's failure if {@code failure} exceeds its limit. */
@@ -63,9 +64,12 @@ final class RestartPolicy {
 
   /**
    * Records that an outage of a server, not a crash, has kept an execution from making progress.
+   * Returns whether it has lasted long enough to try another worker.
    */
-  void recordOutage() {
+  boolean recordOutage(long nowMillis) {
     crashCount = 0;
+    outageStartMillis = Math.min(outageStartMillis, nowMillis);
+    return nowMillis - outageStartMillis >= ReaderRelocationPolicy.ISOLATED_READER_DELAY_MILLIS;
   }
 
   void recordRelocation(long nowMillis) {
@@ -73,6 +77,7 @@ final class RestartPolicy {
   }
 
   void recordProgress() {
+ outageStartMillis = Long.MAX_VALUE;
     crashCount = 0;
     restartCountSinceProgress = 0;
   }

@@ -200,8 +200,12 @@ final class StreamJob {
         avoidedWorkerIds.add(workerId);
       } else if (!report.getUnreachableWorkerId().isEmpty()) {
         avoidedWorkerIds.add(report.getUnreachableWorkerId());
-      } else if (code == ErrorCode.SERVICE_UNAVAILABLE) {
-        restartPolicy.recordOutage();
+      } else if (code == ErrorCode.SERVICE_UNAVAILABLE && restartPolicy.recordOutage(nowMillis)) {
+        // The server may be unreachable from this worker only.
+        avoidedWorkerIds.add(workerId);
+        if (!workers.hasUsableWorkerOutside(avoidedWorkerIds)) {
+          avoidedWorkerIds.retainAll(Set.of(workerId));
+        }
       }
       failure = restartPolicy.recordTaskFailure(report.getFailure(), nowMillis).orElse(null);
       restartExecution(

@@ -181,6 +181,19 @@ final class StreamCoordinatorTest {
   }
 
   @Test
+  void movesOffWorkerWhoseTasksKeepFailingToReachServer() {
+    SimulatedStreamWorker isolatedWorker = cluster.findBusyWorker();
+    long endMillis = cluster.getTimeMillis() + 2 * ReaderRelocationPolicy.ISOLATED_READER_DELAY_MILLIS;
+    while (cluster.getTimeMillis() < endMillis) {
+      isolatedWorker.failTasks(ErrorCode.SERVICE_UNAVAILABLE, "");
+      cluster.runFor(20);
+    }
+
+    assertThat(isolatedWorker.hasTasks()).isFalse();
+    assertThat(cluster.getLagMillis()).isLessThan(INTERVAL_MILLIS);
+  }
+
+  @Test
   void keepsReaderThatReconnectsLaterThanOthersAfterOutage() {
     SimulatedStreamWorker slowWorker = cluster.findBusyWorker();
     cluster.workers.forEach(worker -> worker.sourceOutageStartMillis = cluster.getTimeMillis());

@@ -131,7 +131,8 @@ final class Publisher implements AutoCloseable {
             destination =
                 rejectedRowStore.writeSkippedRows(request, "sink-" + writes.getSinkIndex(), rows);
           }
-          response.addWarnings(
+          response.setRejectedRowCount(response.getRejectedRowCount() + rows.size());
+response.addWarnings(
               "Table %s rejected %d rows of checkpoint %d; they are in %s"
                   .formatted(
                       request.getSinks(writes.getSinkIndex()).getTable().getName(),
