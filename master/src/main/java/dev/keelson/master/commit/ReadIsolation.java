@@ -1,5 +1,6 @@
 package dev.keelson.master.commit;
 
+import com.google.common.collect.Sets;
 import com.google.common.collect.Maps;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -32,6 +33,9 @@ import java.util.function.LongSupplier;
 public final class ReadIsolation {
   private static final Duration MIN_DEFERRAL = Duration.ofMillis(500);
   private static final Duration MAX_DEFERRAL = Duration.ofSeconds(30);
+
+  /** A publication that takes longer no longer blocks a session that reads only one of its tables. */
+  static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
 
   private final Duration readTimeout;
   private final LongSupplier nanoClock;
@@ -126,9 +130,7 @@ public final class ReadIsolation {
       synchronized (ReadIsolation.this) {
         awaitedUri = Optional.of(uri);
         long deadlineNanos = nanoClock.getAsLong() + readTimeout.toNanos();
-        for (Optional<String> jobId = findPublisher(uri);
-            jobId.isPresent();
-            jobId = findPublisher(uri)) {
+        for (Optional<String> jobId = findBlockingJob(uri); jobId.isPresent(); jobId = findBlockingJob(uri)) {
           awaitPublication(jobId.get(), uri, deadlineNanos - nanoClock.getAsLong());
         }
         awaitedUri = Optional.empty();
@@ -136,7 +138,15 @@ public final class ReadIsolation {
           firstReadNanos = nanoClock.getAsLong();
         }
         readUris.add(uri);
+        overlapsByJobId.putAll(findPublications(uri));
       }
+    }
+
+    private Optional<String> findBlockingJob(String uri) {
+      return findPublications(uri).entrySet().stream()
+          .filter(entry -> !isStalled(entry.getKey()) || entry.getValue().countReadSinks(Sets.union(readUris, Set.of(uri))) > 1)
+          .map(Map.Entry::getKey)
+          .findAny();
     }
 
     /**
@@ -205,7 +215,7 @@ public final class ReadIsolation {
         && sessions.stream()
             .flatMap(session -> session.awaitedUri.stream())
             .anyMatch(
-                uri -> sinks.countReadSinks(Set.of(uri)) > 0 && findPublisher(uri).isEmpty())) {
+                uri -> sinks.countReadSinks(Set.of(uri)) > 0 && findPublications(uri).isEmpty())) {
       return false;
     }
     readers.forEach(session -> session.overlapsByJobId.put(jobId, sinks));
@@ -220,17 +230,19 @@ public final class ReadIsolation {
     }
   }
 
-  private Optional<String> findPublisher(String uri) {
-    return publicationsByJobId.entrySet().stream()
-        .filter(entry -> entry.getValue().countReadSinks(Set.of(uri)) > 0)
-        .map(Map.Entry::getKey)
-        .findAny();
+  private Map<String, SinkNames> findPublications(String uri) {
+    return Maps.filterValues(publicationsByJobId, sinks -> sinks.countReadSinks(Set.of(uri)) > 0);
+  }
+
+  private boolean isStalled(String jobId) {
+    long nowNanos = nanoClock.getAsLong();
+    return nowNanos - deferralStartNanosByJobId.getOrDefault(jobId, nowNanos) >= STALL_TIMEOUT.toNanos();
   }
 
   private void awaitPublication(String jobId, String uri, long remainingNanos) {
     try {
       if (remainingNanos > 0) {
-        TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+        TimeUnit.NANOSECONDS.timedWait(this, Math.min(remainingNanos, STALL_TIMEOUT.toNanos()));
         return;
       }
     } catch (InterruptedException e) {

@@ -40,6 +40,19 @@ class ReadIsolationTest {
   }
 
   @Test
+  void stalledPublicationBlocksOnlyReadersOfSeveralOfItsTables() {
+    assertThat(isolation.tryBeginPublication(JOB)).isTrue();
+    nowNanos += ReadIsolation.STALL_TIMEOUT.toNanos();
+
+    assertThat(beginReads(Priority.NONE, "b", "b at host").validateReads()).isEmpty();
+    ReadSession session = beginReads(Priority.NONE, "file:///a");
+    assertThatThrownBy(() -> session.beginRead("b")).hasMessageContaining("has not finished publishing");
+    isolation.endPublication("job");
+    session.beginRead("b");
+    assertThat(session.validateReads()).isPresent();
+  }
+
+  @Test
   void readerOfOneTableNeitherDefersNorConflicts() {
     ReadSession session = beginReads(Priority.NONE, "b", "b at host", "unrelated");
 
