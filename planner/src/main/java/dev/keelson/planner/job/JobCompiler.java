@@ -96,6 +96,10 @@ public final class JobCompiler {
     overrides.forEach(options::addOverride);
 
     statements.forEach(statement -> applyStatement(statement, outputs));
+    if (options.getValues().get(JobOptions.DEAD_LETTER_TABLE) instanceof String name
+        && catalog.findRelation(name).orElse(null) instanceof Table deadLetterTable) {
+      deadLetterTable.markUsed();
+    }
     tables.forEach(Table::validateIfUnused);
     settings
         .putAllOptions(options.getValues())

@@ -106,7 +106,9 @@ final class Table implements Relation {
     return connectorName.equals(definition.getOptionsMap().get(TableOptions.CONNECTOR));
   }
 
-  void markWritten() {
+  void markUsed() { isUsed = true; }
+
+void markWritten() {
     isWritten = true;
   }
 
