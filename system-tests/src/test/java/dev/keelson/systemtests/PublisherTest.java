@@ -1,6 +1,5 @@
 package dev.keelson.systemtests;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.keelson.systemtests.harness.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -34,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Publishers that fail, sinks that are down, rows that sinks reject, and commits of many tasks. */
 @Timeout(180)
@@ -43,7 +43,7 @@ class PublisherTest extends ServiceClusterFixture {
   private int testCount;
   private String name;
   private String deadLetterOptions;
- private int eventCount;
+  private int eventCount;
 
   PublisherTest() {
     super(
@@ -54,8 +54,9 @@ class PublisherTest extends ServiceClusterFixture {
   @BeforeEach
   void createTable() throws Exception {
     name = "items_" + ++testCount;
-    deadLetterOptions = "'connector' = 'delta', 'path' = 's3://%s/%s'".formatted(MinioServer.BUCKET, name);
- eventCount = 0;
+    deadLetterOptions =
+        "'connector' = 'delta', 'path' = 's3://%s/%s'".formatted(MinioServer.BUCKET, name);
+    eventCount = 0;
     Files.createDirectory(directory.resolve(name));
     executeSql("CREATE TABLE %s (depot varchar(3))");
   }
@@ -136,11 +137,15 @@ class PublisherTest extends ServiceClusterFixture {
   @ParameterizedTest
   @ValueSource(strings = {"jdbc", "kafka"})
   void writesAndCountsDeadLettersInAnyConnector(String connector) throws Exception {
-    String options = "'url' = '%s', 'table-name' = 'dead_%s', 'username' = '%s', 'password' = '%s'"
-        .formatted(postgres.getJdbcUrl(), name, PostgresServer.USERNAME, PostgresServer.PASSWORD);
+    String options =
+        "'url' = '%s', 'table-name' = 'dead_%s', 'username' = '%s', 'password' = '%s'"
+            .formatted(
+                postgres.getJdbcUrl(), name, PostgresServer.USERNAME, PostgresServer.PASSWORD);
     if (connector.equals("kafka")) {
       kafka.createTopic(name, 1);
-      options = "'topic' = '%s', 'properties.bootstrap.servers' = '%s'".formatted(name, kafka.getBootstrapServers());
+      options =
+          "'topic' = '%s', 'properties.bootstrap.servers' = '%s'"
+              .formatted(name, kafka.getBootstrapServers());
     }
     deadLetterOptions = "'connector' = '%s', %s".formatted(connector, options);
     // The second event is malformed, and its reason quotes U+0000.
@@ -149,7 +154,9 @@ class PublisherTest extends ServiceClusterFixture {
     String jobId = submitStream(Map.of("stream.dead-letter-table", "dead_letters"), null);
 
     waitForDepots("AMS");
-    waitUntil("both dead letters are counted", () -> client.getJob(jobId).stream().deadLetterCount() == 2);
+    waitUntil(
+        "both dead letters are counted",
+        () -> client.getJob(jobId).stream().deadLetterCount() == 2);
     client.stopJob(jobId);
     assertThat(waitForJob(jobId).error()).isNull();
   }

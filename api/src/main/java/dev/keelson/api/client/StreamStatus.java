@@ -35,6 +35,19 @@ public record StreamStatus(
     long stateBytes) {
   /** Returns this status with {@code count} added to {@code deadLetterCount}. */
   public StreamStatus withAddedDeadLetters(long count) {
-    return new StreamStatus(checkpointId, checkpointTimeMillis, checkpointDurationMillis, eventCount, eventsPerSecond, lagMillis, restartCount, workerIds, parallelism, backlogEventCount, unreachableReaderCount, deadLetterCount + count, stateBytes);
+    return new StreamStatus(
+        checkpointId,
+        checkpointTimeMillis,
+        checkpointDurationMillis,
+        eventCount,
+        eventsPerSecond,
+        lagMillis,
+        restartCount,
+        workerIds,
+        parallelism,
+        backlogEventCount,
+        unreachableReaderCount,
+        deadLetterCount + count,
+        stateBytes);
   }
 }

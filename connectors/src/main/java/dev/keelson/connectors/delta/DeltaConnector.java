@@ -19,7 +19,8 @@ import java.util.List;
 
 /** Delta Lake tables in object storage. */
 public final class DeltaConnector implements Connector {
-  private record Options(String tableUri, ParquetFormat format, DeltaRetention retention) {}
+  private record Options(
+      String tableUri, ParquetFormat format, DeltaRetention retention, boolean skipsLostFiles) {}
 
   @Override
   public String getName() {
@@ -52,7 +53,8 @@ public final class DeltaConnector implements Connector {
             keyIndexes,
             table.getNotNullColumnsList(),
             options.retention,
-            sink.getReadSet()));
+            sink.getReadSet(),
+            options.skipsLostFiles));
   }
 
   private static Options parseOptions(TableDefinition table, ConnectorContext context) {
@@ -61,7 +63,8 @@ public final class DeltaConnector implements Connector {
         new Options(
             options.getPathUri(),
             ParquetFormat.createFormat(context.objectStore(), options),
-            DeltaRetention.parseOptions(options));
+            DeltaRetention.parseOptions(options),
+            options.getChoice("sink.on-data-loss", "fail", "skip").equals("skip"));
     options.rejectUnknownOptions();
     return parsed;
   }

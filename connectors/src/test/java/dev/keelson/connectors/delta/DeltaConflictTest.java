@@ -209,6 +209,24 @@ class DeltaConflictTest extends DeltaTableFixture {
   }
 
   @Test
+  void stopsUpsertStreamOnlyAfterOverwriteOfAllPartitions() {
+    table = table.toBuilder().addPrimaryKey("id").build();
+    SinkCommitter stream = createCommitter(Mode.UPSERT);
+    stream.publishCommit(stageStreamCommit(Mode.UPSERT, 1, 300));
+    writeIds(Mode.OVERWRITE, 102);
+    stream.publishCommit(stageStreamCommit(Mode.UPSERT, 2, 301));
+    assertIds(102, 200, 300, 301);
+
+    writeIds(Mode.OVERWRITE, 103, 203, 303);
+    writeIds(Mode.APPEND, 400);
+
+    assertFailure(
+        ErrorCode.SINK_CONFLICT,
+        () -> stream.publishCommit(stageStreamCommit(Mode.UPSERT, 3, 302)),
+        "(OVERWRITE)");
+  }
+
+  @Test
   void continuesStreamAfterRestoreThatUndoesAnotherWriter() {
     SinkCommitter stream = createCommitter(Mode.APPEND);
     stream.publishCommit(stageStreamCommit(Mode.APPEND, 1, 300));

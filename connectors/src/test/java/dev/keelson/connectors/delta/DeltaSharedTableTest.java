@@ -7,13 +7,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Iterables;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.connectors.delta.metadata.DeltaJson;
 import dev.keelson.connectors.delta.metadata.DeltaSchema;
 import dev.keelson.connectors.delta.metadata.FileAction;
+import dev.keelson.connectors.file.publish.StagedFiles;
 import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.connector.StagedFile;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.publish.RejectedRow;
@@ -122,8 +125,27 @@ class DeltaSharedTableTest extends DeltaTableFixture {
     assertFailure(
         ErrorCode.PATH_NOT_FOUND,
         () -> createCommitter(Mode.APPEND).publishCommit(commit),
-        "Staged file");
+        "Staged file",
+        "sink.on-data-loss");
     assertIds(1);
+  }
+
+  @Test
+  void recordsVacuumedFilesAndCommitsTheOthersOnRequest() {
+    SinkCommit commit = stageStreamCommit(Mode.APPEND, 1, 100, 101, 200);
+    StagedFile lostFile =
+        Iterables.find(
+            StagedFiles.parseFiles(commit.pendingWrites()), file -> file.getRowCount() == 2);
+    store.deleteObject(lostFile.getUri());
+    table = table.toBuilder().putOptions("sink.on-data-loss", "skip").build();
+    SinkCommitter committer = createCommitter(Mode.APPEND);
+    List<RejectedRow> rejectedRows = new ArrayList<>();
+
+    assertFailure(ErrorCode.ROW_REJECTED, () -> committer.publishCommit(commit), "2 rows");
+    committer.publishAcceptedRows(commit, rejectedRows::addAll);
+
+    assertThat(rejectedRows).extracting(RejectedRow::content).containsExactly(lostFile.getUri());
+    assertIds(200);
   }
 
   @Test

@@ -217,7 +217,10 @@ public final class CommitCoordinator {
         idlePublishersByJobId.put(jobId, publisher);
         long checkpointId = publication.commit().getCheckpointId();
         commands.add(new CommitCommand.ReportPublication(jobId, checkpointId));
-        appendRecord(record.setPublishedCheckpointId(checkpointId).setRejectedRowCount(response.getRejectedRowCount()));
+        appendRecord(
+            record
+                .setPublishedCheckpointId(checkpointId)
+                .setRejectedRowCount(response.getRejectedRowCount()));
       }
     }
   }

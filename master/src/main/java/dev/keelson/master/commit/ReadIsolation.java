@@ -1,7 +1,7 @@
 package dev.keelson.master.commit;
 
-import com.google.common.collect.Sets;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.ConnectorRegistry;
@@ -34,7 +34,9 @@ public final class ReadIsolation {
   private static final Duration MIN_DEFERRAL = Duration.ofMillis(500);
   private static final Duration MAX_DEFERRAL = Duration.ofSeconds(30);
 
-  /** A publication that takes longer no longer blocks a session that reads only one of its tables. */
+  /**
+   * A publication that takes longer no longer blocks a session that reads only one of its tables.
+   */
   static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
 
   private final Duration readTimeout;
@@ -130,7 +132,9 @@ public final class ReadIsolation {
       synchronized (ReadIsolation.this) {
         awaitedUri = Optional.of(uri);
         long deadlineNanos = nanoClock.getAsLong() + readTimeout.toNanos();
-        for (Optional<String> jobId = findBlockingJob(uri); jobId.isPresent(); jobId = findBlockingJob(uri)) {
+        for (Optional<String> jobId = findBlockingJob(uri);
+            jobId.isPresent();
+            jobId = findBlockingJob(uri)) {
           awaitPublication(jobId.get(), uri, deadlineNanos - nanoClock.getAsLong());
         }
         awaitedUri = Optional.empty();
@@ -144,7 +148,10 @@ public final class ReadIsolation {
 
     private Optional<String> findBlockingJob(String uri) {
       return findPublications(uri).entrySet().stream()
-          .filter(entry -> !isStalled(entry.getKey()) || entry.getValue().countReadSinks(Sets.union(readUris, Set.of(uri))) > 1)
+          .filter(
+              entry ->
+                  !isStalled(entry.getKey())
+                      || entry.getValue().countReadSinks(Sets.union(readUris, Set.of(uri))) > 1)
           .map(Map.Entry::getKey)
           .findAny();
     }
@@ -236,7 +243,8 @@ public final class ReadIsolation {
 
   private boolean isStalled(String jobId) {
     long nowNanos = nanoClock.getAsLong();
-    return nowNanos - deferralStartNanosByJobId.getOrDefault(jobId, nowNanos) >= STALL_TIMEOUT.toNanos();
+    return nowNanos - deferralStartNanosByJobId.getOrDefault(jobId, nowNanos)
+        >= STALL_TIMEOUT.toNanos();
   }
 
   private void awaitPublication(String jobId, String uri, long remainingNanos) {

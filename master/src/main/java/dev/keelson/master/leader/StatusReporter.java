@@ -133,7 +133,9 @@ public final class StatusReporter {
         job.getSubmission().getResultsCount() > 0,
         summary.tasks(),
         includesStages ? summary.stages() : List.of(),
-        isStream ? summary.getStreamOrEmpty().withAddedDeadLetters(job.getRejectedRowCount()) : null);
+        isStream
+            ? summary.getStreamOrEmpty().withAddedDeadLetters(job.getRejectedRowCount())
+            : null);
   }
 
   /**

@@ -73,7 +73,9 @@ final class JobTransitions {
             job.getPendingCommitsList().stream()
                 .filter(commit -> commit.getCheckpointId() > record.getPublishedCheckpointId())
                 .toList();
-        next.clearPendingCommits().addAllPendingCommits(pendingCommits).setRejectedRowCount(job.getRejectedRowCount() + record.getRejectedRowCount());
+        next.clearPendingCommits()
+            .addAllPendingCommits(pendingCommits)
+            .setRejectedRowCount(job.getRejectedRowCount() + record.getRejectedRowCount());
       }
       case IS_STOP_REQUESTED -> {
         next.setIsStopRequested(true);

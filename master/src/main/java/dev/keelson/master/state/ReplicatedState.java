@@ -185,7 +185,8 @@ public final class ReplicatedState implements LogApplication {
       job =
           job.toBuilder()
               .addAllPredecessorJobIds(predecessor.getPredecessorJobIdsList())
-              .addPredecessorJobIds(predecessor.getJobId()).setRejectedRowCount(predecessor.getRejectedRowCount())
+              .addPredecessorJobIds(predecessor.getJobId())
+              .setRejectedRowCount(predecessor.getRejectedRowCount())
               .build();
     } else if (record.getSubmission().hasResumedCommit()) {
       return; // The resumed job has expired, so its state files are garbage.

@@ -77,7 +77,7 @@ final class RestartPolicy {
   }
 
   void recordProgress() {
- outageStartMillis = Long.MAX_VALUE;
+    outageStartMillis = Long.MAX_VALUE;
     crashCount = 0;
     restartCountSinceProgress = 0;
   }

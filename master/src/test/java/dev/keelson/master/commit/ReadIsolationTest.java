@@ -46,7 +46,8 @@ class ReadIsolationTest {
 
     assertThat(beginReads(Priority.NONE, "b", "b at host").validateReads()).isEmpty();
     ReadSession session = beginReads(Priority.NONE, "file:///a");
-    assertThatThrownBy(() -> session.beginRead("b")).hasMessageContaining("has not finished publishing");
+    assertThatThrownBy(() -> session.beginRead("b"))
+        .hasMessageContaining("has not finished publishing");
     isolation.endPublication("job");
     session.beginRead("b");
     assertThat(session.validateReads()).isPresent();

@@ -183,7 +183,8 @@ final class StreamCoordinatorTest {
   @Test
   void movesOffWorkerWhoseTasksKeepFailingToReachServer() {
     SimulatedStreamWorker isolatedWorker = cluster.findBusyWorker();
-    long endMillis = cluster.getTimeMillis() + 2 * ReaderRelocationPolicy.ISOLATED_READER_DELAY_MILLIS;
+    long endMillis =
+        cluster.getTimeMillis() + 2 * ReaderRelocationPolicy.ISOLATED_READER_DELAY_MILLIS;
     while (cluster.getTimeMillis() < endMillis) {
       isolatedWorker.failTasks(ErrorCode.SERVICE_UNAVAILABLE, "");
       cluster.runFor(20);

@@ -106,9 +106,11 @@ final class Table implements Relation {
     return connectorName.equals(definition.getOptionsMap().get(TableOptions.CONNECTOR));
   }
 
-  void markUsed() { isUsed = true; }
+  void markUsed() {
+    isUsed = true;
+  }
 
-void markWritten() {
+  void markWritten() {
     isWritten = true;
   }
 

@@ -132,7 +132,7 @@ final class Publisher implements AutoCloseable {
                 rejectedRowStore.writeSkippedRows(request, "sink-" + writes.getSinkIndex(), rows);
           }
           response.setRejectedRowCount(response.getRejectedRowCount() + rows.size());
-response.addWarnings(
+          response.addWarnings(
               "Table %s rejected %d rows of checkpoint %d; they are in %s"
                   .formatted(
                       request.getSinks(writes.getSinkIndex()).getTable().getName(),

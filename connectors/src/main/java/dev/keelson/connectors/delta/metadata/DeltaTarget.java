@@ -18,7 +18,8 @@ public record DeltaTarget(
     List<Integer> keyIndexes,
     List<String> notNullColumns,
     DeltaRetention retention,
-    ReadSet readSet) {
+    ReadSet readSet,
+    boolean skipsLostFiles) {
 
   public ObjectStore getStore() {
     return context.objectStore();

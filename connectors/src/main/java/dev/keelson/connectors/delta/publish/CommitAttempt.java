@@ -153,8 +153,41 @@ final class CommitAttempt implements AutoCloseable {
   private Iterable<StagedFile> verifyStagedFiles() {
     replacedFiles.checkEmptiedPartitions();
     Iterable<StagedFile> files = StagedFiles.parseFiles(commit.pendingWrites());
-    StagedFiles.verifyFiles(target.getStore(), files);
-    return files;
+    try {
+      StagedFiles.verifyFiles(target.getStore(), files);
+      return files;
+    } catch (KeelsonException e) {
+      if (e.getErrorCode() != ErrorCode.PATH_NOT_FOUND || !commit.isStream()) {
+        throw e;
+      }
+      if (!target.skipsLostFiles()) {
+        throw new KeelsonException(
+            e.getErrorCode(),
+            e.getMessage()
+                + ". To continue without its rows, use the table option 'sink.on-data-loss' = 'skip' and a dead-letter table",
+            e);
+      }
+      return rejectLostFiles(files);
+    }
+  }
+
+  /** Returns those of {@code files} that are intact. */
+  private List<StagedFile> rejectLostFiles(Iterable<StagedFile> files) {
+    List<StagedFile> intactFiles = new ArrayList<>();
+    for (StagedFile file : files) {
+      if (target
+          .getStore()
+          .getMetadata(file.getUri())
+          .filter(object -> object.length() == file.getLength())
+          .isPresent()) {
+        intactFiles.add(file);
+      } else {
+        constraints.addRejection(
+            file.getUri(),
+            "A staged file of %d rows was deleted before its commit".formatted(file.getRowCount()));
+      }
+    }
+    return intactFiles;
   }
 
   private boolean definesSchema() {

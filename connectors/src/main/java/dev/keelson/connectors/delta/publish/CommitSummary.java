@@ -3,12 +3,14 @@ package dev.keelson.connectors.delta.publish;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.connectors.delta.metadata.CommitFile;
 import dev.keelson.connectors.delta.metadata.DeltaJson;
+import java.util.function.BooleanSupplier;
 
 /** What kind of change a commit of any engine makes. */
 final class CommitSummary {
   private JsonNode information = DeltaJson.createObject();
   private boolean changesData;
-  private boolean removesFiles;
+  private long addedFileCount;
+  private long removedFileCount;
 
   CommitSummary(CommitFile commit) {
     commit.forEachEntry(
@@ -18,7 +20,8 @@ final class CommitSummary {
           }
           JsonNode file = entry.path(entry.hasNonNull("add") ? "add" : "remove");
           changesData |= file.isObject() && file.path("dataChange").asBoolean(true);
-          removesFiles |= entry.hasNonNull("remove");
+          addedFileCount += entry.hasNonNull("add") ? 1 : 0;
+          removedFileCount += entry.hasNonNull("remove") ? 1 : 0;
         });
   }
 
@@ -32,21 +35,33 @@ final class CommitSummary {
    * flag.
    */
   boolean isBlindAppend() {
-    return !removesFiles && information.path("isBlindAppend").asBoolean(hasMode("APPEND"));
+    return removedFileCount == 0 && information.path("isBlindAppend").asBoolean(hasMode("APPEND"));
+  }
+
+  long getAddedFileCount() {
+    return addedFileCount;
+  }
+
+  long getRemovedFileCount() {
+    return removedFileCount;
   }
 
   boolean isRestore() {
     return getOperation().equals("RESTORE");
   }
 
-  /** Returns whether the commit discards all rows of the table, whatever they are. */
-  boolean discardsAllRows(boolean isPartitioned) {
-    return removesFiles
+  /**
+   * Returns whether the commit discards all rows of the table, whatever they are.
+   *
+   * @param keepsPartitions whether an overwrite has left earlier files in other partitions
+   */
+  boolean discardsAllRows(BooleanSupplier keepsPartitions) {
+    return removedFileCount > 0
         && (getOperation().contains("REPLACE")
             || getOperation().equals("TRUNCATE")
             || (hasMode("OVERWRITE")
-                && !isPartitioned
-                && !information.path("operationParameters").hasNonNull("predicate")));
+                && !information.path("operationParameters").hasNonNull("predicate")
+                && !keepsPartitions.getAsBoolean()));
   }
 
   boolean isWrittenByKeelson() {

@@ -47,19 +47,21 @@ final class RollbackDetector {
       return;
     }
     boolean isPartitioned = !target.layout().partitionIndexes().isEmpty();
-    // A state is the XOR of the hashes of the files that differ from the stream's last commit. A
-    // RESTORE to
-    // an intact state undoes only the changes of other writers.
+    // A state is the XOR of the hashes of the files that differ from the stream's last commit.
+    // A RESTORE to an intact state undoes only the changes of other writers.
     Set<Long> intactStates = new HashSet<>(Set.of(0L));
     long state = 0;
     Change rollback = null;
-    for (Change change : listChanges(commit)) {
+    List<Change> changes = listChanges(commit);
+    for (Change change : changes) {
       state ^= change.fileHash;
       if (intactStates.contains(state)) {
         rollback = null;
       } else if (rollback == null
           && (change.summary.isRestore()
-              || (target.mode() == Mode.UPSERT && change.summary.discardsAllRows(isPartitioned)))) {
+              || (target.mode() == Mode.UPSERT
+                  && change.summary.discardsAllRows(
+                      () -> isPartitioned && keepsEarlierFiles(change, changes))))) {
         rollback = change;
       } else if (rollback == null) {
         intactStates.add(state);
@@ -76,6 +78,19 @@ final class RollbackDetector {
                   commit.ownerId(),
                   rollback.version - 1));
     }
+  }
+
+  /** Derives the file count before {@code change} from the snapshot, where {@code changes} end. */
+  private boolean keepsEarlierFiles(Change change, List<Change> changes) {
+    AtomicLong fileCount = new AtomicLong();
+    log.getSnapshot().getFiles().forEachFile(_ -> fileCount.incrementAndGet());
+    long netAddedCount =
+        changes.stream()
+            .filter(later -> later.version >= change.version)
+            .mapToLong(
+                later -> later.summary.getAddedFileCount() - later.summary.getRemovedFileCount())
+            .sum();
+    return fileCount.get() - netAddedCount > change.summary.getRemovedFileCount();
   }
 
   private record Change(long version, CommitSummary summary, long fileHash) {}

@@ -133,12 +133,16 @@ final class RowConstraints implements AutoCloseable {
   }
 
   private void rejectRow(RowBatch rows, int rowIndex, String reason) {
+    ByteWriter json = new ByteWriter(256);
+    new JsonEncoder(columns).encodeRow(rows, rowIndex, json);
+    addRejection(new String(json.toByteArray(), UTF_8), reason);
+  }
+
+  void addRejection(String content, String reason) {
     if (!omitsRejectedRows) {
       throw new KeelsonException(ErrorCode.ROW_REJECTED, reason);
     }
-    ByteWriter json = new ByteWriter(256);
-    new JsonEncoder(columns).encodeRow(rows, rowIndex, json);
-    RejectedRow row = new RejectedRow(new String(json.toByteArray(), UTF_8), reason);
+    RejectedRow row = new RejectedRow(content, reason);
     memory.resize(
         memory.getReservedBytes()
             + REJECTED_ROW_OVERHEAD_BYTES
