@@ -2,7 +2,6 @@ package dev.keelson.systemtests.history;
 
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.SubmitJobRequest;
-import dev.keelson.systemtests.history.Event.Outcome;
 import dev.keelson.systemtests.history.Event.Submission;
 import dev.keelson.systemtests.nemesis.Retries;
 import java.util.Objects;
@@ -45,8 +44,17 @@ final class StreamClient {
     Retries.retryUntilPresent(
         "the response to a conflicting job",
         () ->
-            Optional.of(client.trySubmit(request, Submission.CONFLICT).outcome())
-                .filter(outcome -> outcome == Outcome.INVALID || outcome == Outcome.ACKNOWLEDGED));
+            Optional.of(client.trySubmit(request, Submission.CONFLICT))
+                .filter(StreamClient::isAnswered));
+  }
+
+  private static boolean isAnswered(Submission submission) {
+    return switch (submission.outcome()) {
+      case ACKNOWLEDGED, INVALID -> true;
+      case REFUSED, UNKNOWN ->
+          submission.detail().startsWith("SINK_CONFLICT")
+              || submission.detail().startsWith("INVALID_STATE");
+    };
   }
 
   StreamJob getJob() {
