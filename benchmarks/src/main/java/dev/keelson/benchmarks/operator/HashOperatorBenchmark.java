@@ -45,8 +45,6 @@ public final class HashOperatorBenchmark {
     cases.put(
         "group-dense-small",
         () -> sumByKeys(generateLongs(SMALL_TASK_ROW_COUNT, _ -> random.nextInt(100_000))));
-    cases.put(
-        "group-ascending", () -> sumByKeys(generateLongs(TASK_ROW_COUNT, row -> row / 2 * 64L)));
     cases.put("group-dependent-strings", () -> sumByKeys(generateDependentKeys()));
     cases.put("group-wide-keys", () -> sumByKeys(generateWideKeys()));
     for (int groupCount : List.of(1000, 500_000)) {

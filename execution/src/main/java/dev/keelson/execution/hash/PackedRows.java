@@ -26,6 +26,9 @@ public final class PackedRows {
   /** A word is accessed as 8 bytes, of which the unused ones belong to the following words. */
   private final byte[] bytes;
 
+  /** Receives loads that only bring rows into the cache. */
+  private long[] prefetchedWords = new long[0];
+
   /** Creates space for the rows that {@code bounds} has seen, and for one more of any value. */
   public PackedRows(RowBounds bounds) {
     schema = new KeySchema(bounds.getTypes());
@@ -62,6 +65,8 @@ public final class PackedRows {
     int count = batch.getRowCount();
     Arrays.setAll(batchWords, index -> ArrayGrowth.ensureLength(batchWords[index], count));
     layout.packKeys(encoder.encodeKeys(batch, false), count, batchWords);
+    prefetchedWords = ArrayGrowth.ensureLength(prefetchedWords, count);
+    loadWords(rowIndexes, count, 0, prefetchedWords);
     for (int wordIndex = 0; wordIndex < batchWords.length; wordIndex++) {
       storeWords(batchWords[wordIndex], rowIndexes, count, wordOffsets[wordIndex]);
     }

@@ -128,6 +128,20 @@ public final class RowBounds {
     return Math.toIntExact(rowCount);
   }
 
+  /** Returns whether the 64-bit {@code column} has a value that is not NULL. */
+  public boolean hasValues(int column) {
+    return getMinimum(column) <= maximums[schema.getFlagIndex(column) + 1];
+  }
+
+  public long getMinimum(int column) {
+    return minimums[schema.getFlagIndex(column) + 1];
+  }
+
+  /** Returns the maximum minus the minimum of the 64-bit {@code column}, as an unsigned number. */
+  public long getSpan(int column) {
+    return maximums[schema.getFlagIndex(column) + 1] - getMinimum(column);
+  }
+
   /** Returns the size of a {@link GroupTable} of these keys, without their dictionaries. */
   public long computeGroupTableBytes() {
     KeyLayout layout = createLayout();

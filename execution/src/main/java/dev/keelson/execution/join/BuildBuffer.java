@@ -1,5 +1,8 @@
 package dev.keelson.execution.join;
 
+import dev.keelson.columnar.ArrayArena;
+import dev.keelson.columnar.BatchDecoder;
+import dev.keelson.columnar.ByteReader;
 import dev.keelson.columnar.BatchCodec;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ColumnLayout;
@@ -109,7 +112,7 @@ final class BuildBuffer {
       return false;
     }
     SpillFile file = context.createSpillFile(schema.build.types);
-    readBatches().forEachRemaining(file::addBatch);
+    emitBatches(file);
     clearBatches();
     spillFile = file;
     return true;
@@ -125,25 +128,28 @@ final class BuildBuffer {
   /** Empties the buffer into a table. The reservation covers the table until the next batch. */
   JoinTable buildTable() {
     JoinTable table =
-        new JoinTableBuilder(schema, keyBounds, fixedWidthBounds, this::readBatches).buildTable();
+        new JoinTableBuilder(schema, keyBounds, fixedWidthBounds, this::emitBatches).buildTable();
     clear();
     reservation.resize(Math.min(reservation.getReservedBytes(), table.getRetainedBytes()));
     return table;
   }
 
-  /** Empties the buffer into {@code output}. */
+  /** Empties the buffer into {@code output}, which must not retain the batches. */
   void drainBatches(BatchConsumer output) {
-    readBatches().forEachRemaining(output::addBatch);
+    emitBatches(output);
     clear();
     reservation.resize(0);
   }
 
-  private Iterator<RowBatch> readBatches() {
+  /** Passes the rows to {@code output} in the same order on each call, in reused arrays. */
+  private void emitBatches(BatchConsumer output) {
     if (spillFile != null) {
-      return spillFile.readBatches();
+      spillFile.readBatches().forEachRemaining(output::addBatch);
     }
-    return Stream.concat(batches.stream(), encodedBatches.stream().map(BatchCodec::decode))
-        .iterator();
+    batches.forEach(output::addBatch);
+    BatchDecoder decoder = new BatchDecoder(RowBatch.TARGET_ROW_COUNT, ArrayArena.createReusing());
+    encodedBatches.forEach(bytes -> decoder.readBlocks(new ByteReader(bytes), output));
+    decoder.flush(output);
   }
 
   private void clearBatches() {

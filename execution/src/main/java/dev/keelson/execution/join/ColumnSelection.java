@@ -72,7 +72,7 @@ final class ColumnSelection {
                     ? probe.getColumn(index)
                     : probe.getColumn(index).gather(probeRows, 0, count, arena);
             case FIXED_WIDTH_BUILD -> gathered[index];
-            case BYTES_BUILD -> build.gatherBytesColumn(index, buildRows, count);
+            case BYTES_BUILD -> build.gatherBytesColumn(index, buildRows, count, hasPadding);
           };
     }
     return new RowBatch(count, columns);

@@ -1,5 +1,8 @@
 package dev.keelson.execution.join;
 
+import java.util.Arrays;
+import dev.keelson.columnar.BytesColumn;
+import java.util.stream.IntStream;
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.RowBatch;
@@ -15,6 +18,10 @@ final class JoinPayload {
   private final int rowCount;
   private final PackedRows fixedWidthRows;
   private final RowBatch byteStrings;
+
+  /** The same strings without the padding row, so most columns have no NULL flags to gather. */
+  private final Column[] unpaddedStrings;
+
   private final long maxRowBytes;
 
   /** Creates a payload whose {@code byteStrings} include the padding row. */
@@ -23,6 +30,27 @@ final class JoinPayload {
     this.fixedWidthRows = fixedWidthRows;
     this.byteStrings = byteStrings;
     this.maxRowBytes = RowBatches.computeMaxRowBytes(byteStrings);
+    this.unpaddedStrings = new Column[byteStrings.getColumnCount()];
+    Arrays.setAll(unpaddedStrings, index -> removePadding(byteStrings.getBytesColumn(index)));
+  }
+
+  /** Returns {@code column} itself if a build row is NULL. */
+  private static BytesColumn removePadding(BytesColumn column) {
+    int count = column.getRowCount() - 1;
+    if (IntStream.range(0, count).anyMatch(column::isNull)) {
+      return column;
+    }
+    BytesColumn unpadded =
+        new BytesColumn(
+            count,
+            column.getData(),
+            column.getOffsets(),
+            column.getEntryCount(),
+            column.getEntryIndexes(),
+            null);
+    // Gathered columns inherit the cached length.
+    var _ = unpadded.getMaxLength();
+    return unpadded;
   }
 
   /**
@@ -45,8 +73,9 @@ final class JoinPayload {
     return columns;
   }
 
-  Column gatherBytesColumn(int columnIndex, int[] rowIndexes, int count) {
-    return byteStrings.getColumn(columnIndex).gather(rowIndexes, 0, count);
+  Column gatherBytesColumn(int columnIndex, int[] rowIndexes, int count, boolean hasPadding) {
+    Column column = hasPadding ? byteStrings.getColumn(columnIndex) : unpaddedStrings[columnIndex];
+    return column.gather(rowIndexes, 0, count);
   }
 
   /** Returns an upper bound on the length of one row's byte strings. */

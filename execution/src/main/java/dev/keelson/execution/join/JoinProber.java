@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One task's probe of a {@link JoinTable} with reduced probe batches. */
 final class JoinProber {
+  /** After a batch in which the bitmap drops less than half of the rows, this many skip it. */
+  private static final int UNFILTERED_BATCH_COUNT = 16;
+
   private final JoinSchema schema;
   private final JoinTable table;
   private final GroupFinder finder;
@@ -29,6 +32,8 @@ final class JoinProber {
   /** Empty unless the join keeps unmatched build rows. */
   private final boolean[] isBuildRowMatched;
 
+  private final ArrayArena candidateArena;
+  private int remainingUnfilteredBatchCount;
   private int[] groupIndexes = new int[0];
   private boolean[] isProbeRowMatched = new boolean[0];
   private int[] buildStarts = new int[0];
@@ -49,6 +54,7 @@ final class JoinProber {
     this.finder = table.createFinder();
     this.residualFilter = residualFilter;
     this.output = output;
+    this.candidateArena = ArrayArena.forConsumer(output);
     this.outputArena = ArrayArena.forConsumer(output);
     this.isBuildRowMatched =
         new boolean[schema.keepsUnmatchedBuildRows() ? table.getRowCount() : 0];
@@ -56,6 +62,27 @@ final class JoinProber {
 
   /** Emits every output row of {@code probe}, when the table has all its potential matches. */
   void probeBatch(RowBatch probe) {
+    RowBatch candidates = selectCandidates(probe);
+    if (candidates.getRowCount() > 0) {
+      probeCandidates(candidates);
+    }
+    candidateArena.releaseArrays();
+  }
+
+  /** Returns {@code probe} without the rows that the table's bitmap rules out, if they are many. */
+  private RowBatch selectCandidates(RowBatch probe) {
+    KeyBitmap bitmap = table.getBitmap();
+    if (bitmap == null || --remainingUnfilteredBatchCount >= 0) {
+      return probe;
+    }
+    probeRows = ArrayGrowth.ensureLength(probeRows, probe.getRowCount());
+    int count = bitmap.selectCandidates(probe, probeRows);
+    boolean isSelective = 2 * count <= probe.getRowCount();
+    remainingUnfilteredBatchCount = isSelective ? 0 : UNFILTERED_BATCH_COUNT;
+    return isSelective ? probe.gather(probeRows, 0, count, candidateArena) : probe;
+  }
+
+  private void probeCandidates(RowBatch probe) {
     int rowCount = probe.getRowCount();
     if (table.getGroupStarts() == null
         && residualFilter == null

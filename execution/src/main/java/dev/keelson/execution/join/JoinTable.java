@@ -10,12 +10,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class JoinTable {
   private final KeyLookup keys;
+  private final @Nullable KeyBitmap bitmap;
   private final int rowCount;
   private final int @Nullable [] groupStarts;
   private final JoinPayload payload;
 
-  JoinTable(KeyLookup keys, int rowCount, int @Nullable [] groupStarts, JoinPayload payload) {
+  JoinTable(KeyLookup keys, @Nullable KeyBitmap bitmap, int rowCount, int @Nullable [] groupStarts, JoinPayload payload) {
     this.keys = keys;
+    this.bitmap = bitmap;
     this.rowCount = rowCount;
     this.groupStarts = groupStarts;
     this.payload = payload;
@@ -23,6 +25,10 @@ final class JoinTable {
 
   GroupFinder createFinder() {
     return keys.createFinder();
+  }
+
+  @Nullable KeyBitmap getBitmap() {
+    return bitmap;
   }
 
   int getRowCount() {
@@ -43,6 +49,7 @@ final class JoinTable {
 
   long getRetainedBytes() {
     long startBytes = groupStarts == null ? 0 : (long) Integer.BYTES * groupStarts.length;
-    return keys.getRetainedBytes() + payload.getRetainedBytes() + startBytes;
+    long bitmapBytes = bitmap == null ? 0 : bitmap.getRetainedBytes();
+    return keys.getRetainedBytes() + bitmapBytes + payload.getRetainedBytes() + startBytes;
   }
 }

@@ -1,5 +1,7 @@
 package dev.keelson.execution.join;
 
+import dev.keelson.columnar.BatchConsumer;
+import java.util.function.Consumer;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatchBuilder;
 import dev.keelson.execution.ColumnIndexes;
@@ -20,11 +22,15 @@ import org.jspecify.annotations.Nullable;
 final class JoinTableBuilder {
   private final JoinSchema schema;
   private final int rowCount;
-  private final Iterable<RowBatch> batches;
+  private final Consumer<BatchConsumer> batchSource;
   private final KeyLookup keys;
+  private final @Nullable KeyBitmap bitmap;
   private final GroupFinder finder;
   private final PackedRows fixedWidthRows;
   private int[] batchGroups = new int[0];
+
+  /** The index of the first row of the current batch. */
+  private int firstRow;
 
   /**
    * The group of each row, once a key repeats in a hash table. It saves a second lookup, which
@@ -32,15 +38,16 @@ final class JoinTableBuilder {
    */
   private int @Nullable [] rowGroups;
 
-  /** Creates a builder for {@code batches}, which are those that the bounds have seen. */
+  /** Creates a builder whose {@code batchSource} emits the batches that the bounds have seen. */
   JoinTableBuilder(
       JoinSchema schema,
       RowBounds keyBounds,
       RowBounds fixedWidthBounds,
-      Iterable<RowBatch> batches) {
+      Consumer<BatchConsumer> batchSource) {
     this.schema = schema;
     this.rowCount = keyBounds.getRowCount();
-    this.batches = batches;
+    this.batchSource = batchSource;
+    this.bitmap = KeyBitmap.chooseLayout(schema, keyBounds).map(layout -> new KeyBitmap(schema, layout)).orElse(null);
     this.keys =
         DenseKeySet.isSuitable(keyBounds) ? new DenseKeySet(keyBounds) : new GroupTable(keyBounds);
     this.finder = keys.createFinder();
@@ -48,27 +55,34 @@ final class JoinTableBuilder {
   }
 
   JoinTable buildTable() {
-    switch (keys) {
-      case DenseKeySet set -> {
-        batches.forEach(batch -> set.addKeys(selectKeys(batch)));
-        set.rankKeys();
-      }
-      case GroupTable table -> forEachBatch((batch, firstRow) -> addGroups(table, batch, firstRow));
+    forEachBatch(this::addKeys);
+    if (keys instanceof DenseKeySet set) {
+      set.rankKeys();
     }
     int[] groupStarts =
         keys.getGroupCount() < rowCount && schema.needsEveryBuildRow()
             ? createGroupCursors()
             : null;
-    return new JoinTable(keys, rowCount, groupStarts, buildPayload(groupStarts));
+    return new JoinTable(keys, bitmap, rowCount, groupStarts, buildPayload(groupStarts));
   }
 
-  /** Passes each batch to {@code action}, with the index of its first row. */
-  private void forEachBatch(ObjIntConsumer<RowBatch> action) {
-    int firstRow = 0;
-    for (RowBatch batch : batches) {
-      batchGroups = ArrayGrowth.ensureLength(batchGroups, batch.getRowCount());
-      action.accept(batch, firstRow);
-      firstRow += batch.getRowCount();
+  private void forEachBatch(Consumer<RowBatch> action) {
+    firstRow = 0;
+    batchSource.accept(
+        batch -> {
+          batchGroups = ArrayGrowth.ensureLength(batchGroups, batch.getRowCount());
+          action.accept(batch);
+          firstRow += batch.getRowCount();
+        });
+  }
+
+  private void addKeys(RowBatch batch) {
+    switch (keys) {
+      case DenseKeySet set -> set.addKeys(selectKeys(batch));
+      case GroupTable table -> addGroups(table, batch);
+    }
+    if (bitmap != null) {
+      bitmap.addKeys(batch);
     }
   }
 
@@ -76,7 +90,7 @@ final class JoinTableBuilder {
     return batch.selectColumns(schema.build.keyColumns);
   }
 
-  private void addGroups(GroupTable table, RowBatch batch, int firstRow) {
+  private void addGroups(GroupTable table, RowBatch batch) {
     table.findOrAddGroups(selectKeys(batch), batchGroups);
     if (table.getGroupCount() < firstRow + batch.getRowCount() && schema.needsEveryBuildRow()) {
       if (rowGroups == null) {
@@ -87,7 +101,7 @@ final class JoinTableBuilder {
   }
 
   /** Sets {@link #batchGroups} to the groups of {@code batch}. */
-  private void findGroups(RowBatch batch, int firstRow) {
+  private void findGroups(RowBatch batch) {
     if (keys instanceof DenseKeySet) {
       finder.findGroups(selectKeys(batch), batchGroups);
     } else if (rowGroups != null) {
@@ -106,8 +120,8 @@ final class JoinTableBuilder {
   private int[] createGroupCursors() {
     int[] cursors = new int[keys.getGroupCount() + 1];
     forEachBatch(
-        (batch, firstRow) -> {
-          findGroups(batch, firstRow);
+        batch -> {
+          findGroups(batch);
           advanceCursors(cursors, batchGroups, batch.getRowCount());
         });
     int position = 0;
@@ -136,8 +150,8 @@ final class JoinTableBuilder {
     int[] rowsByPosition = new int[reordersStrings ? rowCount + 1 : 0];
     if (schema.build.payloadColumnCount > 0 || groupCursors != null) {
       forEachBatch(
-          (batch, firstRow) -> {
-            findGroups(batch, firstRow);
+          batch -> {
+            findGroups(batch);
             int[] positions = batchGroups;
             if (groupCursors != null) {
               advanceCursors(groupCursors, positions, batch.getRowCount());

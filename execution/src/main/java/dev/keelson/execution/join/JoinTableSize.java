@@ -49,6 +49,7 @@ public record JoinTableSize(long byteCount, boolean hasDenseKeys) {
     boolean isDense = DenseKeySet.isSuitable(keyBounds);
     long keyBytes =
         isDense ? DenseKeySet.computeRetainedBytes(keyBounds) : keyBounds.computeGroupTableBytes();
+    long bitmapBytes = (long) Long.BYTES * KeyBitmap.chooseLayout(schema, keyBounds).map(KeyBitmap.Layout::getWordCount).orElse(0);
     // In case keys repeat: the start of each group, the group of each row in a hash table, and the
     // order of the byte strings.
     int indexArrayCount =
@@ -56,6 +57,6 @@ public record JoinTableSize(long byteCount, boolean hasDenseKeys) {
             ? 1 + (isDense ? 0 : 1) + (schema.bytesBuildColumns.length > 0 ? 1 : 0)
             : 0;
     long indexBytes = (long) Integer.BYTES * indexArrayCount * keyBounds.getRowCount();
-    return new JoinTableSize(keyBytes + payloadBytes + indexBytes, isDense);
+    return new JoinTableSize(keyBytes + bitmapBytes + payloadBytes + indexBytes, isDense);
   }
 }
