@@ -10,6 +10,8 @@ import dev.keelson.execution.memory.BatchSizes;
 import dev.keelson.protocol.plan.AggregateCall;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Groups in memory, each with one state per call. A batch of states has the key columns, then the
@@ -17,14 +19,20 @@ import java.util.List;
  */
 final class AggregationTable {
   private final int keyCount;
-  private final GroupTable groups;
+  private final List<DataType> keyTypes;
   private final Accumulator[] accumulators;
   private final int[] stateColumnCounts;
+  private GroupTable groups;
+
+  /** Chosen by the first batch. */
+  private @Nullable ConcatenatedKeys concatenatedKeys;
+
   private int[] groupIndexes = new int[0];
 
   AggregationTable(List<DataType> keyTypes, List<AggregateCall> calls) {
     keyCount = keyTypes.size();
-    groups = new GroupTable(keyTypes);
+    this.keyTypes = keyTypes;
+    groups = new GroupTable(List.of());
     accumulators = new Accumulator[calls.size()];
     stateColumnCounts = new int[calls.size()];
     for (int index = 0; index < accumulators.length; index++) {
@@ -40,8 +48,12 @@ final class AggregationTable {
   /** Returns the group of each row of {@code keys}, in an array that the next call overwrites. */
   int[] selectGroups(RowBatch keys) {
     groupIndexes = ArrayGrowth.ensureLength(groupIndexes, keys.getRowCount());
+    if (concatenatedKeys == null) {
+      concatenatedKeys = new ConcatenatedKeys(keyTypes, keys);
+      groups = new GroupTable(concatenatedKeys.getTypes());
+    }
     if (keyCount > 0 || getGroupCount() == 0) {
-      groups.findOrAddGroups(keys, groupIndexes);
+      groups.findOrAddGroups(concatenatedKeys.concatenateKeys(keys), groupIndexes);
       for (Accumulator accumulator : accumulators) {
         accumulator.ensureCapacity(getGroupCount());
       }
@@ -58,7 +70,7 @@ final class AggregationTable {
   }
 
   RowBatch gatherKeys(int[] keyGroups, int count) {
-    return groups.gatherKeys(keyGroups, count);
+    return Objects.requireNonNull(concatenatedKeys).splitKeys(groups.gatherKeys(keyGroups, count));
   }
 
   void addStates(RowBatch states) {
@@ -84,7 +96,7 @@ final class AggregationTable {
     for (int start = 0; start < groupCount; start += maxCount) {
       int count = Math.min(maxCount, groupCount - start);
       int[] indexes = GroupTable.createSequence(start, count);
-      List<Column> columns = new ArrayList<>(groups.gatherKeys(indexes, count).getColumns());
+      List<Column> columns = new ArrayList<>(gatherKeys(indexes, count).getColumns());
       for (Accumulator accumulator : accumulators) {
         if (emitsResults) {
           columns.add(accumulator.gatherResults(indexes, count));
@@ -97,7 +109,9 @@ final class AggregationTable {
   }
 
   long getRetainedBytes() {
-    long byteCount = groups.getRetainedBytes();
+    long byteCount =
+        groups.getRetainedBytes()
+            + (concatenatedKeys == null ? 0 : concatenatedKeys.getRetainedBytes());
     for (Accumulator accumulator : accumulators) {
       byteCount += accumulator.getRetainedBytes();
     }

@@ -13,14 +13,21 @@ final class BytesEncoder {
   private static final int UNKNOWN = -2;
   private static final int PENDING = -3;
 
-  /** A cache is worth clearing for at most this many entries per row of one batch. */
+  /** A cache is worth clearing for at most this many entries per row that has used them. */
   private static final int MAX_ENTRIES_PER_ROW = 16;
+
+  /** Bounds the cache at 4 MiB. */
+  private static final int MAX_CACHED_ENTRY_COUNT = 1 << 20;
 
   private final KeyDictionary dictionary;
   private int[] chunkEntries = new int[0];
   private int[] chunkValueIndexes = new int[0];
   private final SlotProbe probe = new SlotProbe();
 
+  /** The entries that were last too many to cache, and how many rows have used them since. */
+  private int @Nullable [] uncachedOffsets;
+
+  private long uncachedRowCount;
   private int @Nullable [] cachedOffsets;
   private int[] cachedValueIndexes = new int[0];
 
@@ -60,7 +67,11 @@ final class BytesEncoder {
     if (column.getOffsets() != cachedOffsets
         || hasStaleAbsence
         || entryCount > cachedValueIndexes.length) {
-      if (entryCount / MAX_ENTRIES_PER_ROW > column.getRowCount()) {
+      uncachedRowCount =
+          column.getRowCount() + (column.getOffsets() == uncachedOffsets ? uncachedRowCount : 0);
+      uncachedOffsets = column.getOffsets();
+      if (entryCount / MAX_ENTRIES_PER_ROW > uncachedRowCount
+          || entryCount > MAX_CACHED_ENTRY_COUNT) {
         return false;
       }
       cachedOffsets = column.getOffsets();
@@ -69,6 +80,10 @@ final class BytesEncoder {
     }
     absenceValueCount = addsValues ? -1 : dictionary.getValueCount();
     return true;
+  }
+
+  long getRetainedBytes() {
+    return (long) Integer.BYTES * cachedValueIndexes.length;
   }
 
   private void encodeRows(

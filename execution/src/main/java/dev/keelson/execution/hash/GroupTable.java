@@ -168,7 +168,10 @@ public final class GroupTable implements GroupFinder, KeyLookup {
 
   @Override
   public long getRetainedBytes() {
-    return schema.getRetainedBytes() + packedKeys.getRetainedBytes() + index.getRetainedBytes();
+    return schema.getRetainedBytes()
+        + encoder.getRetainedBytes()
+        + packedKeys.getRetainedBytes()
+        + index.getRetainedBytes();
   }
 
   private void ensureCapacity(int keyCount) {

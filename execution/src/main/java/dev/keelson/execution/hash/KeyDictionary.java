@@ -10,6 +10,8 @@ final class KeyDictionary {
   private static final long FIRST_SEED = 0xd6e8feb86659fd93L;
   private static final long SECOND_SEED = 0xe7037ed1a0b428dbL;
   private static final int CACHED_DATA_BYTES = 1 << 19;
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int MAX_PREFETCHED_BYTES = 6 * CACHE_LINE_BYTES;
 
   private byte[] data = new byte[0];
   private int[] offsets = new int[2];
@@ -56,7 +58,7 @@ final class KeyDictionary {
     }
   }
 
-  /** Loads the first and last byte of each candidate, so that the comparisons hit the cache. */
+  /** Loads the cache lines of each candidate, so that the comparisons hit the cache. */
   private void prefetchValues(int[] valueIndexes, int count, long[] loadedWords) {
     for (int index = 0; index < count; index++) {
       loadedWords[index] = offsets[Math.max(0, valueIndexes[index])];
@@ -64,8 +66,18 @@ final class KeyDictionary {
     for (int index = 0; index < count; index++) {
       loadedWords[index] = data[(int) loadedWords[index]];
     }
+    int meanLength = Math.min(MAX_PREFETCHED_BYTES, offsets[valueCount] / valueCount);
+    for (int distance = CACHE_LINE_BYTES; distance < meanLength; distance += CACHE_LINE_BYTES) {
+      prefetchLines(valueIndexes, count, distance, loadedWords);
+    }
+    prefetchLines(valueIndexes, count, 0, loadedWords);
+  }
+
+  /** Loads the byte that is {@code distance} before the last one of each value. */
+  private void prefetchLines(int[] valueIndexes, int count, int distance, long[] loadedWords) {
     for (int index = 0; index < count; index++) {
-      loadedWords[index] = data[Math.max(1, offsets[Math.max(0, valueIndexes[index]) + 1]) - 1];
+      loadedWords[index] =
+          data[Math.max(1, offsets[Math.max(0, valueIndexes[index]) + 1] - distance) - 1];
     }
   }
 

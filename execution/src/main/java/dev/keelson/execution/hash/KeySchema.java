@@ -189,6 +189,14 @@ final class KeySchema {
       return components;
     }
 
+    long getRetainedBytes() {
+      long byteCount = 0;
+      for (BytesEncoder encoder : bytesEncoders) {
+        byteCount += encoder.getRetainedBytes();
+      }
+      return byteCount;
+    }
+
     private KeyComponent encodeFlags(int componentIndex, boolean[] nulls, int rowCount) {
       long[] flags = getBuffer(componentIndex, rowCount);
       for (int row = 0; row < rowCount; row++) {

@@ -1,10 +1,10 @@
 package dev.keelson.execution.join;
 
 import dev.keelson.columnar.ArrayArena;
-import dev.keelson.columnar.BatchDecoder;
-import dev.keelson.columnar.ByteReader;
 import dev.keelson.columnar.BatchCodec;
 import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.BatchDecoder;
+import dev.keelson.columnar.ByteReader;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
@@ -16,9 +16,7 @@ import dev.keelson.execution.hash.RowBounds;
 import dev.keelson.execution.memory.BatchSizes;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

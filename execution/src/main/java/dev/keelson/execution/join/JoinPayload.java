@@ -1,14 +1,14 @@
 package dev.keelson.execution.join;
 
-import java.util.Arrays;
-import dev.keelson.columnar.BytesColumn;
-import java.util.stream.IntStream;
 import dev.keelson.columnar.ArrayArena;
+import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.NullMasks;
 import dev.keelson.execution.hash.PackedRows;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * The payload columns of a join's build rows. Immutable. Index {@code rowCount} is the padding row,

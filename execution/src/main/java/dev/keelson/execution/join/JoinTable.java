@@ -15,7 +15,12 @@ final class JoinTable {
   private final int @Nullable [] groupStarts;
   private final JoinPayload payload;
 
-  JoinTable(KeyLookup keys, @Nullable KeyBitmap bitmap, int rowCount, int @Nullable [] groupStarts, JoinPayload payload) {
+  JoinTable(
+      KeyLookup keys,
+      @Nullable KeyBitmap bitmap,
+      int rowCount,
+      int @Nullable [] groupStarts,
+      JoinPayload payload) {
     this.keys = keys;
     this.bitmap = bitmap;
     this.rowCount = rowCount;

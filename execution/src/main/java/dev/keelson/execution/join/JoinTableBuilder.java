@@ -1,7 +1,6 @@
 package dev.keelson.execution.join;
 
 import dev.keelson.columnar.BatchConsumer;
-import java.util.function.Consumer;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatchBuilder;
 import dev.keelson.execution.ColumnIndexes;
@@ -12,7 +11,7 @@ import dev.keelson.execution.hash.GroupTable;
 import dev.keelson.execution.hash.KeyLookup;
 import dev.keelson.execution.hash.PackedRows;
 import dev.keelson.execution.hash.RowBounds;
-import java.util.function.ObjIntConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +46,10 @@ final class JoinTableBuilder {
     this.schema = schema;
     this.rowCount = keyBounds.getRowCount();
     this.batchSource = batchSource;
-    this.bitmap = KeyBitmap.chooseLayout(schema, keyBounds).map(layout -> new KeyBitmap(schema, layout)).orElse(null);
+    this.bitmap =
+        KeyBitmap.chooseLayout(schema, keyBounds)
+            .map(layout -> new KeyBitmap(schema, layout))
+            .orElse(null);
     this.keys =
         DenseKeySet.isSuitable(keyBounds) ? new DenseKeySet(keyBounds) : new GroupTable(keyBounds);
     this.finder = keys.createFinder();

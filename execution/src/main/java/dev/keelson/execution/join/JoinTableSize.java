@@ -49,7 +49,11 @@ public record JoinTableSize(long byteCount, boolean hasDenseKeys) {
     boolean isDense = DenseKeySet.isSuitable(keyBounds);
     long keyBytes =
         isDense ? DenseKeySet.computeRetainedBytes(keyBounds) : keyBounds.computeGroupTableBytes();
-    long bitmapBytes = (long) Long.BYTES * KeyBitmap.chooseLayout(schema, keyBounds).map(KeyBitmap.Layout::getWordCount).orElse(0);
+    long bitmapBytes =
+        (long) Long.BYTES
+            * KeyBitmap.chooseLayout(schema, keyBounds)
+                .map(KeyBitmap.Layout::getWordCount)
+                .orElse(0);
     // In case keys repeat: the start of each group, the group of each row in a hash table, and the
     // order of the byte strings.
     int indexArrayCount =

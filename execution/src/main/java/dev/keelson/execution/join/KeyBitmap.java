@@ -1,13 +1,14 @@
 package dev.keelson.execution.join;
 
-import java.util.Arrays;
 import dev.keelson.columnar.ColumnLayout;
-import java.util.Comparator;
-import java.util.stream.IntStream;
 import dev.keelson.columnar.LongColumn;
-import java.util.Optional;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.hash.RowBounds;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
 /**
  * A bitmap of the values of one key column of a join's build rows, which drops most probe rows
  * without a match in one pass. Dense values have a bit each. For sparse values it is a Bloom filter
@@ -81,7 +82,8 @@ final class KeyBitmap {
       return Optional.of(new Layout(keyIndex, keyBounds.getMinimum(keyIndex), span + 1, false));
     }
     long bitCount =
-        Math.max(MIN_HASHED_BIT_COUNT, Long.highestOneBit(2 * MIN_HASHED_BITS_PER_ROW * rowCount - 1));
+        Math.max(
+            MIN_HASHED_BIT_COUNT, Long.highestOneBit(2 * MIN_HASHED_BITS_PER_ROW * rowCount - 1));
     return rowCount <= MAX_HASHED_ROW_COUNT
         ? Optional.of(new Layout(keyIndex, 0, bitCount, true))
         : Optional.empty();

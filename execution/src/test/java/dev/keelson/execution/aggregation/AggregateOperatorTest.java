@@ -170,6 +170,37 @@ class AggregateOperatorTest {
     }
   }
 
+  @Property(tries = 30, seed = "6", shrinking = ShrinkingMode.OFF)
+  void distinguishesStringKeysThatHaveTheSameConcatenation(@ForAll long seed) {
+    Random random = new Random(seed);
+    List<Object> strings = new ArrayList<>(Arrays.asList(null, "\0", "\1", "\2a"));
+    IntStream.of(0, 1, 2, 253, 254, 255, 256).forEach(length -> strings.add("a".repeat(length)));
+    Supplier<Object> generator = () -> chooseElement(random, strings);
+    List<DataType> types =
+        List.of(
+            DataType.VARCHAR,
+            DataType.BIGINT,
+            DataType.VARCHAR,
+            DataType.VARCHAR,
+            DataType.VARCHAR);
+    Scenario scenario =
+        new Scenario(
+            RandomTable.generate(
+                types,
+                List.of(generator, () -> random.nextLong(2), generator, generator, generator),
+                4000),
+            4,
+            List.of(
+                createAggregateCall("count", DataType.BIGINT, types).build(),
+                createAggregateCall("count", DataType.BIGINT, types, 4)
+                    .setIsDistinct(true)
+                    .build()));
+    try (TaskContext context = createContext(chooseElement(random, MEMORY_LIMITS))) {
+      scenario.verifyResults(
+          scenario.runStep(Step.SINGLE, scenario.table().createBatches(random), context));
+    }
+  }
+
   @Example
   void spillsTheDistinctValuesOfOneGroup() {
     List<DataType> types = List.of(DataType.BIGINT);
