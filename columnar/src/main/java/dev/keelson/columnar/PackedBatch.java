@@ -81,6 +81,22 @@ public final class PackedBatch {
     return new PackedBatch(count, rows.gatherRows(rowIndexes, count), result);
   }
 
+  /**
+   * Returns the rows other than the ascending {@code rowIndexes[0..count)}. The result takes this
+   * batch's arrays, so this batch must not be used again.
+   */
+  public PackedBatch removeRows(int[] rowIndexes, int count) {
+    if (count == 0) {
+      return this;
+    }
+    PackedColumn[] result = new PackedColumn[columns.length];
+    for (int index = 0; index < result.length; index++) {
+      result[index] = columns[index].removeRows(rowIndexes, count);
+    }
+    rows.removeRows(rowIndexes, count, rowCount);
+    return new PackedBatch(rowCount - count, rows, result);
+  }
+
   /** Returns a copy of the rows {@code [offset, offset + count)}. */
   PackedBatch slice(int offset, int count) {
     PackedColumn[] result = new PackedColumn[columns.length];

@@ -15,10 +15,13 @@ sealed interface PackedColumn {
   long getRetainedBytes();
 
   /** Returns this column for the rows {@code [offset, offset + count)}. */
-  PackedColumn slice(int offset, int count);
+  default PackedColumn slice(int offset, int count) { return this; }
 
   /** Returns this column for the ascending rows {@code selectedRows[0..count)}. */
-  PackedColumn selectRows(int[] selectedRows, int count);
+  default PackedColumn selectRows(int[] selectedRows, int count) { return this; }
+
+  /** Returns this column without the ascending rows {@code removedRows[0..count)}. */
+  default PackedColumn removeRows(int[] removedRows, int count) { return this; }
 
   /** Returns the values of all {@code rowCount} rows. The fields start at {@code bitOffset}. */
   Column unpackColumn(RowWords rows, int bitOffset, int rowCount, ArrayArena arena);
@@ -37,16 +40,6 @@ sealed interface PackedColumn {
     @Override
     public long getRetainedBytes() {
       return 0;
-    }
-
-    @Override
-    public PackedColumn slice(int offset, int count) {
-      return this;
-    }
-
-    @Override
-    public PackedColumn selectRows(int[] selectedRows, int count) {
-      return this;
     }
 
     ColumnLayout getLayout() {
@@ -115,6 +108,18 @@ sealed interface PackedColumn {
     }
 
     @Override
+    public PackedColumn removeRows(int[] removedRows, int count) {
+      int[] keptRows = new int[values.getRowCount() - count];
+      int position = 0;
+      for (int index = 0; index <= count; index++) {
+        for (int end = index < count ? removedRows[index] - index : keptRows.length; position < end; position++) {
+          keptRows[position] = position + index;
+        }
+      }
+      return selectRows(keptRows, keptRows.length);
+    }
+
+    @Override
     public Column unpackColumn(RowWords rows, int bitOffset, int rowCount, ArrayArena arena) {
       return values;
     }
@@ -147,14 +152,28 @@ sealed interface PackedColumn {
 
     @Override
     public PackedColumn selectRows(int[] selectedRows, int count) {
+      return filterRows(selectedRows, count, true);
+    }
+
+    @Override
+    public PackedColumn removeRows(int[] removedRows, int count) {
+      return filterRows(removedRows, count, false);
+    }
+
+    private Sparse filterRows(int[] listedRows, int count, boolean keepsListedRows) {
       int[] valueIndexes = new int[rowIndexes.length];
       int[] newRowIndexes = new int[rowIndexes.length];
       int valueCount = 0;
+      int precedingCount = 0;
       for (int index = 0; index < rowIndexes.length; index++) {
-        int row = Arrays.binarySearch(selectedRows, 0, count, rowIndexes[index]);
-        if (row >= 0) {
+        int row = rowIndexes[index];
+        while (precedingCount < count && listedRows[precedingCount] < row) {
+          precedingCount++;
+        }
+        boolean isListed = precedingCount < count && listedRows[precedingCount] == row;
+        if (isListed == keepsListedRows) {
           valueIndexes[valueCount] = index;
-          newRowIndexes[valueCount++] = row;
+          newRowIndexes[valueCount++] = isListed ? precedingCount : row - precedingCount;
         }
       }
       return new Sparse(

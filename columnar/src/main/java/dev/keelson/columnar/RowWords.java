@@ -46,6 +46,17 @@ final class RowWords {
     return result;
   }
 
+  /** Removes the ascending {@code removedRows[0..removedCount)} of {@code rowCount} rows. */
+  void removeRows(int[] removedRows, int removedCount, int rowCount) {
+    for (long[] array : words) {
+      for (int index = 0; index < removedCount; index++) {
+        int start = removedRows[index] + 1;
+        int end = index + 1 < removedCount ? removedRows[index + 1] : rowCount;
+        System.arraycopy(array, start, array, start - index - 1, end - start);
+      }
+    }
+  }
+
   void releaseArrays() {
     for (long[] array : words) {
       ArrayPool.LONGS.releaseArray(array);

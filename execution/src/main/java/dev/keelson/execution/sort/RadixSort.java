@@ -14,7 +14,9 @@ final class RadixSort {
   /** A split into more ranges than this writes more cache lines than the L1 cache holds. */
   private static final int SPLIT_BITS = 8;
 
-  private final int[] positions = new int[1 << MAX_DIGIT_BITS];
+  // The counts of the current pass's digits, which become their positions, and of the next pass's.
+  private int[] positions = new int[1 << MAX_DIGIT_BITS];
+  private int[] nextCounts = new int[1 << MAX_DIGIT_BITS];
 
   /**
    * Sorts {@code values[from..to)} by the bits {@code [lowBit, highBit)}. The higher bits are
@@ -42,14 +44,25 @@ final class RadixSort {
       return true;
     }
     int maxDigitBits = Math.min(MAX_DIGIT_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(count));
+    int passCount = Math.ceilDiv(bitCount, maxDigitBits);
+    // The last digit may include bits from highBit on, which are equal.
+    int digitBits = Math.ceilDiv(bitCount, passCount);
+    int mask = (1 << digitBits) - 1;
+    countDigits(values, from, to, lowBit, mask, positions);
     boolean isInValues = true;
-    int shift = lowBit;
-    for (int passCount = Math.ceilDiv(bitCount, maxDigitBits); passCount > 0; passCount--) {
-      int digitBits = (highBit - shift) / passCount;
-      distributeByDigit(
-          isInValues ? values : scratch, isInValues ? scratch : values, from, to, shift, digitBits);
+    for (int shift = lowBit; shift < highBit; shift += digitBits) {
+      long[] source = isInValues ? values : scratch;
+      long[] target = isInValues ? scratch : values;
+      convertCountsToPositions(positions, mask, from);
+      if (shift + digitBits >= highBit) {
+        scatterValues(source, target, from, to, shift, mask, positions);
+      } else {
+        int[] counts = nextCounts;
+        scatterAndCount(source, target, from, to, shift, digitBits, positions, counts);
+        nextCounts = positions;
+        positions = counts;
+      }
       isInValues = !isInValues;
-      shift += digitBits;
     }
     return isInValues;
   }
@@ -58,7 +71,10 @@ final class RadixSort {
   private void splitAndSort(
       long[] values, long[] scratch, int from, int to, int lowBit, int highBit) {
     int shift = highBit - SPLIT_BITS;
-    distributeByDigit(values, scratch, from, to, shift, SPLIT_BITS);
+    int mask = (1 << SPLIT_BITS) - 1;
+    countDigits(values, from, to, shift, mask, positions);
+    convertCountsToPositions(positions, mask, from);
+    scatterValues(values, scratch, from, to, shift, mask, positions);
     int start = from;
     for (int end : Arrays.copyOf(positions, 1 << SPLIT_BITS)) {
       if (sortIntoEither(scratch, values, start, end, lowBit, shift)) {
@@ -68,28 +84,37 @@ final class RadixSort {
     }
   }
 
-  /** One stable counting pass. Afterwards {@code positions} holds the end of each digit's range. */
-  private void distributeByDigit(
-      long[] source, long[] target, int from, int to, int shift, int digitBits) {
-    int mask = (1 << digitBits) - 1;
-    Arrays.fill(positions, 0, mask + 1, 0);
-    countDigits(source, from, to, shift, mask, positions);
+  private static void convertCountsToPositions(int[] counts, int mask, int from) {
     int position = from;
     for (int digit = 0; digit <= mask; digit++) {
-      int count = positions[digit];
-      positions[digit] = position;
+      int count = counts[digit];
+      counts[digit] = position;
       position += count;
     }
-    scatterValues(source, target, from, to, shift, mask, positions);
+  }
+
+  /** Like {@link #scatterValues}, and counts the next higher digit in {@code nextCounts}. */
+  private static void scatterAndCount(long[] source, long[] target, int from, int to, int shift,
+      int digitBits, int[] positions, int[] nextCounts) {
+    int mask = (1 << digitBits) - 1;
+    Arrays.fill(nextCounts, 0, mask + 1, 0);
+    for (int index = from; index < to; index++) {
+      long value = source[index];
+      int digits = (int) (value >>> shift);
+      target[positions[digits & mask]++] = value;
+      nextCounts[(digits >>> digitBits) & mask]++;
+    }
   }
 
   private static void countDigits(
       long[] values, int from, int to, int shift, int mask, int[] counts) {
+    Arrays.fill(counts, 0, mask + 1, 0);
     for (int index = from; index < to; index++) {
       counts[(int) (values[index] >>> shift) & mask]++;
     }
   }
 
+  /** One stable pass. Afterwards {@code positions} holds the end of each digit's range. */
   private static void scatterValues(
       long[] source, long[] target, int from, int to, int shift, int mask, int[] positions) {
     for (int index = from; index < to; index++) {

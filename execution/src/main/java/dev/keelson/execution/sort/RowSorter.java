@@ -126,15 +126,25 @@ final class RowSorter {
 
   private void findTies(
       RowBatch batch, int from, int to, int indexBits, KeyWords.Position position) {
-    int start = from;
-    for (int index = from + 1; index <= to; index++) {
-      if (index == to || (prefixes[index] ^ prefixes[index - 1]) >>> indexBits != 0) {
-        if (index - start > 1) {
-          sortTies(batch, start, index, position);
-        }
-        start = index;
+    for (int start = findTie(prefixes, from, to, indexBits); start < to; ) {
+      int end = start + 2;
+      while (end < to && (prefixes[end] ^ prefixes[start]) >>> indexBits == 0) {
+        end++;
+      }
+      sortTies(batch, start, end, position);
+      start = findTie(prefixes, end, to, indexBits);
+    }
+  }
+
+  /** Returns the first index in {@code [from, to)} whose prefix equals the next, or {@code to}. */
+  private static int findTie(long[] prefixes, int from, int to, int indexBits) {
+    long minDifference = 1L << indexBits;
+    for (int index = from; index < to - 1; index++) {
+      if ((prefixes[index] ^ prefixes[index + 1]) < minDifference) {
+        return index;
       }
     }
+    return to;
   }
 
   private void sortTies(RowBatch batch, int from, int to, KeyWords.Position position) {

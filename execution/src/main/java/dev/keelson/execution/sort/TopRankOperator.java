@@ -68,7 +68,6 @@ public final class TopRankOperator implements Operator {
   private @Nullable RankThresholds thresholds;
 
   private long[] firstRanks = {};
-  private int[] uniqueRows = {};
   private int[] candidateRows = {};
 
   public TopRankOperator(
@@ -224,23 +223,20 @@ public final class TopRankOperator implements Operator {
     if (firstRanks.length < batchRowCount) {
       firstRanks = new long[batchRowCount + batchRowCount / 8];
       Arrays.fill(firstRanks, 1);
-      uniqueRows = new int[firstRanks.length];
       candidateRows = new int[firstRanks.length];
     }
-    int candidateCount = divideRows(candidateBits, batchRowCount);
+    int candidateCount = listCandidateRows(candidateBits);
     int uniqueCount = batchRowCount - candidateCount;
     // Sorting a few rows that need no sort costs less than copying the others.
     if (uniqueCount <= batchRowCount / 8) {
       sorter.addBatch(unpackAndRelease(batch, arena));
       return;
     }
-    PackedBatch uniqueBatch = batch;
     if (candidateCount > 0) {
       sorter.addBatch(unpackAndRelease(batch.selectRows(candidateRows, candidateCount), arena));
       arena.releaseArrays();
-      uniqueBatch = batch.selectRows(uniqueRows, uniqueCount);
-      batch.releaseArrays();
     }
+    PackedBatch uniqueBatch = batch.removeRows(candidateRows, candidateCount);
     consumer.addBatch(
         RowBatches.appendColumns(
             unpackAndRelease(uniqueBatch, arena), new LongColumn(uniqueCount, firstRanks, null)));
@@ -252,13 +248,13 @@ public final class TopRankOperator implements Operator {
     return rows;
   }
 
-  /** Fills {@link #uniqueRows} and {@link #candidateRows}, and returns the number of candidates. */
-  private int divideRows(long[] candidateBits, int batchRowCount) {
+  /** Fills {@link #candidateRows}, and returns the number of candidates. */
+  private int listCandidateRows(long[] candidateBits) {
     int candidateCount = 0;
-    for (int rowIndex = 0; rowIndex < batchRowCount; rowIndex++) {
-      uniqueRows[rowIndex - candidateCount] = rowIndex;
-      candidateRows[candidateCount] = rowIndex;
-      candidateCount += (int) (candidateBits[rowIndex >>> 6] >>> rowIndex) & 1;
+    for (int index = 0; index < candidateBits.length; index++) {
+      for (long bits = candidateBits[index]; bits != 0; bits &= bits - 1) {
+        candidateRows[candidateCount++] = index * Long.SIZE + Long.numberOfTrailingZeros(bits);
+      }
     }
     return candidateCount;
   }
