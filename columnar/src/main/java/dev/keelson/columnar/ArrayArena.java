@@ -5,8 +5,9 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Allocates the values of the {@link LongColumn}s that one producer emits, and reuses them for its
- * next batch. A reused array is in the processor's cache, and a new one never is. Not thread-safe.
+ * Allocates the values of the {@link LongColumn}s that one producer emits, and returns them to
+ * {@link ArrayPool} after each batch. A reused array is in the processor's cache, and a new one
+ * never is. Not thread-safe.
  *
  * <p>With assertions enabled, as in tests, released arrays are overwritten, so that a consumer that
  * violates {@link BatchConsumer#retainsBatches} computes a wrong result.
@@ -18,13 +19,12 @@ public final class ArrayArena {
   private static final boolean POISONS_ARRAYS = ArrayArena.class.desiredAssertionStatus();
   private static final long POISON = 0xDEADBEEFDEADBEEFL;
 
-  // No reservation covers the arrays, so only those of one batch of ordinary size are kept.
+  // No reservation covers the arrays, so only those of one batch of ordinary size are pooled.
   private static final int MAX_REUSED_LENGTH = 4 * RowBatch.TARGET_ROW_COUNT;
   private static final int MAX_ARRAY_COUNT = 64;
 
   private final boolean reusesArrays;
   private final List<long[]> arrays = new ArrayList<>();
-  private int allocatedCount;
 
   private ArrayArena(boolean reusesArrays) {
     this.reusesArrays = reusesArrays;
@@ -42,23 +42,22 @@ public final class ArrayArena {
 
   /** Returns an array of at least {@code length} arbitrary values. */
   public long[] allocateLongs(int length) {
-    if (!reusesArrays || length > MAX_REUSED_LENGTH || allocatedCount == MAX_ARRAY_COUNT) {
+    if (!reusesArrays || length > MAX_REUSED_LENGTH || arrays.size() == MAX_ARRAY_COUNT) {
       return new long[length];
     }
-    if (allocatedCount == arrays.size()) {
-      arrays.add(new long[length]);
-    } else if (arrays.get(allocatedCount).length < length) {
-      arrays.set(allocatedCount, new long[length + length / 8]);
-    }
-    return arrays.get(allocatedCount++);
+    long[] array = ArrayPool.LONGS.acquireArray(Math.max(length, RowBatch.TARGET_ROW_COUNT));
+    arrays.add(array);
+    return array;
   }
 
   /** Invalidates every array that {@link #allocateLongs} has returned. */
   public void releaseArrays() {
-    for (; allocatedCount > 0; allocatedCount--) {
+    while (!arrays.isEmpty()) {
+      long[] array = arrays.removeLast();
       if (POISONS_ARRAYS) {
-        Arrays.fill(arrays.get(allocatedCount - 1), POISON);
+        Arrays.fill(array, POISON);
       }
+      ArrayPool.LONGS.releaseArray(array);
     }
   }
 }

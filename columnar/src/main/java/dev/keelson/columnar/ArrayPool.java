@@ -16,6 +16,12 @@ public final class ArrayPool<A> {
   /** Allocating a shorter array costs less than locking the pool. */
   private static final int MIN_LENGTH = RowBatch.TARGET_ROW_COUNT / 2;
 
+  /** The length of the arrays that each thread caches, which hold one column of a batch. */
+  private static final int BATCH_LENGTH = RowBatch.TARGET_ROW_COUNT;
+
+  private static final int MIN_THREAD_ARRAY_COUNT = 16;
+  private static final int MAX_THREAD_ARRAY_COUNT = 64;
+
   public static final ArrayPool<byte[]> BYTES =
       new ArrayPool<>(byte[]::new, Byte.BYTES, CAPACITY_BYTES / 16);
   static final ArrayPool<int[]> INTS =
@@ -25,6 +31,11 @@ public final class ArrayPool<A> {
 
   private final IntFunction<A> allocator;
   private final long maxElementCount;
+  private final int maxThreadArrayCount;
+
+  // Taking an array that another thread released would move it between the processors' caches.
+  @SuppressWarnings("ThreadLocalUsage") // All instances of this class are static.
+  private final ThreadLocal<ArrayDeque<A>> threadArrays = ThreadLocal.withInitial(ArrayDeque::new);
 
   // The most recently released first. Its monitor also guards elementCount.
   private final Deque<A> arrays = new ArrayDeque<>();
@@ -33,6 +44,9 @@ public final class ArrayPool<A> {
   private ArrayPool(IntFunction<A> allocator, int elementBytes, long capacityBytes) {
     this.allocator = allocator;
     this.maxElementCount = capacityBytes / elementBytes;
+    this.maxThreadArrayCount =
+        Math.clamp(
+            maxElementCount / BATCH_LENGTH / 4, MIN_THREAD_ARRAY_COUNT, MAX_THREAD_ARRAY_COUNT);
   }
 
   /** Returns an array of {@code length} to twice as many elements, with arbitrary values. */
@@ -40,6 +54,11 @@ public final class ArrayPool<A> {
     if (length < MIN_LENGTH || length > maxElementCount) {
       return allocator.apply(length);
     }
+    A cachedArray = length <= BATCH_LENGTH ? threadArrays.get().pollFirst() : null;
+    return cachedArray == null ? acquireSharedArray(length) : cachedArray;
+  }
+
+  private A acquireSharedArray(int length) {
     synchronized (arrays) {
       for (Iterator<A> iterator = arrays.iterator(); iterator.hasNext(); ) {
         A array = iterator.next();
@@ -58,6 +77,18 @@ public final class ArrayPool<A> {
 
   /** Takes {@code array}, which the caller must not use again. */
   public void releaseArray(A array) {
+    if (Array.getLength(array) != BATCH_LENGTH) {
+      releaseSharedArray(array);
+      return;
+    }
+    ArrayDeque<A> cachedArrays = threadArrays.get();
+    cachedArrays.addFirst(array);
+    if (cachedArrays.size() > maxThreadArrayCount) {
+      releaseSharedArray(cachedArrays.removeLast());
+    }
+  }
+
+  private void releaseSharedArray(A array) {
     int capacity = Array.getLength(array);
     if (capacity >= MIN_LENGTH && capacity <= maxElementCount) {
       synchronized (arrays) {

@@ -1,5 +1,7 @@
 package dev.keelson.columnar;
 
+import java.util.Arrays;
+
 /** Writes packed rows as blocks in the format of {@link BatchCodec}. Not thread-safe. */
 public final class PackedBlockEncoder {
   /** Receives one block as {@code bytes[0..length)}, which is valid only during the call. */
@@ -107,12 +109,16 @@ public final class PackedBlockEncoder {
 
   private void writePartitionColumn(
       PartitionedRows run, int startPartition, int endPartition, int offset, int count) {
-    long[] partitions = reserveIntegers(count);
-    int row = 0;
-    for (int partition = startPartition; row < count; partition++) {
-      for (int end = Math.min(count, run.getStartRow(partition + 1) - offset); row < end; row++) {
-        partitions[row] = partition;
-      }
+    long[] partitions = reserveIntegers(count + 1);
+    // Summing the boundaries avoids a mispredicted branch per partition.
+    Arrays.fill(partitions, 0, count + 1, 0);
+    for (int partition = startPartition + 1; partition < endPartition; partition++) {
+      partitions[Math.min(Math.max(run.getStartRow(partition) - offset, 0), count)]++;
+    }
+    long partition = startPartition;
+    for (int row = 0; row < count; row++) {
+      partition += partitions[row];
+      partitions[row] = partition;
     }
     IntegerCodec.writeBounded(partitions, count, startPartition, endPartition - 1, output);
   }

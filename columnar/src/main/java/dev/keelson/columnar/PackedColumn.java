@@ -15,13 +15,19 @@ sealed interface PackedColumn {
   long getRetainedBytes();
 
   /** Returns this column for the rows {@code [offset, offset + count)}. */
-  default PackedColumn slice(int offset, int count) { return this; }
+  default PackedColumn slice(int offset, int count) {
+    return this;
+  }
 
   /** Returns this column for the ascending rows {@code selectedRows[0..count)}. */
-  default PackedColumn selectRows(int[] selectedRows, int count) { return this; }
+  default PackedColumn selectRows(int[] selectedRows, int count) {
+    return this;
+  }
 
   /** Returns this column without the ascending rows {@code removedRows[0..count)}. */
-  default PackedColumn removeRows(int[] removedRows, int count) { return this; }
+  default PackedColumn removeRows(int[] removedRows, int count) {
+    return this;
+  }
 
   /** Returns the values of all {@code rowCount} rows. The fields start at {@code bitOffset}. */
   Column unpackColumn(RowWords rows, int bitOffset, int rowCount, ArrayArena arena);
@@ -112,7 +118,9 @@ sealed interface PackedColumn {
       int[] keptRows = new int[values.getRowCount() - count];
       int position = 0;
       for (int index = 0; index <= count; index++) {
-        for (int end = index < count ? removedRows[index] - index : keptRows.length; position < end; position++) {
+        for (int end = index < count ? removedRows[index] - index : keptRows.length;
+            position < end;
+            position++) {
           keptRows[position] = position + index;
         }
       }

@@ -16,7 +16,7 @@ final class ArrayArenaTest {
 
     assertThat(values).doesNotContain(0, 7);
     assertThat(arena.allocateLongs(1)).isSameAs(values);
-    assertThat(arena.allocateLongs(100)).hasSizeGreaterThanOrEqualTo(100);
+    assertThat(arena.allocateLongs(10_000)).hasSizeGreaterThanOrEqualTo(10_000);
   }
 
   @Test

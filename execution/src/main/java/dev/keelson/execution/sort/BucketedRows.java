@@ -115,6 +115,7 @@ final class BucketedRows {
     scatterer.removeRows();
     runs.forEach(PartitionedRows::close);
     runs.clear();
+    arena.releaseArrays();
     finishedRunBytes = 0;
   }
 }

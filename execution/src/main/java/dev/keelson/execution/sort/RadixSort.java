@@ -94,8 +94,15 @@ final class RadixSort {
   }
 
   /** Like {@link #scatterValues}, and counts the next higher digit in {@code nextCounts}. */
-  private static void scatterAndCount(long[] source, long[] target, int from, int to, int shift,
-      int digitBits, int[] positions, int[] nextCounts) {
+  private static void scatterAndCount(
+      long[] source,
+      long[] target,
+      int from,
+      int to,
+      int shift,
+      int digitBits,
+      int[] positions,
+      int[] nextCounts) {
     int mask = (1 << digitBits) - 1;
     Arrays.fill(nextCounts, 0, mask + 1, 0);
     for (int index = from; index < to; index++) {

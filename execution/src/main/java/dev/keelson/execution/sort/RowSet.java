@@ -1,5 +1,6 @@
 package dev.keelson.execution.sort;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
@@ -38,14 +39,17 @@ public final class RowSet {
   private static RowSet markChanges(SortedRows rows, int[] columnIndexes, long[] words) {
     int rowCount = rows.getRowCount();
     int chunkRowCount = rows.getChunkRowCount();
+    ArrayArena arena = ArrayArena.createReusing();
     for (int offset = 0;
         offset < rowCount - 1 && columnIndexes.length > 0;
         offset += chunkRowCount) {
       RowBatch chunk =
-          rows.readRange(columnIndexes, offset, Math.min(chunkRowCount + 1, rowCount - offset));
+          rows.readRange(
+              columnIndexes, offset, Math.min(chunkRowCount + 1, rowCount - offset), arena);
       for (int index = 0; index < columnIndexes.length; index++) {
         markChanges(chunk.getColumn(index), offset, words);
       }
+      arena.releaseArrays();
     }
     return new RowSet(rowCount, words);
   }
