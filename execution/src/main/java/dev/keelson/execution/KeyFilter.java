@@ -8,6 +8,7 @@ import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ScanNode;
 import dev.keelson.spi.function.BuiltInScalar;
+import dev.keelson.spi.read.RowFilter;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -18,10 +19,16 @@ import java.util.stream.Stream;
  * keys.
  *
  * @param values the keys, or if {@code isRange} the least and the greatest of them
+ * @param selector tests single rows, if the keys have a compact representation
  */
-public record KeyFilter(int column, List<Expression> values, boolean isRange) {
+public record KeyFilter(
+    int column, List<Expression> values, boolean isRange, Optional<RowFilter.Selector> selector) {
   KeyFilter withColumn(int newColumn) {
-    return new KeyFilter(newColumn, values, isRange);
+    return new KeyFilter(newColumn, values, isRange, selector);
+  }
+
+  public Optional<RowFilter> createRowFilter() {
+    return selector.map(keys -> new RowFilter(List.of(column), keys));
   }
 
   /** Returns the filter as a condition on the column of the table that {@code scan} reads. */

@@ -1,6 +1,7 @@
 package dev.keelson.execution;
 
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.spi.read.RowFilter;
 import java.util.List;
 
 /**
@@ -31,6 +32,11 @@ public interface Operator extends AutoCloseable {
 
   /** Returns filters that each row of input 0 passes unless it has no effect on the output. */
   default List<KeyFilter> getKeyFilters() {
+    return List.of();
+  }
+
+  /** Returns parts of the operator's own condition on input 0, which a scan may apply early. */
+  default List<RowFilter> createRowFilters() {
     return List.of();
   }
 

@@ -19,6 +19,8 @@ import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ResultNode;
 import dev.keelson.protocol.plan.ScanNode;
+import dev.keelson.spi.read.RowFilter;
+import dev.keelson.spi.read.ScanConsumer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -88,6 +90,24 @@ class FragmentRunnerTest {
 
     assertThat(runTask(fragment, leafReader)).hasSize(1 + 2 * 2 * 2);
     assertThat(readLeaves).containsExactly(2, 1, 0);
+  }
+
+  @Test
+  void offersBuildKeysOnlyToAScanThatHasNoOtherConsumer() {
+    List<RowFilter> filters = new ArrayList<>();
+    LeafReader reader =
+        (_, output) -> {
+          filters.addAll(ScanConsumer.fromConsumer(output).filters());
+          output.addBatch(ROWS);
+        };
+    runTask(SHARED_JOIN.toBuilder().addNodes(createResult(0)).build(), reader);
+    assertThat(filters).isEmpty();
+
+    runTask(SHARED_JOIN, reader);
+
+    RowBatch keys = ColumnValues.createBatch(TYPES, List.of(List.of(0), List.of(2), List.of(3)));
+    assertThat(filters).hasSize(1);
+    assertThat(filters.getFirst().selector().selectRows(keys, new int[3])).isOne();
   }
 
   @Test

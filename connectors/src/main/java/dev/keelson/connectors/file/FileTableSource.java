@@ -32,6 +32,8 @@ import dev.keelson.protocol.plan.Expression;
 import dev.keelson.spi.Split;
 import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.TableSource;
+import dev.keelson.spi.read.RowFilter;
+import dev.keelson.spi.read.ScanConsumer;
 import dev.keelson.spi.read.SplitReader;
 import dev.keelson.storage.ObjectMetadata;
 import java.util.ArrayList;
@@ -47,6 +49,7 @@ import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 
 /** A bounded table of files in one format. Partition columns come from the files' locations. */
 public final class FileTableSource implements TableSource.Bounded {
@@ -125,7 +128,7 @@ public final class FileTableSource implements TableSource.Bounded {
         storedRows.readNextSplit(
             partitionValues.isEmpty()
                 ? output
-                : batch -> output.addBatch(addConstants(batch, constants)));
+                : createStoredRowConsumer(ScanConsumer.fromConsumer(output), constants));
       }
 
       @Override
@@ -237,6 +240,29 @@ public final class FileTableSource implements TableSource.Bounded {
         .filter(column -> PartitionPaths.findConstant(file.partitionValues(), column).isEmpty())
         .map(file.columnMapping()::renameColumn)
         .toList();
+  }
+
+  /** Returns a consumer of the columns that are not {@code constants}, with their filters. */
+  private static ScanConsumer createStoredRowConsumer(
+      ScanConsumer output, List<Optional<Column>> constants) {
+    List<Integer> storedIndexes =
+        IntStream.range(0, constants.size())
+            .filter(index -> constants.get(index).isEmpty())
+            .boxed()
+            .toList();
+    List<RowFilter> filters = new ArrayList<>();
+    for (RowFilter filter : output.filters()) {
+      if (storedIndexes.containsAll(filter.columnIndexes())) {
+        filters.add(
+            filter.withColumnIndexes(
+                filter.columnIndexes().stream().map(storedIndexes::indexOf).toList()));
+      }
+    }
+    return new ScanConsumer(
+        batch -> output.addBatch(addConstants(batch, constants)),
+        output.retainsBatches(),
+        filters,
+        output.droppedRowListener());
   }
 
   private static RowBatch addConstants(RowBatch batch, List<Optional<Column>> constants) {

@@ -223,8 +223,7 @@ class ParquetTest {
     assertThat(failureCount).isPositive();
   }
 
-  private static void copyWithDuckDb(String query, Path file, String copyOptions)
-      throws SQLException {
+  static void copyWithDuckDb(String query, Path file, String copyOptions) throws SQLException {
     Properties properties = new Properties();
     properties.putAll(Map.of("autoinstall_known_extensions", "false", "threads", "1"));
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:", properties);

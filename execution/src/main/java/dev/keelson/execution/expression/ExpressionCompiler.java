@@ -57,9 +57,17 @@ public final class ExpressionCompiler {
   }
 
   public Filter compileFilter(Expression condition) {
-    List<Evaluator> conjuncts = new ArrayList<>();
+    return compileConjuncts(listConjuncts(condition));
+  }
+
+  Filter compileConjuncts(List<Expression> conjuncts) {
+    return new Filter(compileExpressions(conjuncts), memory);
+  }
+
+  static List<Expression> listConjuncts(Expression condition) {
+    List<Expression> conjuncts = new ArrayList<>();
     addConjuncts(condition, conjuncts);
-    return new Filter(conjuncts, memory);
+    return conjuncts;
   }
 
   public Projection compileProjection(List<Expression> expressions) {
@@ -78,12 +86,12 @@ public final class ExpressionCompiler {
     return hasBytesCall;
   }
 
-  private void addConjuncts(Expression condition, List<Evaluator> conjuncts) {
+  private static void addConjuncts(Expression condition, List<Expression> conjuncts) {
     Call call = condition.getCall();
     if (BuiltInScalar.getFunction(call) == BuiltInScalar.AND && call.getArgumentsCount() > 0) {
       call.getArgumentsList().forEach(argument -> addConjuncts(argument, conjuncts));
     } else {
-      conjuncts.add(compileExpression(condition));
+      conjuncts.add(condition);
     }
   }
 

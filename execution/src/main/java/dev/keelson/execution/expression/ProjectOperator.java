@@ -7,11 +7,15 @@ import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.expression.function.ExpressionMemory;
 import dev.keelson.execution.memory.PieceSizer;
 import dev.keelson.protocol.plan.ProjectNode;
+import dev.keelson.spi.read.RowFilter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Filters and projects rows. Projections are evaluated only for rows that pass the filter. */
 public final class ProjectOperator implements Operator {
 
+  private final ProjectNode node;
+  private final OperatorContext context;
   private final @Nullable Filter filter;
   private final Projection projection;
   private final BatchConsumer output;
@@ -26,6 +30,8 @@ public final class ProjectOperator implements Operator {
     ExpressionCompiler compiler = new ExpressionCompiler(context);
     this.filter = node.hasCondition() ? compiler.compileFilter(node.getCondition()) : null;
     this.projection = compiler.compileProjection(node.getProjectionsList());
+    this.node = node;
+    this.context = context;
     this.output = output;
     this.memory = compiler.getMemory();
     this.hasBytesCall = compiler.hasBytesCall();
@@ -51,6 +57,11 @@ public final class ProjectOperator implements Operator {
   @Override
   public boolean retainsInput(int inputIndex) {
     return output.retainsBatches();
+  }
+
+  @Override
+  public List<RowFilter> createRowFilters() {
+    return filter == null ? List.of() : RowFilters.createFilters(node.getCondition(), context);
   }
 
   private void projectScope(Scope batchScope, int rowCount) {

@@ -17,6 +17,8 @@ import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ProfileNode;
+import dev.keelson.spi.read.RowFilter;
+import dev.keelson.spi.read.ScanConsumer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -120,22 +122,7 @@ public final class FragmentRunner implements AutoCloseable {
 
   private static void readLeaf(LeafReader leafReader, RunningNode leaf) {
     try {
-      leafReader.readLeaf(
-          leaf.index,
-          new BatchConsumer() {
-            @Override
-            public void addBatch(RowBatch batch) {
-              leaf.addBatch(batch);
-              if (leaf.plan.hasScan() && !leaf.isOutputNeeded()) {
-                throw new EndOfScanException();
-              }
-            }
-
-            @Override
-            public boolean retainsBatches() {
-              return leaf.retainsBatches();
-            }
-          });
+      leafReader.readLeaf(leaf.index, leaf.plan.hasScan() ? leaf.createScanConsumer() : leaf);
     } catch (EndOfScanException _) {
       // The remaining rows cannot change the task's output.
     }
@@ -295,6 +282,32 @@ public final class FragmentRunner implements AutoCloseable {
         }
       }
       return false;
+    }
+
+    ScanConsumer createScanConsumer() {
+      List<RowFilter> filters = new ArrayList<>();
+      if (consumers.size() == 1 && consumers.getFirst().inputIndex() == 0) {
+        filters.addAll(consumers.getFirst().operator().createRowFilters());
+      }
+      listKeyFilters().forEach(filter -> filter.createRowFilter().ifPresent(filters::add));
+      return new ScanConsumer(
+          batch -> {
+            addBatch(batch);
+            endScanIfUnneeded();
+          },
+          retainsBatches(),
+          filters,
+          droppedRowCount -> {
+            context.checkCancellation();
+            outputRowCount += droppedRowCount;
+            endScanIfUnneeded();
+          });
+    }
+
+    private void endScanIfUnneeded() {
+      if (!isOutputNeeded()) {
+        throw new EndOfScanException();
+      }
     }
 
     /** Returns the filters that the only consumer, or an operator after it, has for the output. */

@@ -14,6 +14,7 @@ import dev.keelson.execution.TestPlans;
 import dev.keelson.execution.fragment.TaskContext;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.ProjectNode;
+import dev.keelson.spi.read.RowFilter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -44,6 +45,49 @@ class ProjectOperatorTest {
 
     assertThat(ColumnValues.getRows(List.of(DataType.BIGINT), outputs.getFirst()))
         .containsExactly(List.of(3L), List.of(-2L));
+  }
+
+  @Test
+  void offersOnlyConjunctsBeforeTheFirstFallibleOneAsRowFilters() {
+    Expression ten = createConstant(DataType.BIGINT, 10);
+    Expression zero = createConstant(DataType.BIGINT, 0);
+    Expression quotient =
+        createCall("divide", DataType.BIGINT, ten, createColumn(1, DataType.BIGINT));
+    Expression condition =
+        createCall(
+            "and",
+            DataType.BOOLEAN,
+            createCall("greater", DataType.BOOLEAN, createColumn(2, DataType.BIGINT), zero),
+            createCall("less", DataType.BOOLEAN, createColumn(2, DataType.BIGINT), ten),
+            createCall("less", DataType.BOOLEAN, quotient, ten),
+            createCall("less", DataType.BOOLEAN, createColumn(0, DataType.BIGINT), ten));
+    try (TaskContext context = TestPlans.createContext(TestPlans.UNLIMITED_BYTES)) {
+      List<RowFilter> filters =
+          new ProjectOperator(
+                  ProjectNode.newBuilder().setCondition(condition).build(), context, _ -> {})
+              .createRowFilters();
+      RowBatch batch = new RowBatch(3, new LongColumn(3, new long[] {0, 5, 10}, null));
+      int[] selectedRowIndexes = new int[3];
+
+      assertThat(filters).map(RowFilter::columnIndexes).containsExactly(List.of(2));
+      assertThat(filters.getFirst().selector().selectRows(batch, selectedRowIndexes)).isOne();
+      assertThat(selectedRowIndexes).startsWith(1);
+    }
+  }
+
+  @Test
+  void keepsWidenedDecimalsWhenTheInputArrayIsReused() {
+    DataType wideType = DataType.ofDecimal(38, 0);
+    long[] values = {7};
+    List<RowBatch> outputs =
+        projectRows(
+            ProjectNode.newBuilder()
+                .addProjections(createCall("cast", wideType, createColumn(0, DataType.BIGINT))),
+            new RowBatch(1, new LongColumn(1, values, null)));
+
+    values[0] = 8;
+
+    assertThat(ColumnValues.getRows(List.of(wideType), outputs.getFirst())).hasToString("[[7]]");
   }
 
   @Test

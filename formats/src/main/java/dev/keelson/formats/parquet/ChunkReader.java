@@ -2,6 +2,7 @@ package dev.keelson.formats.parquet;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -11,6 +12,7 @@ import dev.keelson.formats.io.RangeInput;
 import dev.keelson.formats.parquet.encoding.DictionaryDecoder;
 import dev.keelson.formats.parquet.encoding.HybridDecoder;
 import dev.keelson.formats.parquet.encoding.PageInput;
+import dev.keelson.formats.parquet.encoding.Selection;
 import dev.keelson.formats.parquet.encoding.ValueDecoder;
 import java.io.IOException;
 import java.util.function.UnaryOperator;
@@ -78,27 +80,60 @@ final class ChunkReader implements AutoCloseable {
   /** Starts a run of 1 to {@code maxCount} entries of {@link #getPage} and returns its length. */
   int startEntries(int maxCount) {
     while (remainingEntryCount == 0) {
-      readPage();
+      readPage(readHeader());
     }
     int count = Math.min(maxCount, remainingEntryCount);
     remainingEntryCount -= count;
     return count;
   }
 
+  /**
+   * Skips the pages that end within the next {@code entryCount} entries, without decompressing
+   * them.
+   *
+   * @return the number of entries that the caller still has to skip in the current page
+   */
+  long skipPages(long entryCount) {
+    long skipCount = entryCount;
+    while (skipCount > 0 && skipCount >= remainingEntryCount) {
+      skipCount -= remainingEntryCount;
+      remainingEntryCount = 0;
+      PageHeader header = readHeader();
+      int pageEntryCount = getEntryCount(header);
+      if (pageEntryCount > 0 && pageEntryCount <= Math.min(skipCount, unopenedEntryCount)) {
+        input.consumeBytes(header.getCompressed_page_size());
+        unopenedEntryCount -= pageEntryCount;
+        skipCount -= pageEntryCount;
+      } else {
+        readPage(header);
+      }
+    }
+    return skipCount;
+  }
+
+  private static int getEntryCount(PageHeader header) {
+    if (header.isSetData_page_header()) {
+      return requireNonNull(header.getData_page_header()).getNum_values();
+    }
+    return header.isSetData_page_header_v2()
+        ? requireNonNull(header.getData_page_header_v2()).getNum_values()
+        : 0;
+  }
+
   Page getPage() {
     return requireNonNull(page);
   }
 
-  /** Returns the next {@code count} values of the page, converted to the declared type. */
-  Column decodeValues(int count) {
-    if (count == 0) {
+  /** Returns a selection of the page's next values, converted to the declared type. */
+  Column decodeValues(Selection selection, ArrayArena arena) {
+    if (selection.totalCount() == 0) {
       // A page that holds only NULLs may lack even the header of its encoding.
       return decodePlain(getPage().values(), 0);
     }
     if (valueDecoder == null) {
       valueDecoder = createValueDecoder(getPage());
     }
-    return valueDecoder.decodeValues(count);
+    return valueDecoder.decodeValues(selection, arena);
   }
 
   @Override
@@ -117,7 +152,7 @@ final class ChunkReader implements AutoCloseable {
       return new DictionaryDecoder(dictionary, dataPage.values());
     }
     ValueDecoder decoder = createPhysicalDecoder(encoding, dataPage.values());
-    return count -> converter.apply(decoder.decodeValues(count));
+    return (selection, arena) -> converter.apply(decoder.decodeValues(selection, arena));
   }
 
   private ValueDecoder createPhysicalDecoder(Encoding encoding, PageInput values) {
@@ -132,8 +167,7 @@ final class ChunkReader implements AutoCloseable {
     return converter.apply(createPhysicalDecoder(Encoding.PLAIN, values).decodeValues(count));
   }
 
-  private void readPage() {
-    PageHeader header = readHeader();
+  private void readPage(PageHeader header) {
     int size = header.getCompressed_page_size();
     int offset = input.consumeBytes(size);
     if (header.isSetCrc()) {

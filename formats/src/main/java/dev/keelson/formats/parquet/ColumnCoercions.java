@@ -80,7 +80,8 @@ final class ColumnCoercions {
     if (column instanceof Int128Column wide) {
       return wide;
     }
-    long[] lowWords = ((LongColumn) column).getValues();
+    // Only a LongColumn may refer to an array of an ArrayArena.
+    long[] lowWords = Arrays.copyOf(((LongColumn) column).getValues(), column.getRowCount());
     long[] highWords = new long[column.getRowCount()];
     Arrays.setAll(highWords, index -> lowWords[index] >> (Long.SIZE - 1));
     return new Int128Column(highWords.length, highWords, lowWords, null);

@@ -1,8 +1,20 @@
 package dev.keelson.formats.parquet;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
+import dev.keelson.formats.parquet.encoding.Selection;
 
 /** Reads one top-level column of a row group. */
 interface ColumnReader {
-  Column readRows(int rowCount);
+  /** Consumes the total count of {@code rows}, and returns those that it selects. */
+  Column readRows(Selection rows, ArrayArena arena);
+
+  /**
+   * Consumes {@code rowCount} rows, of which at most {@code batchRowCount} are in memory at once.
+   */
+  default void skipRows(long rowCount, int batchRowCount) {
+    for (long remaining = rowCount; remaining > 0; remaining -= batchRowCount) {
+      readRows(Selection.selectNone((int) Math.min(remaining, batchRowCount)), ArrayArena.NO_REUSE);
+    }
+  }
 }

@@ -1,8 +1,8 @@
 package dev.keelson.formats.parquet;
 
-import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.formats.parquet.encoding.PageInput;
+import dev.keelson.formats.parquet.encoding.Selection;
 import dev.keelson.protocol.connector.DeletionVector;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
@@ -43,25 +43,22 @@ record DeletedRows(DeletionVector source, RoaringBitmap rowIndexes) {
     return new DeletedRows(vector, rowIndexes);
   }
 
-  /** Returns a consumer of the file's rows from {@code firstRow}, which emits those that remain. */
-  BatchConsumer filterRows(long firstRow, BatchConsumer output) {
+  /**
+   * Selects those of the file's {@code rowCount} rows from {@code firstRow} that are not deleted.
+   */
+  Selection selectRemainingRows(long firstRow, int rowCount) {
     PeekableIntIterator deleted = rowIndexes.getIntIterator();
     deleted.advanceIfNeeded(Math.toIntExact(firstRow));
-    long[] nextRow = {firstRow};
-    return batch -> {
-      int[] remainingRows = new int[batch.getRowCount()];
-      int count = 0;
-      for (int row = 0; row < remainingRows.length; row++) {
-        if (deleted.hasNext() && deleted.peekNext() == nextRow[0] + row) {
-          deleted.next();
-        } else {
-          remainingRows[count++] = row;
-        }
+    int[] remainingRows = new int[rowCount];
+    int count = 0;
+    for (int row = 0; row < rowCount; row++) {
+      if (deleted.hasNext() && deleted.peekNext() == firstRow + row) {
+        deleted.next();
+      } else {
+        remainingRows[count++] = row;
       }
-      nextRow[0] += remainingRows.length;
-      output.addBatch(
-          count == remainingRows.length ? batch : batch.gather(remainingRows, 0, count));
-    };
+    }
+    return new Selection(rowCount, remainingRows, count);
   }
 
   /** In a file, the bitmap has its length before it and its CRC-32 after it, both big-endian. */

@@ -2,9 +2,11 @@ package dev.keelson.formats.parquet;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.NestedValues;
+import dev.keelson.formats.parquet.encoding.Selection;
 import org.jspecify.annotations.Nullable;
 
 /** Steps through the entries of a leaf of a nested column. */
@@ -70,7 +72,7 @@ final class LeafCursor {
     for (int index = 0; index < entryCount; index++) {
       valueCount += definitionLevels[index] == leaf.definitionLevel() ? 1 : 0;
     }
-    values = chunk.decodeValues(valueCount);
+    values = chunk.decodeValues(Selection.selectAll(valueCount), ArrayArena.NO_REUSE);
     entryIndex = 0;
     valueIndex = 0;
   }

@@ -176,7 +176,7 @@ record LeafType(DataType type, UnaryOperator<Column> converter) {
 
   private static Column canonicalizeDoubles(Column column) {
     long[] values = ((LongColumn) column).getValues();
-    for (int index = 0; index < values.length; index++) {
+    for (int index = 0; index < column.getRowCount(); index++) {
       long bits = values[index];
       // Only -0.0 and NaN change, and both are rare.
       if (bits == Long.MIN_VALUE || (bits & Long.MAX_VALUE) > 0x7FF0000000000000L) {

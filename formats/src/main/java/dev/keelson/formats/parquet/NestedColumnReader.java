@@ -1,9 +1,11 @@
 package dev.keelson.formats.parquet;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.BytesColumnBuilder;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.TypeKind;
+import dev.keelson.formats.parquet.encoding.Selection;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -38,7 +40,8 @@ final class NestedColumnReader implements ColumnReader {
   }
 
   @Override
-  public Column readRows(int rowCount) {
+  public Column readRows(Selection rows, ArrayArena arena) {
+    int rowCount = rows.totalCount();
     BytesColumnBuilder builder = new BytesColumnBuilder(rowCount);
     for (int index = 0; index < rowCount; index++) {
       if (readContent()) {
@@ -47,7 +50,7 @@ final class NestedColumnReader implements ColumnReader {
         builder.appendNull();
       }
     }
-    return builder.build();
+    return rows.gatherRows(builder.build(), arena);
   }
 
   /** Reads the next value into {@code content}; returns false if it is NULL. */

@@ -1,5 +1,6 @@
 package dev.keelson.formats.parquet;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.Int128Column;
@@ -10,27 +11,25 @@ final class NullExpansion {
   private NullExpansion() {}
 
   /** Returns a column with one row per element of {@code nulls}. */
-  static Column insertNulls(Column values, boolean[] nulls) {
+  static Column insertNulls(Column values, boolean[] nulls, ArrayArena arena) {
     return switch (values) {
       case LongColumn longs ->
-          new LongColumn(nulls.length, expandLongs(longs.getValues(), nulls), nulls);
+          new LongColumn(nulls.length, expandLongs(longs.getValues(), nulls, arena), nulls);
       case Int128Column wide ->
           new Int128Column(
               nulls.length,
-              expandLongs(wide.getHighWords(), nulls),
-              expandLongs(wide.getLowWords(), nulls),
+              expandLongs(wide.getHighWords(), nulls, ArrayArena.NO_REUSE),
+              expandLongs(wide.getLowWords(), nulls, ArrayArena.NO_REUSE),
               nulls);
       case BytesColumn bytes -> expandBytes(bytes, nulls);
     };
   }
 
-  private static long[] expandLongs(long[] values, boolean[] nulls) {
-    long[] result = new long[nulls.length];
+  private static long[] expandLongs(long[] values, boolean[] nulls, ArrayArena arena) {
+    long[] result = arena.allocateLongs(nulls.length);
     int valueIndex = 0;
     for (int index = 0; index < nulls.length; index++) {
-      if (!nulls[index]) {
-        result[index] = values[valueIndex++];
-      }
+      result[index] = nulls[index] ? 0 : values[valueIndex++];
     }
     return result;
   }

@@ -1,10 +1,15 @@
 package dev.keelson.formats.parquet;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.MemoryBudget;
 import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.columnar.RowBatch;
 import dev.keelson.formats.FileRead;
+import dev.keelson.formats.parquet.encoding.Selection;
 import dev.keelson.protocol.connector.DeletionVector;
+import dev.keelson.spi.read.RowFilter;
+import dev.keelson.spi.read.ScanConsumer;
 import dev.keelson.spi.read.SplitReader;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
@@ -45,6 +50,9 @@ final class ParquetScan implements SplitReader {
   private final Consumer<RowGroupSequence.Entry> validator;
   private final MemoryReservation memory;
   private final Deque<Group> groups = new ArrayDeque<>();
+  private final ArrayArena reusingArena = ArrayArena.createReusing();
+  private List<RowFilter> filters = List.of();
+  private BatchFilter batchFilter = new BatchFilter(filters);
   private @Nullable DeletedRows deletedRows;
   private int readIndex;
   private long fetchedBytes;
@@ -82,25 +90,25 @@ final class ParquetScan implements SplitReader {
 
   @Override
   public void readNextSplit(BatchConsumer output) {
+    ScanConsumer consumer = ScanConsumer.fromConsumer(output);
+    if (!consumer.filters().equals(filters)) {
+      filters = consumer.filters();
+      batchFilter = new BatchFilter(filters);
+    }
     for (startFetches();
         !groups.isEmpty() && groups.element().entries.element().readIndex() == readIndex;
         startFetches()) {
       Group group = groups.element();
       RowGroupSequence.Entry entry = group.entries.remove();
       validator.accept(entry);
-      BatchConsumer rows = removeDeletedRows(entry, output);
       try (RowGroupReader reader =
           new RowGroupReader(
               store,
               entry.footer(),
               entry.rowGroupIndex(),
+              entry.columns(),
               group.isFetched ? group.chunks : null)) {
-        reader.readColumns(
-            entry.columns(),
-            batch -> {
-              reservePages(reader.getRetainedBytes());
-              rows.addBatch(batch);
-            });
+        emitBatches(entry, reader, consumer);
       }
       if (group.entries.isEmpty()) {
         removeFirstGroup();
@@ -116,15 +124,37 @@ final class ParquetScan implements SplitReader {
     memory.close();
   }
 
-  private BatchConsumer removeDeletedRows(RowGroupSequence.Entry entry, BatchConsumer output) {
+  private void emitBatches(
+      RowGroupSequence.Entry entry, RowGroupReader reader, ScanConsumer output) {
+    DeletedRows deleted = findDeletedRows(entry);
+    long firstFileRow = deleted == null ? 0 : entry.footer().getFirstRow(entry.rowGroupIndex());
+    ArrayArena arena = output.retainsBatches() ? ArrayArena.NO_REUSE : reusingArena;
+    reader.openColumns();
+    for (int rowCount = reader.startBatch(); rowCount > 0; rowCount = reader.startBatch()) {
+      Selection rows =
+          deleted == null
+              ? Selection.selectAll(rowCount)
+              : deleted.selectRemainingRows(firstFileRow + reader.getBatchStartRow(), rowCount);
+      RowBatch batch =
+          batchFilter.readBatch(reader::readColumn, entry.columns().size(), rows, arena);
+      reservePages(reader.getRetainedBytes());
+      output.droppedRowListener().accept(rows.count() - (batch == null ? 0 : batch.getRowCount()));
+      if (batch != null) {
+        output.addBatch(batch);
+      }
+      arena.releaseArrays();
+    }
+  }
+
+  private @Nullable DeletedRows findDeletedRows(RowGroupSequence.Entry entry) {
     DeletionVector vector = reads.get(entry.readIndex()).deletionVector().orElse(null);
     if (vector == null) {
-      return output;
+      return null;
     }
     if (deletedRows == null || !deletedRows.source().equals(vector)) {
       deletedRows = DeletedRows.readVector(store, vector);
     }
-    return deletedRows.filterRows(entry.footer().getFirstRow(entry.rowGroupIndex()), output);
+    return deletedRows;
   }
 
   private void startFetches() {

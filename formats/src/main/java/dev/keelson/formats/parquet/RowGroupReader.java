@@ -1,6 +1,6 @@
 package dev.keelson.formats.parquet;
 
-import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
@@ -9,6 +9,7 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.formats.io.RangeInput;
+import dev.keelson.formats.parquet.encoding.Selection;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUris;
 import java.util.ArrayList;
@@ -30,44 +31,75 @@ final class RowGroupReader implements AutoCloseable {
   private final int rowGroupIndex;
   private final @Nullable FetchedChunks fetchedChunks;
   private final List<ChunkReader> chunks = new ArrayList<>();
+  private final List<Field> columns;
+  private final List<ColumnReader> readers = new ArrayList<>();
+
+  /** The number of rows that each reader has consumed. It lags while no batch needs the column. */
+  private final long[] consumedRowCounts;
+
+  private int batchRowCount;
+  private long batchStartRow;
+  private long batchEndRow;
 
   /** Without {@code fetchedChunks}, the reader requests the pages as it needs them. */
   RowGroupReader(
       ObjectStore store,
       ParquetFooter footer,
       int rowGroupIndex,
+      List<Field> columns,
       @Nullable FetchedChunks fetchedChunks) {
     this.fetchedChunks = fetchedChunks;
     this.store = store;
+    this.columns = columns;
+    this.consumedRowCounts = new long[columns.size()];
     this.footer = footer;
     this.rowGroupIndex = rowGroupIndex;
   }
 
-  /** Emits {@code columns}; those that the file lacks are NULL. */
-  void readColumns(List<Field> columns, BatchConsumer output) {
-    long rowCount = footer.rowGroups().get(rowGroupIndex).getNum_rows();
-
+  /** Precedes the first batch. Columns that the file lacks are NULL. */
+  void openColumns() {
     long byteCount = Math.max(1, footer.getUncompressedBytes(rowGroupIndex, columns));
     boolean isRemote = !ObjectUris.isFileUri(footer.file().uri());
-    List<ColumnReader> readers = new ArrayList<>();
     for (Field column : columns) {
       readers.add(runForColumn(column, 0, () -> createReader(column, isRemote, byteCount)));
     }
     if (isRemote && fetchedChunks == null) {
       ParallelRequests.runInParallel(chunks, ChunkReader::prefetchBytes);
     }
-    int batchRowCount =
+    batchRowCount =
         Math.clamp(
-            TARGET_BATCH_BYTES / Math.max(1, byteCount / rowCount), 1, RowBatch.TARGET_ROW_COUNT);
-    for (long firstRow = 0; firstRow < rowCount; firstRow += batchRowCount) {
-      int count = (int) Math.min(batchRowCount, rowCount - firstRow);
-      Column[] batch = new Column[readers.size()];
-      for (int index = 0; index < batch.length; index++) {
-        ColumnReader reader = readers.get(index);
-        batch[index] = runForColumn(columns.get(index), firstRow, () -> reader.readRows(count));
-      }
-      output.addBatch(new RowBatch(count, batch));
-    }
+            TARGET_BATCH_BYTES / Math.max(1, byteCount / getRowCount()),
+            1,
+            RowBatch.TARGET_ROW_COUNT);
+  }
+
+  /** Advances to the next batch and returns its row count, which is 0 after the last one. */
+  int startBatch() {
+    batchStartRow = batchEndRow;
+    batchEndRow = Math.min(getRowCount(), batchStartRow + batchRowCount);
+    return (int) (batchEndRow - batchStartRow);
+  }
+
+  long getBatchStartRow() {
+    return batchStartRow;
+  }
+
+  /** Returns the {@code rows} of the current batch in one column. */
+  Column readColumn(int columnIndex, Selection rows, ArrayArena arena) {
+    ColumnReader reader = readers.get(columnIndex);
+    long firstRow = consumedRowCounts[columnIndex];
+    consumedRowCounts[columnIndex] = batchEndRow;
+    return runForColumn(
+        columns.get(columnIndex),
+        firstRow,
+        () -> {
+          reader.skipRows(batchStartRow - firstRow, batchRowCount);
+          return reader.readRows(rows, arena);
+        });
+  }
+
+  private long getRowCount() {
+    return footer.rowGroups().get(rowGroupIndex).getNum_rows();
   }
 
   long getRetainedBytes() {
@@ -86,7 +118,7 @@ final class RowGroupReader implements AutoCloseable {
   private ColumnReader createReader(Field column, boolean isRemote, long totalBytes) {
     Optional<SchemaNode> node = footer.root().findChild(column.name());
     if (node.isEmpty()) {
-      return rowCount -> RowBatches.createNullColumn(column.type().getLayout(), rowCount);
+      return (rows, _) -> RowBatches.createNullColumn(column.type().getLayout(), rows.count());
     }
     ColumnShape shape = ColumnShape.resolveShape(node.get(), column.type());
     return shape.isLeaf()

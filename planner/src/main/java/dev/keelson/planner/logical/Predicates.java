@@ -40,15 +40,8 @@ public final class Predicates {
   public static boolean isInfallible(Expression condition) {
     return !condition.hasCall()
         || isTolerant(condition)
-        || (Expressions.isCall(condition, BuiltInScalar.CAST) && isWidening(condition))
-        || (BuiltInScalar.getFunction(condition.getCall()).hasProperty(FunctionProperty.INFALLIBLE)
+        || (BuiltInScalar.isInfallibleCall(condition)
             && Expressions.getArguments(condition).stream().allMatch(Predicates::isInfallible));
-  }
-
-  private static boolean isWidening(Expression cast) {
-    return cast.getType().equals(Expressions.BIGINT)
-        && Expressions.getArguments(cast).getFirst().hasColumnIndex()
-        && Expressions.getArguments(cast).getFirst().getType().equals(Expressions.INTEGER);
   }
 
   /**

@@ -23,6 +23,7 @@ import static dev.keelson.spi.function.ParameterType.TEMPORAL;
 import static dev.keelson.spi.function.ParameterType.TEXT;
 
 import dev.keelson.protocol.plan.Call;
+import dev.keelson.protocol.plan.Expression;
 
 /** The registry of scalar functions and operators. SQL reaches no function that is absent here. */
 @SuppressWarnings("ImmutableEnumChecker") // A declaration does not change after initialization.
@@ -381,6 +382,15 @@ public enum BuiltInScalar implements BuiltInFunction {
 
   public static BuiltInScalar getFunction(Call call) {
     return INDEX.getByPlanName(call.getFunctionName(), call.getClassName());
+  }
+
+  /** Returns whether {@code call} succeeds for all values of its arguments. */
+  public static boolean isInfallibleCall(Expression call) {
+    BuiltInScalar function = getFunction(call.getCall());
+    return function.hasProperty(INFALLIBLE)
+        || (function == CAST
+            && call.getType().getKind().equals("BIGINT")
+            && call.getCall().getArguments(0).getType().getKind().equals("INTEGER"));
   }
 
   /** Returns the function with this name or alias in any case, or {@link #NONE}. */

@@ -20,6 +20,7 @@ import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ScanNode;
 import dev.keelson.protocol.plan.ScanSplit;
 import dev.keelson.spi.TableSource;
+import dev.keelson.spi.read.ScanConsumer;
 import dev.keelson.spi.read.SplitReader;
 import dev.keelson.spi.write.SinkWriter;
 import dev.keelson.worker.runtime.WorkerServices;
@@ -234,15 +235,25 @@ final class TaskExecution implements AttemptBody {
   }
 
   private void readNextSplit(SplitReader reader, String description, BatchConsumer output) {
-    long[] rowCount = {0};
+    ScanConsumer consumer = ScanConsumer.fromConsumer(output);
+    long[] firstRow = {0};
+    long[] endRow = {0};
     reader.readNextSplit(
-        batch -> {
-          scanPosition =
-              new ScanPosition(description, rowCount[0], rowCount[0] + batch.getRowCount());
-          rowCount[0] += batch.getRowCount();
-          output.addBatch(batch);
-          scanPosition = null;
-        });
+        new ScanConsumer(
+            batch -> {
+              endRow[0] += batch.getRowCount();
+              scanPosition = new ScanPosition(description, firstRow[0], endRow[0]);
+              firstRow[0] = endRow[0];
+              output.addBatch(batch);
+              scanPosition = null;
+            },
+            consumer.retainsBatches(),
+            consumer.filters(),
+            droppedRowCount -> {
+              firstRow[0] = endRow[0];
+              endRow[0] += droppedRowCount;
+              consumer.droppedRowListener().accept(droppedRowCount);
+            }));
   }
 
   private String getJobId() {

@@ -6,6 +6,7 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.TypeKind;
 import java.math.BigDecimal;
+import java.util.Arrays;
 
 /**
  * Casts between numbers. As in PostgreSQL, a floating-point number rounds half to even when it
@@ -63,6 +64,12 @@ final class NumericCasts {
       long[] values =
           Decimals.rescaleValues(
               Decimals.narrowColumn(arguments[0]), rowCount, target.scale() - source.scale());
+      if (target.getLayout() == ColumnLayout.INT128
+          && target.scale() == source.scale()
+          && arguments[0] instanceof LongColumn longs) {
+        // The argument's array may be reused, whereas a consumer may retain an Int128Column.
+        values = Arrays.copyOf(longs.getValues(), rowCount);
+      }
       Column result = Decimals.createColumn(target, rowCount, values, arguments[0].getNulls());
       return result != null ? result : exactKernel.computeColumn(arguments, rowCount);
     };

@@ -1,5 +1,6 @@
 package dev.keelson.formats.parquet.encoding;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
@@ -17,6 +18,11 @@ final class DeltaBytesDecoder implements ValueDecoder {
     this.input = input;
     prefixLengthDecoder = hasPrefixes ? DeltaIntegerDecoder.consumeLengths(input) : null;
     suffixLengthDecoder = DeltaIntegerDecoder.consumeLengths(input);
+  }
+
+  @Override
+  public Column decodeValues(Selection selection, ArrayArena arena) {
+    return selection.gatherRows(decodeValues(selection.totalCount()), arena);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.keelson.formats.parquet.encoding;
 
+import dev.keelson.columnar.ArrayArena;
+import dev.keelson.columnar.Column;
 import dev.keelson.columnar.LongColumn;
 
 /** Decodes DELTA_BINARY_PACKED. */
@@ -54,12 +56,21 @@ final class DeltaIntegerDecoder implements ValueDecoder {
   }
 
   @Override
+  public Column decodeValues(Selection selection, ArrayArena arena) {
+    return selection.gatherRows(decodeAllValues(selection.totalCount(), arena), arena);
+  }
+
+  @Override
   public LongColumn decodeValues(int count) {
+    return decodeAllValues(count, ArrayArena.NO_REUSE);
+  }
+
+  private LongColumn decodeAllValues(int count, ArrayArena arena) {
     if (count > remainingCount) {
       throw PageInput.createFormatError(
           "%d delta-encoded values remain; expected %d".formatted(remainingCount, count));
     }
-    long[] values = new long[count];
+    long[] values = arena.allocateLongs(count);
     int offset = 0;
     if (isFirstValuePending && count > 0) {
       values[offset++] = lastValue;

@@ -1,5 +1,6 @@
 package dev.keelson.formats.parquet.encoding;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.KeelsonException;
@@ -29,12 +30,19 @@ public final class DictionaryDecoder implements ValueDecoder {
   }
 
   @Override
-  public Column decodeValues(int count) {
-    if (dictionary instanceof LongColumn longs && longs.getValues().length == longs.getRowCount()) {
-      return decodeLongs(longs.getValues(), count);
+  public Column decodeValues(Selection selection, ArrayArena arena) {
+    int count = selection.count();
+    if (selection.isAll()
+        && dictionary instanceof LongColumn longs
+        && longs.getValues().length == longs.getRowCount()) {
+      return decodeLongs(longs.getValues(), count, arena);
     }
     int[] indexes = new int[count];
-    indexDecoder.decodeInts(indexes, count);
+    if (selection.isAll()) {
+      indexDecoder.decodeInts(indexes, count);
+    } else {
+      indexDecoder.decodeSelectedInts(indexes, selection);
+    }
     int maxIndex = dictionary.getRowCount() - 1;
     int signBits = 0;
     for (int index : indexes) {
@@ -47,14 +55,14 @@ public final class DictionaryDecoder implements ValueDecoder {
       return new BytesColumn(
           count, bytes.getData(), bytes.getOffsets(), bytes.getEntryCount(), indexes, null);
     }
-    return dictionary.gather(indexes, 0, count);
+    return dictionary.gather(indexes, 0, count, arena);
   }
 
   /** Unpacks, checks and looks up the indexes in one pass. */
-  private Column decodeLongs(long[] entries, int count) {
-    long[] values = new long[count];
+  private Column decodeLongs(long[] entries, int count, ArrayArena arena) {
+    long[] values = arena.allocateLongs(count);
     try {
-      indexDecoder.decodeEntries(entries, values);
+      indexDecoder.decodeEntries(entries, values, count);
     } catch (IndexOutOfBoundsException e) {
       throw createIndexError();
     }

@@ -49,15 +49,64 @@ public final class HybridDecoder {
     }
   }
 
+  /** Unpacks only the values of {@code selection}, which does not select all of them. */
+  void decodeSelectedInts(int[] output, Selection selection) {
+    byte[] bytes = input.getArray();
+    int[] indexes = selection.indexes();
+    long mask = (1L << bitWidth) - 1;
+    int position = 0;
+    for (int offset = 0; offset < selection.totalCount(); ) {
+      startRunIfNeeded();
+      int length = Math.min(selection.totalCount() - offset, runRemainingCount);
+      int end = offset + length;
+      if (isPackedRun) {
+        long origin = bitOffset - (long) offset * bitWidth;
+        for (; position < selection.count() && indexes[position] < end; position++) {
+          long start = origin + (long) indexes[position] * bitWidth;
+          output[position] =
+              (int) ((LittleEndian.getLong(bytes, (int) (start >>> 3)) >>> (start & 7)) & mask);
+        }
+        bitOffset += (long) length * bitWidth;
+      } else {
+        for (; position < selection.count() && indexes[position] < end; position++) {
+          output[position] = runValue;
+        }
+      }
+      runRemainingCount -= length;
+      offset = end;
+    }
+  }
+
+  /**
+   * Writes {@code count} values of width 1 to the bitmap {@code words}, and clears its other bits.
+   */
+  public void decodeBits(long[] words, int count) {
+    Arrays.fill(words, 0);
+    for (int offset = 0; offset < count; ) {
+      startRunIfNeeded();
+      // A step stays within half a word, which one unaligned read covers.
+      int length =
+          Math.min(Math.min(count - offset, runRemainingCount), Integer.SIZE - (offset & 31));
+      long bits = -(long) (runValue & 1);
+      if (isPackedRun) {
+        bits = LittleEndian.getLong(input.getArray(), (int) (bitOffset >>> 3)) >>> (bitOffset & 7);
+        bitOffset += length;
+      }
+      words[offset >>> 6] |= (bits & ((1L << length) - 1)) << offset;
+      runRemainingCount -= length;
+      offset += length;
+    }
+  }
+
   /**
    * Fills {@code output} with the entries of {@code dictionary} that the next values index.
    *
    * @throws IndexOutOfBoundsException if a value is not an index of {@code dictionary}
    */
-  void decodeEntries(long[] dictionary, long[] output) {
-    for (int offset = 0; offset < output.length; ) {
+  void decodeEntries(long[] dictionary, long[] output, int count) {
+    for (int offset = 0; offset < count; ) {
       startRunIfNeeded();
-      int length = Math.min(output.length - offset, runRemainingCount);
+      int length = Math.min(count - offset, runRemainingCount);
       if (isPackedRun) {
         BitPacking.unpackEntries(
             input.getArray(), bitOffset, bitWidth, dictionary, output, offset, length);

@@ -1,5 +1,6 @@
 package dev.keelson.formats.parquet.encoding;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.LittleEndian;
@@ -41,13 +42,13 @@ final class PlainDecoder implements ValueDecoder {
   }
 
   @Override
-  public Column decodeValues(int count) {
+  public Column decodeValues(Selection selection, ArrayArena arena) {
     return switch (type) {
-      case BOOLEAN -> decodeBooleans(count);
-      case INT32, FLOAT -> decodeInts(count);
-      case INT64, DOUBLE -> decodeLongs(count);
-      case INT96, FIXED_LEN_BYTE_ARRAY -> decodeFixedLengthArrays(count);
-      case BYTE_ARRAY -> decodeByteArrays(count);
+      case BOOLEAN -> selection.gatherRows(decodeBooleans(selection.totalCount()), arena);
+      case INT32, FLOAT -> decodeInts(selection, arena);
+      case INT64, DOUBLE -> decodeLongs(selection, arena);
+      case INT96, FIXED_LEN_BYTE_ARRAY -> decodeFixedLengthArrays(selection);
+      case BYTE_ARRAY -> decodeByteArrays(selection);
     };
   }
 
@@ -74,35 +75,84 @@ final class PlainDecoder implements ValueDecoder {
     return new LongColumn(count, values, null);
   }
 
-  private Column decodeInts(int count) {
+  private Column decodeInts(Selection selection, ArrayArena arena) {
     byte[] page = input.getArray();
-    int start = input.consumeBytes((long) count * Integer.BYTES);
-    long[] values = new long[count];
-    for (int index = 0; index < count; index++) {
-      values[index] = LittleEndian.getInt(page, start + index * Integer.BYTES);
+    int start = input.consumeBytes((long) selection.totalCount() * Integer.BYTES);
+    int count = selection.count();
+    long[] values = arena.allocateLongs(count);
+    if (selection.isAll()) {
+      for (int index = 0; index < count; index++) {
+        values[index] = LittleEndian.getInt(page, start + index * Integer.BYTES);
+      }
+    } else {
+      for (int index = 0; index < count; index++) {
+        values[index] =
+            LittleEndian.getInt(page, start + selection.indexes()[index] * Integer.BYTES);
+      }
     }
     return new LongColumn(count, values, null);
   }
 
-  private Column decodeLongs(int count) {
-    int start = input.consumeBytes((long) count * Long.BYTES);
-    long[] values = new long[count];
-    ByteBuffer.wrap(input.getArray(), start, count * Long.BYTES)
-        .order(ByteOrder.LITTLE_ENDIAN)
-        .asLongBuffer()
-        .get(values);
+  private Column decodeLongs(Selection selection, ArrayArena arena) {
+    byte[] page = input.getArray();
+    int start = input.consumeBytes((long) selection.totalCount() * Long.BYTES);
+    int count = selection.count();
+    long[] values = arena.allocateLongs(count);
+    if (selection.isAll()) {
+      ByteBuffer.wrap(page, start, count * Long.BYTES)
+          .order(ByteOrder.LITTLE_ENDIAN)
+          .asLongBuffer()
+          .get(values, 0, count);
+    } else {
+      for (int index = 0; index < count; index++) {
+        values[index] = LittleEndian.getLong(page, start + selection.indexes()[index] * Long.BYTES);
+      }
+    }
     return new LongColumn(count, values, null);
   }
 
-  private Column decodeFixedLengthArrays(int count) {
-    int start = input.consumeBytes((long) count * valueBytes);
+  private Column decodeFixedLengthArrays(Selection selection) {
+    int start = input.consumeBytes((long) selection.totalCount() * valueBytes);
+    int count = selection.count();
     int[] offsets = new int[count + 1];
     Arrays.setAll(offsets, index -> index * valueBytes);
-    byte[] data = Arrays.copyOfRange(input.getArray(), start, start + offsets[count]);
+    byte[] data = new byte[offsets[count]];
+    if (selection.isAll()) {
+      System.arraycopy(input.getArray(), start, data, 0, data.length);
+    } else {
+      for (int index = 0; index < count; index++) {
+        int source = start + selection.indexes()[index] * valueBytes;
+        System.arraycopy(input.getArray(), source, data, offsets[index], valueBytes);
+      }
+    }
     return new BytesColumn(count, data, offsets, null);
   }
 
-  private Column decodeByteArrays(int count) {
+  private Column decodeByteArrays(Selection selection) {
+    int start = input.consumeBytes(0);
+    int[] allOffsets = consumeByteArrays(selection.totalCount());
+    int count = selection.count();
+    int[] offsets = allOffsets;
+    if (!selection.isAll()) {
+      offsets = new int[count + 1];
+      for (int position = 0; position < count; position++) {
+        int index = selection.indexes()[position];
+        offsets[position + 1] = offsets[position] + allOffsets[index + 1] - allOffsets[index];
+      }
+    }
+    byte[] page = input.getArray();
+    byte[] data = new byte[offsets[count]];
+    for (int position = 0; position < count; position++) {
+      int index = selection.getIndex(position);
+      int source = start + allOffsets[index] + (index + 1) * Integer.BYTES;
+      System.arraycopy(
+          page, source, data, offsets[position], offsets[position + 1] - offsets[position]);
+    }
+    return new BytesColumn(count, data, offsets, null);
+  }
+
+  /** Consumes {@code count} byte arrays, and returns the prefix sums of their lengths. */
+  private int[] consumeByteArrays(int count) {
     byte[] page = input.getArray();
     int start = input.consumeBytes(0);
     int limit = start + input.getRemainingBytes();
@@ -121,12 +171,6 @@ final class PlainDecoder implements ValueDecoder {
       offsets[index + 1] = byteCount;
     }
     input.consumeBytes(position - start);
-    byte[] data = new byte[byteCount];
-    for (int index = 0; index < count; index++) {
-      int offset = offsets[index];
-      int source = start + offset + (index + 1) * Integer.BYTES;
-      System.arraycopy(page, source, data, offset, offsets[index + 1] - offset);
-    }
-    return new BytesColumn(count, data, offsets, null);
+    return offsets;
   }
 }

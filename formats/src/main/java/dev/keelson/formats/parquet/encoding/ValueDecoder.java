@@ -1,8 +1,8 @@
 package dev.keelson.formats.parquet.encoding;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.LongColumn;
-import java.util.Arrays;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.Type;
 
@@ -12,8 +12,13 @@ import org.apache.parquet.format.Type;
  */
 @FunctionalInterface
 public interface ValueDecoder {
+  /** Returns a selection of the next values, in arrays that the caller may modify. */
+  Column decodeValues(Selection selection, ArrayArena arena);
+
   /** Returns the next {@code count} values, in arrays that the caller owns. */
-  Column decodeValues(int count);
+  default Column decodeValues(int count) {
+    return decodeValues(Selection.selectAll(count), ArrayArena.NO_REUSE);
+  }
 
   /**
    * Creates the decoder for an encoding other than the dictionary encodings.
@@ -40,11 +45,15 @@ public interface ValueDecoder {
     }
     if (encoding == Encoding.RLE && type == Type.BOOLEAN) {
       HybridDecoder bits = new HybridDecoder(input.consumePrefixedSection(), 1);
-      return count -> {
-        int[] values = new int[count];
-        bits.decodeInts(values, count);
-        return new LongColumn(
-            count, Arrays.stream(values).mapToLong(bit -> bit & 1).toArray(), null);
+      return (selection, arena) -> {
+        long[] words = new long[selection.totalCount() / Long.SIZE + 1];
+        bits.decodeBits(words, selection.totalCount());
+        long[] values = arena.allocateLongs(selection.count());
+        for (int position = 0; position < selection.count(); position++) {
+          int index = selection.getIndex(position);
+          values[position] = (words[index >>> 6] >>> index) & 1;
+        }
+        return new LongColumn(selection.count(), values, null);
       };
     }
     throw PageInput.createFormatError(

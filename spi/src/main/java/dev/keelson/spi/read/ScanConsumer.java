@@ -1,0 +1,32 @@
+package dev.keelson.spi.read;
+
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.RowBatch;
+import java.util.List;
+import java.util.function.IntConsumer;
+
+/**
+ * A consumer that lets a reader drop rows before it has decoded all of their columns.
+ *
+ * @param retainsBatches replaces the property of {@code output}
+ * @param droppedRowListener receives the count of rows that {@code filters} have dropped from each
+ *     batch, before {@code output} receives the rest
+ */
+public record ScanConsumer(
+    BatchConsumer output,
+    @Override boolean retainsBatches,
+    List<RowFilter> filters,
+    IntConsumer droppedRowListener)
+    implements BatchConsumer {
+  /** Returns {@code output} itself, or an equivalent consumer without filters. */
+  public static ScanConsumer fromConsumer(BatchConsumer output) {
+    return output instanceof ScanConsumer consumer
+        ? consumer
+        : new ScanConsumer(output, output.retainsBatches(), List.of(), _ -> {});
+  }
+
+  @Override
+  public void addBatch(RowBatch batch) {
+    output.addBatch(batch);
+  }
+}
