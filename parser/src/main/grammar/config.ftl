@@ -3,12 +3,13 @@
   "package": "dev.keelson.parser.generated",
   "class": "GeneratedParser",
   "imports": [
+    "dev.keelson.parser.IntervalText",
     "dev.keelson.parser.SyntaxException",
     "dev.keelson.parser.SyntaxNodes",
     "dev.keelson.parser.SyntaxOperators"
   ],
   "keywords": [
-    "ANTI", "DIV", "EXPLODE", "MATERIALIZED", "REGEXP", "SEMI", "STRUCT",
+    "ANTI", "DIV", "EXPLODE", "ISNULL", "MATERIALIZED", "NOTNULL", "REGEXP", "SEMI", "STRUCT",
     "TIMESTAMP_LTZ", "TIMESTAMPTZ"
   ],
   "binaryOperatorsTokens": [

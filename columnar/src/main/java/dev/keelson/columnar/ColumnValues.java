@@ -167,6 +167,9 @@ public final class ColumnValues {
       case LocalDateTime timestamp -> encodeTemporal(timestamp.toInstant(ZoneOffset.UTC));
       case Instant instant -> toMicros(instant.getEpochSecond(), instant.getNano());
       case Duration duration -> toMicros(duration.toSeconds(), duration.toNanosPart());
+      case Period period when period.getDays() != 0 ->
+          throw new KeelsonException(ErrorCode.INVALID_CAST,
+              "The period %s has days; expected only years and months".formatted(period));
       case Period period -> period.toTotalMonths();
       default -> ((Number) object).longValue();
     };

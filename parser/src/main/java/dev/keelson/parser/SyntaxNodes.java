@@ -34,10 +34,6 @@ import org.jspecify.annotations.Nullable;
  * Builds syntax tree nodes. A dialect's spelling of a standard construct gets the standard node.
  */
 public final class SyntaxNodes {
-  private static final Pattern INTERVAL_WITH_UNIT =
-      Pattern.compile(
-          "\\s*(-?[\\d.]+)\\s*(year|month|week|day|hour|minute|second)s?\\s*",
-          Pattern.CASE_INSENSITIVE);
   private static final Pattern FRACTIONAL_FIELD = Pattern.compile("(?i)EPOCH|(MILLI)?SECONDS?");
 
   private static final Pattern CANONICAL_DATETIME =
@@ -134,17 +130,6 @@ public final class SyntaxNodes {
     }
   }
 
-  public static boolean hasIntervalUnit(String text) {
-    return INTERVAL_WITH_UNIT.matcher(text).matches();
-  }
-
-  /** Returns the literal for a string that {@linkplain #hasIntervalUnit contains its unit}. */
-  public static SqlNode createInterval(SqlParserPos position, String text) {
-    MatchResult parts = INTERVAL_WITH_UNIT.matcher(text).results().findFirst().orElseThrow();
-    TimeUnit unit = TimeUnit.valueOf(parts.group(2).toUpperCase(Locale.ROOT));
-    return SqlLiteral.createInterval(
-        1, parts.group(1), new SqlIntervalQualifier(unit, null, position), position);
-  }
 
   /** Calcite's EXTRACT is always an integer, so a field with a fraction uses DATE_PART. */
   public static SqlNode createExtract(
@@ -209,7 +194,7 @@ public final class SyntaxNodes {
     String defaultName = "$view %d:%d".formatted(position.getLineNum(), position.getColumnNum());
     SqlNode elements =
         addAlias(
-            SqlStdOperatorTable.UNNEST.createCall(position, collection),
+            (columns.size() == 1 ? SyntaxOperators.EXPLODE : SqlStdOperatorTable.UNNEST).createCall(position, collection),
             alias == null ? new SqlIdentifier(defaultName, position) : alias,
             columns);
     return isOuter

@@ -18,6 +18,9 @@ public final class SyntaxOperators {
   public static final SqlOperator PEER_GROUPS =
       new SqlInternalOperator("PEER_GROUPS", SqlKind.OTHER);
 
+  /** Spark's form of UNNEST, in which an element that is a ROW stays one column. */
+  public static final SqlOperator EXPLODE = new SqlInternalOperator("EXPLODE", SqlKind.UNNEST);
+
   private SyntaxOperators() {}
 
   /** Returns a function that the validator resolves by its name. */

@@ -175,10 +175,6 @@ final class AggregateBinder {
 
   private RexNode bindWindowFunction(SqlNode windowOrName) {
     SqlParserPos position = syntax.getParserPosition();
-    if (!sortItems.isEmpty()) {
-      throw BindException.createUnsupported(
-          sortItems.getFirst().key(), "An aggregate with both its own ORDER BY and OVER");
-    }
     if (filter != null) {
       if (!skipsNulls(function) || arguments.isEmpty()) {
         throw BindException.createUnsupported(
@@ -198,6 +194,12 @@ final class AggregateBinder {
     definition.getPartitionList().forEach(key -> operands.add(expressions.bindExpression(key)));
     operands.addAll(orderKeys);
     operands.addAll(signature.arguments());
+    if (signature.function().requiresGroupOrder() == Optionality.MANDATORY) {
+      operands.add(bindPercentileKey());
+    } else if (!sortItems.isEmpty()) {
+      throw BindException.createUnsupported(
+          sortItems.getFirst().key(), "An aggregate with both its own ORDER BY and OVER");
+    }
     operands.forEach(
         operand -> ExpressionBinder.requireNoWindowFunction(operand, "a window function"));
     return RexNodes.createCall(
@@ -211,6 +213,14 @@ final class AggregateBinder {
             SortItem.listOrders(orderItems),
             new FrameBinder(definition, orderKeys, expressions).bindFrame(signature.function())),
         operands);
+  }
+
+  private RexNode bindPercentileKey() {
+    SqlNode key = sortItems.getFirst().key();
+    if (SortItem.listOrders(sortItems).getFirst().isDescending()) {
+      throw BindException.createUnsupported(key, "A percentile with both DESC and OVER");
+    }
+    return expressions.bindExpression(key);
   }
 
   private record Signature(SqlAggFunction function, List<RexNode> arguments, RelDataType type) {}
@@ -248,7 +258,7 @@ final class AggregateBinder {
     if (!sortItems.isEmpty()
         && resolved.requiresGroupOrder() == Optionality.FORBIDDEN
         && resolved.getSyntax() != SqlSyntax.ORDERED_FUNCTION) {
-      throw new BindException(function, getName(function) + " does not accept WITHIN GROUP");
+      throw new BindException(function, getName(function) + " does not accept ORDER BY or WITHIN GROUP");
     }
     List<RexNode> values = new ArrayList<>();
     call.getOperandList().forEach(argument -> values.add(converter.convertExpression(argument)));

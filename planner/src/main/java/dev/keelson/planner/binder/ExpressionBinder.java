@@ -1,5 +1,9 @@
 package dev.keelson.planner.binder;
 
+import java.util.Set;
+import org.apache.calcite.avatica.util.TimeUnit;
+import org.apache.calcite.rex.RexUtil;
+import org.apache.calcite.sql.SqlUtil;
 import dev.keelson.columnar.Cancellation;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.parser.SyntaxNodes;
@@ -146,11 +150,23 @@ final class ExpressionBinder {
     if (name.equalsIgnoreCase("NOW") || CURRENT_TIME_KEYWORD.matcher(name).matches()) {
       scope.context().currentTimeCalls().accept(call);
     }
+    if (call.isA(Set.of(SqlKind.IS_NULL, SqlKind.IS_NOT_NULL)) && call.operand(0).getKind() == SqlKind.ROW) {
+      return new BoundValue(bindRowNullTest(call), position);
+    }
     if (call.getKind() == SqlKind.DOT) {
       return new BoundValue(
           ScalarConverter.selectField(bindExpression(call.operand(0)), call.operand(1)), position);
     }
     return call.getOperator().createCall(position, bindOperands(call.getOperandList()));
+  }
+
+  /** {@code (a, b) IS [NOT] NULL} is true if the same test is true of each field. */
+  private RexNode bindRowNullTest(SqlCall test) {
+    return RexUtil.composeConjunction(
+        ScalarConverter.BUILDER,
+        test.<SqlCall>operand(0).getOperandList().stream()
+            .map(field -> converter.convertCall(test.getOperator(), test.getParserPosition(), List.of(bindExpression(field))))
+            .toList());
   }
 
   /** Refuses the modifiers that Calcite drops. A function without a kernel is refused later. */
@@ -166,6 +182,12 @@ final class ExpressionBinder {
       case CAST, SAFE_CAST -> {
         if (call.operandCount() > 2) {
           throw BindException.createUnsupported(call.operand(2), "FORMAT in a cast");
+        }
+        // The standard drops the smaller fields, which the two interval types always keep.
+        if (call.operand(1) instanceof SqlIntervalQualifier fields
+            && !Set.of(TimeUnit.SECOND, TimeUnit.MONTH).contains(fields.typeName().getEndUnit())
+            && !SqlUtil.isNullLiteral(call.operand(0), false)) {
+          throw BindException.createUnsupported(call, "A cast to an interval type that does not end with SECOND or MONTH");
         }
       }
       default -> {}

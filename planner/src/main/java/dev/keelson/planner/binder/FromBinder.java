@@ -1,5 +1,6 @@
 package dev.keelson.planner.binder;
 
+import dev.keelson.parser.SyntaxOperators;
 import dev.keelson.columnar.DataType;
 import dev.keelson.planner.expression.TypeMapping;
 import dev.keelson.planner.relational.BoundRelation;
@@ -117,29 +118,30 @@ record FromBinder(QueryContext context, QueryContext lateralContext) {
   private BoundQuery bindUnnest(SqlCall call) {
     ExpressionBinder expressions =
         new ExpressionBinder(lateralContext.createScope(Namespace.EMPTY));
+    boolean expandsRows = !SqlUtil.isCallTo(call, SyntaxOperators.EXPLODE);
     List<RexNode> collections = new ArrayList<>();
     List<Column> columns = new ArrayList<>();
     for (SqlNode operand : call.getOperandList()) {
       RexNode collection =
           ExpressionBinder.requireScalar(expressions.bindExpression(operand), "UNNEST");
-      columns.addAll(listElementColumns(collection.getType(), collections.size(), operand));
+      columns.addAll(listElementColumns(collection.getType(), expandsRows, collections.size(), operand));
       collections.add(collection);
     }
-    boolean hasOrdinality = ((SqlUnnestOperator) call.getOperator()).withOrdinality;
+    boolean hasOrdinality = call.getOperator() instanceof SqlUnnestOperator unnest && unnest.withOrdinality;
     if (hasOrdinality) {
       columns.add(Column.createField("ORDINALITY", 0, TypeMapping.toCalciteType(DataType.INTEGER)));
     }
-    return BoundQuery.createQuery(new BoundRelation.Unnest(collections, hasOrdinality), columns);
+    return BoundQuery.createQuery(new BoundRelation.Unnest(collections, expandsRows, hasOrdinality), columns);
   }
 
   private static List<Column> listElementColumns(
-      RelDataType type, int operandIndex, SqlNode operand) {
+      RelDataType type, boolean expandsRows, int operandIndex, SqlNode operand) {
     return switch (type) {
       case MapSqlType map ->
           List.of(
               Column.createField("KEY", 0, map.getKeyType()),
               Column.createField("VALUE", 1, map.getValueType()));
-      case ArraySqlType array when array.getComponentType().isStruct() ->
+      case ArraySqlType array when expandsRows && array.getComponentType().isStruct() ->
           listFields(array.getComponentType());
       case ArraySqlType array ->
           List.of(
@@ -165,7 +167,7 @@ record FromBinder(QueryContext context, QueryContext lateralContext) {
       throw new BindException(call, call.getOperator().getName() + " is no table function");
     }
     return new BoundQuery(
-        new BoundRelation.Unnest(List.of(rows), false),
+        new BoundRelation.Unnest(List.of(rows), true, false),
         listFields(context.converter().deriveRowType(function, (SqlCall) boundCall)));
   }
 }

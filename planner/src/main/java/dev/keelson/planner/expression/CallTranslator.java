@@ -133,18 +133,26 @@ final class CallTranslator {
       case DAYOFMONTH -> extractField("DAY", arguments.getFirst());
       case DAYOFYEAR -> extractField("DOY", arguments.getFirst());
       case DATE -> createCast(operands.getFirst(), type);
-      case TIMEZONE -> translateZoneShift(type, arguments.getFirst(), arguments.getLast());
-      case AT_TIME_ZONE -> translateZoneShift(type, arguments.getLast(), arguments.getFirst());
+      case TIMEZONE -> translateZoneShift(type, operands.getFirst(), operands.getLast());
+      case AT_TIME_ZONE -> translateZoneShift(type, operands.getLast(), operands.getFirst());
       case OVERLAPS -> translateOverlaps(arguments);
       case MOD -> translateModulo(type, arguments);
       case PMOD -> translatePositiveModulo(type, arguments);
-      case CURRENT_TIMESTAMP, NOW -> Expressions.createLiteral(submissionTimeMicros, type);
+      case CURRENT_TIMESTAMP, NOW -> Expressions.createLiteral(getCurrentMicros(arguments), type);
       case CURRENT_DATE ->
           Expressions.createLiteral(Math.floorDiv(submissionTimeMicros, MICROS_PER_DAY), type);
       case CURRENT_TIME ->
-          Expressions.createLiteral(Math.floorMod(submissionTimeMicros, MICROS_PER_DAY), type);
+          Expressions.createLiteral(Math.floorMod(getCurrentMicros(arguments), MICROS_PER_DAY), type);
       default -> NestedCalls.translateCall(function, type, arguments);
     };
+  }
+
+  /** The optional argument is the number of fractional digits to keep. */
+  private long getCurrentMicros(List<Expression> arguments) {
+    long digitCount =
+        arguments.isEmpty() ? SqlTypeSystem.MICROSECOND_PRECISION : arguments.getFirst().getLiteral().getLongValue();
+    long unitMicros = Math.powExact(10L, (int) Math.max(0, SqlTypeSystem.MICROSECOND_PRECISION - digitCount));
+    return submissionTimeMicros - Math.floorMod(submissionTimeMicros, unitMicros);
   }
 
   /** PostgreSQL takes a DATE as midnight in UTC, and other engines as midnight in the zone. */
@@ -154,7 +162,8 @@ final class CallTranslator {
       throw new KeelsonException(
           ErrorCode.INVALID_SQL, "AT TIME ZONE has a DATE; cast it to TIMESTAMP or TIMESTAMP_LTZ");
     }
-    return createCall(BuiltInScalar.TIMEZONE, type, zone, time);
+    return createCall(BuiltInScalar.TIMEZONE, type, zone, time.getType().equals(Expressions.VARCHAR)
+ ? Coercions.castImplicitly(time, TypeCodec.encodeType(DataType.TIMESTAMP)) : time);
   }
 
   private static Expression extractField(String fieldName, Expression value) {

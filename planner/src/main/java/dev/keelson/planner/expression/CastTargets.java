@@ -16,7 +16,15 @@ public final class CastTargets {
 
   public static SqlDataTypeSpec requireSupported(SqlDataTypeSpec type) {
     checkTypeName(type.getTypeNameSpec(), false);
-    return type;
+    // BINARY without a length is the unbounded type of Spark and of a column definition.
+    return type.getTypeNameSpec() instanceof SqlBasicTypeNameSpec scalar
+            && getTypeName(scalar) == SqlTypeName.BINARY && scalar.getPrecision() < 0
+        ? new SqlDataTypeSpec(new SqlBasicTypeNameSpec(SqlTypeName.VARBINARY, type.getParserPosition()), type.getParserPosition())
+        : type;
+  }
+
+  private static SqlTypeName getTypeName(SqlBasicTypeNameSpec scalar) {
+    return SqlTypeName.valueOf(scalar.getTypeName().getSimple());
   }
 
   private static void checkTypeName(SqlTypeNameSpec name, boolean isNested) {
@@ -28,7 +36,7 @@ public final class CastTargets {
           List.of(map.getKeyType(), map.getValType())
               .forEach(type -> checkTypeName(type.getTypeNameSpec(), true));
       case SqlBasicTypeNameSpec scalar
-          when scalar.getTypeName().getSimple().equals(SqlTypeName.DECIMAL.name())
+          when getTypeName(scalar) == SqlTypeName.DECIMAL
               && (scalar.getPrecision() < Math.max(1, scalar.getScale())
                   || scalar.getPrecision() > DataType.MAX_DECIMAL_PRECISION) ->
           throw Signatures.createError(
@@ -39,9 +47,16 @@ public final class CastTargets {
           when isNested
               && scalar.getPrecision() >= 0
               && SqlTypeName.STRING_TYPES.contains(
-                  SqlTypeName.get(scalar.getTypeName().getSimple())) ->
+                  getTypeName(scalar)) ->
           throw Signatures.createError(
               name.getParserPos(), "A length is not supported inside an ARRAY, MAP or ROW");
+      case SqlBasicTypeNameSpec scalar
+          when isNested && SqlTypeSystem.hasFractionalSeconds(getTypeName(scalar))
+              && scalar.getPrecision() >= 0 && scalar.getPrecision() < SqlTypeSystem.MICROSECOND_PRECISION ->
+          throw Signatures.createError(
+              name.getParserPos(), "A precision below 6 is not supported inside an ARRAY, MAP or ROW");
+      case SqlBasicTypeNameSpec scalar when getTypeName(scalar) == SqlTypeName.ANY ->
+          throw Signatures.createError(name.getParserPos(), "Type ANY is not supported");
       default -> {}
     }
   }

@@ -25,39 +25,50 @@ final class CastTranslator {
     if (ExactRexBuilder.isImplicitCast(cast)) {
       return Coercions.castImplicitly(value, type);
     }
-    // PostgreSQL ignores an offset in the text of a TIMESTAMP and Spark applies it, so it is
-    // refused.
-    boolean isExact =
-        value.getType().equals(Expressions.VARCHAR)
-            && Expressions.getTypeKind(type) == TypeKind.TIMESTAMP;
-    if (cast.getKind() == SqlKind.SAFE_CAST) {
+    // PostgreSQL ignores an offset in the text of a TIMESTAMP and Spark applies it. A second,
+    // exact cast converts such text, and fails for an offset.
+    TypeDescriptor textType = keepTimestampText(value.getType(), type);
+    if (cast.getKind() != SqlKind.SAFE_CAST) {
       return applyPrecision(
-          cast,
-          createCall(isExact ? BuiltInScalar.TRY_EXACT_CAST : BuiltInScalar.TRY_CAST, type, value));
+          cast, Coercions.castImplicitly(Expressions.createCast(value, textType), type));
     }
-    return applyPrecision(
-        cast,
-        isExact ? Coercions.castImplicitly(value, type) : Expressions.createCast(value, type));
+    if (textType.equals(type)) {
+      return applyPrecision(cast, createCall(BuiltInScalar.TRY_CAST, type, value));
+    }
+    Expression text =
+        textType.equals(value.getType()) ? value : createCall(BuiltInScalar.TRY_CAST, textType, value);
+    return applyPrecision(cast, createCall(BuiltInScalar.TRY_EXACT_CAST, type, text));
+  }
+
+  /** Returns {@code target} with VARCHAR for each TIMESTAMP that is text in {@code source}. */
+  private static TypeDescriptor keepTimestampText(TypeDescriptor source, TypeDescriptor target) {
+    if (source.equals(Expressions.VARCHAR) && Expressions.getTypeKind(target) == TypeKind.TIMESTAMP) {
+      return source;
+    }
+    TypeDescriptor.Builder type = target.toBuilder();
+    for (int index = 0; index < Math.min(source.getFieldsCount(), target.getFieldsCount()); index++) {
+      type.getFieldsBuilder(index)
+          .setType(keepTimestampText(source.getFields(index).getType(), target.getFields(index).getType()));
+    }
+    return type.build();
   }
 
   private static Expression applyPrecision(RexCall cast, Expression value) {
     return SqlTypeSystem.hasFractionalSeconds(cast.getType().getSqlTypeName())
-        ? roundFractionalSeconds(cast, value)
-        : truncateString(cast, value);
+        ? roundFractionalSeconds(cast.getType(), value)
+        : truncateString(cast.getType(), value);
   }
 
   /** A cast to TIME(p) or TIMESTAMP(p) rounds to p fractional digits, as in PostgreSQL. */
-  private static Expression roundFractionalSeconds(RexCall cast, Expression value) {
-    int precision = cast.getType().getPrecision();
-    RelDataType source = cast.getOperands().getFirst().getType();
-    if (precision >= SqlTypeSystem.MICROSECOND_PRECISION
-        || (SqlTypeUtil.isDatetime(source) && source.getPrecision() <= precision)) {
+  private static Expression roundFractionalSeconds(RelDataType target, Expression value) {
+    int precision = target.getPrecision();
+    if (precision >= SqlTypeSystem.MICROSECOND_PRECISION) {
       return value;
     }
     if (precision != 0 && precision != 3) {
       throw new KeelsonException(
           ErrorCode.UNSUPPORTED,
-          "A cast to %s is not supported; expected precision 0, 3 or 6".formatted(cast.getType()));
+          "Rounding to %s is not supported; expected precision 0, 3 or 6".formatted(target));
     }
     Expression halfUnit =
         Expressions.createLiteral(
@@ -71,18 +82,10 @@ final class CastTranslator {
 
   /**
    * A cast to VARCHAR(n) keeps n characters, as in PostgreSQL, and one to VARBINARY(n) keeps n
-   * bytes.
+   * bytes. The length of the operand's type is no bound: STRING_AGG has the type of its argument.
    */
-  private static Expression truncateString(RexCall cast, Expression value) {
-    RelDataType target = cast.getType();
-    RelDataType source = cast.getOperands().getFirst().getType();
-    boolean alwaysFits =
-        target.getPrecision() < 0
-            || (SqlTypeUtil.isString(source)
-                && SqlTypeUtil.isBinary(source) == SqlTypeUtil.isBinary(target)
-                && source.getPrecision() >= 0
-                && source.getPrecision() <= target.getPrecision());
-    if (!SqlTypeUtil.isString(target) || alwaysFits) {
+  private static Expression truncateString(RelDataType target, Expression value) {
+    if (!SqlTypeUtil.isString(target) || target.getPrecision() < 0) {
       return value;
     }
     return createCall(

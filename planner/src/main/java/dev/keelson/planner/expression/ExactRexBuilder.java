@@ -35,10 +35,13 @@ public final class ExactRexBuilder extends RexBuilder {
       boolean matchesNullability,
       boolean isSafe,
       RexLiteral format) {
-    return RexLiteral.isNullLiteral(operand)
-            || TypeMapping.toDataType(type).equals(TypeMapping.toDataType(operand.getType()))
-        ? super.makeCast(position, type, operand, matchesNullability, isSafe, format)
-        : createImplicitCast(position, type, operand);
+    if (!RexLiteral.isNullLiteral(operand)
+        && !TypeMapping.toDataType(type).equals(TypeMapping.toDataType(operand.getType()))) {
+      return createImplicitCast(position, type, operand);
+    }
+    // Calcite may retype a literal, but a call of CAST would apply the length of the type.
+    RexNode cast = super.makeCast(position, type, operand, matchesNullability, isSafe, format);
+    return cast instanceof RexLiteral ? cast : createImplicitCast(position, type, operand);
   }
 
   public RexNode createImplicitCast(SqlParserPos position, RelDataType type, RexNode operand) {

@@ -1,5 +1,9 @@
 package dev.keelson.planner.expression;
 
+import org.apache.calcite.sql.SqlCallBinding;
+import org.apache.calcite.sql.fun.SqlSumAggFunction;
+import org.apache.calcite.sql.fun.SqlAvgAggFunction;
+import org.apache.calcite.sql.type.SqlTypeUtil;
 import dev.keelson.columnar.DataType;
 import dev.keelson.spi.function.BuiltInAggregate;
 import dev.keelson.spi.function.FunctionDeclaration;
@@ -55,6 +59,8 @@ public final class LibraryAggregates {
 
   static List<SqlOperator> createFunctions() {
     List<SqlOperator> operators = new ArrayList<>(List.of(PERCENTILE_CONT));
+    operators.add(new Sum());
+    operators.add(new Average());
     for (BuiltInAggregate function : BuiltInAggregate.values()) {
       FunctionDeclaration declaration = function.getDeclaration();
       if (declaration.getSyntax() == FunctionDeclaration.Syntax.CALL) {
@@ -71,6 +77,28 @@ public final class LibraryAggregates {
       }
     }
     return operators;
+  }
+
+  private static final class Sum extends SqlSumAggFunction {
+    Sum() {
+      super(TypeMapping.TYPE_FACTORY.createUnknownType());
+    }
+
+    @Override
+    public boolean checkOperandTypes(SqlCallBinding binding, boolean throwsOnFailure) {
+      return SqlTypeUtil.isInterval(binding.getOperandType(0)) || super.checkOperandTypes(binding, throwsOnFailure);
+    }
+  }
+
+  private static final class Average extends SqlAvgAggFunction {
+    Average() {
+      super(SqlKind.AVG);
+    }
+
+    @Override
+    public boolean checkOperandTypes(SqlCallBinding binding, boolean throwsOnFailure) {
+      return SqlTypeUtil.isInterval(binding.getOperandType(0)) || super.checkOperandTypes(binding, throwsOnFailure);
+    }
   }
 
   private static final class Aggregate extends SqlAggFunction {

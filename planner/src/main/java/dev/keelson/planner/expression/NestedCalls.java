@@ -66,9 +66,6 @@ final class NestedCalls {
             type,
             isAppend ? List.of(arguments.get(0), element) : List.of(element, arguments.get(1)));
       }
-      case JSON_VALUE ->
-          Expressions.createCast(
-              Expressions.createCall(function, Expressions.VARCHAR, arguments), type);
       case JSON_QUERY -> Expressions.createCall(function, type, dropDefaultBehaviors(arguments));
       case JSON_ARRAY, JSON_OBJECT ->
           translateJsonConstructor(function == BuiltInScalar.JSON_OBJECT, arguments);

@@ -15,6 +15,11 @@ import java.util.regex.Pattern;
 final class Lexer {
   private static final Pattern VARIABLE = Pattern.compile("\\$\\{(?!env:)([\\w.-]+)}");
   private static final Pattern NUMBER_PART = Pattern.compile("\\d+([eE]\\d*)?");
+
+  /** The query parser would keep an unknown escape's backslash, and decode a byte as Latin-1. */
+  private static final Pattern UNSUPPORTED_ESCAPE =
+      Pattern.compile("\\\\([^bfnrtuUx0-7]|x(?!\\p{XDigit})|x[89a-fA-F]\\p{XDigit}|[2-7][0-7]{2})");
+
   private static final char BYTE_ORDER_MARK = '\uFEFF';
   private static final int MAX_NESTING_DEPTH = 200;
   private static final int MAX_NUMBER_LENGTH = 2000;
@@ -147,6 +152,11 @@ final class Lexer {
       // The query parser would end this string at another quote.
       throw createError(
           ErrorCode.UNSUPPORTED, "A backslash before a quote is not supported; write two quotes");
+    }
+    if (isEscapeString() && UNSUPPORTED_ESCAPE.matcher(resolvedValue.replace("\\\\", " ")).find()) {
+      throw createError(
+          ErrorCode.UNSUPPORTED,
+          "An escape is unknown or is a byte above 127; write two backslashes for one, or a Unicode escape");
     }
     return consumeToken(Kind.STRING, resolvedValue, addQuotes(resolvedValue, "'"), end);
   }

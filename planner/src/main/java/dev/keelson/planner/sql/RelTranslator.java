@@ -220,7 +220,7 @@ final class RelTranslator {
       fields.addAll(
           UnnestTranslator.expandRow(
               scope,
-              new Unnest(collections, unnest.hasOrdinality()),
+              new Unnest(collections, unnest.expandsRows(), unnest.hasOrdinality()),
               join.type() == JoinNode.Type.LEFT));
     } else {
       fields.addAll(

@@ -51,7 +51,7 @@ final class UnnestTranslator {
     elements.forEach(
         value ->
             fields.addAll(
-                Coercions.getType(value).kind() == TypeKind.ROW
+                unnest.expandsRows() && Coercions.getType(value).kind() == TypeKind.ROW
                     ? listFields(value)
                     : List.of(value)));
     if (unnest.hasOrdinality()) {

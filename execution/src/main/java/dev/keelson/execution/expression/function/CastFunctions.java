@@ -21,8 +21,8 @@ final class CastFunctions {
     return switch (call.function()) {
       case CAST -> bindCall(call, false);
       case EXACT_CAST -> bindCall(call, true);
-      case TRY_CAST -> replaceErrorsWithNull(bindCall(call, false), call.resultType());
-      case TRY_EXACT_CAST -> replaceErrorsWithNull(bindCall(call, true), call.resultType());
+      case TRY_CAST -> bindTryCast(call, false);
+      case TRY_EXACT_CAST -> bindTryCast(call, true);
       case SATURATING_CAST -> ComparisonKeys.bindSaturatingCast(call);
       case NUMBER_KEY -> ComparisonKeys.bindNumberKey(call);
       default -> null;
@@ -121,17 +121,23 @@ final class CastFunctions {
     return new LongColumn(rowCount, values, arguments[0].getNulls());
   }
 
-  private static Kernel replaceErrorsWithNull(Kernel cast, DataType type) {
+  /** An invalid value gives NULL. A valid one that an exact cast would change still fails. */
+  private static Kernel bindTryCast(CallSignature call, boolean isExact) {
+    Kernel plainCast = bindCall(call, false);
+    Kernel cast = isExact ? bindCall(call, true) : plainCast;
     Kernel rowKernel =
         RowKernels.writeRows(
-            type,
+            call.resultType(),
             (arguments, rowIndex, output) -> {
+              Column[] row = {arguments[0].slice(rowIndex, 1)};
+              Column result;
               try {
-                output.appendRow(
-                    cast.computeColumn(new Column[] {arguments[0].slice(rowIndex, 1)}, 1), 0);
+                result = plainCast.computeColumn(row, 1);
               } catch (KeelsonException | ArithmeticException | DateTimeException _) {
                 output.appendNull();
+                return;
               }
+              output.appendRow(isExact ? cast.computeColumn(row, 1) : result, 0);
             });
     return (arguments, rowCount) -> {
       try {

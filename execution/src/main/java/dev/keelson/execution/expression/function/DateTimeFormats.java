@@ -1,5 +1,9 @@
 package dev.keelson.execution.expression.function;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.regex.Pattern;
+import java.time.YearMonth;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
@@ -38,6 +42,8 @@ final class DateTimeFormats {
           List.of("HH12", "hh"),
           List.of("HH", "hh"),
           List.of("MI", "mm"),
+          List.of("SSSSS", ""),
+          List.of("SSSS", ""),
           List.of("SS", "ss"),
           List.of("MS", "SSS"),
           List.of("US", "SSSSSS"),
@@ -45,6 +51,7 @@ final class DateTimeFormats {
           List.of("PM", "a"),
           List.of("Q", "Q"));
 
+  private static final Pattern JAVA_MONTH = Pattern.compile("MM|\\bM\\b");
   private static final int MIN_TWO_DIGIT_YEAR = 1970;
 
   private DateTimeFormats() {}
@@ -75,12 +82,9 @@ final class DateTimeFormats {
       char character = template.charAt(position);
       if (!isQuoted && Character.isLetter(character)) {
         List<String> token = findToken(template, position);
-        if (token.getFirst().equals("YY")) {
-          builder.appendValueReduced(ChronoField.YEAR, 2, 2, MIN_TWO_DIGIT_YEAR);
-        } else {
-          builder.appendPattern(token.getLast());
-        }
-        position += token.getFirst().length();
+        int end = position + token.getFirst().length();
+        appendToken(builder, token, template.substring(position, end));
+        position = end;
       } else {
         isQuoted ^= character == '"';
         builder.appendLiteral(character == '"' ? "" : String.valueOf(character));
@@ -90,9 +94,37 @@ final class DateTimeFormats {
     return finishFormatter(builder);
   }
 
-  /** Compiles a Java pattern if it has {@code yy} and {@code MM}, and otherwise a template. */
+  private static void appendToken(DateTimeFormatterBuilder builder, List<String> token, String spelling) {
+    String pattern = token.getLast();
+    switch (token.getFirst()) {
+      case "YY" -> builder.appendValueReduced(ChronoField.YEAR, 2, 2, MIN_TWO_DIGIT_YEAR);
+      case "SSSS", "SSSSS" -> builder.appendValue(ChronoField.SECOND_OF_DAY);
+      case "MONTH", "MON" -> appendNames(builder, ChronoField.MONTH_OF_YEAR, pattern, spelling);
+      case "DAY", "DY" -> appendNames(builder, ChronoField.DAY_OF_WEEK, pattern, spelling);
+      case "AM", "PM" -> appendNames(builder, ChronoField.AMPM_OF_DAY, pattern, spelling);
+      default -> builder.appendPattern(pattern);
+    }
+  }
+
+  /** The names have the letter case of {@code spelling}: MON gives FEB, and Mon gives Feb. */
+  private static void appendNames(DateTimeFormatterBuilder builder, ChronoField field, String pattern, String spelling) {
+    DateTimeFormatter formatter = DateTimeFormatter.ofPattern(pattern, Locale.US);
+    Map<Long, String> names = new HashMap<>();
+    for (long value = field.range().getMinimum(); value <= field.range().getMaximum(); value++) {
+      String name = formatter.format(LocalDate.EPOCH.atStartOfDay().with(field, value));
+      if (Character.isLowerCase(spelling.charAt(0))) {
+        name = name.toLowerCase(Locale.ROOT);
+      } else if (Character.isUpperCase(spelling.charAt(1))) {
+        name = name.toUpperCase(Locale.ROOT);
+      }
+      names.put(value, name);
+    }
+    builder.appendText(field, names);
+  }
+
+  /** Compiles a Java pattern if it has {@code yy} and a month in Java's form, and otherwise a template. */
   static DateTimeFormatter compileEither(String pattern) {
-    return pattern.contains("yy") && pattern.contains("MM")
+    return pattern.contains("yy") && JAVA_MONTH.matcher(pattern).find()
         ? compileJavaPattern(pattern)
         : compileTemplate(pattern);
   }
@@ -110,11 +142,16 @@ final class DateTimeFormats {
     }
     ZoneId zone = Objects.requireNonNullElse(parsed.query(TemporalQueries.zone()), ZoneOffset.UTC);
     Instant instant =
-        LocalDate.from(parsed)
+        getDate(parsed)
             .atTime(time == null ? LocalTime.MIDNIGHT : time)
             .atZone(zone)
             .toInstant();
     return ColumnValues.encodeLong(DataType.TIMESTAMP_TZ, instant);
+  }
+
+  /** A month without a day stands for its first day. */
+  private static LocalDate getDate(TemporalAccessor parsed) {
+    return parsed.isSupported(ChronoField.DAY_OF_MONTH) ? LocalDate.from(parsed) : YearMonth.from(parsed).atDay(1);
   }
 
   private static List<String> findToken(String template, int position) {
