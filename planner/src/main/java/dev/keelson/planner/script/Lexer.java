@@ -104,7 +104,8 @@ final class Lexer {
           ErrorCode.SYNTAX_ERROR, "A letter or an underscore directly follows a number");
     }
     countOperator(text);
-    return consumeToken(isWordPart(first) ? Kind.WORD : Kind.SYMBOL, text, text, end);
+    // Most tokens of a long VALUES list are symbols, so they share their strings.
+    return isWordPart(first) ? consumeToken(Kind.WORD, text, text, end) : consumeToken(Kind.SYMBOL, text.intern(), text.intern(), end);
   }
 
   private void validateHints(String comment) {

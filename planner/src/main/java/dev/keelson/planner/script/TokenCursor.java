@@ -130,6 +130,10 @@ final class TokenCursor {
     while (!isAtStatementEnd()) {
       int startIndex = index;
       Token token = readToken();
+      if (index == startIndex + 1) {
+        queryTokens.add(token);
+        continue;
+      }
       StringBuilder text = new StringBuilder();
       tokens.subList(startIndex, index).forEach(part -> text.append(part.sqlText()));
       queryTokens.add(token.withSqlText(text.toString()));

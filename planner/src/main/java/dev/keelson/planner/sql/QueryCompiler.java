@@ -50,9 +50,7 @@ public final class QueryCompiler {
         new RelTranslator(
             catalog, new RexTranslator(query, submissionTimeMicros, catalog.getUserClassLoader()));
     try {
-      SqlNode syntax = QueryParser.parseQuery(query.getSql());
-      ExpansionLimit.checkQuery(syntax);
-      BoundQuery bound = QueryBinder.bindStatement(syntax, catalog, currentTimeCalls::add);
+      BoundQuery bound = QueryBinder.bindStatement(parseQuery(query), catalog, currentTimeCalls::add);
       if (!currentTimeCalls.isEmpty()) {
         streamErrors.accept(
             new QueryCompiler(query).createCurrentTimeError(currentTimeCalls.getFirst()));
@@ -66,6 +64,13 @@ public final class QueryCompiler {
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       throw new QueryCompiler(query).translateError(e);
     }
+  }
+
+  /** The caller keeps no reference to the tree, which is then garbage during the translation. */
+  private static SqlNode parseQuery(QueryText query) {
+    SqlNode syntax = QueryParser.parseQuery(query.getSql());
+    ExpansionLimit.checkQuery(syntax);
+    return syntax;
   }
 
   private SqlException createCurrentTimeError(SqlCall call) {
