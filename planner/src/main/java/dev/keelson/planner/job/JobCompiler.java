@@ -122,6 +122,7 @@ public final class JobCompiler {
                   connectors,
                   scanSources);
           tables.add(table);
+          declaration.decimalWithoutPrecision().ifPresent(table::setDecimalWithoutPrecision);
           catalog.putRelation(subject.value(), table);
         }
       }

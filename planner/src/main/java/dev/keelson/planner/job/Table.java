@@ -32,6 +32,7 @@ final class Table implements Relation {
   private final Map<LogicalNode, TableSource> scanSources;
   private @Nullable TableSource source;
   private @Nullable List<Field> columns;
+  private @Nullable Token decimalWithoutPrecision;
   private boolean isUsed;
   private boolean isRead;
   private boolean isWritten;
@@ -82,6 +83,20 @@ final class Table implements Relation {
             TypeCodec.encodeTypes(getColumns().stream().map(Field::type).toList()));
     scanSources.put(node, getSource());
     return node.setName(name.value());
+  }
+
+  void setDecimalWithoutPrecision(Token typeName) {
+    decimalWithoutPrecision = typeName;
+  }
+
+  /** PostgreSQL's NUMERIC keeps any fraction, but a text reader rounds to the default scale of 0. */
+  private void validateDecimalScale() {
+    boolean isText = hasConnector("kafka") || Set.of("csv", "json").contains(definition.getOptionsOrDefault("format", ""));
+    if (decimalWithoutPrecision != null && isText) {
+      throw decimalWithoutPrecision.createError(
+          ErrorCode.UNSUPPORTED,
+          "%s without a precision would round each value to an integer; declare DECIMAL(precision, scale)".formatted(decimalWithoutPrecision.value()));
+    }
   }
 
   private void validateSourceKey() {
@@ -153,6 +168,7 @@ final class Table implements Relation {
   void validateUse() {
     if (isRead) {
       validateSourceKey();
+      validateDecimalScale();
     }
     if (isReplaced && !isWritten) {
       throw name.createError(

@@ -1,5 +1,6 @@
 package dev.keelson.planner.script;
 
+import java.util.Optional;
 import dev.keelson.protocol.plan.TableDefinition;
 import java.util.List;
 
@@ -19,7 +20,7 @@ public sealed interface Statement {
   record SetOption(Token subject, String value) implements Statement {}
 
   /** {@code CREATE TABLE}, which declares a table for this script and changes no data. */
-  record CreateTable(Token subject, ConflictPolicy conflictPolicy, TableDefinition table)
+  record CreateTable(Token subject, ConflictPolicy conflictPolicy, TableDefinition table, Optional<Token> decimalWithoutPrecision)
       implements Statement {}
 
   /** {@code CREATE [OR REPLACE] TABLE ... AS}. */

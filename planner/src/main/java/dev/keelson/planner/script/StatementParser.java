@@ -103,7 +103,7 @@ public final class StatementParser {
       ConflictPolicy policy = parseConflictPolicy(isReplacing);
       Token name = cursor.readIdentifier();
       Statement.CreateTable declaration =
-          new Statement.CreateTable(name, policy, new TableParser(cursor).parseTable(name));
+          new TableParser(cursor).parseTable(name, policy);
       return cursor.accept("AS")
           ? new Statement.CreateTableAs(declaration, cursor.readQuery())
           : declaration;

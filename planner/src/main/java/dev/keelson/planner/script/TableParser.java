@@ -30,6 +30,7 @@ final class TableParser {
   private final List<Field> columns = new ArrayList<>();
   private List<Token> primaryKey = List.of();
   private Optional<Token> watermarkColumn = Optional.empty();
+  private Optional<Token> decimalWithoutPrecision = Optional.empty();
 
   /** The length in the type of the column that is being parsed. */
   private OptionalInt declaredLength = OptionalInt.empty();
@@ -38,7 +39,7 @@ final class TableParser {
     this.cursor = cursor;
   }
 
-  TableDefinition parseTable(Token name) {
+  Statement.CreateTable parseTable(Token name, Statement.ConflictPolicy policy) {
     if (cursor.accept("(")) {
       do {
         parseElement();
@@ -52,11 +53,11 @@ final class TableParser {
     watermarkColumn.ifPresent(column -> table.setWatermarkColumn(resolveColumn(column)));
     cursor.expect("WITH", "(");
     cursor.parseConfidentially(this::parseOptions);
-    return table
+    table
         .setName(name.value())
         .addAllColumns(TypeCodec.encodeFields(columns))
-        .addAllPrimaryKey(resolveColumns(primaryKey))
-        .build();
+        .addAllPrimaryKey(resolveColumns(primaryKey));
+    return new Statement.CreateTable(name, policy, table.build(), decimalWithoutPrecision);
   }
 
   private void parseOptions() {
@@ -192,10 +193,11 @@ final class TableParser {
   }
 
   private DataType parseDecimal(Token name) {
-    List<Integer> parameters =
-        cursor.isAt("(")
-            ? cursor.readList("(", cursor::readInteger, ")")
-            : List.of(DEFAULT_DECIMAL_PRECISION);
+    if (!cursor.isAt("(")) {
+      decimalWithoutPrecision = Optional.of(name);
+      return DataType.ofDecimal(DEFAULT_DECIMAL_PRECISION, 0);
+    }
+    List<Integer> parameters = cursor.readList("(", cursor::readInteger, ")");
     if (parameters.size() > 2) {
       throw name.createError(ErrorCode.SYNTAX_ERROR, "Expected DECIMAL(precision, scale)");
     }
