@@ -1,22 +1,45 @@
 package dev.keelson.planner.script;
 
+import java.util.Arrays;
+import java.util.regex.Pattern;
+import java.util.regex.MatchResult;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.planner.SqlException;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A query as text for the query parser, with the way back to the script's positions. */
 public final class QueryText {
-  private final List<Token> tokens;
+  private static final Pattern LINE_BREAK = Pattern.compile("\r\n|\r|\n");
 
-  /** Creates a query from at least one token, each with its trailing white space. */
+  private final String sql;
+
+  // One element per token. A long VALUES list has millions, so the tokens are not retained.
+  private final int[] sqlOffsets;
+  private final int[] scriptLines;
+  private final int[] scriptColumns;
+
+  /** Creates a query from tokens of which the first is no white space or comment. */
   QueryText(List<Token> tokens) {
-    this.tokens = tokens;
+    int tokenCount = (int) tokens.stream().filter(token -> token.kind() != Token.Kind.TRIVIA).count();
+    sqlOffsets = new int[tokenCount];
+    scriptLines = new int[tokenCount];
+    scriptColumns = new int[tokenCount];
+    StringBuilder text = new StringBuilder();
+    int index = 0;
+    for (Token token : tokens) {
+      if (token.kind() != Token.Kind.TRIVIA) {
+        sqlOffsets[index] = text.length();
+        scriptLines[index] = token.line();
+        scriptColumns[index++] = token.column();
+      }
+      text.append(token.sqlText());
+    }
+    sql = text.toString();
   }
 
   public String getSql() {
-    return tokens.stream().map(Token::sqlText).collect(Collectors.joining());
+    return sql;
   }
 
   /** Returns an error at a position in {@link #getSql}, or at the query's start if that is 0. */
@@ -26,18 +49,10 @@ public final class QueryText {
       int queryColumn,
       String reason,
       @Nullable Throwable cause) {
-    Token found = tokens.getFirst();
-    int line = 1;
-    int column = 1;
-    for (Token token : tokens) {
-      if (line > queryLine || (line == queryLine && column > queryColumn)) {
-        break;
-      }
-      found = token;
-      String[] lines = token.sqlText().split("\r\n|\r|\n", -1);
-      line += lines.length - 1;
-      column = (lines.length > 1 ? 1 : column) + lines[lines.length - 1].length();
-    }
-    return new SqlException(errorCode, found.line(), found.column(), reason, cause);
+    int lineStart =
+        LINE_BREAK.matcher(sql).results().limit(Math.max(0, queryLine - 1)).mapToInt(MatchResult::end).max().orElse(0);
+    int searchResult = Arrays.binarySearch(sqlOffsets, lineStart + Math.max(0, queryColumn - 1));
+    int index = searchResult >= 0 ? searchResult : -searchResult - 2;
+    return new SqlException(errorCode, scriptLines[index], scriptColumns[index], reason, cause);
   }
 }

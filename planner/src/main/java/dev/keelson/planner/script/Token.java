@@ -30,9 +30,6 @@ public record Token(Kind kind, String value, String sqlText, int line, int colum
     return (kind == Kind.WORD || kind == Kind.SYMBOL) && value.equalsIgnoreCase(text);
   }
 
-  Token withSqlText(String newSqlText) {
-    return new Token(kind, value, newSqlText, line, column);
-  }
 
   public SqlException createError(ErrorCode errorCode, String reason) {
     return new SqlException(errorCode, line, column, reason, null);

@@ -121,24 +121,11 @@ final class TokenCursor {
     if (isAtStatementEnd()) {
       throw createSyntaxError("a query");
     }
-    return new QueryText(readStatementTokens());
-  }
-
-  /** Consumes the rest of the statement, and returns each token with its trailing white space. */
-  private List<Token> readStatementTokens() {
-    List<Token> queryTokens = new ArrayList<>();
+    int startIndex = index;
     while (!isAtStatementEnd()) {
-      int startIndex = index;
-      Token token = readToken();
-      if (index == startIndex + 1) {
-        queryTokens.add(token);
-        continue;
-      }
-      StringBuilder text = new StringBuilder();
-      tokens.subList(startIndex, index).forEach(part -> text.append(part.sqlText()));
-      queryTokens.add(token.withSqlText(text.toString()));
+      readToken();
     }
-    return queryTokens;
+    return new QueryText(tokens.subList(startIndex, index));
   }
 
   /** Does not quote a string, which may be a password. */
