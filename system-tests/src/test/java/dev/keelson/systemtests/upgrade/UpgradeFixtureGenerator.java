@@ -29,6 +29,8 @@ import org.junit.jupiter.api.io.TempDir;
  * does not include this class; docs/contributing.md has the command that runs it.
  */
 final class UpgradeFixtureGenerator {
+  private static final int SNAPSHOT_INTERVAL_ENTRIES = 100;
+
   private final Map<String, String> jobIdsByRequestId = new TreeMap<>();
 
   @Test
@@ -77,7 +79,7 @@ final class UpgradeFixtureGenerator {
             "--slots=16",
             "--memory=1g",
             "--storage=%s/cluster".formatted(UpgradeJob.ROOT_URI),
-            "-Dlog.snapshot-interval-entries=100");
+            "-Dlog.snapshot-interval-entries=" + SNAPSHOT_INTERVAL_ENTRIES);
     builder.environment().putAll(services.getNodeEnvironment());
     Process process = builder.redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
@@ -115,6 +117,11 @@ final class UpgradeFixtureGenerator {
           }
           assertThat(client.getJob(jobId).state()).isEqualTo(state);
         });
+    // f316c2a discards the plan of a stopped job, but a later version that replays the stop from the
+    // log keeps it. These jobs cause a snapshot, so that the stopped jobs resume without their plans.
+    for (int index = 0; index < SNAPSHOT_INTERVAL_ENTRIES; index++) {
+      new JobRunner(client).runQuery("SELECT 1");
+    }
     NodeProcess.killAll(
         cluster.getDefinition().listWorkers().stream()
             .map(worker -> cluster.getProcess(worker.id()))
