@@ -17,6 +17,9 @@ import java.util.Set;
  * record their types, so a DECIMAL with another scale would be misread without an error.
  */
 final class ChangedTypeRules {
+  /** In f316c2a it was 6. */
+  private static final int MIN_QUOTIENT_SCALE = 16;
+
   private ChangedTypeRules() {}
 
   /** Returns whether such an expression precedes {@code operator} in {@code plan}. */
@@ -65,9 +68,12 @@ final class ChangedTypeRules {
         switch (expression.getCall().getFunctionName()) {
           case "number_key", "array_remove" -> true;
           case "cast", "exact_cast" -> losesIntegerDigits(arguments.getFirst(), expression);
+          case "divide" -> expression.getType().getScale() == MIN_QUOTIENT_SCALE;
           default -> false;
         };
+    // A constant quotient is a literal in the plan.
     return isChanged
+        || (expression.hasLiteral() && expression.getType().getScale() >= MIN_QUOTIENT_SCALE)
         || (hasKind(expression, TypeKind.DOUBLE)
             && arguments.stream().anyMatch(argument -> hasKind(argument, TypeKind.REAL)))
         || arguments.stream().anyMatch(ChangedTypeRules::mayHaveOtherType);

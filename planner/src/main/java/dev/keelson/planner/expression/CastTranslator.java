@@ -25,6 +25,11 @@ final class CastTranslator {
     if (ExactRexBuilder.isImplicitCast(cast)) {
       return Coercions.castImplicitly(value, type);
     }
+    // A DECIMAL quotient is computed in the target type, so it is rounded only once.
+    if (cast.getKind() == SqlKind.CAST && Expressions.isCall(value, BuiltInScalar.DIVIDE)
+        && Expressions.getTypeKind(value.getType()) == TypeKind.DECIMAL && Expressions.getTypeKind(type) == TypeKind.DECIMAL) {
+      return value.toBuilder().setType(type).build();
+    }
     // PostgreSQL ignores an offset in the text of a TIMESTAMP and Spark applies it. A second,
     // exact cast converts such text, and fails for an offset.
     TypeDescriptor textType = keepTimestampText(value.getType(), type);

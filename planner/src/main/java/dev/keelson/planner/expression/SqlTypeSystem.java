@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /** Replaces the Calcite defaults that lose digits, pad strings or overflow. */
 final class SqlTypeSystem extends RelDataTypeSystemImpl {
   static final int MICROSECOND_PRECISION = 6;
-  private static final int MIN_QUOTIENT_SCALE = 6;
+  private static final int MIN_QUOTIENT_SCALE = 16;
+  private static final int MIN_AVERAGE_SCALE = 6;
   private static final int MIN_PRODUCT_SCALE = 18;
   private static final int MAX_PRECISION = DataType.MAX_DECIMAL_PRECISION;
 
@@ -66,7 +67,7 @@ final class SqlTypeSystem extends RelDataTypeSystemImpl {
   @Override
   public RelDataType deriveAvgAggType(RelDataTypeFactory factory, RelDataType argument) {
     if (SqlTypeUtil.isDecimal(argument)) {
-      return createDecimal(factory, argument, Math.max(MIN_QUOTIENT_SCALE, argument.getScale()));
+      return createDecimal(factory, argument, Math.max(MIN_AVERAGE_SCALE, argument.getScale()));
     }
     return SqlTypeUtil.isNumeric(argument)
         ? createType(factory, argument, SqlTypeName.DOUBLE)
@@ -94,7 +95,7 @@ final class SqlTypeSystem extends RelDataTypeSystemImpl {
         SqlTypeName.DECIMAL, MAX_PRECISION, Math.min(type.getScale(), maxScale));
   }
 
-  /** Keeps all integer digits, and at least six fractional digits. */
+  /** Keeps at least 16 fractional digits, because a later product magnifies the rounding error. */
   @Override
   public @Nullable RelDataType deriveDecimalDivideType(
       RelDataTypeFactory factory, RelDataType dividend, RelDataType divisor) {
