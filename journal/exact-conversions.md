@@ -42,3 +42,17 @@ PostgreSQL lacks and which still rounded; a direct probe found it.
 subexpressions in plans, so their expansion is counted on the syntax tree and refused instead. The planner folds a constant only if
 it grows by at most 1 KiB. Kernels reserve memory beyond 16 MiB per operator before they allocate it. `ARRAY_DISTINCT` of ten arrays
 of 6 million numbers now fails on 1 GB workers after 5.5 s, and no longer stalls them.
+
+## The scale of a quotient
+With six fractional digits, as in Spark and Flink, `2 / 3.0 * 3000000` was 2000001, `SUM(x) / 100000000` of 3.35 was 0, and TPC-DS query 58
+gave 11.150000 for 11.149957. PostgreSQL keeps 16 significant digits.
+
+| Option | Outcome |
+|---|---|
+| More digits only inside one expression | No type changes, but a share that a view computes stays wrong, and a subquery changes the value. Not built. |
+| At least 16 fractional digits | Chosen. It leaves 22 integer digits. A `CAST` around the division sets its type, which restores the range and the first release's plan. |
+
+## Declared constraints on reads
+`NOT NULL` and lengths on a source, and the precision of a timestamp column, remain unchecked. No plan relies on them, and each value is returned as it is
+stored. Rounding would change values implicitly. Failing would end a stream whose `TIMESTAMP(3)`, which Flink requires for a watermark, meets microseconds.
+`NUMERIC` without a precision did change values, to integers, and is refused in a text source.

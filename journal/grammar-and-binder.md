@@ -47,7 +47,8 @@ of the outer query; `ON` saw the tables before a comma; and an aggregate in an u
 
 After those fixes, 8 of the seeds from 0 to 22,999 differ. PostgreSQL refuses one query. In the other seven, two keys of grouping sets
 are the same column of a subquery, or are equal by a join condition, and PostgreSQL then confuses them: a row whose key is NULL passes
-`HAVING key <= 1`. Keelson's rows were judged right by reading the queries. Check a differing seed for this before changing the binder.
+`HAVING key <= 1`. DuckDB confirms Keelson's rows for all seven, four of them after rewriting or isolating the part that it cannot run, and for the two
+of 12,000 further seeds that differ. Check a differing seed for this before changing the binder.
 
 Planning 863 queries with the released front end and with this one compared output names, types, stream operator ids, and each keyword
 as a column name. It found that outputs had lost the letter case of their declarations, that constant expressions were refused as frame

@@ -168,7 +168,8 @@ public final class ColumnValues {
       case Instant instant -> toMicros(instant.getEpochSecond(), instant.getNano());
       case Duration duration -> toMicros(duration.toSeconds(), duration.toNanosPart());
       case Period period when period.getDays() != 0 ->
-          throw new KeelsonException(ErrorCode.INVALID_CAST,
+          throw new KeelsonException(
+              ErrorCode.INVALID_CAST,
               "The period %s has days; expected only years and months".formatted(period));
       case Period period -> period.toTotalMonths();
       default -> ((Number) object).longValue();

@@ -20,7 +20,9 @@ public final class IntervalText {
   private IntervalText() {}
 
   public static boolean hasUnits(String text) {
-    return text.length() <= MAX_LENGTH && !text.isBlank() && TERM.matcher(text).replaceAll("").isBlank();
+    return text.length() <= MAX_LENGTH
+        && !text.isBlank()
+        && TERM.matcher(text).replaceAll("").isBlank();
   }
 
   /** Returns the literal for a string that {@link #hasUnits} accepts. */
@@ -31,15 +33,18 @@ public final class IntervalText {
     BigDecimal total = BigDecimal.ZERO;
     for (MatchResult term : terms) {
       if (getUnit(term).yearMonth != lastUnit.yearMonth) {
-        throw SyntaxException.createUnsupported(position, "An interval of both months and smaller units");
+        throw SyntaxException.createUnsupported(
+            position, "An interval of both months and smaller units");
       }
       total = total.add(new BigDecimal(term.group(1)).multiply(getUnit(term).multiplier));
     }
     // The unit decides whether a DATE plus the interval is a DATE.
-    boolean keepsUnit = lastUnit != TimeUnit.MILLISECOND && total.remainder(lastUnit.multiplier).signum() == 0;
+    boolean keepsUnit =
+        lastUnit != TimeUnit.MILLISECOND && total.remainder(lastUnit.multiplier).signum() == 0;
     TimeUnit unit = keepsUnit ? lastUnit : lastUnit.yearMonth ? TimeUnit.MONTH : TimeUnit.SECOND;
     String count = total.divide(unit.multiplier).stripTrailingZeros().toPlainString();
-    return SqlLiteral.createInterval(1, count, new SqlIntervalQualifier(unit, null, position), position);
+    return SqlLiteral.createInterval(
+        1, count, new SqlIntervalQualifier(unit, null, position), position);
   }
 
   private static TimeUnit getUnit(MatchResult term) {

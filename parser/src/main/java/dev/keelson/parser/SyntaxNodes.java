@@ -3,11 +3,8 @@ package dev.keelson.parser;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
-import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import org.apache.calcite.avatica.util.TimeUnit;
 import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlBasicTypeNameSpec;
@@ -130,7 +127,6 @@ public final class SyntaxNodes {
     }
   }
 
-
   /** Calcite's EXTRACT is always an integer, so a field with a fraction uses DATE_PART. */
   public static SqlNode createExtract(
       SqlParserPos position, SqlIntervalQualifier unit, SqlNode value) {
@@ -194,7 +190,8 @@ public final class SyntaxNodes {
     String defaultName = "$view %d:%d".formatted(position.getLineNum(), position.getColumnNum());
     SqlNode elements =
         addAlias(
-            (columns.size() == 1 ? SyntaxOperators.EXPLODE : SqlStdOperatorTable.UNNEST).createCall(position, collection),
+            (columns.size() == 1 ? SyntaxOperators.EXPLODE : SqlStdOperatorTable.UNNEST)
+                .createCall(position, collection),
             alias == null ? new SqlIdentifier(defaultName, position) : alias,
             columns);
     return isOuter

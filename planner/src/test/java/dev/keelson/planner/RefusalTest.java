@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A construct that would have no effect, or another than it says, is refused at its position. */
 class RefusalTest {
@@ -49,6 +50,27 @@ class RefusalTest {
             () -> LocalJobRunner.planScript(script, Map.of(), directory), "%s", markedScript)
         .hasMessageStartingWith("line 5, column %d: ", markedScript.indexOf('^') + 1)
         .hasMessageContaining(reason);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT COALESCE(id, '0') FROM events                     | true
+          SELECT CASE WHEN id > 0 THEN id ELSE '0' END FROM events | true
+          SELECT id FROM events UNION ALL SELECT '0' FROM events   | true
+          SELECT CAST('0' AS INT) FROM events WHERE id = '1'       | false
+          """)
+  void recordsCommonTypeOfTextAndNumberForResume(String query, boolean expected) {
+    assertThat(
+            LocalJobRunner.planScript(
+                    DECLARATIONS + "INSERT INTO output " + query, Map.of(), directory)
+                .getStream()
+                .getSettings()
+                .getMixesTextWithNumbers())
+        .isEqualTo(expected);
   }
 
   @Test

@@ -180,6 +180,7 @@ public final class JobSubmitter {
             streamAdmission.resumesUnchangedScript(request));
     JobPlan plan =
         inputPinner.pinInputs(session -> planJob(script, session, pins, requester), requester);
+    plan = streamAdmission.adaptSinks(request, plan, checkpoint);
     PlanSizes.checkPlan(plan, shape.map(ClusterShape::workerCount).orElse(1));
     List<PlanStep> steps =
         plan.hasStream() || shape.isEmpty()

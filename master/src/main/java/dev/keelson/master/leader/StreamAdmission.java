@@ -57,6 +57,22 @@ final class StreamAdmission {
             .hasSameScript(request, getResumableJob(resumedJobId).getSubmission());
   }
 
+  /** Returns {@code plan} with the sink columns that the resumed job's operators write. */
+  JobPlan adaptSinks(SubmitJobRequest request, JobPlan plan, StreamCheckpoint checkpoint) {
+    return resumesUnchangedScript(request)
+        ? findPlan(getResumableJob(requireNonNull(request.resumeJobId())))
+            .map(
+                previousPlan -> ResumeCompatibility.keepSinkColumns(plan, previousPlan, checkpoint))
+            .orElse(plan)
+        : plan;
+  }
+
+  private Optional<JobPlan> findPlan(JobRecord job) {
+    return Optional.of(job.getSubmission())
+        .filter(Submission::hasPlan)
+        .map(submission -> context.blobs().readBlob(submission.getPlan(), JobPlan.parser()));
+  }
+
   /** Adds {@code lastCheckpoint} to {@code submission}, and returns what the job is to run. */
   ResumedStream addResumedCommit(
       String jobId,
@@ -140,12 +156,7 @@ final class StreamAdmission {
 
   private ResumedStream adaptStream(
       SubmitJobRequest request, JobPlan plan, StreamCheckpoint checkpoint, JobRecord resumed) {
-    Optional<StreamPlan> previousPlan =
-        Optional.of(resumed.getSubmission())
-            .filter(Submission::hasPlan)
-            .map(
-                previous ->
-                    context.blobs().readBlob(previous.getPlan(), JobPlan.parser()).getStream());
+    Optional<StreamPlan> previousPlan = findPlan(resumed).map(JobPlan::getStream);
     ResumedStream stream = new ResumedStream(plan.getStream(), checkpoint);
     if (resumesUnchangedScript(request)) {
       stream = stream.adaptToUnchangedScript(previousPlan);

@@ -24,6 +24,10 @@ final class ChangedTypeRules {
 
   /** Returns whether such an expression precedes {@code operator} in {@code plan}. */
   static boolean mayAffectInput(StreamPlan plan, StatefulOperator operator) {
+    if (plan.getSettings().getMixesTextWithNumbers()) {
+      // The plan has only the converted literal, so any operator may have stored it as text.
+      return true;
+    }
     record Location(int stageId, int nodeIndex) {}
     // A remainder that is now BIGINT moves the cast of a join key, and with it the stored columns.
     boolean isJoin = StatefulOperator.getKind(operator.getId()).equals("join");

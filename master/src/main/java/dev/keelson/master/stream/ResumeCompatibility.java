@@ -30,6 +30,29 @@ public final class ResumeCompatibility {
             && tableIdentities.subList(0, tableIdentities.size() - 1).equals(oldTableIdentities));
   }
 
+  /**
+   * Gives the sinks of an unchanged script the columns of {@code previousPlan} if the job will run
+   * that plan. This version may derive other column types for CREATE TABLE AS.
+   */
+  public static JobPlan keepSinkColumns(
+      JobPlan plan, JobPlan previousPlan, StreamCheckpoint checkpoint) {
+    if (StatefulOperator.listIds(checkpoint)
+        .containsAll(StatefulOperator.listIds(plan.getStream()))) {
+      return plan;
+    }
+    JobPlan.Builder result = plan.toBuilder();
+    for (int index = 0;
+        index < Math.min(plan.getSinksCount(), previousPlan.getSinksCount());
+        index++) {
+      result
+          .getSinksBuilder(index)
+          .getTableBuilder()
+          .clearColumns()
+          .addAllColumns(previousPlan.getSinks(index).getTable().getColumnsList());
+    }
+    return result.build();
+  }
+
   /** Returns why {@code plan} would give wrong results from {@code checkpoint}, if it would. */
   public static Optional<String> findIncompatibility(StreamPlan plan, StreamCheckpoint checkpoint) {
     if (checkpoint.getCheckpointId() == 0) {

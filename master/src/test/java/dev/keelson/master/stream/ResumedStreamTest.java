@@ -7,10 +7,12 @@ import dev.keelson.protocol.control.OperatorSnapshot;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.Fragment;
+import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.protocol.plan.TypeDescriptor;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -70,6 +72,33 @@ final class ResumedStreamTest {
         .isEqualTo(CHECKPOINT);
     assertThatThrownBy(() -> adaptPlan(createPlan(NEW_ID, "cast", 3), Optional.empty()))
         .hasMessageContaining("aggregation with other numeric types");
+  }
+
+  @Test
+  void refusesMatchByPositionIfStateMayHaveTextOrShorterQuotient() {
+    StreamPlan.Builder withText = createPlan(NEW_ID, "cast", 2).toBuilder();
+    withText.getSettingsBuilder().setMixesTextWithNumbers(true);
+
+    for (StreamPlan plan : List.of(withText.build(), createPlan(NEW_ID, "divide", 16))) {
+      assertThatThrownBy(() -> adaptPlan(plan, Optional.empty()))
+          .hasMessageContaining("Cast its inputs to the earlier types");
+    }
+  }
+
+  @Test
+  void keepsSinkColumnsOnlyIfPreviousPlanRuns() {
+    JobPlan.Builder previous = JobPlan.newBuilder().setStream(createPlan(OLD_ID, "divide", 6));
+    previous.addSinksBuilder().getTableBuilder().addColumnsBuilder().getTypeBuilder().setScale(6);
+    JobPlan.Builder plan = JobPlan.newBuilder().setStream(createPlan(NEW_ID, "divide", 16));
+    plan.addSinksBuilder().getTableBuilder().addColumnsBuilder().getTypeBuilder().setScale(16);
+
+    assertThat(
+            ResumeCompatibility.keepSinkColumns(plan.build(), previous.build(), CHECKPOINT)
+                .getSinksList())
+        .isEqualTo(previous.getSinksList());
+    plan.setStream(previous.getStream());
+    assertThat(ResumeCompatibility.keepSinkColumns(plan.build(), previous.build(), CHECKPOINT))
+        .isEqualTo(plan.build());
   }
 
   private static SourceNode.Builder addSource(StreamPlan.Builder plan) {

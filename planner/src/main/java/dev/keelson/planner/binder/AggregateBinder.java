@@ -258,7 +258,8 @@ final class AggregateBinder {
     if (!sortItems.isEmpty()
         && resolved.requiresGroupOrder() == Optionality.FORBIDDEN
         && resolved.getSyntax() != SqlSyntax.ORDERED_FUNCTION) {
-      throw new BindException(function, getName(function) + " does not accept ORDER BY or WITHIN GROUP");
+      throw new BindException(
+          function, getName(function) + " does not accept ORDER BY or WITHIN GROUP");
     }
     List<RexNode> values = new ArrayList<>();
     call.getOperandList().forEach(argument -> values.add(converter.convertExpression(argument)));

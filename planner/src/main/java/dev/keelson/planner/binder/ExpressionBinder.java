@@ -1,9 +1,5 @@
 package dev.keelson.planner.binder;
 
-import java.util.Set;
-import org.apache.calcite.avatica.util.TimeUnit;
-import org.apache.calcite.rex.RexUtil;
-import org.apache.calcite.sql.SqlUtil;
 import dev.keelson.columnar.Cancellation;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.parser.SyntaxNodes;
@@ -14,9 +10,12 @@ import dev.keelson.planner.relational.RexNodes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
+import org.apache.calcite.avatica.util.TimeUnit;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlDataTypeSpec;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -26,6 +25,7 @@ import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.type.SqlTypeName;
 
@@ -150,7 +150,8 @@ final class ExpressionBinder {
     if (name.equalsIgnoreCase("NOW") || CURRENT_TIME_KEYWORD.matcher(name).matches()) {
       scope.context().currentTimeCalls().accept(call);
     }
-    if (call.isA(Set.of(SqlKind.IS_NULL, SqlKind.IS_NOT_NULL)) && call.operand(0).getKind() == SqlKind.ROW) {
+    if (call.isA(Set.of(SqlKind.IS_NULL, SqlKind.IS_NOT_NULL))
+        && call.operand(0).getKind() == SqlKind.ROW) {
       return new BoundValue(bindRowNullTest(call), position);
     }
     if (call.getKind() == SqlKind.DOT) {
@@ -165,7 +166,12 @@ final class ExpressionBinder {
     return RexUtil.composeConjunction(
         ScalarConverter.BUILDER,
         test.<SqlCall>operand(0).getOperandList().stream()
-            .map(field -> converter.convertCall(test.getOperator(), test.getParserPosition(), List.of(bindExpression(field))))
+            .map(
+                field ->
+                    converter.convertCall(
+                        test.getOperator(),
+                        test.getParserPosition(),
+                        List.of(bindExpression(field))))
             .toList());
   }
 
@@ -187,7 +193,8 @@ final class ExpressionBinder {
         if (call.operand(1) instanceof SqlIntervalQualifier fields
             && !Set.of(TimeUnit.SECOND, TimeUnit.MONTH).contains(fields.typeName().getEndUnit())
             && !SqlUtil.isNullLiteral(call.operand(0), false)) {
-          throw BindException.createUnsupported(call, "A cast to an interval type that does not end with SECOND or MONTH");
+          throw BindException.createUnsupported(
+              call, "A cast to an interval type that does not end with SECOND or MONTH");
         }
       }
       default -> {}

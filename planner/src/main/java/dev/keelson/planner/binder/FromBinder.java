@@ -1,7 +1,7 @@
 package dev.keelson.planner.binder;
 
-import dev.keelson.parser.SyntaxOperators;
 import dev.keelson.columnar.DataType;
+import dev.keelson.parser.SyntaxOperators;
 import dev.keelson.planner.expression.TypeMapping;
 import dev.keelson.planner.relational.BoundRelation;
 import java.util.ArrayList;
@@ -124,14 +124,17 @@ record FromBinder(QueryContext context, QueryContext lateralContext) {
     for (SqlNode operand : call.getOperandList()) {
       RexNode collection =
           ExpressionBinder.requireScalar(expressions.bindExpression(operand), "UNNEST");
-      columns.addAll(listElementColumns(collection.getType(), expandsRows, collections.size(), operand));
+      columns.addAll(
+          listElementColumns(collection.getType(), expandsRows, collections.size(), operand));
       collections.add(collection);
     }
-    boolean hasOrdinality = call.getOperator() instanceof SqlUnnestOperator unnest && unnest.withOrdinality;
+    boolean hasOrdinality =
+        call.getOperator() instanceof SqlUnnestOperator unnest && unnest.withOrdinality;
     if (hasOrdinality) {
       columns.add(Column.createField("ORDINALITY", 0, TypeMapping.toCalciteType(DataType.INTEGER)));
     }
-    return BoundQuery.createQuery(new BoundRelation.Unnest(collections, expandsRows, hasOrdinality), columns);
+    return BoundQuery.createQuery(
+        new BoundRelation.Unnest(collections, expandsRows, hasOrdinality), columns);
   }
 
   private static List<Column> listElementColumns(

@@ -131,12 +131,14 @@ final class Grouping {
       boolean isPlainCount =
           aggregation.function().getKind() == SqlKind.COUNT
               && !aggregation.isDistinct()
-              && !aggregation.hasFilter()
               && aggregation.orders().isEmpty();
+      List<RexNode> operands = call.getOperands();
+      int argumentCount = operands.size() - (aggregation.hasFilter() ? 1 : 0);
       if (isPlainCount
-          && call.getOperands().stream()
+          && operands.stream()
+              .limit(argumentCount)
               .allMatch(value -> NotNullAnalysis.isNotNull(value, input))) {
-        call = call.clone(call.getType(), List.of());
+        call = call.clone(call.getType(), operands.subList(argumentCount, operands.size()));
       }
       if (aggregation.function().getKind() == SqlKind.GROUPING
           && (aggregation.hasFilter() || !keys.containsAll(call.getOperands()))) {

@@ -5,6 +5,7 @@ import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.relational.BoundRelation;
 import dev.keelson.planner.relational.Operation;
 import dev.keelson.planner.relational.RexNodes;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -13,6 +14,7 @@ import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.apache.calcite.util.ImmutableBitSet;
 
 /** Proves that an expression is never NULL, so that COUNT of it is COUNT(*). */
@@ -21,6 +23,18 @@ final class NotNullAnalysis {
       Set.of(SqlKind.COUNT, SqlKind.ROW_NUMBER, SqlKind.RANK, SqlKind.DENSE_RANK);
   private static final Set<SqlKind> VALUE_AGGREGATE_KINDS =
       Set.of(SqlKind.SUM, SqlKind.AVG, SqlKind.MIN, SqlKind.MAX);
+
+  /** These give NULL only for a NULL argument. */
+  private static final Set<BuiltInScalar> TOTAL_FUNCTIONS =
+      Set.of(
+          BuiltInScalar.ABS,
+          BuiltInScalar.ROUND,
+          BuiltInScalar.CONCATENATE,
+          BuiltInScalar.UPPER,
+          BuiltInScalar.LOWER,
+          BuiltInScalar.LENGTH,
+          BuiltInScalar.SUBSTRING,
+          BuiltInScalar.REPLACE);
 
   private NotNullAnalysis() {}
 
@@ -39,7 +53,12 @@ final class NotNullAnalysis {
     return switch (call.getKind()) {
       case IS_NULL, IS_NOT_NULL -> true;
       case COALESCE, NVL -> operands.stream().anyMatch(operand -> isNotNull(operand, input));
-      case CAST, PLUS, MINUS, TIMES ->
+      // A comparison of rows is NULL if a field is.
+      case EQUALS, NOT_EQUALS, LESS_THAN, LESS_THAN_OR_EQUAL, GREATER_THAN, GREATER_THAN_OR_EQUAL ->
+          operands.stream()
+              .allMatch(
+                  operand -> SqlTypeUtil.isAtomic(operand.getType()) && isNotNull(operand, input));
+      case CAST, PLUS, MINUS, TIMES, DIVIDE, MOD, MINUS_PREFIX, AND, OR, NOT, FLOOR, CEIL, TRIM ->
           operands.stream().allMatch(operand -> isNotNull(operand, input));
       // The operands are pairs of a condition and a result, then the result of ELSE.
       case CASE ->
@@ -48,7 +67,9 @@ final class NotNullAnalysis {
                   .allMatch(branch -> isNotNull(operands.get(2 * branch + 1), input));
       default ->
           RexNodes.findOperation(call) instanceof Operation.WindowFunction window
-              && COUNTING_KINDS.contains(window.function().getKind());
+              ? COUNTING_KINDS.contains(window.function().getKind())
+              : TOTAL_FUNCTIONS.contains(BuiltInScalar.getBySqlName(call.getOperator().getName()))
+                  && operands.stream().allMatch(operand -> isNotNull(operand, input));
     };
   }
 

@@ -142,7 +142,8 @@ final class CallTranslator {
       case CURRENT_DATE ->
           Expressions.createLiteral(Math.floorDiv(submissionTimeMicros, MICROS_PER_DAY), type);
       case CURRENT_TIME ->
-          Expressions.createLiteral(Math.floorMod(getCurrentMicros(arguments), MICROS_PER_DAY), type);
+          Expressions.createLiteral(
+              Math.floorMod(getCurrentMicros(arguments), MICROS_PER_DAY), type);
       default -> NestedCalls.translateCall(function, type, arguments);
     };
   }
@@ -150,8 +151,11 @@ final class CallTranslator {
   /** The optional argument is the number of fractional digits to keep. */
   private long getCurrentMicros(List<Expression> arguments) {
     long digitCount =
-        arguments.isEmpty() ? SqlTypeSystem.MICROSECOND_PRECISION : arguments.getFirst().getLiteral().getLongValue();
-    long unitMicros = Math.powExact(10L, (int) Math.max(0, SqlTypeSystem.MICROSECOND_PRECISION - digitCount));
+        arguments.isEmpty()
+            ? SqlTypeSystem.MICROSECOND_PRECISION
+            : arguments.getFirst().getLiteral().getLongValue();
+    long unitMicros =
+        Math.powExact(10L, (int) Math.max(0, SqlTypeSystem.MICROSECOND_PRECISION - digitCount));
     return submissionTimeMicros - Math.floorMod(submissionTimeMicros, unitMicros);
   }
 
@@ -162,8 +166,13 @@ final class CallTranslator {
       throw new KeelsonException(
           ErrorCode.INVALID_SQL, "AT TIME ZONE has a DATE; cast it to TIMESTAMP or TIMESTAMP_LTZ");
     }
-    return createCall(BuiltInScalar.TIMEZONE, type, zone, time.getType().equals(Expressions.VARCHAR)
- ? Coercions.castImplicitly(time, TypeCodec.encodeType(DataType.TIMESTAMP)) : time);
+    return createCall(
+        BuiltInScalar.TIMEZONE,
+        type,
+        zone,
+        time.getType().equals(Expressions.VARCHAR)
+            ? Coercions.castImplicitly(time, TypeCodec.encodeType(DataType.TIMESTAMP))
+            : time);
   }
 
   private static Expression extractField(String fieldName, Expression value) {

@@ -18,8 +18,11 @@ public final class CastTargets {
     checkTypeName(type.getTypeNameSpec(), false);
     // BINARY without a length is the unbounded type of Spark and of a column definition.
     return type.getTypeNameSpec() instanceof SqlBasicTypeNameSpec scalar
-            && getTypeName(scalar) == SqlTypeName.BINARY && scalar.getPrecision() < 0
-        ? new SqlDataTypeSpec(new SqlBasicTypeNameSpec(SqlTypeName.VARBINARY, type.getParserPosition()), type.getParserPosition())
+            && getTypeName(scalar) == SqlTypeName.BINARY
+            && scalar.getPrecision() < 0
+        ? new SqlDataTypeSpec(
+            new SqlBasicTypeNameSpec(SqlTypeName.VARBINARY, type.getParserPosition()),
+            type.getParserPosition())
         : type;
   }
 
@@ -46,15 +49,17 @@ public final class CastTargets {
       case SqlBasicTypeNameSpec scalar
           when isNested
               && scalar.getPrecision() >= 0
-              && SqlTypeName.STRING_TYPES.contains(
-                  getTypeName(scalar)) ->
+              && SqlTypeName.STRING_TYPES.contains(getTypeName(scalar)) ->
           throw Signatures.createError(
               name.getParserPos(), "A length is not supported inside an ARRAY, MAP or ROW");
       case SqlBasicTypeNameSpec scalar
-          when isNested && SqlTypeSystem.hasFractionalSeconds(getTypeName(scalar))
-              && scalar.getPrecision() >= 0 && scalar.getPrecision() < SqlTypeSystem.MICROSECOND_PRECISION ->
+          when isNested
+              && SqlTypeSystem.hasFractionalSeconds(getTypeName(scalar))
+              && scalar.getPrecision() >= 0
+              && scalar.getPrecision() < SqlTypeSystem.MICROSECOND_PRECISION ->
           throw Signatures.createError(
-              name.getParserPos(), "A precision below 6 is not supported inside an ARRAY, MAP or ROW");
+              name.getParserPos(),
+              "A precision below 6 is not supported inside an ARRAY, MAP or ROW");
       case SqlBasicTypeNameSpec scalar when getTypeName(scalar) == SqlTypeName.ANY ->
           throw Signatures.createError(name.getParserPos(), "Type ANY is not supported");
       default -> {}

@@ -26,8 +26,10 @@ final class CastTranslator {
       return Coercions.castImplicitly(value, type);
     }
     // A DECIMAL quotient is computed in the target type, so it is rounded only once.
-    if (cast.getKind() == SqlKind.CAST && Expressions.isCall(value, BuiltInScalar.DIVIDE)
-        && Expressions.getTypeKind(value.getType()) == TypeKind.DECIMAL && Expressions.getTypeKind(type) == TypeKind.DECIMAL) {
+    if (cast.getKind() == SqlKind.CAST
+        && Expressions.isCall(value, BuiltInScalar.DIVIDE)
+        && Expressions.getTypeKind(value.getType()) == TypeKind.DECIMAL
+        && Expressions.getTypeKind(type) == TypeKind.DECIMAL) {
       return value.toBuilder().setType(type).build();
     }
     // PostgreSQL ignores an offset in the text of a TIMESTAMP and Spark applies it. A second,
@@ -41,19 +43,26 @@ final class CastTranslator {
       return applyPrecision(cast, createCall(BuiltInScalar.TRY_CAST, type, value));
     }
     Expression text =
-        textType.equals(value.getType()) ? value : createCall(BuiltInScalar.TRY_CAST, textType, value);
+        textType.equals(value.getType())
+            ? value
+            : createCall(BuiltInScalar.TRY_CAST, textType, value);
     return applyPrecision(cast, createCall(BuiltInScalar.TRY_EXACT_CAST, type, text));
   }
 
   /** Returns {@code target} with VARCHAR for each TIMESTAMP that is text in {@code source}. */
   private static TypeDescriptor keepTimestampText(TypeDescriptor source, TypeDescriptor target) {
-    if (source.equals(Expressions.VARCHAR) && Expressions.getTypeKind(target) == TypeKind.TIMESTAMP) {
+    if (source.equals(Expressions.VARCHAR)
+        && Expressions.getTypeKind(target) == TypeKind.TIMESTAMP) {
       return source;
     }
     TypeDescriptor.Builder type = target.toBuilder();
-    for (int index = 0; index < Math.min(source.getFieldsCount(), target.getFieldsCount()); index++) {
+    for (int index = 0;
+        index < Math.min(source.getFieldsCount(), target.getFieldsCount());
+        index++) {
       type.getFieldsBuilder(index)
-          .setType(keepTimestampText(source.getFields(index).getType(), target.getFields(index).getType()));
+          .setType(
+              keepTimestampText(
+                  source.getFields(index).getType(), target.getFields(index).getType()));
     }
     return type.build();
   }

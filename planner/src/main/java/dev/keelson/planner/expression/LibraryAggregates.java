@@ -1,9 +1,5 @@
 package dev.keelson.planner.expression;
 
-import org.apache.calcite.sql.SqlCallBinding;
-import org.apache.calcite.sql.fun.SqlSumAggFunction;
-import org.apache.calcite.sql.fun.SqlAvgAggFunction;
-import org.apache.calcite.sql.type.SqlTypeUtil;
 import dev.keelson.columnar.DataType;
 import dev.keelson.spi.function.BuiltInAggregate;
 import dev.keelson.spi.function.FunctionDeclaration;
@@ -14,13 +10,17 @@ import java.util.Locale;
 import org.apache.calcite.sql.SqlAggFunction;
 import org.apache.calcite.sql.SqlBasicCall;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlCallBinding;
 import org.apache.calcite.sql.SqlFunctionCategory;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlOperator;
+import org.apache.calcite.sql.fun.SqlAvgAggFunction;
+import org.apache.calcite.sql.fun.SqlSumAggFunction;
 import org.apache.calcite.sql.type.OperandTypes;
 import org.apache.calcite.sql.type.SqlOperandTypeChecker;
 import org.apache.calcite.sql.type.SqlReturnTypeInference;
+import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.apache.calcite.sql.util.SqlBasicVisitor;
 import org.apache.calcite.util.Optionality;
 import org.jspecify.annotations.Nullable;
@@ -86,7 +86,8 @@ public final class LibraryAggregates {
 
     @Override
     public boolean checkOperandTypes(SqlCallBinding binding, boolean throwsOnFailure) {
-      return SqlTypeUtil.isInterval(binding.getOperandType(0)) || super.checkOperandTypes(binding, throwsOnFailure);
+      return SqlTypeUtil.isInterval(binding.getOperandType(0))
+          || super.checkOperandTypes(binding, throwsOnFailure);
     }
   }
 
@@ -97,7 +98,8 @@ public final class LibraryAggregates {
 
     @Override
     public boolean checkOperandTypes(SqlCallBinding binding, boolean throwsOnFailure) {
-      return SqlTypeUtil.isInterval(binding.getOperandType(0)) || super.checkOperandTypes(binding, throwsOnFailure);
+      return SqlTypeUtil.isInterval(binding.getOperandType(0))
+          || super.checkOperandTypes(binding, throwsOnFailure);
     }
   }
 

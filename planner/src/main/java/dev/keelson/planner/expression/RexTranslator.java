@@ -12,6 +12,7 @@ import dev.keelson.protocol.plan.Expression;
 import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.rex.RexCall;
@@ -23,6 +24,7 @@ import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlTableFunction;
 import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.sql.type.SqlTypeUtil;
 
 /** Translates the expressions of one query, and refuses those that no kernel implements. */
 public final class RexTranslator {
@@ -37,11 +39,15 @@ public final class RexTranslator {
   /** An allowance for the cast of each argument. */
   private static final int MAX_CAST_BYTES = 256;
 
+  private static final Set<SqlKind> SELECTION_KINDS =
+      Set.of(SqlKind.CASE, SqlKind.COALESCE, SqlKind.NVL, SqlKind.LEAST, SqlKind.GREATEST);
+
   private record TranslatedCall(Expression expression, SqlParserPos position) {}
 
   private final QueryText query;
   private final CallTranslator callTranslator;
   private final ClassLoader userClassLoader;
+  private boolean mixesTextWithNumbers;
 
   public RexTranslator(QueryText query, long submissionTimeMicros, ClassLoader userClassLoader) {
     this.query = query;
@@ -71,6 +77,19 @@ public final class RexTranslator {
       throw e;
     }
     return expression;
+  }
+
+  /**
+   * Returns whether a translated expression has a number as the common type of text and numbers.
+   */
+  public boolean mixesTextWithNumbers() {
+    return mixesTextWithNumbers;
+  }
+
+  private static boolean hasTextBranch(RexCall call) {
+    return (ExactRexBuilder.isImplicitCast(call) || call.isA(SELECTION_KINDS))
+        && call.getOperands().stream()
+            .anyMatch(operand -> SqlTypeUtil.isCharacter(operand.getType()));
   }
 
   /** Runs {@code action}, and adds {@code position} to an error that has none. */
@@ -126,6 +145,7 @@ public final class RexTranslator {
               scope,
               calls);
       case RexCall call -> {
+        mixesTextWithNumbers |= SqlTypeUtil.isNumeric(call.getType()) && hasTextBranch(call);
         List<Expression> arguments = new ArrayList<>();
         for (RexNode operand : call.getOperands()) {
           // A comparison needs no common type, to which a conversion could fail.

@@ -8,7 +8,6 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.execution.stream.SourceFilter;
 import dev.keelson.planner.ScriptRequest;
-import dev.keelson.planner.SqlException;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
@@ -24,6 +23,7 @@ import dev.keelson.planner.script.Token;
 import dev.keelson.planner.sql.Catalog;
 import dev.keelson.planner.sql.QueryCompiler;
 import dev.keelson.planner.sql.Relation.View;
+import dev.keelson.planner.sql.StreamFindings;
 import dev.keelson.planner.stage.RemainingPlan;
 import dev.keelson.planner.stage.StageProfiles;
 import dev.keelson.planner.stream.StreamPlanner;
@@ -66,8 +66,7 @@ public final class JobCompiler {
   private final StaleReadCheck staleReads = new StaleReadCheck(scanSources);
   private final ScriptOptions options = new ScriptOptions();
 
-  /** The errors to report if the job turns out to be a stream job. */
-  private final List<SqlException> streamErrors = new ArrayList<>();
+  private final StreamFindings streamFindings = new StreamFindings();
 
   private @Nullable Token analyzedStatement;
 
@@ -183,7 +182,7 @@ public final class JobCompiler {
 
   private View compileQuery(QueryText query, String name) {
     return QueryCompiler.compileQuery(
-        query, name, catalog, request.submissionTimeMicros(), streamErrors::add);
+        query, name, catalog, request.submissionTimeMicros(), streamFindings);
   }
 
   /** Compiles the query of a statement that returns or writes rows. */
@@ -317,9 +316,11 @@ public final class JobCompiler {
       StreamPlanner planner =
           new StreamPlanner(
               plan, scanSources, splits, settings.getOptionsMap(), addDeadLetterSink());
-      return job.setStream(planner.planStream(request.resumedOperatorIds()))
-          .addAllSinks(outputs.getSinks())
-          .build();
+      job.setStream(planner.planStream(request.resumedOperatorIds()));
+      job.getStreamBuilder()
+          .getSettingsBuilder()
+          .setMixesTextWithNumbers(streamFindings.mixesTextWithNumbers());
+      return job.addAllSinks(outputs.getSinks()).build();
     }
     ReadSets readSets = new ReadSets(plan, scanSources);
     for (SinkDefinition sink : outputs.getSinks()) {
@@ -373,7 +374,7 @@ public final class JobCompiler {
       tables.forEach(table -> checks.add(table::validateUse));
     }
     if (isStream) {
-      for (KeelsonException error : streamErrors) {
+      for (KeelsonException error : streamFindings.getErrors()) {
         checks.add(
             () -> {
               throw error;

@@ -89,13 +89,18 @@ final class Table implements Relation {
     decimalWithoutPrecision = typeName;
   }
 
-  /** PostgreSQL's NUMERIC keeps any fraction, but a text reader rounds to the default scale of 0. */
+  /**
+   * PostgreSQL's NUMERIC keeps any fraction, but a text reader rounds to the default scale of 0.
+   */
   private void validateDecimalScale() {
-    boolean isText = hasConnector("kafka") || Set.of("csv", "json").contains(definition.getOptionsOrDefault("format", ""));
+    boolean isText =
+        hasConnector("kafka")
+            || Set.of("csv", "json").contains(definition.getOptionsOrDefault("format", ""));
     if (decimalWithoutPrecision != null && isText) {
       throw decimalWithoutPrecision.createError(
           ErrorCode.UNSUPPORTED,
-          "%s without a precision would round each value to an integer; declare DECIMAL(precision, scale)".formatted(decimalWithoutPrecision.value()));
+          "%s without a precision would round each value to an integer; declare DECIMAL(precision, scale)"
+              .formatted(decimalWithoutPrecision.value()));
     }
   }
 

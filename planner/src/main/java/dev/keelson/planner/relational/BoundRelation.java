@@ -67,7 +67,8 @@ public sealed interface BoundRelation {
   }
 
   /** The elements of arrays, of maps or of a table function's result, side by side. */
-  record Unnest(List<RexNode> collections, boolean expandsRows, boolean hasOrdinality) implements BoundRelation {}
+  record Unnest(List<RexNode> collections, boolean expandsRows, boolean hasOrdinality)
+      implements BoundRelation {}
 
   /** TUMBLE, HOP or SESSION. {@code intervals} are the function's last arguments. */
   record TimeWindows(

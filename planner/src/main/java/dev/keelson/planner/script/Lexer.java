@@ -105,7 +105,9 @@ final class Lexer {
     }
     countOperator(text);
     // Most tokens of a long VALUES list are symbols, so they share their strings.
-    return isWordPart(first) ? consumeToken(Kind.WORD, text, text, end) : consumeToken(Kind.SYMBOL, text.intern(), text.intern(), end);
+    return isWordPart(first)
+        ? consumeToken(Kind.WORD, text, text, end)
+        : consumeToken(Kind.SYMBOL, text.intern(), text.intern(), end);
   }
 
   private void validateHints(String comment) {

@@ -1,11 +1,11 @@
 package dev.keelson.planner.script;
 
-import java.util.Arrays;
-import java.util.regex.Pattern;
-import java.util.regex.MatchResult;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.planner.SqlException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A query as text for the query parser, with the way back to the script's positions. */
@@ -21,7 +21,8 @@ public final class QueryText {
 
   /** Creates a query from tokens of which the first is no white space or comment. */
   QueryText(List<Token> tokens) {
-    int tokenCount = (int) tokens.stream().filter(token -> token.kind() != Token.Kind.TRIVIA).count();
+    int tokenCount =
+        (int) tokens.stream().filter(token -> token.kind() != Token.Kind.TRIVIA).count();
     sqlOffsets = new int[tokenCount];
     scriptLines = new int[tokenCount];
     scriptColumns = new int[tokenCount];
@@ -50,7 +51,13 @@ public final class QueryText {
       String reason,
       @Nullable Throwable cause) {
     int lineStart =
-        LINE_BREAK.matcher(sql).results().limit(Math.max(0, queryLine - 1)).mapToInt(MatchResult::end).max().orElse(0);
+        LINE_BREAK
+            .matcher(sql)
+            .results()
+            .limit(Math.max(0, queryLine - 1))
+            .mapToInt(MatchResult::end)
+            .max()
+            .orElse(0);
     int searchResult = Arrays.binarySearch(sqlOffsets, lineStart + Math.max(0, queryColumn - 1));
     int index = searchResult >= 0 ? searchResult : -searchResult - 2;
     return new SqlException(errorCode, scriptLines[index], scriptColumns[index], reason, cause);

@@ -1,8 +1,8 @@
 package dev.keelson.planner.script;
 
-import java.util.Optional;
 import dev.keelson.protocol.plan.TableDefinition;
 import java.util.List;
+import java.util.Optional;
 
 /** A statement of a script. Queries are not yet parsed. */
 public sealed interface Statement {
@@ -20,7 +20,11 @@ public sealed interface Statement {
   record SetOption(Token subject, String value) implements Statement {}
 
   /** {@code CREATE TABLE}, which declares a table for this script and changes no data. */
-  record CreateTable(Token subject, ConflictPolicy conflictPolicy, TableDefinition table, Optional<Token> decimalWithoutPrecision)
+  record CreateTable(
+      Token subject,
+      ConflictPolicy conflictPolicy,
+      TableDefinition table,
+      Optional<Token> decimalWithoutPrecision)
       implements Statement {}
 
   /** {@code CREATE [OR REPLACE] TABLE ... AS}. */

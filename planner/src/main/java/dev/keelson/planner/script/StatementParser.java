@@ -102,8 +102,7 @@ public final class StatementParser {
     if (cursor.accept("TABLE")) {
       ConflictPolicy policy = parseConflictPolicy(isReplacing);
       Token name = cursor.readIdentifier();
-      Statement.CreateTable declaration =
-          new TableParser(cursor).parseTable(name, policy);
+      Statement.CreateTable declaration = new TableParser(cursor).parseTable(name, policy);
       return cursor.accept("AS")
           ? new Statement.CreateTableAs(declaration, cursor.readQuery())
           : declaration;

@@ -30,7 +30,6 @@ public record Token(Kind kind, String value, String sqlText, int line, int colum
     return (kind == Kind.WORD || kind == Kind.SYMBOL) && value.equalsIgnoreCase(text);
   }
 
-
   public SqlException createError(ErrorCode errorCode, String reason) {
     return new SqlException(errorCode, line, column, reason, null);
   }

@@ -17,7 +17,6 @@ import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.script.QueryText;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.apache.calcite.runtime.CalciteContextException;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlNode;
@@ -34,28 +33,26 @@ public final class QueryCompiler {
     this.query = query;
   }
 
-  /**
-   * Compiles {@code query}. Its new nodes get {@code name}.
-   *
-   * @param streamErrors receives an error if the query is valid only in a batch job
-   */
+  /** Compiles {@code query}. Its new nodes get {@code name}. */
   public static Relation.View compileQuery(
       QueryText query,
       String name,
       Catalog catalog,
       long submissionTimeMicros,
-      Consumer<SqlException> streamErrors) {
+      StreamFindings streamFindings) {
     List<SqlCall> currentTimeCalls = new ArrayList<>();
-    RelTranslator translator =
-        new RelTranslator(
-            catalog, new RexTranslator(query, submissionTimeMicros, catalog.getUserClassLoader()));
+    RexTranslator expressions =
+        new RexTranslator(query, submissionTimeMicros, catalog.getUserClassLoader());
+    RelTranslator translator = new RelTranslator(catalog, expressions);
     try {
-      BoundQuery bound = QueryBinder.bindStatement(parseQuery(query), catalog, currentTimeCalls::add);
+      BoundQuery bound =
+          QueryBinder.bindStatement(parseQuery(query), catalog, currentTimeCalls::add);
       if (!currentTimeCalls.isEmpty()) {
-        streamErrors.accept(
+        streamFindings.errors.add(
             new QueryCompiler(query).createCurrentTimeError(currentTimeCalls.getFirst()));
       }
       LogicalNode node = translator.translateQuery(bound.relation(), name);
+      streamFindings.mixesTextWithNumbers |= expressions.mixesTextWithNumbers();
       return new Relation.View(
           bound.columns().stream()
               .map(column -> new Field(column.name(), TypeMapping.toDataType(column.getType())))

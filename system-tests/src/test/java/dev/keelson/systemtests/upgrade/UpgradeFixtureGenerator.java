@@ -117,8 +117,10 @@ final class UpgradeFixtureGenerator {
           }
           assertThat(client.getJob(jobId).state()).isEqualTo(state);
         });
-    // f316c2a discards the plan of a stopped job, but a later version that replays the stop from the
-    // log keeps it. These jobs cause a snapshot, so that the stopped jobs resume without their plans.
+    // f316c2a discards the plan of a stopped job, but a later version that replays the stop from
+    // the
+    // log keeps it. These jobs cause a snapshot, so that the stopped jobs resume without their
+    // plans.
     for (int index = 0; index < SNAPSHOT_INTERVAL_ENTRIES; index++) {
       new JobRunner(client).runQuery("SELECT 1");
     }

@@ -1,9 +1,5 @@
 package dev.keelson.execution.expression.function;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.regex.Pattern;
-import java.time.YearMonth;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
@@ -12,6 +8,7 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
+import java.time.YearMonth;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -20,9 +17,12 @@ import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 
 /** Compiles the patterns with which timestamps are formatted and parsed. Names are English. */
 final class DateTimeFormats {
@@ -94,7 +94,8 @@ final class DateTimeFormats {
     return finishFormatter(builder);
   }
 
-  private static void appendToken(DateTimeFormatterBuilder builder, List<String> token, String spelling) {
+  private static void appendToken(
+      DateTimeFormatterBuilder builder, List<String> token, String spelling) {
     String pattern = token.getLast();
     switch (token.getFirst()) {
       case "YY" -> builder.appendValueReduced(ChronoField.YEAR, 2, 2, MIN_TWO_DIGIT_YEAR);
@@ -107,7 +108,8 @@ final class DateTimeFormats {
   }
 
   /** The names have the letter case of {@code spelling}: MON gives FEB, and Mon gives Feb. */
-  private static void appendNames(DateTimeFormatterBuilder builder, ChronoField field, String pattern, String spelling) {
+  private static void appendNames(
+      DateTimeFormatterBuilder builder, ChronoField field, String pattern, String spelling) {
     DateTimeFormatter formatter = DateTimeFormatter.ofPattern(pattern, Locale.US);
     Map<Long, String> names = new HashMap<>();
     for (long value = field.range().getMinimum(); value <= field.range().getMaximum(); value++) {
@@ -122,7 +124,10 @@ final class DateTimeFormats {
     builder.appendText(field, names);
   }
 
-  /** Compiles a Java pattern if it has {@code yy} and a month in Java's form, and otherwise a template. */
+  /**
+   * Compiles a Java pattern if it has {@code yy} and a month in Java's form, and otherwise a
+   * template.
+   */
   static DateTimeFormatter compileEither(String pattern) {
     return pattern.contains("yy") && JAVA_MONTH.matcher(pattern).find()
         ? compileJavaPattern(pattern)
@@ -142,16 +147,15 @@ final class DateTimeFormats {
     }
     ZoneId zone = Objects.requireNonNullElse(parsed.query(TemporalQueries.zone()), ZoneOffset.UTC);
     Instant instant =
-        getDate(parsed)
-            .atTime(time == null ? LocalTime.MIDNIGHT : time)
-            .atZone(zone)
-            .toInstant();
+        getDate(parsed).atTime(time == null ? LocalTime.MIDNIGHT : time).atZone(zone).toInstant();
     return ColumnValues.encodeLong(DataType.TIMESTAMP_TZ, instant);
   }
 
   /** A month without a day stands for its first day. */
   private static LocalDate getDate(TemporalAccessor parsed) {
-    return parsed.isSupported(ChronoField.DAY_OF_MONTH) ? LocalDate.from(parsed) : YearMonth.from(parsed).atDay(1);
+    return parsed.isSupported(ChronoField.DAY_OF_MONTH)
+        ? LocalDate.from(parsed)
+        : YearMonth.from(parsed).atDay(1);
   }
 
   private static List<String> findToken(String template, int position) {
