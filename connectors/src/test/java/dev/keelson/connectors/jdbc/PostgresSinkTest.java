@@ -90,6 +90,23 @@ class PostgresSinkTest extends SinkContract {
   }
 
   @Test
+  void reusesConnectionUnlessItHasEndedOrItsRoleHasChanged() throws SQLException {
+    execute(
+        "CREATE TABLE %s (id bigint, name text, pid int DEFAULT pg_backend_pid(), memory text DEFAULT current_setting('work_mem'))");
+    for (long id = 0; id < 10; id++) {
+      tables.writeRows(table, Mode.APPEND, List.of(createRow(id, "reused")));
+    }
+    assertThat(execute("SELECT DISTINCT pid FROM %s")).hasSizeLessThan(10);
+
+    execute("SELECT pg_terminate_backend(pid) FROM %s");
+    tables.writeRows(table, Mode.APPEND, List.of(createRow(10L, "reconnected")));
+    execute("ALTER ROLE CURRENT_USER SET work_mem = '5MB'");
+    tables.writeRows(table, Mode.APPEND, List.of(createRow(11L, "altered")));
+
+    assertThat(execute("SELECT memory FROM %s WHERE id = 11")).containsExactly(List.of("5MB"));
+  }
+
+  @Test
   void writesEveryScalarType() throws SQLException {
     List<List<Object>> rows = new RandomRows(1).createRows(RandomRows.SCALAR_COLUMNS, 500);
 

@@ -1,7 +1,5 @@
 package dev.keelson.connectors.jdbc.metadata;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.spi.TableOptions;
@@ -53,9 +51,11 @@ public final class PostgresDatabase {
   }
 
   public Connection openConnection() throws SQLException {
-    Connection connection = requireNonNull(new Driver().connect(url, properties));
-    connection.setAutoCommit(false);
-    return connection;
+    return new ConnectionPool.Login(url, properties).openConnection();
+  }
+
+  public ConnectionPool.Lease acquireConnection() throws SQLException {
+    return ConnectionPool.acquireConnection(new ConnectionPool.Login(url, properties));
   }
 
   /** Reads metadata within one transaction. */
@@ -64,13 +64,14 @@ public final class PostgresDatabase {
     T execute(SqlSession session) throws SQLException;
   }
 
-  /** Runs {@code query} on a new connection. Errors name {@code operation}, such as "read T". */
+  /** Runs {@code query} on a pooled connection. Errors name {@code operation}, such as "read T". */
   public <T> T runQuery(String operation, Query<T> query) {
-    try (Connection connection = openConnection()) {
-      SqlSession session = new SqlSession(connection);
+    try (ConnectionPool.Lease lease = acquireConnection()) {
+      SqlSession session = new SqlSession(lease.getConnection());
       session.beginTransaction("ISOLATION LEVEL READ COMMITTED, READ ONLY");
       T result = query.execute(session);
-      connection.commit();
+      session.connection().commit();
+      lease.releaseConnection();
       return result;
     } catch (SQLException e) {
       throw translateFailure(operation, e);

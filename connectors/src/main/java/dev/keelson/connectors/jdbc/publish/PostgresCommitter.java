@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.jdbc.metadata.ConnectionPool;
 import dev.keelson.connectors.jdbc.metadata.PostgresDatabase;
 import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
 import dev.keelson.connectors.jdbc.metadata.SqlSession;
@@ -43,7 +44,7 @@ public final class PostgresCommitter implements SinkCommitter {
   private final PostgresSinkDefinition sink;
   private final FencingToken token;
   private final String sessionNamePrefix;
-  private @Nullable Connection connection;
+  private ConnectionPool.@Nullable Lease lease;
 
   @FunctionalInterface
   private interface TransactionBody {
@@ -133,17 +134,12 @@ public final class PostgresCommitter implements SinkCommitter {
     }
   }
 
-  /** Closing the connection also rolls back its transaction. */
   @Override
   public void close() {
-    try {
-      if (connection != null) {
-        connection.close();
-      }
-    } catch (SQLException e) {
-      LOGGER.warn("Cannot close the connection to {}", sink.database(), e);
+    if (lease != null) {
+      lease.releaseConnection();
+      lease = null;
     }
-    connection = null;
   }
 
   private void applyCommit(
@@ -211,11 +207,12 @@ public final class PostgresCommitter implements SinkCommitter {
   }
 
   private void runTransaction(TransactionBody body) {
+    boolean hasEnded = false;
     try {
-      if (connection == null) {
-        connection = sink.database().openConnection();
+      if (lease == null) {
+        lease = sink.database().acquireConnection();
       }
-      SqlSession session = new SqlSession(connection);
+      SqlSession session = new SqlSession(lease.getConnection());
       configureTransaction(session);
       TargetTable target = new TargetTable(session, sink);
       lockTable(session, target.getQualifiedName().hashCode());
@@ -224,12 +221,14 @@ public final class PostgresCommitter implements SinkCommitter {
       } else {
         session.connection().rollback();
       }
+      hasEnded = true;
     } catch (SQLException e) {
-      close();
       throw PostgresDatabase.translateFailure("write " + sink.getTableIdentity(), e);
-    } catch (RuntimeException e) {
-      close();
-      throw e;
+    } finally {
+      if (!hasEnded && lease != null) {
+        lease.close();
+        lease = null;
+      }
     }
   }
 
