@@ -106,9 +106,10 @@ public record SqlSession(Connection connection) {
   public boolean tableExists(String qualifiedName) throws SQLException {
     return queryBoolean(
         """
-      SELECT EXISTS (SELECT FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace, parse_ident(?) parts
-                     WHERE nspname = CAST(parts[1] AS name) AND relname = CAST(parts[2] AS name))
+      SELECT EXISTS (SELECT FROM pg_class WHERE relname = CAST((parse_ident(?))[2] AS name)
+                     AND relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = CAST((parse_ident(?))[1] AS name)))
       """,
+        qualifiedName,
         qualifiedName);
   }
 }

@@ -51,9 +51,15 @@ final class RowStatements {
     RowBatch noRows = RowBatches.createEmpty(Lists.transform(sink.columns(), Field::type));
     insertRows(noRows);
     SideEffectChecks checks = new SideEffectChecks(session, sink, qualifiedName);
+    if (isUpsert) {
+      checks.checkKeyEquality(keys);
+    }
+    if (!checks.mayHaveSideEffects()) {
+      return;
+    }
     checks.checkInserts();
     if (isUpsert) {
-      checks.checkUpserts(keys, updatedColumns);
+      checks.checkUpserts(updatedColumns);
       // Only a stream job retracts keys.
       if (isStream) {
         checks.checkDeletes();

@@ -9,9 +9,24 @@ import dev.keelson.connectors.jdbc.metadata.TableName;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 
 /** Refuses writes that would change another table, or treat two keys of the job as one. */
 record SideEffectChecks(SqlSession session, PostgresSinkDefinition sink, String qualifiedName) {
+  private static final Set<String> UNCOLLATED_TYPES =
+      Set.of("smallint", "integer", "bigint", "date");
+
+  /**
+   * Returns false for an ordinary table without rules, child tables and triggers. A foreign key
+   * that references the table is a trigger too. The server plans this query much faster than those
+   * of the checks that it replaces.
+   */
+  boolean mayHaveSideEffects() throws SQLException {
+    return session.queryBoolean(
+        "SELECT relkind <> 'r' OR relhasrules OR relhassubclass OR relhastriggers FROM pg_class WHERE oid = CAST(? AS regclass)",
+        qualifiedName);
+  }
+
   /** Throws if a rule would store the rows in another table, or discard them. */
   void checkInserts() throws SQLException {
     refuseIfFound(
@@ -36,8 +51,7 @@ record SideEffectChecks(SqlSession session, PostgresSinkDefinition sink, String 
   }
 
   /** Throws if an upsert of {@code updatedColumns} can change a row that has another key. */
-  void checkUpserts(List<TargetColumn> keys, List<TargetColumn> updatedColumns)
-      throws SQLException {
+  void checkUpserts(List<TargetColumn> updatedColumns) throws SQLException {
     checkInheritance();
     refuseIfFound(
         "is referenced by the foreign key %s, whose ON UPDATE action would change that table; make it NO ACTION, or write to another table",
@@ -48,6 +62,13 @@ record SideEffectChecks(SqlSession session, PostgresSinkDefinition sink, String 
           AND attname IN (SELECT (parse_ident(name))[1] FROM unnest(CAST(? AS text[])) name)
         """,
         (Object) listNames(updatedColumns));
+  }
+
+  /** Throws if the table treats different values of {@code keys} as equal. */
+  void checkKeyEquality(List<TargetColumn> keys) throws SQLException {
+    if (keys.stream().allMatch(key -> UNCOLLATED_TYPES.contains(key.storedType()))) {
+      return;
+    }
     refuseIfFound(
         "treats different strings in the key column %s as equal, so their rows would overwrite each other; use the type text with a deterministic collation",
         """
