@@ -1,5 +1,6 @@
 package dev.keelson.connectors.delta.metadata;
 
+import com.google.common.collect.Lists;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.MemoryReservation;
@@ -7,6 +8,8 @@ import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.formats.parquet.ParquetFormat;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.storage.ObjectMetadata;
+import dev.keelson.storage.ObjectUris;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -137,6 +140,7 @@ public final class DeltaLog implements AutoCloseable {
     if (!candidates.isEmpty()) {
       applyCheckpoint(candidates.getLast());
     }
+    replayListedCommits(logFiles);
     replayCommits();
     if (lastCommit == null && snapshot.exists()) {
       lastCommit = files.readCommit(snapshot.getVersion()).orElse(null);
@@ -156,6 +160,22 @@ public final class DeltaLog implements AutoCloseable {
           ErrorCode.MALFORMED_INPUT,
           "The Delta log has %s but lacks %s"
               .formatted(file.uri(), files.getCommitUri(snapshot.getVersion() + 1)));
+    }
+  }
+
+  /** The listing has the metadata of these files, which spares one request for each of them. */
+  private void replayListedCommits(List<ObjectMetadata> logFiles) {
+    List<ObjectMetadata> commits = new ArrayList<>();
+    for (ObjectMetadata file : logFiles) {
+      if (file.uri().equals(files.getCommitUri(snapshot.getVersion() + 1 + commits.size()))) {
+        commits.add(file);
+      }
+    }
+    // Reading a small file from a file system takes less time than starting a thread for it.
+    int concurrency = ObjectUris.isFileUri(tableUri) ? 1 : MAX_READ_AHEAD_COUNT;
+    for (List<ObjectMetadata> group : Lists.partition(commits, concurrency)) {
+      ParallelRequests.mapInParallel(group, file -> CommitFile.readCommit(files.store(), file))
+          .forEach(this::applyCommit);
     }
   }
 
