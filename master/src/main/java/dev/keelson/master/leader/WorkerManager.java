@@ -1,5 +1,6 @@
 package dev.keelson.master.leader;
 
+import com.google.common.collect.Sets;
 import dev.keelson.api.client.NodeStatus;
 import dev.keelson.master.commit.CommitCoordinator;
 import dev.keelson.master.membership.Member;
@@ -17,8 +18,11 @@ import dev.keelson.protocol.control.StreamReport;
 import dev.keelson.protocol.control.WorkerDescriptor;
 import dev.keelson.protocol.control.WorkerMessage;
 import dev.keelson.protocol.control.WorkerState;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -41,6 +45,8 @@ public final class WorkerManager {
   private final Consumer<List<String>> endedJobListener;
   private final BiConsumer<WorkerDescriptor, Runnable> exitProbe;
   private final TableCopyTracker tableCopies;
+  // The ALIVE workers that the stream and commit coordinators already treat as SUSPECT.
+  private final Set<String> silentWorkerIds = new HashSet<>();
   private long nextTickMillis;
 
   WorkerManager(
@@ -125,6 +131,7 @@ public final class WorkerManager {
       return;
     }
     Member member = registered.get();
+    silentWorkerIds.remove(worker.getWorkerId());
     tableCopies.abandonCopies(worker.getWorkerId());
     if (previous.isPresent()) {
       boolean hasRestarted =
@@ -192,8 +199,24 @@ public final class WorkerManager {
     if (nowMillis >= nextTickMillis) {
       nextTickMillis = nowMillis + Membership.TICK_INTERVAL_MILLIS / 2;
       membership.advanceTime(nowMillis).forEach(this::applyChange);
+      updateSilentWorkers();
     }
     sessions.broadcastDirectoryChanges(nowMillis);
+  }
+
+  private void updateSilentWorkers() {
+    Set<String> currentIds = new LinkedHashSet<>(membership.listSilentWorkerIds());
+    Sets.difference(silentWorkerIds, currentIds)
+        .forEach(workerId -> notifyCoordinators(workerId, WorkerState.ALIVE));
+    Sets.difference(currentIds, silentWorkerIds)
+        .forEach(workerId -> notifyCoordinators(workerId, WorkerState.SUSPECT));
+    silentWorkerIds.clear();
+    silentWorkerIds.addAll(currentIds);
+  }
+
+  private void notifyCoordinators(String workerId, WorkerState workerState) {
+    streamLoop.execute(() -> commits.handleWorkerState(workerId, workerState));
+    coordinator.handleWorkerState(workerId, workerState, loop.getNowMillis());
   }
 
   private void applyChange(Member member) {
@@ -209,8 +232,8 @@ public final class WorkerManager {
     }
     sessions.addDirectoryChange(member);
     scheduler.updateWorker(member);
-    streamLoop.execute(() -> commits.handleWorkerState(member.getWorkerId(), member.state()));
-    coordinator.handleWorkerState(member.getWorkerId(), member.state(), loop.getNowMillis());
+    silentWorkerIds.remove(member.getWorkerId());
+    notifyCoordinators(member.getWorkerId(), member.state());
   }
 
   private void recordEvent(Member member, String level, String predicate) {

@@ -151,6 +151,17 @@ public final class Membership {
     return entries.values().stream().map(entry -> entry.member).toList();
   }
 
+  /** Returns the ALIVE workers that have been silent for longer than the relocation timeout. */
+  public List<String> listSilentWorkerIds() {
+    return entries.values().stream()
+        .filter(
+            entry ->
+                runningMillis - entry.lastContactMillis > settings.getRelocationTimeoutMillis())
+        .filter(entry -> entry.member.state() == WorkerState.ALIVE)
+        .map(entry -> entry.member.getWorkerId())
+        .toList();
+  }
+
   public Optional<Member> findMember(String workerId) {
     return Optional.ofNullable(entries.get(workerId)).map(entry -> entry.member);
   }

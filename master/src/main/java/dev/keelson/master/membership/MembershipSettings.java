@@ -15,4 +15,13 @@ public record MembershipSettings(
     long restartGraceMillis) {
   public static final MembershipSettings DEFAULT =
       new MembershipSettings(3_000, 35_000, 60_000, 5_000);
+
+  /**
+   * Returns the silence after which stream tasks and publishers leave a worker. It is shorter than
+   * the suspect timeout, because one silent worker stops a whole stream job, and a move discards
+   * little.
+   */
+  long getRelocationTimeoutMillis() {
+    return suspectTimeoutMillis * 2 / 3;
+  }
 }

@@ -27,14 +27,20 @@ final class RestartPolicy {
 
   private static final long MIN_RESTART_DELAY_MILLIS = 50;
   private static final long MAX_RESTART_DELAY_MILLIS = 3000;
-  private static final long MIN_RELOCATION_DELAY_MILLIS = 500;
+
+  /**
+   * The workers of a paused rack become silent at different times, which can take several moves.
+   */
+  private static final int IMMEDIATE_RELOCATION_COUNT = 3;
+
+  private static final long MIN_RELOCATION_DELAY_MILLIS = 1000;
   private static final long MAX_RELOCATION_DELAY_MILLIS = 30_000;
-  private static final long RELOCATION_WINDOW_MILLIS = 2 * 60_000;
+
   private static final int MAX_DOUBLING_COUNT = 16;
 
   private final Deque<Long> dataErrorTimes = new ArrayDeque<>();
   private final Deque<Long> taskErrorTimes = new ArrayDeque<>();
-  private final Deque<Long> relocationTimes = new ArrayDeque<>();
+  private int relocationCountSinceProgress;
   private int crashCount;
   private long outageStartMillis = Long.MAX_VALUE;
   private int restartCountSinceProgress;
@@ -72,14 +78,15 @@ final class RestartPolicy {
     return nowMillis - outageStartMillis >= ReaderRelocationPolicy.ISOLATED_READER_DELAY_MILLIS;
   }
 
-  void recordRelocation(long nowMillis) {
-    recordEvent(relocationTimes, nowMillis);
+  void recordRelocation() {
+    relocationCountSinceProgress++;
   }
 
   void recordProgress() {
     outageStartMillis = Long.MAX_VALUE;
     crashCount = 0;
     restartCountSinceProgress = 0;
+    relocationCountSinceProgress = 0;
   }
 
   /** Counts a restart and returns its delay. */
@@ -88,14 +95,15 @@ final class RestartPolicy {
         MIN_RESTART_DELAY_MILLIS, MAX_RESTART_DELAY_MILLIS, restartCountSinceProgress++);
   }
 
-  /** Returns how long a worker must be suspect before the job moves off it. */
-  long getRelocationDelayMillis(long nowMillis) {
-    long recentCount =
-        relocationTimes.stream()
-            .filter(time -> nowMillis - time < RELOCATION_WINDOW_MILLIS)
-            .count();
-    return computeBackoff(
-        MIN_RELOCATION_DELAY_MILLIS, MAX_RELOCATION_DELAY_MILLIS, (int) recentCount);
+  /**
+   * Returns how long a worker must be suspect before the job moves off it. The delay grows only
+   * while moves bring no progress, as in a cluster whose workers are all overloaded.
+   */
+  long getRelocationDelayMillis() {
+    int doublingCount = relocationCountSinceProgress - IMMEDIATE_RELOCATION_COUNT;
+    return doublingCount < 0
+        ? 0
+        : computeBackoff(MIN_RELOCATION_DELAY_MILLIS, MAX_RELOCATION_DELAY_MILLIS, doublingCount);
   }
 
   private static long computeBackoff(long minMillis, long maxMillis, int doublingCount) {

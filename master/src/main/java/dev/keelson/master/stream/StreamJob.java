@@ -1,6 +1,5 @@
 package dev.keelson.master.stream;
 
-import com.google.common.collect.Sets;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.master.stream.StreamAction.DecideCheckpoint;
 import dev.keelson.master.stream.StreamAction.SendCommand;
@@ -77,6 +76,7 @@ final class StreamJob {
   private final ParallelismPolicy parallelismPolicy;
   private final RestartPolicy restartPolicy = new RestartPolicy();
   private final ReaderRelocationPolicy readerRelocationPolicy = new ReaderRelocationPolicy();
+  private final BrokenPathPolicy brokenPathPolicy = new BrokenPathPolicy();
   private final long adoptionDeadlineMillis;
 
   private State state;
@@ -86,7 +86,7 @@ final class StreamJob {
 
   private StreamPlacement lastPlacement = StreamPlacement.getDefaultInstance();
 
-  // The workers that had a full disk or a broken path since the job last made progress.
+  // The workers that had a full disk or an unreachable server since the job last made progress.
   private final Set<String> avoidedWorkerIds = new HashSet<>();
 
   private long executionCount;
@@ -199,7 +199,12 @@ final class StreamJob {
       if (code == ErrorCode.LOCAL_DISK_FAILURE) {
         avoidedWorkerIds.add(workerId);
       } else if (!report.getUnreachableWorkerId().isEmpty()) {
-        avoidedWorkerIds.add(report.getUnreachableWorkerId());
+        brokenPathPolicy.recordBrokenPath(
+            workerId,
+            report.getUnreachableWorkerId(),
+            lastPlacement.getSlotsCount(),
+            workers,
+            nowMillis);
       } else if (code == ErrorCode.SERVICE_UNAVAILABLE && restartPolicy.recordOutage(nowMillis)) {
         // The server may be unreachable from this worker only.
         avoidedWorkerIds.add(workerId);
@@ -235,7 +240,7 @@ final class StreamJob {
     } else if (execution != null) {
       advanceCheckpoint(execution, nowMillis);
     } else if (!checkpoints.isDeciding() && nowMillis >= startTimeMillis) {
-      startExecution();
+      startExecution(nowMillis);
     }
   }
 
@@ -275,7 +280,7 @@ final class StreamJob {
     }
   }
 
-  private void startExecution() {
+  private void startExecution(long nowMillis) {
     int usableSlotCount = workers.getUsableSlotCount();
     if (usableSlotCount == 0) {
       return;
@@ -293,7 +298,10 @@ final class StreamJob {
             workers.choosePlacement(
                 slotCount,
                 lastPlacement,
-                Sets.union(avoidedWorkerIds, readerRelocationPolicy.getAvoidedWorkerIds())));
+                List.of(
+                    avoidedWorkerIds,
+                    readerRelocationPolicy.getAvoidedWorkerIds(),
+                    brokenPathPolicy.listAvoidedWorkerIds(workers, nowMillis))));
     broadcastCommand(
         started,
         StreamCommand.newBuilder()
@@ -328,7 +336,7 @@ final class StreamJob {
         continue;
       }
       if (health == Health.SUSPECT) {
-        restartPolicy.recordRelocation(nowMillis);
+        restartPolicy.recordRelocation();
       } else if (state == State.RUNNING
           && !checkpoints.isSinkBehind()
           && (health == Health.DISCONNECTED || health == Health.RESTARTED)) {
@@ -347,7 +355,7 @@ final class StreamJob {
       case UNREGISTERED -> nowMillis >= adoptionDeadlineMillis;
       case DISCONNECTED -> durationMillis >= RECONNECTION_TIMEOUT_MILLIS;
       case SUSPECT ->
-          durationMillis >= restartPolicy.getRelocationDelayMillis(nowMillis)
+          durationMillis >= restartPolicy.getRelocationDelayMillis()
               && workers.getUsableSlotCount() > 0;
       case DRAINING -> checkpoints.isIdle() && workers.getUsableSlotCount() > 0;
     };

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** The workers as the stream coordinator sees them, and the slots that executions reserve. */
 final class WorkerPool {
@@ -111,14 +112,24 @@ final class WorkerPool {
    * previous} if it can, because that worker has local copies of its state. The others go to the
    * least reserved workers, beyond their slot counts if necessary. Requires a usable worker.
    *
-   * @param avoidedWorkerIds get no slot unless no other worker is usable
+   * @param avoidedWorkerIdSets each set, in order, gets no slot unless no other worker remains
    */
   StreamPlacement choosePlacement(
-      int slotCount, StreamPlacement previous, Set<String> avoidedWorkerIds) {
+      int slotCount, StreamPlacement previous, List<Set<String>> avoidedWorkerIdSets) {
     List<WorkerDescriptor> candidates = listUsableWorkers();
-    if (candidates.stream().anyMatch(worker -> !avoidedWorkerIds.contains(worker.getWorkerId()))) {
-      candidates.removeIf(worker -> avoidedWorkerIds.contains(worker.getWorkerId()));
+    for (Set<String> avoidedWorkerIds : avoidedWorkerIdSets) {
+      if (candidates.stream()
+          .anyMatch(worker -> !avoidedWorkerIds.contains(worker.getWorkerId()))) {
+        candidates.removeIf(worker -> avoidedWorkerIds.contains(worker.getWorkerId()));
+      }
     }
+    // Among equally loaded workers, those in the rack of a suspect one may be paused too.
+    Set<String> suspectRacks =
+        workers.values().stream()
+            .filter(worker -> worker.health == Health.SUSPECT)
+            .map(worker -> worker.descriptor.getRack())
+            .collect(Collectors.toSet());
+    candidates.sort(Comparator.comparing(worker -> suspectRacks.contains(worker.getRack())));
     Map<String, Integer> slotCounts = new HashMap<>(reservedSlotCounts);
     Comparator<WorkerDescriptor> byLoad =
         Comparator.comparingDouble(
@@ -168,7 +179,7 @@ final class WorkerPool {
     reservedWorkerIds = Set.copyOf(reservedSlotCounts.keySet());
   }
 
-  private List<WorkerDescriptor> listUsableWorkers() {
+  List<WorkerDescriptor> listUsableWorkers() {
     List<WorkerDescriptor> result = new ArrayList<>();
     for (Worker worker : workers.values()) {
       if (isUsable(worker)) {

@@ -124,6 +124,7 @@ public final class SimulatedStreamWorker {
   }
 
   final String workerId;
+  String rack = "";
   long incarnation = 1;
   long snapshotDelayMillis = 20;
   long pausedUntilMillis;
@@ -150,6 +151,7 @@ public final class SimulatedStreamWorker {
     return WorkerDescriptor.newBuilder()
         .setWorkerId(workerId)
         .setIncarnation(incarnation)
+        .setRack(rack)
         .setSlotCount(2)
         .build();
   }

@@ -118,6 +118,53 @@ final class StreamCoordinatorTest {
   }
 
   @Test
+  void escapesPartitionBetweenRacksInOneMoveAndStaysOutside() {
+    for (int index = 0; index < cluster.workers.size(); index++) {
+      cluster.workers.get(index).rack = "rack-" + index % 2;
+      cluster.disconnectWorker(cluster.workers.get(index), 1);
+    }
+    cluster.runFor(2000);
+    List<SimulatedStreamWorker> unreachableWorkers =
+        cluster.workers.stream().filter(worker -> worker.rack.equals("rack-1")).toList();
+
+    cluster.workers.getFirst().failTasks(ErrorCode.SERVICE_UNAVAILABLE, "worker-1");
+    cluster.runFor(2000);
+
+    assertThat(cluster.getStatus().restartCount()).isEqualTo(1);
+    assertThat(unreachableWorkers).noneMatch(SimulatedStreamWorker::hasTasks);
+
+    cluster.killWorker(cluster.findBusyWorker(), 1000);
+    cluster.runFor(BrokenPathPolicy.AVOIDANCE_MILLIS);
+    assertThat(unreachableWorkers).noneMatch(SimulatedStreamWorker::hasTasks);
+
+    cluster.killWorker(cluster.findBusyWorker(), 1000);
+    cluster.runFor(2000);
+    assertThat(unreachableWorkers).anyMatch(SimulatedStreamWorker::hasTasks);
+  }
+
+  @Test
+  void avoidsBothEndsOfBrokenPathWithinRack() {
+    cluster.workers.getFirst().failTasks(ErrorCode.SERVICE_UNAVAILABLE, "worker-1");
+    cluster.runFor(2000);
+
+    assertThat(cluster.getStatus().workerIds()).hasSize(4).doesNotContain("worker-0", "worker-1");
+  }
+
+  @Test
+  void delaysRelocationsThatBringNoProgress() {
+    cluster.workers.forEach(worker -> worker.snapshotDelayMillis = 10_000);
+    cluster.runFor(2000);
+    long checkpointId = cluster.getStatus().checkpointId();
+
+    for (int pauseCount = 0; pauseCount < 8; pauseCount++) {
+      cluster.pauseWorker(cluster.findBusyWorker(), 3500);
+      cluster.runFor(5000);
+    }
+
+    assertThat(cluster.getStatus().checkpointId()).isGreaterThan(checkpointId);
+  }
+
+  @Test
   void movesOffDrainingOrUnreachableWorker() {
     cluster.coordinator.setWorkerDraining("worker-0", true);
     cluster.runFor(2000);

@@ -2,6 +2,7 @@ package dev.keelson.worker.runtime;
 
 import dev.keelson.protocol.control.DirectoryUpdate;
 import dev.keelson.protocol.control.WorkerState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * thread may look a worker up by id; everything else belongs to the event loop.
  */
 public final class WorkerDirectory {
+  private static final long MIN_PEER_TIMEOUT_MILLIS = 5000;
+  private static final long SUSPECT_MARGIN_MILLIS = 2000;
+
   private final Map<String, DirectoryUpdate.Entry> entriesById = new ConcurrentHashMap<>();
   private final Map<Integer, String> idsByIndex = new TreeMap<>();
   private long suspectTimeoutMillis;
@@ -36,8 +40,13 @@ public final class WorkerDirectory {
     return entriesById.get(workerId);
   }
 
-  public long getSuspectTimeoutMillis() {
-    return suspectTimeoutMillis;
+  /**
+   * Returns the silence after which the path to another worker counts as broken. It exceeds the
+   * suspect timeout, so that a paused worker is not taken for a broken path.
+   */
+  public Duration getPeerTimeout() {
+    return Duration.ofMillis(
+        Math.max(MIN_PEER_TIMEOUT_MILLIS, suspectTimeoutMillis + SUSPECT_MARGIN_MILLIS));
   }
 
   public int getWorkerCount() {

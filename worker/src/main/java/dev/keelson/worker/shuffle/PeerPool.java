@@ -20,8 +20,6 @@ final class PeerPool {
   /** Timeouts are counted in ticks, so that a pause of this process is not blamed on its peers. */
   static final Duration TICK_INTERVAL = Duration.ofMillis(100);
 
-  private static final int MIN_UNRESPONSIVE_TICKS = 50;
-  private static final int SUSPECT_MARGIN_TICKS = 20;
   private static final int RECONNECT_FACTOR = 3;
   private static final int IDLE_PEER_CHECK_TICKS = 50;
 
@@ -86,10 +84,8 @@ final class PeerPool {
         && peer.getSilentTickCount() < computeUnresponsiveTicks();
   }
 
-  /** Exceeds the suspect timeout, so that a paused source is not taken for a broken path. */
   private long computeUnresponsiveTicks() {
-    long suspectTicks = services.workers().getSuspectTimeoutMillis() / TICK_INTERVAL.toMillis();
-    return Math.max(MIN_UNRESPONSIVE_TICKS, suspectTicks + SUSPECT_MARGIN_TICKS);
+    return services.workers().getPeerTimeout().toMillis() / TICK_INTERVAL.toMillis();
   }
 
   /** Returns whether the last connection to {@code workerId} failed, or the worker is not ALIVE. */

@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 final class ConsumerConnection implements FrameHandler<ChannelFrame>, AutoCloseable {
   private static final long SUBSCRIPTION_RETRY_MILLIS = 10;
 
-  /** Counted in checks and not in time, so that a pause of this worker does not count. */
-  private static final int MAX_SILENT_CHECK_COUNT = 30;
-
   /** A worker's death closes its connections too, and the leader diagnoses that better. */
   private static final int MAX_CLOSED_CHECK_COUNT = 2;
 
@@ -67,14 +64,17 @@ final class ConsumerConnection implements FrameHandler<ChannelFrame>, AutoClosea
             });
   }
 
-  /** Probes the connection, and says what is wrong with it. Called at a regular interval. */
-  Optional<String> checkConnection() {
+  /**
+   * Probes the connection, and says what is wrong with it. Called at a regular interval. Silence is
+   * counted in checks and not in time, so that a pause of this worker does not count.
+   */
+  Optional<String> checkConnection(long maxSilentCheckCount) {
     String prefix = "The stream connection to worker " + producer.getWorkerId();
     if (closeCause != null && ++closedCheckCount >= MAX_CLOSED_CHECK_COUNT) {
       return Optional.of(prefix + " ended: " + closeCause);
     }
     var _ = connection.thenAccept(open -> open.send(subscription));
-    return silentCheckCount.incrementAndGet() > MAX_SILENT_CHECK_COUNT
+    return silentCheckCount.incrementAndGet() >= maxSilentCheckCount
         ? Optional.of(prefix + " gets no reply")
         : Optional.empty();
   }

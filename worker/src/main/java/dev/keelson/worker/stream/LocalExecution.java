@@ -66,10 +66,12 @@ final class LocalExecution implements StreamTask.Listener {
       return;
     }
     reports.accept(createStatusReport(tasks).build());
+    long maxSilentCheckCount =
+        context.services().workers().getPeerTimeout().dividedBy(StreamRuntime.STATUS_INTERVAL);
     for (var connection : context.network().getConnectionsByWorker().entrySet()) {
       connection
           .getValue()
-          .checkConnection()
+          .checkConnection(maxSilentCheckCount)
           .map(message -> FailureCodec.createFailure(ErrorCode.SERVICE_UNAVAILABLE, message))
           .ifPresent(failure -> failExecution(failure, connection.getKey()));
     }

@@ -34,7 +34,7 @@ import java.util.stream.Collectors;
  */
 public final class StreamRuntime implements AutoCloseable {
   private static final int MAX_REPORT_BYTES = Transport.MAX_FRAME_BYTES / 4 * 3;
-  private static final Duration STATUS_INTERVAL = Duration.ofMillis(500);
+  static final Duration STATUS_INTERVAL = Duration.ofMillis(500);
 
   private final WorkerServices services;
   private final Consumer<StreamReport> reports;
