@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -34,11 +35,28 @@ final class LeaderConnection implements AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
-  /**
-   * How often a master that has not yet answered is probed, and how long it has to answer the
-   * probe.
-   */
-  private static final Duration PROBE_INTERVAL = Duration.ofMillis(1500);
+  /** How often a master that has not yet answered is probed. */
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
+
+  /** How long it has to answer the probe, unless another master leads. */
+  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(2500);
+
+  /** How often the other masters are asked whether they lead, while the probe is unanswered. */
+  private static final Duration SEARCH_INTERVAL = Duration.ofMillis(100);
+
+  private static final Duration SEARCH_TIMEOUT = Duration.ofMillis(500);
+
+  /** A master has answered no probe, and {@code leader} has answered as the leader. */
+  private static final class LeaderChangedException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private final URI leader;
+
+    LeaderChangedException(URI leader) {
+      super("the master is silent, and %s leads".formatted(leader));
+      this.leader = leader;
+    }
+  }
 
   /** If no master has ever accepted a connection, the addresses are probably wrong. */
   private static final Duration FIRST_CONNECTION_TIMEOUT = Duration.ofSeconds(4);
@@ -131,6 +149,9 @@ final class LeaderConnection implements AutoCloseable {
       } catch (IOException e) {
         mayHaveTakenEffect = true;
         failures.put(server, "no valid response: " + e.getMessage());
+        if (e instanceof LeaderChangedException change) {
+          nextServer = change.leader;
+        }
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
         throw new ClientException(
@@ -160,15 +181,10 @@ final class LeaderConnection implements AutoCloseable {
     CompletableFuture<HttpResponse<byte[]>> response =
         httpClient.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
     try {
-      while (true) {
-        try {
-          return response.get(PROBE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
-        } catch (TimeoutException e) {
-          if (!isAlive(server) && !response.isDone()) {
-            throw new HttpTimeoutException("the master is silent");
-          }
-        }
+      while (!awaitCompletion(response, PROBE_INTERVAL)) {
+        probeMaster(server, response);
       }
+      return response.get();
     } catch (ExecutionException e) {
       throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
     } finally {
@@ -176,14 +192,65 @@ final class LeaderConnection implements AutoCloseable {
     }
   }
 
-  private boolean isAlive(URI server) throws InterruptedException {
+  /** Returns when {@code server} has answered a probe or completed {@code response}, or throws. */
+  private void probeMaster(URI server, CompletableFuture<?> response)
+      throws IOException, InterruptedException {
+    CompletableFuture<?> probe =
+        httpClient.sendAsync(
+            HttpRequest.newBuilder(server.resolve("/health")).timeout(PROBE_TIMEOUT).build(),
+            HttpResponse.BodyHandlers.discarding());
     try {
-      httpClient.send(
-          HttpRequest.newBuilder(server.resolve("/health")).timeout(PROBE_INTERVAL).build(),
-          HttpResponse.BodyHandlers.discarding());
+      CompletableFuture<?> firstResult = CompletableFuture.anyOf(response, probe);
+      while (!awaitCompletion(firstResult, SEARCH_INTERVAL)) {
+        Optional<URI> leader = findOtherLeader(server);
+        if (leader.isPresent() && !firstResult.isDone()) {
+          throw new LeaderChangedException(leader.get());
+        }
+      }
+      if (probe.isCompletedExceptionally() && !response.isDone()) {
+        throw new HttpTimeoutException("the master is silent");
+      }
+    } finally {
+      probe.cancel(true);
+    }
+  }
+
+  /** Sends the other masters a cheap request that only a leader serves. */
+  private Optional<URI> findOtherLeader(URI silentServer) throws InterruptedException {
+    for (URI server : servers) {
+      if (server.equals(silentServer)) {
+        continue;
+      }
+      try {
+        HttpResponse<byte[]> response =
+            httpClient.send(
+                buildRequest(server, "/cluster/events", null, SEARCH_TIMEOUT),
+                HttpResponse.BodyHandlers.ofByteArray());
+        if (response.statusCode() / 100 == 2) {
+          return Optional.of(server);
+        }
+        // A hint may spell a listed master's address differently, so it is compared only with an
+        // earlier hint.
+        String leaderUrl = decodeError(server, response).leaderUrl();
+        if (leaderUrl != null
+            && !servers.contains(silentServer)
+            && !URI.create(leaderUrl).equals(silentServer)) {
+          return Optional.of(URI.create(leaderUrl));
+        }
+      } catch (IOException _) {
+        // This master is unavailable too.
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static boolean awaitCompletion(CompletableFuture<?> future, Duration timeout)
+      throws InterruptedException {
+    try {
+      future.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
       return true;
-    } catch (IOException e) {
-      return false;
+    } catch (ExecutionException | TimeoutException _) {
+      return future.isDone();
     }
   }
 

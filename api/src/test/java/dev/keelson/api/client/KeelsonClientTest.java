@@ -79,6 +79,29 @@ class KeelsonClientTest {
   }
 
   @Test
+  void goesFromSilentMasterDirectlyToNewLeader() throws IOException {
+    URI follower = startMaster(ApiError.NO_QUORUM_STATUS, new ApiError("NO_QUORUM", "no leader"));
+    URI leader = startMaster(200, new SubmitJobResponse("job-1"));
+    servers
+        .getLast()
+        .createContext(
+            "/api/v1/cluster/events",
+            exchange -> {
+              try (exchange) {
+                exchange.sendResponseHeaders(200, -1);
+              }
+            });
+
+    try (ServerSocket paused = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+      URI pausedUrl = URI.create("http://127.0.0.1:" + paused.getLocalPort());
+      assertThat(submitJob(Duration.ofMinutes(1), pausedUrl, follower, leader)).isEqualTo("job-1");
+    }
+
+    // After the probe's timeout, the client would have tried the follower first.
+    assertThat(receivedRequestIds).hasSize(1);
+  }
+
+  @Test
   void reportsMissingQuorumAsSafeToRetry() throws IOException {
     URI master = startMaster(ApiError.NO_QUORUM_STATUS, new ApiError("NO_QUORUM", "no leader"));
 
