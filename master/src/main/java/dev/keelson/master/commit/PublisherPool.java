@@ -83,7 +83,9 @@ final class PublisherPool {
             Comparator.<RegisteredWorker, Boolean>comparing(worker -> worker.isDraining)
                 .thenComparingLong(worker -> Math.max(nowMillis, worker.avoidedUntilMillis))
                 .thenComparingInt(worker -> worker.publisherIds.size() / PUBLISHERS_PER_WORKER)
-                .thenComparing(worker -> streamWorkerIds.contains(worker.workerId) != isForStream))
+                .thenComparing(worker -> streamWorkerIds.contains(worker.workerId) != isForStream)
+                // A new leader then chooses the same worker as its predecessor.
+                .thenComparing(worker -> worker.workerId))
         .map(
             worker -> {
               worker.publisherIds.add(++publisherCount);

@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +62,7 @@ final class BatchJobManager {
   private final int maxRunningJobCount;
   private final Map<String, AdmittedJob> admittedJobs = new HashMap<>();
   private final LinkedHashMap<String, BatchJob> queuedJobs = new LinkedHashMap<>();
+  private int unreadJobCount;
 
   BatchJobManager(
       LeaderContext context,
@@ -78,9 +80,26 @@ final class BatchJobManager {
     this.maxRunningJobCount = maxRunningJobCount;
   }
 
+  /** Reserves the admission of the live jobs of earlier epochs, until {@link #addInheritedJobs}. */
+  void expectInheritedJobs(List<String> jobIds) {
+    unreadJobCount = jobIds.size();
+    scheduler.expectInheritedJobs(jobIds);
+  }
+
+  /** Adds the expected jobs that are still live, ahead of the queued jobs of this epoch. */
+  void addInheritedJobs(SequencedMap<String, BatchJob> inheritedJobs) {
+    Map<String, BatchJob> waitingJobs = new LinkedHashMap<>(inheritedJobs);
+    waitingJobs.keySet().removeIf(jobId -> !context.state().isJobLive(jobId));
+    waitingJobs.putAll(queuedJobs);
+    queuedJobs.clear();
+    unreadJobCount = 0;
+    waitingJobs.forEach(this::addJob);
+    scheduler.markInheritedJobsStarted();
+  }
+
   /** Jobs are admitted in log order, so a new leader admits those that its predecessor ran. */
   void addJob(String jobId, BatchJob job) {
-    if (admittedJobs.size() < maxRunningJobCount) {
+    if (admittedJobs.size() + unreadJobCount < maxRunningJobCount) {
       admitJob(jobId, job);
     } else {
       queuedJobs.put(jobId, job);
@@ -100,7 +119,7 @@ final class BatchJobManager {
     queuedJobs.remove(jobId);
     admittedJobs.remove(jobId);
     scheduler.removeJob(jobId);
-    while (admittedJobs.size() < maxRunningJobCount && !queuedJobs.isEmpty()) {
+    while (admittedJobs.size() + unreadJobCount < maxRunningJobCount && !queuedJobs.isEmpty()) {
       Map.Entry<String, BatchJob> next = queuedJobs.pollFirstEntry();
       admitJob(next.getKey(), next.getValue());
     }

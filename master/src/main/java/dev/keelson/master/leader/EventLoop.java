@@ -89,8 +89,9 @@ public final class EventLoop implements Executor {
   }
 
   /**
-   * As {@link #call}, but returns nothing at once while the leader reads the inherited jobs, which
-   * lasts as long as a storage outage. The operator must be able to see and cancel them meanwhile.
+   * As {@link #call}, but returns nothing at once while the leader reads the inherited stream jobs,
+   * which lasts as long as a storage outage. The operator must be able to see and cancel them
+   * meanwhile.
    */
   <T> Optional<T> tryCall(Supplier<T> query) {
     return started ? Optional.of(call(query)) : Optional.empty();

@@ -12,8 +12,11 @@ import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanStep;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +30,7 @@ public final class JobManager {
   private static final int MAX_CONCURRENT_READ_COUNT = 16;
 
   private final LeaderContext context;
+  private final EventLoop loop;
   private final JobExecutor executor;
   private final WorkerSessions sessions;
   private final ReadIsolation readIsolation;
@@ -41,6 +45,7 @@ public final class JobManager {
       ReadIsolation readIsolation,
       int maxRunningJobCount) {
     this.context = context;
+    this.loop = machines.loop();
     this.executor = executor;
     this.sessions = machines.sessions();
     this.readIsolation = readIsolation;
@@ -53,7 +58,10 @@ public final class JobManager {
     return commits;
   }
 
-  /** Continues the jobs of earlier epochs. Blocks on storage, and precedes all events. */
+  /**
+   * Continues the jobs of earlier epochs, and precedes all events. Blocks until the stream jobs are
+   * read; batch jobs are read in the background.
+   */
   public void recoverJobs() throws InterruptedException {
     List<JobRecord> jobs = context.state().listUnfinishedJobs();
     for (JobRecord job : jobs) {
@@ -62,12 +70,37 @@ public final class JobManager {
         var _ = readIsolation.tryBeginPublication(job);
       }
     }
+    List<JobRecord> liveJobs = jobs.stream().filter(JobRecords::isLive).toList();
+    List<JobRecord> liveBatchJobs =
+        liveJobs.stream().filter(job -> !JobRecords.isStream(job)).toList();
+    if (!liveBatchJobs.isEmpty()) {
+      batchJobs.expectInheritedJobs(liveBatchJobs.stream().map(JobRecord::getJobId).toList());
+      executor.executeConcurrently(
+          liveBatchJobs.getFirst().getJobId(), () -> recoverBatchJobs(liveBatchJobs));
+    }
+    readJobs(liveJobs.stream().filter(JobRecords::isStream).toList(), this::recoverStreamJob);
+  }
+
+  private void recoverBatchJobs(List<JobRecord> jobs) throws InterruptedException {
+    SequencedMap<String, BatchJobManager.BatchJob> jobsById = new LinkedHashMap<>();
+    try {
+      readJobs(jobs, job -> jobsById.put(job.getJobId(), readBatchJob(job)));
+      loop.execute(() -> batchJobs.addInheritedJobs(jobsById));
+    } catch (RuntimeException | Error e) {
+      // The scheduler would wait for these jobs forever, so the failure ends the epoch.
+      loop.execute(
+          () -> {
+            throw e;
+          });
+    }
+  }
+
+  private void readJobs(List<JobRecord> jobs, Consumer<JobRecord> reader)
+      throws InterruptedException {
     for (JobRecord job : jobs) {
       try {
-        if (JobRecords.isLive(job)) {
-          Retrier.createForOutages(context, job.getJobId())
-              .run("Reading the job's plan", () -> recoverLiveJob(job));
-        }
+        Retrier.createForOutages(context, job.getJobId())
+            .run("Reading the job's plan", () -> reader.accept(job));
       } catch (CancellationException _) {
         // The job was cancelled during a storage outage.
       } catch (KeelsonException e) {
@@ -76,32 +109,33 @@ public final class JobManager {
     }
   }
 
-  private void recoverLiveJob(JobRecord job) {
+  private JobPlan readPlan(JobRecord job) {
+    return context
+        .blobs()
+        .takePrefetchedBlob(job.getSubmission().getPlan(), JobPlan.class, JobPlan.parser());
+  }
+
+  private void recoverStreamJob(JobRecord job) {
+    streamJobs.addJob(
+        job,
+        readPlan(job),
+        context.blobs().readBlob(job.getLastCommit().getContent(), StreamCheckpoint.parser()),
+        true);
+  }
+
+  private BatchJobManager.BatchJob readBatchJob(JobRecord job) {
     BlobStore blobs = context.blobs();
-    JobPlan plan =
-        blobs.takePrefetchedBlob(job.getSubmission().getPlan(), JobPlan.class, JobPlan.parser());
-    if (JobRecords.isStream(job)) {
-      streamJobs.addJob(
-          job,
-          plan,
-          blobs.readBlob(job.getLastCommit().getContent(), StreamCheckpoint.parser()),
-          true);
-    } else {
-      batchJobs.addJob(
-          job.getJobId(),
-          new BatchJobManager.BatchJob(
-              plan,
-              job.getPlanStepsList().stream()
-                  .gather(
-                      Gatherers.mapConcurrent(
-                          MAX_CONCURRENT_READ_COUNT,
-                          step ->
-                              blobs.takePrefetchedBlob(step, PlanStep.class, PlanStep.parser())))
-                  .toList(),
-              job.getSchedulerDecisionsList().stream()
-                  .map(decision -> blobs.readBlob(decision, SchedulerDecision.parser()))
-                  .toList()));
-    }
+    return new BatchJobManager.BatchJob(
+        readPlan(job),
+        job.getPlanStepsList().stream()
+            .gather(
+                Gatherers.mapConcurrent(
+                    MAX_CONCURRENT_READ_COUNT,
+                    step -> blobs.takePrefetchedBlob(step, PlanStep.class, PlanStep.parser())))
+            .toList(),
+        job.getSchedulerDecisionsList().stream()
+            .map(decision -> blobs.readBlob(decision, SchedulerDecision.parser()))
+            .toList());
   }
 
   /** Starts a job that this leader has logged, unless it was cancelled meanwhile. */

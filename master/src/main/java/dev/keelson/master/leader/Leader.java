@@ -128,7 +128,7 @@ public final class Leader {
     loop.execute(
         () ->
             logger.info(
-                "Read the inherited jobs in {} ms, and handled the messages that had queued up in {} ms",
+                "Read the inherited stream jobs in {} ms, and handled the messages that had queued up in {} ms",
                 recoveryMillis,
                 loop.getNowMillis() - startMillis - recoveryMillis));
     // The registrations that have queued up precede the timeout for adopting stream tasks.

@@ -3,6 +3,7 @@ package dev.keelson.master.leader;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.ReadIsolation;
 import dev.keelson.master.membership.Membership;
+import dev.keelson.master.scheduler.BatchScheduler;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -16,6 +17,7 @@ public final class LeaderCore {
   private final LeaderContext context;
   private final LeaderEnvironment environment;
   private final JobExecutor executor;
+  private final BatchScheduler scheduler;
   private final JobManager jobs;
   private final WorkerManager workers;
   private final StatusReporter statusReporter;
@@ -33,6 +35,7 @@ public final class LeaderCore {
     StateMachines machines =
         StateMachines.createForEpoch(
             context, environment.loop(), environment.streamLoop(), settings.membership());
+    scheduler = machines.scheduler();
     ClusterTimeline timeline = new ClusterTimeline();
     jobs =
         new JobManager(context, machines, executor, readIsolation, settings.maxRunningJobCount());
@@ -63,7 +66,7 @@ public final class LeaderCore {
     workers.advanceTime(nowMillis);
     jobs.advanceTime(nowMillis);
     statusReporter.sampleJobs(nowMillis);
-    return IDLE_TICK_MILLIS;
+    return scheduler.hasDeferredReports() ? 0 : IDLE_TICK_MILLIS;
   }
 
   public ControlReceiver acceptConnection(WorkerChannel channel) {

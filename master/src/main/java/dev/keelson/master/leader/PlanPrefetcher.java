@@ -16,8 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the plans of live jobs read, decrypted and parsed on a follower. A new leader serves
- * nothing until it has them, and would otherwise run all of that code for the first time.
+ * Keeps the plans of live jobs read, decrypted and parsed on a follower. A new leader cannot
+ * continue a job until it has them, and would otherwise run all of that code for the first time.
  */
 final class PlanPrefetcher {
   private static final Logger logger = LoggerFactory.getLogger(PlanPrefetcher.class);

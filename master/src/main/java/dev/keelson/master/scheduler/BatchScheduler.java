@@ -16,6 +16,7 @@ import dev.keelson.protocol.plan.JobSettings;
 import dev.keelson.protocol.plan.PlanStep;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,12 +35,15 @@ public final class BatchScheduler {
   private static final long REGISTRATION_TIMEOUT_MILLIS = 3_000;
   // It waits longer while they keep arriving at least this often.
   private static final long REGISTRATION_GAP_MILLIS = 1_000;
+  // A new job of at most this estimated task time runs on the workers that have registered so far.
+  private static final double MAX_EARLY_JOB_SECONDS = 5;
   private static final long MAINTENANCE_INTERVAL_MILLIS = 200;
   private static final long REBALANCE_INTERVAL_MILLIS = 5;
 
   private final Map<String, ScheduledJob> jobs = new LinkedHashMap<>();
   private final WorkerPool workers = new WorkerPool();
   private final Outbox outbox = new Outbox();
+  private final InheritedJobs inheritedJobs = new InheritedJobs();
   private final AttemptTracker attempts;
   private final Lineage lineage;
   private final ResultRecorder results;
@@ -56,6 +60,7 @@ public final class BatchScheduler {
   // The largest cluster size that a registering worker remembers.
   private int expectedWorkerCount = 1;
   private boolean isAwaitingRegistrations = true;
+  private boolean isRecovering = true;
   private long registrationDeadlineMillis;
   private long analyzedWorkerVersion;
   private long nowMillis;
@@ -80,13 +85,27 @@ public final class BatchScheduler {
   }
 
   /**
-   * Starts a job with its logged steps and decisions, each in log order. A new leader does this for
-   * all live jobs before the first registration.
+   * Names the live jobs of earlier epochs, before the first registration. The host then reads their
+   * plans, starts them, and calls {@link #markInheritedJobsStarted}.
    */
+  public void expectInheritedJobs(Collection<String> jobIds) {
+    inheritedJobs.addJobs(jobIds);
+  }
+
+  public void markInheritedJobsStarted() {
+    inheritedJobs.markPlansRead();
+  }
+
+  /** Returns whether the host should call {@link #schedule} again without waiting for an event. */
+  public boolean hasDeferredReports() {
+    return inheritedJobs.hasApplicableReports();
+  }
+
+  /** Starts a job with its logged steps and decisions, each in log order. */
   public void startJob(
       String jobId, JobSettings settings, List<PlanStep> steps, List<SchedulerDecision> decisions) {
     ScheduledJob job = new ScheduledJob(jobId, settings, nowMillis);
-    job.isRecovered = !steps.isEmpty();
+    job.isRecovered = isRecovering;
     steps.forEach(job::addPlanStep);
     decisions.forEach(decision -> results.applyDecision(job, decision, nowMillis));
     jobs.put(jobId, job);
@@ -144,7 +163,10 @@ public final class BatchScheduler {
           Math.max(registrationDeadlineMillis, nowMillis + REGISTRATION_GAP_MILLIS);
     }
     drainedWorkers.clear(member.index());
-    reports.registerWorker(member, registration.getBatchState(), nowMillis);
+    reports.registerWorker(
+        member,
+        inheritedJobs.deferRegistration(member.index(), registration.getBatchState()),
+        nowMillis);
   }
 
   /** Applies a change of state that the failure detector returned. */
@@ -156,7 +178,7 @@ public final class BatchScheduler {
   public void applyReport(int workerIndex, BatchReport report) {
     ScheduledWorker worker = workers.findWorker(workerIndex);
     if (worker != null && worker.member.state() != WorkerState.LOST) {
-      reports.applyReport(worker, report, false, nowMillis);
+      reports.applyReport(worker, inheritedJobs.deferReport(workerIndex, report), false, nowMillis);
     }
   }
 
@@ -205,7 +227,15 @@ public final class BatchScheduler {
     this.nowMillis = nowMillis;
     isAwaitingRegistrations &=
         workers.getWorkers().size() < expectedWorkerCount && nowMillis < registrationDeadlineMillis;
-    boolean isMaintenanceDue = nowMillis >= nextMaintenanceMillis && !isAwaitingRegistrations;
+    if (isRecovering) {
+      inheritedJobs.applyReports(workers, reports, nowMillis);
+      if (isAwaitingRegistrations || !inheritedJobs.tryFinishRecovery()) {
+        scheduleEarlyJobs();
+        return outbox.drainCommands();
+      }
+      isRecovering = false;
+    }
+    boolean isMaintenanceDue = nowMillis >= nextMaintenanceMillis;
     if (isMaintenanceDue) {
       nextMaintenanceMillis = nowMillis + MAINTENANCE_INTERVAL_MILLIS;
       workers.reserveWorkers();
@@ -214,23 +244,7 @@ public final class BatchScheduler {
       stuckReaders.resolveStuckAttempts(nowMillis);
       monitor.markStragglers(nowMillis);
     }
-    if (!isAwaitingRegistrations) {
-      monitor.markSmallJobStragglers(jobs.values(), nowMillis);
-    }
-    boolean haveWorkersChanged = analyzedWorkerVersion != workers.getVersion();
-    analyzedWorkerVersion = workers.getVersion();
-    boolean hasAnalyzed = false;
-    for (ScheduledJob job : List.copyOf(jobs.values())) {
-      job.isLineageStale |= haveWorkersChanged;
-      if (!isAwaitingRegistrations) {
-        FailurePolicy.releaseDelayedTasks(job, nowMillis);
-        hasAnalyzed |= job.isLineageStale;
-        advanceJob(job);
-      }
-    }
-    if (isAwaitingRegistrations) {
-      return outbox.drainCommands();
-    }
+    boolean hasAnalyzed = advanceJobs(List.copyOf(jobs.values()));
     if (isMaintenanceDue) {
       evictor.evictOutputs(jobs.values(), nowMillis);
     }
@@ -252,6 +266,33 @@ public final class BatchScheduler {
       advanceDrains();
     }
     return outbox.drainCommands();
+  }
+
+  /** Runs the small jobs of this epoch while the inherited jobs are being restored. */
+  private void scheduleEarlyJobs() {
+    List<ScheduledJob> earlyJobs = new ArrayList<>(jobs.values());
+    earlyJobs.removeIf(
+        job ->
+            inheritedJobs.containsJob(job.id) || job.getEstimatedSeconds() > MAX_EARLY_JOB_SECONDS);
+    var _ = advanceJobs(earlyJobs);
+    earlyJobs.removeIf(job -> job.isRemoved);
+    dispatcher.dispatchTasks(earlyJobs, nowMillis);
+  }
+
+  /** Returns whether the lineage of one of {@code activeJobs} was stale. */
+  private boolean advanceJobs(List<ScheduledJob> activeJobs) {
+    monitor.markSmallJobStragglers(activeJobs, nowMillis);
+    if (analyzedWorkerVersion != workers.getVersion()) {
+      analyzedWorkerVersion = workers.getVersion();
+      jobs.values().forEach(job -> job.isLineageStale = true);
+    }
+    boolean hasAnalyzed = false;
+    for (ScheduledJob job : activeJobs) {
+      FailurePolicy.releaseDelayedTasks(job, nowMillis);
+      hasAnalyzed |= job.isLineageStale;
+      advanceJob(job);
+    }
+    return hasAnalyzed;
   }
 
   private void advanceJob(ScheduledJob job) {
@@ -303,6 +344,11 @@ public final class BatchScheduler {
         memoryBytesPerSlot =
             Math.min(memoryBytesPerSlot, memoryBytes / Math.max(1, worker.getSlotCount()));
       }
+    }
+    if (isAwaitingRegistrations) {
+      // The workers that have yet to register are assumed to resemble the others.
+      slotCount = slotCount * expectedWorkerCount / workerCount;
+      workerCount = expectedWorkerCount;
     }
     outbox.addCommand(
         new SchedulerCommand.RequestPlanStep(

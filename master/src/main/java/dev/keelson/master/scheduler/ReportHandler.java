@@ -63,22 +63,27 @@ final class ReportHandler {
       }
     }
     Set<Attempt> unreportedAttempts = new LinkedHashSet<>(worker.attempts.values());
-    for (AttemptStatus status : state.getStatusesList()) {
-      AttemptId id = status.getAttempt();
-      ScheduledTask task = findTask(worker, id);
-      Attempt attempt = worker.attempts.get(id);
-      if (attempt != null) {
-        unreportedAttempts.remove(attempt);
-      } else if (task != null) {
-        attempt = new Attempt(id, status.getKind(), task, worker, task.getAttemptReason(), 0);
-        attempts.trackAttempt(attempt, nowMillis);
-      }
-    }
-    applyReport(worker, state, true, nowMillis);
+    state
+        .getStatusesList()
+        .forEach(status -> unreportedAttempts.remove(worker.attempts.get(status.getAttempt())));
+    restoreAttempts(worker, state, nowMillis);
     // Their assignments, or their failures, were lost with the previous connection.
     unreportedAttempts.stream()
         .filter(attempt -> worker.attempts.containsKey(attempt.id))
         .forEach(attempts::removeAttempt);
+  }
+
+  /** Adds the running and finished attempts of a registration's {@code state}. */
+  void restoreAttempts(ScheduledWorker worker, BatchReport state, long nowMillis) {
+    for (AttemptStatus status : state.getStatusesList()) {
+      AttemptId id = status.getAttempt();
+      ScheduledTask task = findTask(worker, id);
+      if (task != null && !worker.attempts.containsKey(id)) {
+        attempts.trackAttempt(
+            new Attempt(id, status.getKind(), task, worker, task.getAttemptReason(), 0), nowMillis);
+      }
+    }
+    applyReport(worker, state, true, nowMillis);
   }
 
   void updateWorker(Member member) {

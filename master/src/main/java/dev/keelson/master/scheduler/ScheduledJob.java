@@ -40,7 +40,7 @@ final class ScheduledJob {
   boolean isRemoved;
   // Whether an event may have changed which tasks are outstanding, other than by finishing one.
   boolean isLineageStale = true;
-  // Whether the job has tasks from an earlier epoch, which workers have yet to report.
+  // Whether the job waits until the workers have reported the tasks of earlier epochs.
   boolean isRecovered;
   int slotAttemptCount;
   int lostAttemptCount;

@@ -32,6 +32,7 @@ final class SimulatedCluster {
   final ObjectStore store = new InMemoryStore();
   boolean jobsShareTable;
   long tableWriteMillis = 1;
+  long planReadMillis;
   SimulatedLeader leader;
   private final Map<String, SimulatedTable> tables = new HashMap<>();
   private final Map<String, SimulatedJob> jobs = new LinkedHashMap<>();

@@ -64,6 +64,7 @@ final class SimulatedLeader extends SimulatedProcess {
   private final LeaderCore core;
   private final List<SimulatedHost> hosts = new ArrayList<>();
   private int aliveWorkerCount;
+  private long blockingCallMillis;
 
   /**
    * Runs an iteration of its loop a millisecond after an event, or when the loop's timeout ends.
@@ -122,7 +123,7 @@ final class SimulatedLeader extends SimulatedProcess {
         new LeaderEnvironment(
             mainThread.loop,
             streamThread.loop,
-            task -> postAction(LOG_COMMIT_MILLIS, task),
+            task -> postAction(blockingCallMillis, task),
             (plannerState, statistics, _) ->
                 cluster.getJob(plannerState.toStringUtf8()).planNextStep(statistics),
             this::probeWorker);
@@ -130,7 +131,9 @@ final class SimulatedLeader extends SimulatedProcess {
         new LeaderCore(context, SETTINGS, environment, new ReadIsolation(Duration.ZERO), _ -> {});
     core.subscribeToLog();
     try {
+      blockingCallMillis = cluster.planReadMillis;
       core.getJobs().recoverJobs();
+      blockingCallMillis = LOG_COMMIT_MILLIS;
     } catch (InterruptedException e) {
       throw new AssertionError(e);
     }
