@@ -810,6 +810,24 @@ class KafkaTest extends SinkContract {
   }
 
   @Test
+  @SuppressWarnings("removal")
+  void resumeAbortsTheTransactionThatAnEndedJobLeftOpen() throws Exception {
+    createCommitter(Mode.APPEND, TOKEN).publishCommit(stageAppend("job", 1, 1));
+    SinkCommitter committer = createCommitter(Mode.APPEND, NEXT_TOKEN);
+
+    try (KafkaProducer<String, String> producer = beginTransaction("none", "keelson-v1-" + topic + "-epoch-cluster")) {
+      producer.sendOffsetsToTransaction(
+          Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(2, "0 job")),
+          new ConsumerGroupMetadata("keelson-v1-" + topic + "-stream"));
+
+      committer.verifyCommit(new SinkCommit("job", 2, true, List.of()));
+    }
+
+    committer.publishCommit(stageAppend("job", 2, 2));
+    assertThat(readCommittedRows()).extracting(List::getFirst).containsExactlyInAnyOrder(1L, 2L);
+  }
+
+  @Test
   void refusesToResumeOntoRecreatedTopic() throws Exception {
     endJobAfterTwoCommits();
     expireMarker();
@@ -922,14 +940,14 @@ class KafkaTest extends SinkContract {
     }
   }
 
-  private static KafkaProducer<String, String> beginTransaction(String compression) {
+  private static KafkaProducer<String, String> beginTransaction(String compression) { return beginTransaction(compression, UUID.randomUUID().toString()); }
+
+private static KafkaProducer<String, String> beginTransaction(String compression, String transactionalId) {
     Map<String, Object> configuration =
         Map.of(
             "bootstrap.servers",
             server.getBootstrapServers(),
-            "transactional.id",
-            UUID.randomUUID().toString(),
-            "compression.type",
+            "transactional.id", transactionalId, "compression.type",
             compression);
     KafkaProducer<String, String> producer =
         new KafkaProducer<>(configuration, new StringSerializer(), new StringSerializer());

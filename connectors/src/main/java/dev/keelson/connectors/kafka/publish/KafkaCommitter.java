@@ -100,6 +100,11 @@ public final class KafkaCommitter implements SinkCommitter {
     verifyWritePermission();
     checkToken(false);
     table.verifyTopicConfiguration(getAdmin(), hasKeys);
+    if (commit.isStream() && isTransactionOpen()) {
+      // A job that ended during an outage can leave a transaction, which hides the marker until its timeout. Only a successor of that job may abort it.
+      checkOwner(commit, readState(getMarkerGroup(commit), false));
+      fenceTable();
+    }
     if (commit.isStream() && readState(getMarkerGroup(commit), true).offset() == 0) {
       restoreMarkerCopy(commit);
     }
