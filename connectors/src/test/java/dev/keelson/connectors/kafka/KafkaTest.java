@@ -815,7 +815,8 @@ class KafkaTest extends SinkContract {
     createCommitter(Mode.APPEND, TOKEN).publishCommit(stageAppend("job", 1, 1));
     SinkCommitter committer = createCommitter(Mode.APPEND, NEXT_TOKEN);
 
-    try (KafkaProducer<String, String> producer = beginTransaction("none", "keelson-v1-" + topic + "-epoch-cluster")) {
+    try (KafkaProducer<String, String> producer =
+        beginTransaction("none", "keelson-v1-" + topic + "-epoch-cluster")) {
       producer.sendOffsetsToTransaction(
           Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(2, "0 job")),
           new ConsumerGroupMetadata("keelson-v1-" + topic + "-stream"));
@@ -940,14 +941,19 @@ class KafkaTest extends SinkContract {
     }
   }
 
-  private static KafkaProducer<String, String> beginTransaction(String compression) { return beginTransaction(compression, UUID.randomUUID().toString()); }
+  private static KafkaProducer<String, String> beginTransaction(String compression) {
+    return beginTransaction(compression, UUID.randomUUID().toString());
+  }
 
-private static KafkaProducer<String, String> beginTransaction(String compression, String transactionalId) {
+  private static KafkaProducer<String, String> beginTransaction(
+      String compression, String transactionalId) {
     Map<String, Object> configuration =
         Map.of(
             "bootstrap.servers",
             server.getBootstrapServers(),
-            "transactional.id", transactionalId, "compression.type",
+            "transactional.id",
+            transactionalId,
+            "compression.type",
             compression);
     KafkaProducer<String, String> producer =
         new KafkaProducer<>(configuration, new StringSerializer(), new StringSerializer());

@@ -148,7 +148,10 @@ final class StreamChecker {
     }
   }
 
-  /** From the end of a job until the next submission, all sinks show its last checkpoint. */
+  /**
+   * From the end of a job until the next submission, all sinks show its last checkpoint, unless its
+   * error says that it could not publish that checkpoint.
+   */
   private void checkIntervalsWithoutJob() {
     List<Submission> submissions =
         history.listEvents(Submission.class).stream()
@@ -156,7 +159,10 @@ final class StreamChecker {
             .toList();
     for (String jobId : submissions.stream().map(Submission::detail).distinct().toList()) {
       long endMicros =
-          jobs.findFirstTerminalRead(jobId).map(StatusRead::endMicros).orElse(Long.MAX_VALUE);
+          jobs.findFirstTerminalRead(jobId)
+              .filter(read -> !read.error().contains("keeps its unpublished checkpoints"))
+              .map(StatusRead::endMicros)
+              .orElse(Long.MAX_VALUE);
       long nextMicros =
           submissions.stream()
               .mapToLong(Submission::startMicros)

@@ -101,7 +101,8 @@ public final class KafkaCommitter implements SinkCommitter {
     checkToken(false);
     table.verifyTopicConfiguration(getAdmin(), hasKeys);
     if (commit.isStream() && isTransactionOpen()) {
-      // A job that ended during an outage can leave a transaction, which hides the marker until its timeout. Only a successor of that job may abort it.
+      // A job that ended during an outage can leave a transaction, which hides the marker until its
+      // timeout. Only a successor of that job may abort it.
       checkOwner(commit, readState(getMarkerGroup(commit), false));
       fenceTable();
     }
