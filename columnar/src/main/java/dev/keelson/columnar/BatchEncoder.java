@@ -209,8 +209,14 @@ public final class BatchEncoder {
       lengths[index] = (long) offsets[usedEntries[index] + 1] - offsets[usedEntries[index]];
     }
     integerCodec.writeLongs(lengths, 0, entryCount, output);
-    for (int index = 0; index < entryCount; index++) {
-      output.writeBytes(column.getData(), offsets[usedEntries[index]], (int) lengths[index]);
+    // Adjacent entries are copied together.
+    for (int index = 0; index < entryCount; ) {
+      int start = offsets[usedEntries[index]];
+      int end = start;
+      do {
+        end += (int) lengths[index++];
+      } while (index < entryCount && offsets[usedEntries[index]] == end);
+      output.writeBytes(column.getData(), start, end - start);
     }
   }
 }

@@ -14,6 +14,9 @@ final class ColumnPacker {
   /** This many NULLs are too few to estimate their share of the run. */
   private static final int IGNORED_NULL_COUNT = 32;
 
+  /** Short runs keep the previous run's storage until they total this many rows. */
+  private static final int STORAGE_REVIEW_ROW_COUNT = 32 << 10;
+
   /** The kinds of {@link PackedColumn}. Within a run, a column only moves to a later one. */
   private enum Storage {
     SPARSE,
@@ -47,6 +50,7 @@ final class ColumnPacker {
   private final FieldStatistics[] statistics;
   private final @Nullable InlineDictionary dictionary;
   private Storage storage = Storage.SPARSE;
+  private long rowCountSinceReview;
   private long rowCount;
   private long nullCount;
 
@@ -63,7 +67,11 @@ final class ColumnPacker {
     for (FieldStatistics field : statistics) {
       field.startRun(nullCount > 0);
     }
-    storage = Storage.SPARSE;
+    rowCountSinceReview += rowCount;
+    if (rowCountSinceReview >= STORAGE_REVIEW_ROW_COUNT) {
+      rowCountSinceReview = 0;
+      storage = Storage.SPARSE;
+    }
     rowCount = 0;
     nullCount = 0;
   }

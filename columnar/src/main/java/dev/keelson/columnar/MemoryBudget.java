@@ -43,7 +43,7 @@ public record MemoryBudget(long heapBytes) {
 
   /** Returns the share for the arrays of packed rows that are kept for reuse. */
   public long getArrayPoolBytes() {
-    return Math.min(heapBytes / 64, 256L << 20);
+    return Math.min((heapBytes - RUNTIME_BYTES) / 40, 256L << 20);
   }
 
   /** Returns the share that caches file footers, measured by their encoded size. */

@@ -35,6 +35,10 @@ public final class PackedBatch {
     return getBitOffset(columns.length);
   }
 
+  int getWordCount() {
+    return Math.ceilDiv(getRowBitCount(), Long.SIZE);
+  }
+
   private int getBitOffset(int columnIndex) {
     int bitOffset = 0;
     for (int index = 0; index < columnIndex; index++) {

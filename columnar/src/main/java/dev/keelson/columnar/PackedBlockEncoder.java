@@ -47,8 +47,11 @@ public final class PackedBlockEncoder {
       byteCount += output.getSize();
       row += count;
     }
-    output.clearAndShrink();
     return byteCount;
+  }
+
+  public long getRetainedBytes() {
+    return output.getArray().length;
   }
 
   private static boolean hasInlineColumn(PackedBatch rows) {

@@ -33,7 +33,7 @@ public final class RowScatterer {
    * their unpacked size, because the next batch may widen the layout of all rows.
    */
   public long getRetainedBytes() {
-    long rowBytes = rowCount == 0 ? 0 : (long) Long.BYTES * getWordCount();
+    long rowBytes = rowCount == 0 ? 0 : (long) Long.BYTES * batches.getLast().getWordCount();
     long packedBytes = Math.max(bufferedBytes, rowBytes * rowCount) + rowBytes * rowCount;
     return Math.max(packedBytes, (long) packer.getUnpackedRowBytes() * rowCount);
   }
@@ -106,128 +106,13 @@ public final class RowScatterer {
       assignPositions(destinations.get(index), batches.get(index).getRowCount(), nextPositions);
     }
     packer.unifyLayouts(batches);
-    PackedBatch last = batches.getLast();
-    PackedColumn[] columns = new PackedColumn[last.getColumnCount()];
-    for (int index = 0; index < columns.length; index++) {
-      columns[index] =
-          switch (last.getColumn(index)) {
-            case PackedColumn.Inline inline -> inline;
-            case PackedColumn.Dense(LongColumn _) -> scatterLongColumn(index);
-            case PackedColumn.Dense _ -> sortDenseColumn(index);
-            case PackedColumn.Sparse _ -> sortSparseColumn(index);
-          };
-    }
-    return new PackedBatch(rowCount, scatterPackedRows(), columns);
+    return new RunPermutation(batches, destinations, rowCount).permuteRows();
   }
 
   private static void assignPositions(int[] partitions, int count, int[] nextPositions) {
     for (int row = 0; row < count; row++) {
       partitions[row] = nextPositions[partitions[row]]++;
     }
-  }
-
-  private int getWordCount() {
-    return Math.ceilDiv(batches.getLast().getRowBitCount(), Long.SIZE);
-  }
-
-  /** Moves one word of all rows at a time, so that the cache holds only one line per partition. */
-  private RowWords scatterPackedRows() {
-    RowWords sortedRows = new RowWords(rowCount);
-    int wordCount = getWordCount();
-    for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-      long[] target = sortedRows.getWords(wordIndex);
-      // Sequential stores load the array into the cache faster than the scattered ones would.
-      Arrays.fill(target, 0, rowCount, 0);
-      for (int index = 0; index < batches.size(); index++) {
-        PackedBatch batch = batches.get(index);
-        scatterWords(
-            batch.getRows().getWords(wordIndex),
-            batch.getRowCount(),
-            destinations.get(index),
-            target);
-      }
-    }
-    return sortedRows;
-  }
-
-  private static void scatterWords(long[] source, int count, int[] positions, long[] target) {
-    for (int row = 0; row < count; row++) {
-      target[positions[row]] = source[row];
-    }
-  }
-
-  private PackedColumn scatterLongColumn(int columnIndex) {
-    long[] values = new long[rowCount];
-    boolean[] nulls = new boolean[rowCount];
-    for (int index = 0; index < batches.size(); index++) {
-      scatterLongs(
-          (LongColumn) getValues(batches.get(index), columnIndex),
-          destinations.get(index),
-          values,
-          nulls);
-    }
-    return new PackedColumn.Dense(new LongColumn(rowCount, values, nulls));
-  }
-
-  private static void scatterLongs(
-      LongColumn source, int[] positions, long[] values, boolean[] nulls) {
-    for (int row = 0; row < source.getRowCount(); row++) {
-      values[positions[row]] = source.getLong(row);
-      nulls[positions[row]] = source.isNull(row);
-    }
-  }
-
-  private PackedColumn sortDenseColumn(int columnIndex) {
-    int[] sourceRows = new int[rowCount];
-    int firstRow = 0;
-    for (int index = 0; index < batches.size(); index++) {
-      int count = batches.get(index).getRowCount();
-      scatterSequence(firstRow, count, destinations.get(index), sourceRows);
-      firstRow += count;
-    }
-    return new PackedColumn.Dense(concatenateValues(columnIndex).gather(sourceRows, 0, rowCount));
-  }
-
-  private static void scatterSequence(int firstValue, int count, int[] positions, int[] target) {
-    for (int index = 0; index < count; index++) {
-      target[positions[index]] = firstValue + index;
-    }
-  }
-
-  private PackedColumn sortSparseColumn(int columnIndex) {
-    Column values = concatenateValues(columnIndex);
-    // Each has a row's position in its high half, and the index of its value in its low half.
-    long[] sortKeys = new long[values.getRowCount()];
-    int valueCount = 0;
-    for (int index = 0; index < batches.size(); index++) {
-      int[] positions = destinations.get(index);
-      for (int row :
-          ((PackedColumn.Sparse) batches.get(index).getColumn(columnIndex)).rowIndexes()) {
-        sortKeys[valueCount] = (long) positions[row] << Integer.SIZE | valueCount;
-        valueCount++;
-      }
-    }
-    Arrays.sort(sortKeys);
-    int[] rowIndexes = new int[valueCount];
-    int[] valueIndexes = new int[valueCount];
-    for (int index = 0; index < valueCount; index++) {
-      rowIndexes[index] = (int) (sortKeys[index] >>> Integer.SIZE);
-      valueIndexes[index] = (int) sortKeys[index];
-    }
-    return new PackedColumn.Sparse(values.gather(valueIndexes, 0, valueCount), rowIndexes);
-  }
-
-  private Column concatenateValues(int columnIndex) {
-    List<RowBatch> pieces = new ArrayList<>(batches.size());
-    for (PackedBatch batch : batches) {
-      Column values = getValues(batch, columnIndex);
-      pieces.add(new RowBatch(values.getRowCount(), values));
-    }
-    return RowBatches.concatenate(pieces).getColumn(0);
-  }
-
-  private static Column getValues(PackedBatch batch, int columnIndex) {
-    return ((PackedColumn.Separate) batch.getColumn(columnIndex)).values();
   }
 
   /** Discards the buffered rows. */

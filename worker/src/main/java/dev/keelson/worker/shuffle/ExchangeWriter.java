@@ -19,10 +19,10 @@ import java.util.List;
  * the runs as a segment once its partitions are large or memory is refused.
  */
 public final class ExchangeWriter implements Operator {
-  // Smaller runs stay in the cache, but each block has a fixed cost; see journal/shuffle-speed.md.
-  private static final int TARGET_BLOCK_ROW_COUNT = 512;
+  // Smaller runs stay in the cache, but each block has a fixed cost; see journal/packed-rows.md.
+  private static final int TARGET_BLOCK_ROW_COUNT = 1024;
   private static final int MIN_RUN_ROW_COUNT = 32 << 10;
-  private static final int MAX_RUN_ROW_COUNT = 512 << 10;
+  private static final int MAX_RUN_ROW_COUNT = 1 << 20;
   private static final int MIN_UNMERGED_ROW_COUNT = 1024;
   private static final int MAX_RUN_BYTES = 64 << 20;
   private static final int TARGET_PARTITION_BYTES = 64 << 10;
@@ -110,6 +110,7 @@ public final class ExchangeWriter implements Operator {
   private void releaseMemory() {
     flushRun();
     writeSegment();
+    segment.releaseBuffers();
     reservation.resize(0);
   }
 
@@ -203,7 +204,7 @@ public final class ExchangeWriter implements Operator {
   @Override
   public void close() {
     scatterer.removeRows();
-    segment.removeRuns();
+    segment.releaseBuffers();
     reservation.close();
   }
 }

@@ -13,8 +13,8 @@ final class SegmentBuffer {
   private final int nodeIndex;
   private final int partitionCount;
   private final OutputFileWriter file;
-  private final PackedBlockEncoder encoder = new PackedBlockEncoder();
   private final List<PartitionedRows> runs = new ArrayList<>();
+  private PackedBlockEncoder encoder = new PackedBlockEncoder();
   private int rowCount;
   private long estimatedBytes;
   private long retainedBytes;
@@ -36,7 +36,7 @@ final class SegmentBuffer {
   }
 
   long getRetainedBytes() {
-    return retainedBytes;
+    return retainedBytes + encoder.getRetainedBytes();
   }
 
   long getWrittenBytes() {
@@ -68,7 +68,13 @@ final class SegmentBuffer {
     removeRuns();
   }
 
-  void removeRuns() {
+  /** Discards the runs and frees all buffers. */
+  void releaseBuffers() {
+    removeRuns();
+    encoder = new PackedBlockEncoder();
+  }
+
+  private void removeRuns() {
     runs.forEach(PartitionedRows::close);
     runs.clear();
     rowCount = 0;
