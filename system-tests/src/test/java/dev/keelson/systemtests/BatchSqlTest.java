@@ -2,7 +2,10 @@ package dev.keelson.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.Resources;
+import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.cli.OptimizeCommand;
 import dev.keelson.cli.cluster.ClusterSettings;
 import dev.keelson.cli.node.MemorySize;
 import dev.keelson.storage.ObjectStores;
@@ -10,9 +13,11 @@ import dev.keelson.systemtests.harness.ProcessCluster;
 import dev.keelson.systemtests.harness.ProxyNetwork;
 import dev.keelson.testservices.MinioServer;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -72,6 +77,26 @@ class BatchSqlTest {
                 WHERE d.exponent IN (0, 5) GROUP BY d.exponent ORDER BY 1"""
                     .formatted(BUCKET_URI)))
         .containsExactly(List.of("0", "28500000"), List.of("5", "28500000"));
+  }
+
+  /** If one of them fails, the build continues without the JVM start-up caches. */
+  @Test
+  void runsTrainingScripts() throws IOException {
+    for (String name : List.of("training-write.sql", "training-read.sql")) {
+      String script =
+          Resources.toString(
+              Resources.getResource(OptimizeCommand.class, name), StandardCharsets.UTF_8);
+      String jobId =
+          cluster
+              .getClient()
+              .submitJob(
+                  SubmitJobRequest.forScript(script)
+                      .withOptions(Map.of("directory", directory.resolve("training").toString())));
+
+      assertThat(cluster.getClient().waitForJob(jobId, _ -> {}).state())
+          .as(name)
+          .isEqualTo(JobState.SUCCEEDED);
+    }
   }
 
   @Test
