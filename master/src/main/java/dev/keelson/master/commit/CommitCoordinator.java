@@ -283,6 +283,13 @@ public final class CommitCoordinator {
       if (queued.getState() instanceof Running running
           && pool.needsReplacement(running.publisher())) {
         replacePublisher(queued, running.publisher(), nowMillis);
+      } else if (queued.getState() instanceof Running running
+          && queued.operation instanceof Call call
+          && nowMillis >= call.deadlineMillis()
+          && !pool.isAlive(running.publisher())) {
+        // No worker is alive, so the retry ends the call instead of waiting until this one is lost.
+        pool.abandonPublisher(running.publisher());
+        queued.scheduleRetry(nowMillis);
       }
       List<String> tables =
           queued.isCall()

@@ -121,6 +121,10 @@ final class PublisherPool {
     expired.forEach(retained -> closePublisher(retained.publisher()));
   }
 
+  boolean isAlive(PublisherAssignment publisher) {
+    return findWorker(publisher).filter(worker -> worker.isAlive).isPresent();
+  }
+
   /** Returns whether the registration in which the publisher started has ended. */
   boolean isLost(PublisherAssignment publisher) {
     return findWorker(publisher).isEmpty();

@@ -49,7 +49,7 @@ import java.util.stream.Collectors;
  */
 final class CommitManager {
   /** A batch job that gets no worker in this time is verified only before its commit. */
-  private static final Duration BATCH_WORKER_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration BATCH_WORKER_TIMEOUT = Duration.ofSeconds(1);
 
   private static final Duration WORKER_TIMEOUT = Duration.ofSeconds(15);
   private static final long POLL_INTERVAL_MILLIS = 10;
