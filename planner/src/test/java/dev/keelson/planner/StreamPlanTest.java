@@ -167,6 +167,32 @@ final class StreamPlanTest {
   }
 
   @Test
+  void evaluatesOutputExpressionsOnlyOnFinalRowsAndAcceptsTheirCorrection() {
+    String script =
+        """
+        CREATE TABLE sink (w TIMESTAMP, k INT, n BIGINT %s) WITH ('connector' = 'delta', 'path' = 'sink');
+        INSERT INTO sink SELECT window_end, k, 10 / %s
+        FROM TABLE(TUMBLE(TABLE a, DESCRIPTOR(t), INTERVAL '1' MINUTE)) GROUP BY k, window_end
+        """;
+    JobPlan plan = planScript(script.formatted("NOT NULL", "(COUNT(*) - 1)"));
+    try (LocalStreamRunner runner = new LocalStreamRunner(plan, directory, random)) {
+      for (int key : List.of(1, 1, 2)) {
+        runner.addRows("a", EventTables.createEvent(key, START_TIME));
+        runner.takeCheckpoint();
+      }
+
+      runner.restart(planScript(script.formatted("", "NULLIF(COUNT(*) - 1, 0)")));
+      runner.addRows("a", EventTables.createEvent(3, START_TIME.plusHours(1)));
+      runner.takeCheckpoint();
+      runner.takeCheckpoint();
+
+      assertThat(runner.getCommittedRows(0))
+          .map(row -> row.subList(1, 3).toString())
+          .containsExactlyInAnyOrder("[1, 10]", "[2, null]");
+    }
+  }
+
+  @Test
   void storesSessionAggregates() {
     String query =
         "SELECT 1, MAX(n) FROM (SELECT COUNT(*) AS n FROM TABLE(SESSION(TABLE a PARTITION BY k, DESCRIPTOR(t), INTERVAL '1' SECOND)) GROUP BY k, window_end)";

@@ -72,7 +72,7 @@ public record StatefulOperator(Stage stage, int nodeIndex) {
           case "top-rank" -> "deduplication or top-N";
           case "sort" -> "LIMIT";
           case "join" -> "join";
-          case "finalize" -> "buffer of rows that are not yet final";
+          case "buffer", "finalize" -> "buffer of rows that are not yet final";
           default -> "operator";
         };
     return stage.getName().isEmpty() ? operation : operation + " in " + stage.getName();

@@ -45,6 +45,9 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
    */
   private final boolean aggregatesSessions;
 
+  /** True only resumes a checkpoint whose final rows are buffered after their projection. */
+  private final boolean buffersProjectedRows;
+
   private final TimeBounds timeBounds;
   private final OperatorIds operatorIds;
 
@@ -52,8 +55,12 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
       Sources sources,
       Map<String, LogicalNode> sourceNodes,
       boolean usesEffectiveWatermark,
-      boolean aggregatesSessions) {
-    this.aggregatesSessions = aggregatesSessions;
+      List<String> resumedOperatorIds) {
+    // The release f316c2a stored both kinds of state in another form, which a checkpoint keeps.
+    this.aggregatesSessions =
+        resumedOperatorIds.isEmpty()
+            || resumedOperatorIds.stream().anyMatch(id -> id.startsWith("session-"));
+    this.buffersProjectedRows = resumedOperatorIds.stream().anyMatch(id -> id.startsWith("finalize-"));
     this.sources = sources;
     this.sourceNodes = sourceNodes;
     this.usesEffectiveWatermark = usesEffectiveWatermark;
@@ -89,20 +96,26 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
    * them so.
    */
   Optional<StreamRelation> finalizeRows(LogicalNode node) {
+    // After the buffer, an expression sees no intermediate row, and a resumed job can correct it.
+    return buffersProjectedRows
+        ? bufferRows(node).or(() -> projectFinalRows(node))
+        : projectFinalRows(node).or(() -> bufferRows(node));
+  }
+
+  private Optional<StreamRelation> bufferRows(LogicalNode node) {
     List<Integer> columns = Nodes.listRange(0, node.getColumnCount());
     Optional<TimeBound> bound = timeBounds.findKeyExpiry(node, columns);
-    if (bound.isPresent()) {
-      StreamNode.Builder operator =
-          createOperator("finalize", node, bound).setFinalize(FinalizeNode.getDefaultInstance());
-      return Optional.of(
-          StreamRelation.createOutput(
-              operator,
-              node.getTypes(),
-              false,
-              columns,
-              List.of(getResult(node).partitionBy(columns))));
+    if (bound.isEmpty()) {
+      return Optional.empty();
     }
-    // The projection may have dropped the time column.
+    StreamNode.Builder operator =
+        createOperator(buffersProjectedRows ? "finalize" : "buffer", node, bound).setFinalize(FinalizeNode.getDefaultInstance());
+    return Optional.of(
+        StreamRelation.createOutput(
+            operator, node.getTypes(), false, columns, List.of(getResult(node).partitionBy(columns))));
+  }
+
+  private Optional<StreamRelation> projectFinalRows(LogicalNode node) {
     if (node.getKind() != PlanNode.KindCase.PROJECT) {
       return Optional.empty();
     }

@@ -66,18 +66,13 @@ public final class StreamPlanner {
    * @param resumedOperatorIds the operators in the checkpoint that the job resumes, if any
    */
   public StreamPlan planStream(List<String> resumedOperatorIds) {
-    // The release f316c2a could store the rows of sessions instead. Such a checkpoint keeps its
-    // form.
-    boolean aggregatesSessions =
-        resumedOperatorIds.isEmpty()
-            || resumedOperatorIds.stream().anyMatch(id -> id.startsWith("session-"));
     // Rows that become final need the effective watermark at the watermark. Otherwise a late event
     // corrects the
     // result, unless a retention has expired the state that it belongs to.
-    SinkPlanner sinks = createSinkPlanner(OptionalLong.of(0), aggregatesSessions);
+    SinkPlanner sinks = createSinkPlanner(OptionalLong.of(0), resumedOperatorIds);
     List<LogicalNode> roots = plan.roots().stream().map(sinks::planSink).toList();
     if (!sinks.hasFinalizedRows()) {
-      sinks = createSinkPlanner(findRetentionMicros(), aggregatesSessions);
+      sinks = createSinkPlanner(findRetentionMicros(), resumedOperatorIds);
       roots = plan.roots().stream().map(sinks::planSink).toList();
     }
     StageBuilder stages = new StageBuilder(sources);
@@ -97,7 +92,7 @@ public final class StreamPlanner {
             .addAllStartPositions(sources.resolveStartPositions()));
   }
 
-  private SinkPlanner createSinkPlanner(OptionalLong retentionMicros, boolean aggregatesSessions) {
+  private SinkPlanner createSinkPlanner(OptionalLong retentionMicros, List<String> resumedOperatorIds) {
     Map<String, LogicalNode> sourceNodes =
         sources.createSourceNodes(
             retentionMicros,
@@ -106,7 +101,7 @@ public final class StreamPlanner {
             JobOptions.getMaxClockSkew(options));
     return new SinkPlanner(
         sources,
-        new RelationPlanner(sources, sourceNodes, retentionMicros.isPresent(), aggregatesSessions));
+        new RelationPlanner(sources, sourceNodes, retentionMicros.isPresent(), resumedOperatorIds));
   }
 
   private OptionalLong findRetentionMicros() {
