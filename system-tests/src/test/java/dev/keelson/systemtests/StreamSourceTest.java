@@ -9,6 +9,10 @@ import dev.keelson.cli.cluster.ClusterSettings;
 import dev.keelson.cli.node.MemorySize;
 import dev.keelson.systemtests.harness.ProxyNetwork;
 import dev.keelson.testservices.PostgresServer;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.Statement;
@@ -66,6 +70,10 @@ final class StreamSourceTest extends ServiceClusterFixture {
                   status.stream().checkpointId() > 30 && hasWaitCause(status, "open transaction"));
       assertThat(job.stream().backlogEventCount()).isEqualTo(3);
       assertThat(job.stream().lagMillis()).isGreaterThan(1000);
+      assertThat(readMetrics())
+          .contains(
+              "keelson_stream_backlog_events{job_id=\"%s\"} 3\n".formatted(jobId),
+              "keelson_stream_unreachable_readers{job_id=\"%s\"} 0\n".formatted(jobId));
 
       transaction.commitTransaction();
       waitForEvents(6);
@@ -150,6 +158,19 @@ final class StreamSourceTest extends ServiceClusterFixture {
         .singleElement()
         .asString()
         .contains("expiring-0, 2, ", "offsets 2 to 4 were deleted");
+  }
+
+  private String readMetrics() throws IOException, InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                cluster.getLocalCluster().getServerUrls().getFirst().resolve("/metrics"))
+            .header(
+                "Authorization",
+                "Bearer " + cluster.getLocalCluster().getCredentials().readNodeToken())
+            .build();
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      return http.send(request, HttpResponse.BodyHandlers.ofString()).body();
+    }
   }
 
   private void submitJob(String script) {
