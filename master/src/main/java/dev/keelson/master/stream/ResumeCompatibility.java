@@ -87,7 +87,22 @@ public final class ResumeCompatibility {
             operator ->
                 ("the %s is new, or its keys, functions or input expressions have changed, so the checkpoint has no state for it."
                         + " Resume with the unchanged script; after an upgrade, do that once before you edit it")
-                    .formatted(operator.formatDescription()));
+                    .formatted(operator.formatDescription()))
+        .or(() -> findDiscardedBuffer(plan, storedIds));
+  }
+
+  /** Other state may be dropped, but a buffer holds results that no sink has received. */
+  private static Optional<String> findDiscardedBuffer(StreamPlan plan, List<String> storedIds) {
+    List<String> newIds = StatefulOperator.listIds(plan);
+    return storedIds.stream()
+        .filter(
+            id ->
+                Set.of("buffer", "finalize").contains(StatefulOperator.getKind(id))
+                    && !newIds.contains(id))
+        .findAny()
+        .map(
+            _ ->
+                "the checkpoint has rows that are not yet final, which this script would never write; keep appending final rows to the same table");
   }
 
   private static Set<String> listSourceIds(List<SourcePositions> sources) {

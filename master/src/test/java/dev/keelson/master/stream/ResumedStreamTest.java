@@ -51,6 +51,18 @@ final class ResumedStreamTest {
   }
 
   @Test
+  void refusesPlanThatDropsBufferedRows() {
+    StreamCheckpoint.Builder checkpoint = CHECKPOINT.toBuilder();
+    checkpoint.addOperatorsBuilder().setOperatorId("buffer-" + "2".repeat(16) + "/0");
+
+    assertThat(
+            ResumeCompatibility.findIncompatibility(
+                    createPlan(OLD_ID, "cast", 2), checkpoint.build())
+                .orElseThrow())
+        .contains("not yet final");
+  }
+
+  @Test
   void keepsOldIdsIfStateHasOtherTypes() {
     StreamPlan previous = createPlan(OLD_ID, "cast", 2);
 

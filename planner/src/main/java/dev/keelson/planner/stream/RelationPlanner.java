@@ -60,7 +60,8 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
     this.aggregatesSessions =
         resumedOperatorIds.isEmpty()
             || resumedOperatorIds.stream().anyMatch(id -> id.startsWith("session-"));
-    this.buffersProjectedRows = resumedOperatorIds.stream().anyMatch(id -> id.startsWith("finalize-"));
+    this.buffersProjectedRows =
+        resumedOperatorIds.stream().anyMatch(id -> id.startsWith("finalize-"));
     this.sources = sources;
     this.sourceNodes = sourceNodes;
     this.usesEffectiveWatermark = usesEffectiveWatermark;
@@ -109,10 +110,15 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
       return Optional.empty();
     }
     StreamNode.Builder operator =
-        createOperator(buffersProjectedRows ? "finalize" : "buffer", node, bound).setFinalize(FinalizeNode.getDefaultInstance());
+        createOperator(buffersProjectedRows ? "finalize" : "buffer", node, bound)
+            .setFinalize(FinalizeNode.getDefaultInstance());
     return Optional.of(
         StreamRelation.createOutput(
-            operator, node.getTypes(), false, columns, List.of(getResult(node).partitionBy(columns))));
+            operator,
+            node.getTypes(),
+            false,
+            columns,
+            List.of(getResult(node).partitionBy(columns))));
   }
 
   private Optional<StreamRelation> projectFinalRows(LogicalNode node) {

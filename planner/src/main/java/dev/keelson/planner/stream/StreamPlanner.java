@@ -92,7 +92,8 @@ public final class StreamPlanner {
             .addAllStartPositions(sources.resolveStartPositions()));
   }
 
-  private SinkPlanner createSinkPlanner(OptionalLong retentionMicros, List<String> resumedOperatorIds) {
+  private SinkPlanner createSinkPlanner(
+      OptionalLong retentionMicros, List<String> resumedOperatorIds) {
     Map<String, LogicalNode> sourceNodes =
         sources.createSourceNodes(
             retentionMicros,
