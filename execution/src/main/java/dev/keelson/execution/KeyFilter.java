@@ -19,12 +19,16 @@ import java.util.stream.Stream;
  * keys.
  *
  * @param values the keys, or if {@code isRange} the least and the greatest of them
- * @param selector tests single rows, if the keys have a compact representation
+ * @param selector tests single rows, if the join's table has a bitmap of these keys
  */
 public record KeyFilter(
     int column, List<Expression> values, boolean isRange, Optional<RowFilter.Selector> selector) {
   KeyFilter withColumn(int newColumn) {
     return new KeyFilter(newColumn, values, isRange, selector);
+  }
+
+  public KeyFilter withSelector(RowFilter.Selector newSelector) {
+    return new KeyFilter(column, values, isRange, Optional.of(newSelector));
   }
 
   public Optional<RowFilter> createRowFilter() {

@@ -165,6 +165,10 @@ public final class JoinOperator implements Operator {
     }
     if (inputIndex == BUILD_INPUT && spilledJoin == null) {
       JoinTable table = buildBuffer.buildTable();
+      KeyBitmap bitmap = table.getBitmap();
+      if (bitmap != null) {
+        keyFilters = bitmap.attachToFilters(keyFilters, schema);
+      }
       if (claimedBuilds != null) {
         claimedBuilds.publishTable(nodeIndex, table, keyFilters);
         claimedBuilds = null;

@@ -1,5 +1,8 @@
 package dev.keelson.execution.join;
 
+import dev.keelson.execution.KeyFilter;
+import dev.keelson.spi.read.RowFilter;
+import java.util.List;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
@@ -109,10 +112,22 @@ final class KeyBitmap {
 
   /** Writes the rows of a reduced probe batch that may match to {@code rows}, and counts them. */
   int selectCandidates(RowBatch probe, int[] rows) {
-    long[] values = probe.getLongColumn(probeColumn).getValues();
+    return selectKeys(probe.getLongColumn(probeColumn), rows);
+  }
+
+  /** Lets a scan test this bitmap through the one of {@code filters} that is on the same key. */
+  List<KeyFilter> attachToFilters(List<KeyFilter> filters, JoinSchema schema) {
+    int inputColumn = schema.probe.inputColumns[probeColumn];
+    RowFilter.Selector selector = (batch, rows) -> selectKeys(batch.getLongColumn(0), rows);
+    return filters.stream()
+        .map(filter -> filter.column() == inputColumn ? filter.withSelector(selector) : filter)
+        .toList();
+  }
+
+  private int selectKeys(LongColumn keys, int[] rows) {
     return layout.isHashed
-        ? selectHashedValues(words, getHashShift(), values, probe.getRowCount(), rows)
-        : selectDenseValues(words, layout.minimum, values, probe.getRowCount(), rows);
+        ? selectHashedValues(words, getHashShift(), keys.getValues(), keys.getRowCount(), rows)
+        : selectDenseValues(words, layout.minimum, keys.getValues(), keys.getRowCount(), rows);
   }
 
   private static int selectDenseValues(

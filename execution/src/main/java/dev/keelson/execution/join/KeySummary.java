@@ -12,7 +12,6 @@ import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.Literal;
-import dev.keelson.spi.read.RowFilter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -20,7 +19,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the values of one key column of a join's build input, or their range if they are many.
@@ -44,16 +42,10 @@ final class KeySummary {
   /** The minimum and the maximum. */
   private final long[] range = {Long.MAX_VALUE, Long.MIN_VALUE};
 
-  /** The keys that are not NULL, or null if they do not fit a {@link ApproximateKeySet}. */
-  private long @Nullable [] bitmapKeys;
-
-  private int bitmapKeyCount;
-
   private KeySummary(int probeColumn, int buildColumn, DataType type) {
     this.probeColumn = probeColumn;
     this.buildColumn = buildColumn;
     this.type = type;
-    this.bitmapKeys = type.getLayout() == ColumnLayout.LONG ? new long[0] : null;
   }
 
   /** Returns a summary for each key by which {@code join} can filter the scan that probes it. */
@@ -75,7 +67,6 @@ final class KeySummary {
   void addBatch(RowBatch batch) {
     Column keys = batch.getColumn(buildColumn);
     rowCount += batch.getRowCount();
-    addBitmapKeys(keys);
     hasAllValues &= rowCount <= MAX_LOOKUP_COUNT;
     for (int row = 0; row < batch.getRowCount() && hasAllValues; row++) {
       if (!keys.isNull(row)) {
@@ -96,23 +87,6 @@ final class KeySummary {
     }
   }
 
-  private void addBitmapKeys(Column keys) {
-    if (bitmapKeys == null || rowCount > ApproximateKeySet.MAX_KEY_COUNT) {
-      bitmapKeys = null;
-      return;
-    }
-    if (bitmapKeys.length < rowCount) {
-      bitmapKeys =
-          Arrays.copyOf(bitmapKeys, (int) Math.min(2 * rowCount, ApproximateKeySet.MAX_KEY_COUNT));
-    }
-    for (int row = 0; row < keys.getRowCount(); row++) {
-      if (!keys.isNull(row)) {
-        bitmapKeys[bitmapKeyCount++] = ((LongColumn) keys).getLong(row);
-      }
-    }
-  }
-
-  /** Ends the summary and releases its keys. */
   Optional<KeyFilter> createFilter() {
     if (hasAllValues) {
       return Optional.of(createFilter(values.stream(), false));
@@ -128,14 +102,7 @@ final class KeySummary {
 
   private KeyFilter createFilter(Stream<Literal> literals, boolean isRange) {
     Expression.Builder value = Expression.newBuilder().setType(TypeCodec.encodeType(type));
-    Optional<RowFilter.Selector> bitmap =
-        Optional.ofNullable(bitmapKeys)
-            .map(keys -> new ApproximateKeySet(keys, bitmapKeyCount, range[0], range[1]));
-    bitmapKeys = null;
     return new KeyFilter(
-        probeColumn,
-        literals.map(literal -> value.setLiteral(literal).build()).toList(),
-        isRange,
-        bitmap);
+        probeColumn, literals.map(literal -> value.setLiteral(literal).build()).toList(), isRange, Optional.empty());
   }
 }
