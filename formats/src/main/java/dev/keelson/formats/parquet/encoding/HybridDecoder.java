@@ -5,8 +5,12 @@ import java.util.Arrays;
 
 /** Decodes the hybrid of run-length encoding and bit packing: levels and dictionary indexes. */
 public final class HybridDecoder {
+  private static final int SHORT_RUN_LENGTH = 16;
+
   private final PageInput input;
   private final int bitWidth;
+  private final int runValueBytes;
+ private final long runValueMask;
   private int runRemainingCount;
   private boolean isPackedRun;
   private int runValue;
@@ -18,6 +22,8 @@ public final class HybridDecoder {
     }
     this.input = input;
     this.bitWidth = bitWidth;
+ this.runValueBytes = Math.ceilDiv(bitWidth, Byte.SIZE);
+ this.runValueMask = (1L << (Byte.SIZE * runValueBytes)) - 1;
   }
 
   public static HybridDecoder createForLevels(PageInput input, int maxLevel) {
@@ -111,6 +117,12 @@ public final class HybridDecoder {
         BitPacking.unpackEntries(
             input.getArray(), bitOffset, bitWidth, dictionary, output, offset, length);
         bitOffset += (long) length * bitWidth;
+      } else if (length <= SHORT_RUN_LENGTH && offset + SHORT_RUN_LENGTH <= count) {
+        // A loop of constant length is never mispredicted. Later runs overwrite the excess.
+        long value = dictionary[runValue];
+        for (int index = 0; index < SHORT_RUN_LENGTH; index++) {
+          output[offset + index] = value;
+        }
       } else {
         Arrays.fill(output, offset, offset + length, dictionary[runValue]);
       }
@@ -120,6 +132,25 @@ public final class HybridDecoder {
   }
 
   private void startRunIfNeeded() {
+    if (runRemainingCount == 0 && !tryStartShortRun()) {
+      startRun();
+    }
+  }
+
+  /** Parses a repetition of 1 to 63 values with one read. Some writers emit little else. */
+  private boolean tryStartShortRun() {
+    long word = input.peekLong();
+    if ((word & 0x81) != 0 || (word & 0x7E) == 0) {
+      return false;
+    }
+    input.consumeBytes(1L + runValueBytes);
+    isPackedRun = false;
+    runValue = (int) ((word >>> Byte.SIZE) & runValueMask);
+    runRemainingCount = ((int) word & 0x7E) >>> 1;
+    return true;
+  }
+
+  private void startRun() {
     while (runRemainingCount == 0) {
       long header = input.readVarint();
       long length = Math.min(header >>> 1, Integer.MAX_VALUE);
@@ -131,9 +162,8 @@ public final class HybridDecoder {
         length = Byte.SIZE * length;
         length = bitWidth == 0 ? length : Math.min(length, Byte.SIZE * byteCount / bitWidth);
       } else {
-        int byteCount = Math.ceilDiv(bitWidth, Byte.SIZE);
-        long word = LittleEndian.getLong(input.getArray(), input.consumeBytes(byteCount));
-        runValue = (int) (word & ((1L << (Byte.SIZE * byteCount)) - 1));
+        runValue = (int) (input.peekLong() & runValueMask);
+        input.consumeBytes(runValueBytes);
       }
       runRemainingCount = (int) Math.min(length, Integer.MAX_VALUE);
     }

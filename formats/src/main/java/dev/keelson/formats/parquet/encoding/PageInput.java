@@ -53,6 +53,11 @@ public final class PageInput {
     return bytes[consumeBytes(1)] & 0xFF;
   }
 
+  /** Returns the next 8 bytes, of which those beyond the page are arbitrary. */
+  long peekLong() {
+    return LittleEndian.getLong(bytes, offset);
+  }
+
   long readVarint() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
