@@ -1,5 +1,6 @@
 package dev.keelson.execution.expression;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ErrorCode;
@@ -79,7 +80,7 @@ final class CallEvaluator extends Evaluator {
       int[] entryIndexes = column.getEntryIndexes();
       Column results = entryIndexes == null ? null : findEntryResults(column);
       if (entryIndexes != null && results != null) {
-        return results.gather(redirectNulls(column, entryIndexes), 0, column.getRowCount());
+        return results.gather(redirectNulls(column, entryIndexes), 0, column.getRowCount(), scope.getArena());
       }
     }
     Column[] arguments = new Column[operands.length];
@@ -88,7 +89,7 @@ final class CallEvaluator extends Evaluator {
         arguments[index] = scope.evaluate(operands[index]);
       }
     }
-    Column result = applyKernel(arguments, scope.getRowCount());
+    Column result = applyKernel(arguments, scope.getRowCount(), scope.getArena());
     if (result instanceof BytesColumn bytes) {
       int byteCount = bytes.getOffsets()[bytes.getEntryCount()] - bytes.getOffsets()[0];
       scope.addComputedBytes(byteCount);
@@ -97,10 +98,10 @@ final class CallEvaluator extends Evaluator {
     return result;
   }
 
-  private Column applyKernel(Column[] arguments, int rowCount) {
+  private Column applyKernel(Column[] arguments, int rowCount, ArrayArena arena) {
     try {
       return memory == null
-          ? kernel.computeColumn(arguments, rowCount)
+          ? kernel.computeColumn(arguments, rowCount, arena)
           : memory.applyKernel(kernel, arguments, rowCount);
     } catch (ArithmeticException e) {
       throw new KeelsonException(
@@ -155,7 +156,7 @@ final class CallEvaluator extends Evaluator {
               ? new BytesColumn(entryCount + 1, column.getData(), offsets, nulls)
               : entryScope.evaluate(operands[index]);
     }
-    return applyKernel(arguments, entryCount + 1);
+    return applyKernel(arguments, entryCount + 1, ArrayArena.NO_REUSE);
   }
 
   private static int[] redirectNulls(BytesColumn column, int[] entryIndexes) {

@@ -1,5 +1,6 @@
 package dev.keelson.execution.expression;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
@@ -29,7 +30,7 @@ final class CaseEvaluator extends Evaluator {
         return blendColumns(
             condition.getValues(),
             (LongColumn) scope.evaluate(arguments.get(1)),
-            (LongColumn) scope.evaluate(arguments.get(2)));
+            (LongColumn) scope.evaluate(arguments.get(2)), scope.getArena());
       }
     }
     boolean hasOneBranch = arguments.size() == 3 && type.getLayout() != ColumnLayout.LONG;
@@ -44,7 +45,7 @@ final class CaseEvaluator extends Evaluator {
     int[] branchRows = new int[rowCount];
     BranchMerger merger = new BranchMerger(type, rowCount);
     for (int index = 0; index + 1 < arguments.size() && undecided.getCount() > 0; index += 2) {
-      int count = undecided.removeTrueRows(undecided.evaluate(arguments.get(index)), branchRows);
+      int count = undecided.removeTrueRows(undecided.evaluateCondition(arguments.get(index)), branchRows);
       if (count == rowCount) {
         return scope.evaluate(arguments.get(index + 1));
       }
@@ -61,11 +62,11 @@ final class CaseEvaluator extends Evaluator {
     return merger.buildColumn();
   }
 
-  private static LongColumn blendColumns(long[] flags, LongColumn ifTrue, LongColumn ifFalse) {
+  private static LongColumn blendColumns(long[] flags, LongColumn ifTrue, LongColumn ifFalse, ArrayArena arena) {
     int rowCount = ifTrue.getRowCount();
     long[] trueValues = ifTrue.getValues();
     long[] falseValues = ifFalse.getValues();
-    long[] values = new long[rowCount];
+    long[] values = arena.allocateLongs(rowCount);
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
       long mask = -flags[rowIndex];
       values[rowIndex] = (trueValues[rowIndex] & mask) | (falseValues[rowIndex] & ~mask);
@@ -92,7 +93,7 @@ final class CaseEvaluator extends Evaluator {
   private Column copyTrueRows(Scope scope) {
     int rowCount = scope.getRowCount();
     Selection selection = new Selection(scope, new int[rowCount]);
-    selection.retainTrueRows(selection.evaluate(arguments.get(0)));
+    selection.retainTrueRows(selection.evaluateCondition(arguments.get(0)));
     if (selection.getCount() == rowCount) {
       return scope.evaluate(arguments.get(1));
     }

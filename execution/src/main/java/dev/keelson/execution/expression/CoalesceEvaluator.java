@@ -1,5 +1,6 @@
 package dev.keelson.execution.expression;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.LongColumn;
@@ -26,7 +27,7 @@ final class CoalesceEvaluator extends Evaluator {
     if (column instanceof LongColumn longs && scope.canSpeculate(second)) {
       LongColumn replacement = (LongColumn) scope.evaluate(second);
       if (replacement.getNulls() == null) {
-        return replaceNulls(longs, nulls, replacement.getValues());
+        return replaceNulls(longs, nulls, replacement.getValues(), scope.getArena());
       }
     }
     int rowCount = scope.getRowCount();
@@ -47,10 +48,10 @@ final class CoalesceEvaluator extends Evaluator {
     return merger.buildColumn();
   }
 
-  private static LongColumn replaceNulls(LongColumn column, boolean[] nulls, long[] replacements) {
+  private static LongColumn replaceNulls(LongColumn column, boolean[] nulls, long[] replacements, ArrayArena arena) {
     int rowCount = column.getRowCount();
     long[] input = column.getValues();
-    long[] values = new long[rowCount];
+    long[] values = arena.allocateLongs(rowCount);
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
       values[rowIndex] = input[rowIndex] | (replacements[rowIndex] * (nulls[rowIndex] ? 1 : 0));
     }

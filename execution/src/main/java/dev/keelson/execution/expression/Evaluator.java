@@ -10,6 +10,11 @@ abstract class Evaluator {
   /** Returns one value per row of {@code scope}. */
   abstract Column computeColumn(Scope scope);
 
+  /** Evaluates a condition for a caller to which NULL and false are the same, and may swap them. */
+  LongColumn evaluateCondition(Scope scope) {
+    return (LongColumn) scope.evaluate(this);
+  }
+
   /**
    * Returns whether computing the node for rows that do not need it is safe and costs about as much
    * as gathering those that do.

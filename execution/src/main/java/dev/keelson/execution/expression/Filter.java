@@ -1,5 +1,6 @@
 package dev.keelson.execution.expression;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.expression.function.ExpressionMemory;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.List;
 public final class Filter {
   private final List<Evaluator> conjuncts;
   private final ExpressionMemory memory;
+ private final ArrayArena arena = ArrayArena.createReusing();
 
   Filter(List<Evaluator> conjuncts, ExpressionMemory memory) {
     this.memory = memory;
@@ -20,7 +22,8 @@ public final class Filter {
    * @param selectedRowIndexes has at least one element per row of {@code batch}
    */
   public int selectRows(RowBatch batch, int[] selectedRowIndexes) {
-    int selectedCount = selectRows(new Scope(batch), selectedRowIndexes);
+    int selectedCount = selectRows(new Scope(batch, arena), selectedRowIndexes);
+arena.releaseArrays();
     memory.releaseResults();
     return selectedCount;
   }
@@ -31,7 +34,7 @@ public final class Filter {
       if (selection.getCount() == 0) {
         break;
       }
-      selection.retainTrueRows(selection.evaluate(conjunct));
+      selection.retainTrueRows(selection.evaluateCondition(conjunct));
     }
     return selection.getCount();
   }

@@ -1,5 +1,6 @@
 package dev.keelson.execution.expression;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.LongColumn;
@@ -33,7 +34,21 @@ final class LogicalEvaluator extends Evaluator {
           scope.canSpeculate(operand)
               ? (LongColumn) scope.evaluate(operand)
               : evaluateUndecidedRows(scope, result, operand);
-      result = combineOperands(result, right);
+      result = combineOperands(result, right, scope.getArena());
+    }
+    return result;
+  }
+
+  /** Omits the NULL flags, which cost more than the values. */
+  @Override
+  LongColumn evaluateCondition(Scope scope) {
+    if (!isSpeculative(scope)) {
+      return super.evaluateCondition(scope);
+    }
+    LongColumn result = operands.getFirst().evaluateCondition(scope);
+    for (Evaluator operand : operands.subList(1, operands.size())) {
+      long[] values = combineValues(result, operand.evaluateCondition(scope), scope.getArena());
+      result = new LongColumn(scope.getRowCount(), values, null);
     }
     return result;
   }
@@ -59,11 +74,11 @@ final class LogicalEvaluator extends Evaluator {
     return (LongColumn) merger.buildColumn();
   }
 
-  private LongColumn combineOperands(LongColumn left, LongColumn right) {
+  private long[] combineValues(LongColumn left, LongColumn right, ArrayArena arena) {
     int rowCount = left.getRowCount();
     long[] leftValues = left.getValues();
     long[] rightValues = right.getValues();
-    long[] values = new long[rowCount];
+    long[] values = arena.allocateLongs(rowCount);
     if (isAnd) {
       for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
         values[rowIndex] = leftValues[rowIndex] & rightValues[rowIndex];
@@ -73,6 +88,14 @@ final class LogicalEvaluator extends Evaluator {
         values[rowIndex] = leftValues[rowIndex] | rightValues[rowIndex];
       }
     }
+    return values;
+  }
+
+  private LongColumn combineOperands(LongColumn left, LongColumn right, ArrayArena arena) {
+    int rowCount = left.getRowCount();
+    long[] leftValues = left.getValues();
+    long[] rightValues = right.getValues();
+    long[] values = combineValues(left, right, arena);
     if (left.getNulls() == null && right.getNulls() == null) {
       return new LongColumn(rowCount, values, null);
     }

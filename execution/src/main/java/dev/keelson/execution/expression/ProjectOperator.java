@@ -1,5 +1,6 @@
 package dev.keelson.execution.expression;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.Operator;
@@ -20,6 +21,7 @@ public final class ProjectOperator implements Operator {
   private final Projection projection;
   private final BatchConsumer output;
   private final ExpressionMemory memory;
+private final ArrayArena arena;
   private final boolean hasBytesCall;
   private int[] selectedRowIndexes = {};
 
@@ -32,7 +34,7 @@ public final class ProjectOperator implements Operator {
     this.projection = compiler.compileProjection(node.getProjectionsList());
     this.node = node;
     this.context = context;
-    this.output = output;
+    this.output = output; this.arena = ArrayArena.forConsumer(output);
     this.memory = compiler.getMemory();
     this.hasBytesCall = compiler.hasBytesCall();
   }
@@ -40,14 +42,14 @@ public final class ProjectOperator implements Operator {
   @Override
   public void addBatch(int inputIndex, RowBatch batch) {
     if (!hasBytesCall) {
-      projectScope(new Scope(batch), batch.getRowCount());
+      projectScope(new Scope(batch, arena), batch.getRowCount()); arena.releaseArrays();
       memory.releaseResults();
       return;
     }
     for (int offset = 0; offset < batch.getRowCount(); ) {
       int count = Math.min(pieceSizer.getRowCount(), batch.getRowCount() - offset);
-      Scope scope = new Scope(batch.slice(offset, count));
-      projectScope(scope, count);
+      Scope scope = new Scope(batch.slice(offset, count), arena);
+      projectScope(scope, count); arena.releaseArrays();
       memory.releaseResults();
       offset += count;
       pieceSizer.recordPiece(count, scope.getComputedBytes());

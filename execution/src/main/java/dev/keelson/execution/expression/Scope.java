@@ -1,5 +1,6 @@
 package dev.keelson.execution.expression;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.RowBatch;
 import java.util.IdentityHashMap;
@@ -17,18 +18,24 @@ final class Scope {
   private final @Nullable Scope parent;
   private final int[] parentRowIndexes;
   private final int rowCount;
+ private final ArrayArena arena;
   private final IdentityHashMap<Evaluator, Column> results = new IdentityHashMap<>();
   private long computedBytes;
 
   Scope(RowBatch batch) {
-    this(batch, null, NO_ROW_INDEXES, batch.getRowCount());
+    this(batch, ArrayArena.NO_REUSE);
   }
 
-  private Scope(RowBatch batch, @Nullable Scope parent, int[] parentRowIndexes, int rowCount) {
+  /** Creates a scope whose results are valid until {@code arena} releases its arrays. */
+  Scope(RowBatch batch, ArrayArena arena) {
+    this(batch, null, NO_ROW_INDEXES, batch.getRowCount(), arena);
+  }
+
+  private Scope(RowBatch batch, @Nullable Scope parent, int[] parentRowIndexes, int rowCount, ArrayArena arena) {
     this.batch = batch;
     this.parent = parent;
     this.parentRowIndexes = parentRowIndexes;
-    this.rowCount = rowCount;
+    this.rowCount = rowCount; this.arena = arena;
   }
 
   /** Returns the size of the byte strings that calls have returned here and in child scopes. */
@@ -43,6 +50,8 @@ final class Scope {
     }
   }
 
+  ArrayArena getArena() { return arena; }
+
   int getRowCount() {
     return rowCount;
   }
@@ -52,7 +61,7 @@ final class Scope {
    * while it is in use.
    */
   Scope selectRows(int[] rowIndexes, int count) {
-    return count == rowCount ? this : new Scope(batch, this, rowIndexes, count);
+    return count == rowCount ? this : new Scope(batch, this, rowIndexes, count, arena);
   }
 
   Column evaluate(Evaluator evaluator) {
@@ -74,7 +83,7 @@ final class Scope {
   Column readInput(int columnIndex) {
     return parent == null
         ? batch.getColumn(columnIndex)
-        : parent.readInput(columnIndex).gather(parentRowIndexes, 0, rowCount);
+        : parent.readInput(columnIndex).gather(parentRowIndexes, 0, rowCount, arena);
   }
 
   private @Nullable Column findResult(Evaluator evaluator) {
@@ -84,7 +93,7 @@ final class Scope {
     }
     result = parent.findResult(evaluator);
     if (result != null) {
-      result = result.gather(parentRowIndexes, 0, rowCount);
+      result = result.gather(parentRowIndexes, 0, rowCount, arena);
       results.put(evaluator, result);
     }
     return result;

@@ -30,12 +30,16 @@ final class Selection {
   record Values(Column column, boolean isDense) {}
 
   static Values evaluateRows(Scope scope, Evaluator evaluator, int[] rowIndexes, int count) {
+    Scope rows = chooseScope(scope, evaluator, rowIndexes, count);
+    return new Values(rows.evaluate(evaluator), rows.getRowCount() == scope.getRowCount());
+  }
+
+  private static Scope chooseScope(Scope scope, Evaluator evaluator, int[] rowIndexes, int count) {
     int rowCount = scope.getRowCount();
     boolean isDense =
         count == rowCount
             || (count >= rowCount / SPECULATION_RATIO && scope.canSpeculate(evaluator));
-    Scope evaluationScope = isDense ? scope : scope.selectRows(rowIndexes, count);
-    return new Values(evaluationScope.evaluate(evaluator), isDense);
+    return isDense ? scope : scope.selectRows(rowIndexes, count);
   }
 
   int getCount() {
@@ -52,8 +56,9 @@ final class Selection {
     return rowIndexes;
   }
 
-  Values evaluate(Evaluator evaluator) {
-    return evaluateRows(scope, evaluator, rowIndexes, count);
+  Values evaluateCondition(Evaluator condition) {
+    Scope rows = chooseScope(scope, condition, rowIndexes, count);
+    return new Values(condition.evaluateCondition(rows), rows.getRowCount() == scope.getRowCount());
   }
 
   /** Keeps the rows whose {@code condition} is true. */

@@ -1,5 +1,6 @@
 package dev.keelson.execution.expression.function;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnBuilder;
@@ -145,9 +146,14 @@ final class ComparisonFunctions {
 
     @Override
     public Column computeColumn(Column[] arguments, int rowCount) {
+      return computeColumn(arguments, rowCount, ArrayArena.NO_REUSE);
+    }
+
+    @Override
+    public Column computeColumn(Column[] arguments, int rowCount, ArrayArena arena) {
       LongColumn column = (LongColumn) arguments[columnIndex];
       long[] input = column.getValues();
-      long[] values = new long[rowCount];
+      long[] values = arena.allocateLongs(rowCount);
       // Adding MIN_VALUE to both sides turns the unsigned comparison into a signed one.
       long shift = Long.MIN_VALUE - low;
       long limit = high + shift;

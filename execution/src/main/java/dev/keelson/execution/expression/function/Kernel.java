@@ -1,5 +1,6 @@
 package dev.keelson.execution.expression.function;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 
 /** A function that is bound to its argument types and computes a whole column per call. */
@@ -13,6 +14,11 @@ public interface Kernel {
    * out of range.
    */
   Column computeColumn(Column[] arguments, int rowCount);
+
+  /** Like {@link #computeColumn(Column[], int)}; a 64-bit result may be in {@code arena}. */
+  default Column computeColumn(Column[] arguments, int rowCount, ArrayArena arena) {
+    return computeColumn(arguments, rowCount);
+  }
 
   /** Returns whether the kernel never fails and costs about a nanosecond per row. */
   default boolean isSpeculative() {
