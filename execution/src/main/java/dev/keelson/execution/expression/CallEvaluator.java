@@ -80,7 +80,8 @@ final class CallEvaluator extends Evaluator {
       int[] entryIndexes = column.getEntryIndexes();
       Column results = entryIndexes == null ? null : findEntryResults(column);
       if (entryIndexes != null && results != null) {
-        return results.gather(redirectNulls(column, entryIndexes), 0, column.getRowCount(), scope.getArena());
+        return results.gather(
+            redirectNulls(column, entryIndexes), 0, column.getRowCount(), scope.getArena());
       }
     }
     Column[] arguments = new Column[operands.length];

@@ -30,7 +30,8 @@ final class CaseEvaluator extends Evaluator {
         return blendColumns(
             condition.getValues(),
             (LongColumn) scope.evaluate(arguments.get(1)),
-            (LongColumn) scope.evaluate(arguments.get(2)), scope.getArena());
+            (LongColumn) scope.evaluate(arguments.get(2)),
+            scope.getArena());
       }
     }
     boolean hasOneBranch = arguments.size() == 3 && type.getLayout() != ColumnLayout.LONG;
@@ -45,7 +46,8 @@ final class CaseEvaluator extends Evaluator {
     int[] branchRows = new int[rowCount];
     BranchMerger merger = new BranchMerger(type, rowCount);
     for (int index = 0; index + 1 < arguments.size() && undecided.getCount() > 0; index += 2) {
-      int count = undecided.removeTrueRows(undecided.evaluateCondition(arguments.get(index)), branchRows);
+      int count =
+          undecided.removeTrueRows(undecided.evaluateCondition(arguments.get(index)), branchRows);
       if (count == rowCount) {
         return scope.evaluate(arguments.get(index + 1));
       }
@@ -62,7 +64,8 @@ final class CaseEvaluator extends Evaluator {
     return merger.buildColumn();
   }
 
-  private static LongColumn blendColumns(long[] flags, LongColumn ifTrue, LongColumn ifFalse, ArrayArena arena) {
+  private static LongColumn blendColumns(
+      long[] flags, LongColumn ifTrue, LongColumn ifFalse, ArrayArena arena) {
     int rowCount = ifTrue.getRowCount();
     long[] trueValues = ifTrue.getValues();
     long[] falseValues = ifFalse.getValues();

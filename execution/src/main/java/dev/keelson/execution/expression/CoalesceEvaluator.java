@@ -48,7 +48,8 @@ final class CoalesceEvaluator extends Evaluator {
     return merger.buildColumn();
   }
 
-  private static LongColumn replaceNulls(LongColumn column, boolean[] nulls, long[] replacements, ArrayArena arena) {
+  private static LongColumn replaceNulls(
+      LongColumn column, boolean[] nulls, long[] replacements, ArrayArena arena) {
     int rowCount = column.getRowCount();
     long[] input = column.getValues();
     long[] values = arena.allocateLongs(rowCount);

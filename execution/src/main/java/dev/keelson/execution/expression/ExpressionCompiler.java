@@ -8,6 +8,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.expression.function.CallSignature;
+import dev.keelson.execution.expression.function.DayTableKernel;
 import dev.keelson.execution.expression.function.ExpressionMemory;
 import dev.keelson.execution.expression.function.FunctionLibrary;
 import dev.keelson.execution.expression.function.Kernel;
@@ -21,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -188,6 +190,17 @@ public final class ExpressionCompiler {
   private Evaluator bindCall(
       BuiltInScalar function, DataType type, List<Evaluator> operands, List<DataType> types) {
     Kernel kernel = FunctionLibrary.bindFunction(createSignature(function, type, operands, types));
+    int[] variableIndexes =
+        IntStream.range(0, operands.size())
+            .filter(index -> !(operands.get(index) instanceof Evaluator.Constant))
+            .toArray();
+    if (variableIndexes.length == 1
+        && types.get(variableIndexes[0]).equals(DataType.DATE)
+        && type.getLayout() == ColumnLayout.LONG
+        && !kernel.isSpeculative()
+        && !kernel.equals(Kernel.IDENTITY)) {
+      kernel = new DayTableKernel(kernel, variableIndexes[0]);
+    }
     boolean hasBytes =
         type.getLayout() == ColumnLayout.BYTES
             || (!types.isEmpty() && !types.getFirst().fields().isEmpty());

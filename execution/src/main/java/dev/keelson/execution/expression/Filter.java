@@ -9,7 +9,7 @@ import java.util.List;
 public final class Filter {
   private final List<Evaluator> conjuncts;
   private final ExpressionMemory memory;
- private final ArrayArena arena = ArrayArena.createReusing();
+  private final ArrayArena arena = ArrayArena.createReusing();
 
   Filter(List<Evaluator> conjuncts, ExpressionMemory memory) {
     this.memory = memory;
@@ -23,7 +23,7 @@ public final class Filter {
    */
   public int selectRows(RowBatch batch, int[] selectedRowIndexes) {
     int selectedCount = selectRows(new Scope(batch, arena), selectedRowIndexes);
-arena.releaseArrays();
+    arena.releaseArrays();
     memory.releaseResults();
     return selectedCount;
   }

@@ -21,7 +21,7 @@ public final class ProjectOperator implements Operator {
   private final Projection projection;
   private final BatchConsumer output;
   private final ExpressionMemory memory;
-private final ArrayArena arena;
+  private final ArrayArena arena;
   private final boolean hasBytesCall;
   private int[] selectedRowIndexes = {};
 
@@ -34,7 +34,8 @@ private final ArrayArena arena;
     this.projection = compiler.compileProjection(node.getProjectionsList());
     this.node = node;
     this.context = context;
-    this.output = output; this.arena = ArrayArena.forConsumer(output);
+    this.output = output;
+    this.arena = ArrayArena.forConsumer(output);
     this.memory = compiler.getMemory();
     this.hasBytesCall = compiler.hasBytesCall();
   }
@@ -42,14 +43,16 @@ private final ArrayArena arena;
   @Override
   public void addBatch(int inputIndex, RowBatch batch) {
     if (!hasBytesCall) {
-      projectScope(new Scope(batch, arena), batch.getRowCount()); arena.releaseArrays();
+      projectScope(new Scope(batch, arena), batch.getRowCount());
+      arena.releaseArrays();
       memory.releaseResults();
       return;
     }
     for (int offset = 0; offset < batch.getRowCount(); ) {
       int count = Math.min(pieceSizer.getRowCount(), batch.getRowCount() - offset);
       Scope scope = new Scope(batch.slice(offset, count), arena);
-      projectScope(scope, count); arena.releaseArrays();
+      projectScope(scope, count);
+      arena.releaseArrays();
       memory.releaseResults();
       offset += count;
       pieceSizer.recordPiece(count, scope.getComputedBytes());

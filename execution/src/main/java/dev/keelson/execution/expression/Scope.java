@@ -18,7 +18,7 @@ final class Scope {
   private final @Nullable Scope parent;
   private final int[] parentRowIndexes;
   private final int rowCount;
- private final ArrayArena arena;
+  private final ArrayArena arena;
   private final IdentityHashMap<Evaluator, Column> results = new IdentityHashMap<>();
   private long computedBytes;
 
@@ -31,11 +31,17 @@ final class Scope {
     this(batch, null, NO_ROW_INDEXES, batch.getRowCount(), arena);
   }
 
-  private Scope(RowBatch batch, @Nullable Scope parent, int[] parentRowIndexes, int rowCount, ArrayArena arena) {
+  private Scope(
+      RowBatch batch,
+      @Nullable Scope parent,
+      int[] parentRowIndexes,
+      int rowCount,
+      ArrayArena arena) {
     this.batch = batch;
     this.parent = parent;
     this.parentRowIndexes = parentRowIndexes;
-    this.rowCount = rowCount; this.arena = arena;
+    this.rowCount = rowCount;
+    this.arena = arena;
   }
 
   /** Returns the size of the byte strings that calls have returned here and in child scopes. */
@@ -50,7 +56,9 @@ final class Scope {
     }
   }
 
-  ArrayArena getArena() { return arena; }
+  ArrayArena getArena() {
+    return arena;
+  }
 
   int getRowCount() {
     return rowCount;

@@ -1,14 +1,14 @@
 package dev.keelson.execution.join;
 
-import dev.keelson.execution.KeyFilter;
-import dev.keelson.spi.read.RowFilter;
-import java.util.List;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.KeyFilter;
 import dev.keelson.execution.hash.RowBounds;
+import dev.keelson.spi.read.RowFilter;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 

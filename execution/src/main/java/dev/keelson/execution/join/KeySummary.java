@@ -103,6 +103,9 @@ final class KeySummary {
   private KeyFilter createFilter(Stream<Literal> literals, boolean isRange) {
     Expression.Builder value = Expression.newBuilder().setType(TypeCodec.encodeType(type));
     return new KeyFilter(
-        probeColumn, literals.map(literal -> value.setLiteral(literal).build()).toList(), isRange, Optional.empty());
+        probeColumn,
+        literals.map(literal -> value.setLiteral(literal).build()).toList(),
+        isRange,
+        Optional.empty());
   }
 }

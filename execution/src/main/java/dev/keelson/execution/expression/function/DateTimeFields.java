@@ -19,7 +19,7 @@ final class DateTimeFields {
 
   /** Returns the function from a stored value of {@code type} to its field {@code name}. */
   static LongUnaryOperator findExtractor(String name, DataType type) {
-    String field = name.toUpperCase(Locale.ROOT).replaceFirst("S$", "");
+    String field = normalizeName(name);
     LongUnaryOperator extractor =
         switch (type.kind()) {
           case INTERVAL_MONTH -> findMonthIntervalExtractor(field);
@@ -32,6 +32,15 @@ final class DateTimeFields {
       throw new KeelsonException(ErrorCode.UNSUPPORTED, "%s has no field %s".formatted(type, name));
     }
     return extractor;
+  }
+
+  /** Returns whether the field {@code name} of a timestamp depends only on its date. */
+  static boolean isDateField(String name) {
+    return findDateExtractor(normalizeName(name)) != null;
+  }
+
+  private static String normalizeName(String name) {
+    return name.toUpperCase(Locale.ROOT).replaceFirst("S$", "");
   }
 
   private static @Nullable LongUnaryOperator findTimestampExtractor(String field, DataType type) {

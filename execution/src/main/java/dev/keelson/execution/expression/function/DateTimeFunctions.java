@@ -112,14 +112,33 @@ final class DateTimeFunctions {
     call.checkArguments(pattern);
     DataType type = call.argumentTypes().getLast();
     if (call.resultType().kind() != TypeKind.DECIMAL) {
-      return CastFunctions.narrowResult(
-          call, RowKernels.mapLongs(DateTimeFields.findExtractor(field, type)));
+      return CastFunctions.narrowResult(call, bindIntegerField(field, type));
     }
     // The stored value of a field with a fraction is a number of microseconds.
     LongUnaryOperator microseconds = DateTimeFields.findExtractor("MICROSECOND", type);
     long scale = type.kind() == TypeKind.DATE ? TimeUnit.MICROS_PER_DAY : 1;
     return RowKernels.mapLongs(
         field.equalsIgnoreCase("EPOCH") ? value -> Math.multiplyExact(value, scale) : microseconds);
+  }
+
+  private static Kernel bindIntegerField(String field, DataType type) {
+    boolean isTimestamp = type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMP_TZ;
+    if (isTimestamp && DateTimeFields.isDateField(field)) {
+      return RowKernels.chainKernels(
+          DateTimeFunctions::computeDays,
+          new DayTableKernel(bindIntegerField(field, DataType.DATE), 0));
+    }
+    return RowKernels.mapLongs(DateTimeFields.findExtractor(field, type));
+  }
+
+  /** Returns the dates of the last argument, which is a timestamp. */
+  private static Column computeDays(Column[] arguments, int rowCount) {
+    LongColumn timestamps = (LongColumn) arguments[arguments.length - 1];
+    long[] days = new long[rowCount];
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      days[rowIndex] = Math.floorDiv(timestamps.getLong(rowIndex), TimeUnit.MICROS_PER_DAY);
+    }
+    return new LongColumn(rowCount, days, timestamps.getNulls());
   }
 
   private static Kernel bindMonthsBetween(CallSignature call) {

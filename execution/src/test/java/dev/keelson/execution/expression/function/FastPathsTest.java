@@ -3,6 +3,7 @@ package dev.keelson.execution.expression.function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.columnar.BytesColumnBuilder;
+import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnBuilder;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
@@ -10,12 +11,16 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Random;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the kernels that replace a JDK class for common input with that class. */
 class FastPathsTest {
@@ -58,6 +63,35 @@ class FastPathsTest {
       }
     }
     assertThat(automatonCount).isGreaterThan(3000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-500, Long.MAX_VALUE})
+  void dayTableAgreesWithLocalDateAndIgnoresAnAbsentFailingDay(long failingDay) {
+    Kernel kernel =
+        RowKernels.mapLongs(
+            day -> LocalDate.ofEpochDay(day == failingDay ? Long.MAX_VALUE : day).getDayOfYear());
+    Kernel tableKernel = new DayTableKernel(kernel, 0);
+    for (int bound = 1; bound < 100_000; bound += 1 + bound / 8) {
+      List<LocalDate> dates =
+          random
+              .longs(1000, -bound, bound)
+              .mapToObj(day -> day % 10 == 0 ? null : LocalDate.ofEpochDay(day))
+              .toList();
+      Column[] arguments = {ColumnValues.createColumn(DataType.DATE, dates)};
+
+      assertThat(tableKernel.computeColumn(arguments, dates.size()))
+          .usingRecursiveComparison()
+          .isEqualTo(kernel.computeColumn(arguments, dates.size()));
+    }
+  }
+
+  @Test
+  void dayTableKeepsTheResultOfAFunctionThatAcceptsNull() {
+    Kernel kernel = RowKernels.computeLongsWithNulls((_, _) -> 1);
+    Column[] arguments = {ColumnValues.createConstant(DataType.DATE, null, 100)};
+
+    assertThat(new DayTableKernel(kernel, 0).computeColumn(arguments, 100).isNull(0)).isFalse();
   }
 
   private BigDecimal drawInteger() {

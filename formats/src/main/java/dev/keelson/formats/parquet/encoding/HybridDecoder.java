@@ -10,7 +10,7 @@ public final class HybridDecoder {
   private final PageInput input;
   private final int bitWidth;
   private final int runValueBytes;
- private final long runValueMask;
+  private final long runValueMask;
   private int runRemainingCount;
   private boolean isPackedRun;
   private int runValue;
@@ -22,8 +22,8 @@ public final class HybridDecoder {
     }
     this.input = input;
     this.bitWidth = bitWidth;
- this.runValueBytes = Math.ceilDiv(bitWidth, Byte.SIZE);
- this.runValueMask = (1L << (Byte.SIZE * runValueBytes)) - 1;
+    this.runValueBytes = Math.ceilDiv(bitWidth, Byte.SIZE);
+    this.runValueMask = (1L << (Byte.SIZE * runValueBytes)) - 1;
   }
 
   public static HybridDecoder createForLevels(PageInput input, int maxLevel) {
