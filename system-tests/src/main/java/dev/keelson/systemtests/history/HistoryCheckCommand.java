@@ -132,7 +132,7 @@ public final class HistoryCheckCommand implements Callable<Integer> {
   @Option(
       names = "--no-stale-writer",
       description =
-          "Send no stale commits from this process, so that only deposed leaders test the sinks' epoch check.")
+          "Send no stale commits from this process, so that only replaced publishers test the sinks' fencing.")
   private boolean skipStaleWriter;
 
   @Option(

@@ -94,7 +94,7 @@ public final class MasterNemesis implements Nemesis {
   }
 
   /**
-   * Pauses the leader while it publishes a batch commit. It resumes after its successor has written
+   * Pauses the leader while a batch commit is published. It resumes after its successor has written
    * to the sinks, and cannot learn of the new epoch from the other masters.
    */
   private void deposeCommittingLeader(String leaderId, Random random)
