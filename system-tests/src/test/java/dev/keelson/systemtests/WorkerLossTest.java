@@ -116,10 +116,9 @@ class WorkerLossTest {
     assertThat(job.finishJob().recomputedTaskCount()).isPositive();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"storage", "replica"})
-  void deletesWhatACheckpointCoversAndRecoversARackFromIt(String mode) throws Exception {
-    BlockedJob job = new BlockedJob(cluster, declarations, directory, mode);
+  @Test
+  void deletesWhatACheckpointCoversAndRecoversARackFromIt() throws Exception {
+    BlockedJob job = new BlockedJob(cluster, declarations, directory, "storage");
     waitUntil(
         "the second stage has a checkpoint", () -> job.getStatus().stages().get(1).checkpointed());
     waitUntil(

@@ -82,14 +82,12 @@ final class Lineage {
     }
     refreshCopies(stage);
     stage.outstandingTaskCount = 0;
-    boolean isReplicated = stage.checkpointState == ScheduledStage.CheckpointState.REPLICATED;
-    boolean coversAncestors =
-        isReplicated || stage.checkpointState == ScheduledStage.CheckpointState.LOGGED;
+    boolean coversAncestors = stage.checkpointState == ScheduledStage.CheckpointState.LOGGED;
     for (ScheduledTask task : stage.tasks) {
       task.isQueued = false;
       task.isOutputNeeded = isRetained || demand.includesOutput(task);
       coversAncestors &=
-          isReplicated ? task.isOutputAvailable() && !task.needsSinks() : task.canDownload();
+           task.canDownload();
       if (task.isOutstanding()) {
         stage.outstandingTaskCount++;
         if (task.needsInputs()) {

@@ -1,7 +1,7 @@
 package dev.keelson.master.scheduler;
 
 import dev.keelson.master.scheduler.ScheduledStage.CheckpointState;
-import dev.keelson.master.scheduler.SchedulingOptions.CheckpointMode;
+
 import dev.keelson.protocol.control.AttemptResult;
 import dev.keelson.protocol.control.LineageCheckpoint;
 import dev.keelson.protocol.control.ObsoleteCheckpoints;
@@ -16,8 +16,7 @@ import java.util.Objects;
  * Decides which stages get a lineage checkpoint, and when a checkpoint is obsolete.
  *
  * <pre>
- * NONE -> COPYING -> LOGGING -> LOGGED    storage; any of the last three -> OBSOLETE
- * NONE -> COPYING -> REPLICATED -> NONE   replica
+ * NONE -> COPYING -> LOGGING -> LOGGED    any of the last three -> OBSOLETE
  * </pre>
  */
 final class LineageCheckpointer {
@@ -46,7 +45,7 @@ final class LineageCheckpointer {
    * Starts checkpoints that have become worthwhile, continues others and discards obsolete ones.
    */
   void advanceCheckpoints(ScheduledJob job, long nowMillis) {
-    if (job.options.checkpointMode() == CheckpointMode.OFF || workers.getSlotCount() == 0) {
+    if (!job.options.allowsCheckpoints() || workers.getSlotCount() == 0) {
       return;
     }
     List<ScheduledStage> cut = findCut(job);
@@ -119,10 +118,7 @@ final class LineageCheckpointer {
 
   /** Gives up the checkpoint of a stage that nothing reads any more, if it has one. */
   static void discardCheckpoint(ScheduledStage stage) {
-    if (stage.job.options.checkpointMode() == CheckpointMode.REPLICA) {
-      // Releasing the stage has deleted its replicas.
-      stage.checkpointState = CheckpointState.NONE;
-    } else if (stage.checkpointState != CheckpointState.NONE
+    if (stage.checkpointState != CheckpointState.NONE
         && stage.checkpointState != CheckpointState.OBSOLETE) {
       markObsolete(stage);
       stage.job.obsoleteCheckpoints.add(stage.key);
@@ -141,18 +137,7 @@ final class LineageCheckpointer {
     if (stage.checkpointState == CheckpointState.NONE && stage.needsChosenOutputs()) {
       stage.checkpointState = CheckpointState.COPYING;
     }
-    boolean isCopying = stage.checkpointState == CheckpointState.COPYING;
-    if (stage.job.options.checkpointMode() == CheckpointMode.STORAGE) {
-      if (isCopying && copier.uploadOutputs(stage, nowMillis)) {
-        logCheckpoint(stage);
-      }
-    } else if (stage.checkpointState != CheckpointState.NONE
-        && copier.replicateOutputs(stage, nowMillis)
-        && isCopying) {
-      stage.checkpointState = CheckpointState.REPLICATED;
-      stage.hasHadCheckpoint = true;
-      stage.job.isLineageStale = true;
-    }
+    if (stage.checkpointState == CheckpointState.COPYING && copier.uploadOutputs(stage, nowMillis)) { logCheckpoint(stage); }
   }
 
   private void logCheckpoint(ScheduledStage stage) {
@@ -226,7 +211,7 @@ final class LineageCheckpointer {
           && (stage.checkpointState == CheckpointState.NONE
               || stage.checkpointState == CheckpointState.OBSOLETE
               || (stage.checkpointState == CheckpointState.COPYING && stage.hasEvictedOutputs))) {
-        if (stage.hasEvictedOutputs && job.options.checkpointMode() == CheckpointMode.STORAGE) {
+        if (stage.hasEvictedOutputs ) {
           maxCostShare = MAX_COST_SHARE_AFTER_EVICTION;
         }
         lineageSeconds += stage.statistics.getFirstRunSeconds();

@@ -88,32 +88,7 @@ final class OutputCopier {
     return isComplete;
   }
 
-  /** Starts the missing replicas of {@code stage}, and returns whether none is missing. */
-  boolean replicateOutputs(ScheduledStage stage, long nowMillis) {
-    boolean hasSeveralRacks =
-        workers.getUsableWorkers().stream().map(ScheduledWorker::getRack).distinct().count() > 1;
-    boolean isComplete = true;
-    for (ScheduledTask task : stage.tasks) {
-      OutputCopy copy = task.findReachableCopy();
-      if (copy == null) {
-        isComplete = false;
-        continue;
-      }
-      Predicate<ScheduledWorker> isIndependent =
-          worker ->
-              hasSeveralRacks
-                  ? !worker.getRack().equals(copy.worker().getRack())
-                  : !worker.equals(copy.worker());
-      // A copy on a suspect worker counts, so that a pause causes no traffic.
-      if (task.copies.stream()
-          .noneMatch(other -> other.isRegistered() && isIndependent.test(other.worker()))) {
-        isComplete = false;
-        startReplication(
-            task, copy, isIndependent.and(worker -> !worker.disk.isUnderPressure()), nowMillis);
-      }
-    }
-    return isComplete;
-  }
+  
 
   private static boolean isUploading(ScheduledWorker worker, ScheduledStage stage) {
     return worker.attempts.values().stream()

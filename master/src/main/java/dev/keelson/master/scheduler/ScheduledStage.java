@@ -66,7 +66,6 @@ final class ScheduledStage {
     /** All uploads have finished, and the decision is not yet in the log. */
     LOGGING,
     LOGGED,
-    REPLICATED,
     /**
      * The uploads are garbage. The stage gets no other checkpoint, which would reuse their
      * directory.

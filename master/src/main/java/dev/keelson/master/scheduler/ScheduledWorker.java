@@ -56,9 +56,7 @@ final class ScheduledWorker {
     return member.descriptor().getSlotCount();
   }
 
-  String getRack() {
-    return member.descriptor().getRack();
-  }
+  
 
   boolean isAlive() {
     return member.state() == WorkerState.ALIVE;

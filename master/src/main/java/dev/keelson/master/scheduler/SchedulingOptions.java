@@ -1,6 +1,6 @@
 package dev.keelson.master.scheduler;
 
-import java.util.Locale;
+
 import java.util.Map;
 
 /**
@@ -10,25 +10,15 @@ import java.util.Map;
  *     stage for the stage to get a lineage checkpoint
  */
 record SchedulingOptions(
-    int weight, CheckpointMode checkpointMode, double minRecomputationSeconds) {
-  enum CheckpointMode {
-    /** Copies in durable storage, after which the ancestors are deleted. */
-    STORAGE,
-    /**
-     * A second copy in another rack, after which the ancestors are deleted. It spares durable
-     * storage, but it is not the default because a loss that spans racks takes both copies of some
-     * output, and the job then starts again from its input. Use it when durable storage is slow.
-     * See journal/lineage-checkpoints.md.
-     */
-    REPLICA,
-    OFF
-  }
+    int weight, boolean allowsCheckpoints, double minRecomputationSeconds) {
+  
 
   static SchedulingOptions parseOptions(Map<String, String> options) {
-    String mode = options.getOrDefault("batch.lineage-checkpoint.mode", "storage");
+    // A plan that an earlier release logged may have the mode `replica`, which now means `storage`.
+String mode = options.getOrDefault("batch.lineage-checkpoint.mode", "storage");
     return new SchedulingOptions(
         Integer.parseInt(options.getOrDefault("job.weight", "1")),
-        CheckpointMode.valueOf(mode.toUpperCase(Locale.ROOT)),
+        !mode.equals("off"),
         Double.parseDouble(
             options.getOrDefault("batch.lineage-checkpoint.min-recomputation-seconds", "3")));
   }

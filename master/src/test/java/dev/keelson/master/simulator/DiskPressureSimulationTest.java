@@ -17,7 +17,7 @@ class DiskPressureSimulationTest {
   private final SimulatedCluster cluster = new SimulatedCluster(5, 4, 5, 1);
 
   @ParameterizedTest
-  @ValueSource(strings = {"off", "storage", "replica"})
+  @ValueSource(strings = {"off", "storage"})
   void evictsOutputsBeforeAnyTaskFails(String checkpointMode) {
     setDiskSize(cluster.hosts, 4);
     SimulatedJob job = submitChain(checkpointMode);

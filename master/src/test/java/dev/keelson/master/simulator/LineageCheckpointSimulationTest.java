@@ -16,10 +16,8 @@ class LineageCheckpointSimulationTest {
 
   private final SimulatedCluster cluster = new SimulatedCluster(3, 4, 5, 1);
 
-  @ParameterizedTest
-  @ValueSource(strings = {"storage", "replica"})
-  void boundsTheStoredStagesOfALongJob(String mode) {
-    SimulatedJob job = submitCheckpointedChain(mode);
+  @Test
+  void boundsTheStoredStagesOfALongJob() { SimulatedJob job = submitCheckpointedChain();
 
     while (!job.hasEnded()) {
       assertThat(job.countUploadedStages()).isLessThanOrEqualTo(2);
@@ -31,10 +29,8 @@ class LineageCheckpointSimulationTest {
     assertThat(job.rerunMillis).isZero();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"storage", "replica"})
-  void recomputesNoCheckpointedStageAfterTwoRacksAreLostInTurn(String mode) {
-    SimulatedJob job = submitCheckpointedChain(mode);
+  @Test
+  void recomputesNoCheckpointedStageAfterTwoRacksAreLostInTurn() { SimulatedJob job = submitCheckpointedChain();
     for (int rack = 0; rack < 2; rack++) {
       cluster.waitForProgress(job, (5.5 + 3 * rack) / STAGE_COUNT);
       cluster.listRackHosts(rack).forEach(host -> cluster.destroyWorker(host, false));
@@ -50,7 +46,7 @@ class LineageCheckpointSimulationTest {
 
   @Test
   void recomputesFromTheInputWhenTheOnlyCheckpointIsGoneAfterAFailover() {
-    SimulatedJob job = submitCheckpointedChain("storage");
+    SimulatedJob job = submitCheckpointedChain();
     cluster.waitForProgress(job, 6.5 / STAGE_COUNT);
     assertThat(job.obsoleteCheckpoints).isNotEmpty();
     cluster.killLeader();
@@ -93,12 +89,10 @@ class LineageCheckpointSimulationTest {
     assertThat(job.loggedDecisions).noneMatch(SchedulerDecision::hasNewGenerations);
   }
 
-  private SimulatedJob submitCheckpointedChain(String mode) {
+  private SimulatedJob submitCheckpointedChain() {
     return cluster.submitJob(
         JobShape.createChain(STAGE_COUNT, 40, 10_000),
         Map.of(
-            "batch.lineage-checkpoint.mode",
-            mode,
             "batch.lineage-checkpoint.min-recomputation-seconds",
             "0"));
   }

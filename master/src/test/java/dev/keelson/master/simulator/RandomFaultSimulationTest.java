@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Safety under random faults, then completion once they stop. */
 class RandomFaultSimulationTest {
-  private static final List<String> CHECKPOINT_MODES = List.of("storage", "replica", "off");
+  private static final List<String> CHECKPOINT_MODES = List.of("storage", "storage", "off");
 
   /** {@code -Dsimulation.seeds=N} runs more seeds. */
   static LongStream generateSeeds() {

@@ -11,7 +11,7 @@ public final class SchedulerBenchmark {
   private SchedulerBenchmark() {}
 
   public static void main(String[] arguments) {
-    for (String mode : List.of("storage", "replica", "off")) {
+    for (String mode : List.of("storage", "off")) {
       measureFaults(mode);
     }
     for (int workerCount : List.of(1_000, 1_000, 10_000)) {

@@ -50,7 +50,7 @@ public final class JobOptions {
           Map.entry(SCAN_MAX_TASK_ROWS, requireInteger(1, Integer.MAX_VALUE)),
           Map.entry(SKEW_MIN_ROWS, requireInteger(1, Integer.MAX_VALUE)),
           Map.entry(BROADCAST_MAX_ROWS, requireInteger(0, Integer.MAX_VALUE)),
-          Map.entry("batch.lineage-checkpoint.mode", requireChoice("storage", "replica", "off")),
+          Map.entry("batch.lineage-checkpoint.mode", requireChoice("storage", "off")),
           Map.entry(
               "batch.lineage-checkpoint.min-recomputation-seconds",
               new Rule("a number of at least 0", value -> value.matches("\\d{1,9}(\\.\\d+)?"))),

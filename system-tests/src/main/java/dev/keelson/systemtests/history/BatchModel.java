@@ -20,7 +20,7 @@ final class BatchModel {
   private static final int KEY_COUNT = 100_003;
   private static final int[] ROW_COUNTS = {1000, 300_000, 50_000, 2_000_000, 700_000, 12_000_000};
   private static final Map<Integer, double[][]> RESULTS_BY_ROW_COUNT = new ConcurrentHashMap<>();
-  private static final List<String> CHECKPOINT_MODES = List.of("off", "storage", "replica");
+  private static final List<String> CHECKPOINT_MODES = List.of("off", "storage", "storage");
 
   /** The random numbers cancel only if both inputs of the join come from the same run of a task. */
   private static final String RANDOM_VIEWS =
