@@ -18,8 +18,13 @@ record SinkOperator(
     SinkWriter writer,
     Consumer<SinkOutput> outputConsumer)
     implements Operator {
-  /** The pending writes that all tasks of a stage together send to the leader for one sink. */
-  private static final int MAX_INLINE_STAGE_BYTES = 16 << 10;
+  /**
+   * The pending writes that all tasks of a stage together send to the leader for one sink. A manifest costs the
+   * publisher two storage requests, so the limit lets a few thousand tasks describe one file each without one.
+   */
+  private static final int MAX_INLINE_STAGE_BYTES = 4 << 20;
+
+  private static final int MAX_INLINE_TASK_BYTES = 16 << 10;
 
   @Override
   public void addBatch(int inputIndex, RowBatch batch) {
@@ -33,7 +38,7 @@ record SinkOperator(
             context,
             stage.getStage().getJobId(),
             writer.prepareCommit(),
-            MAX_INLINE_STAGE_BYTES / stage.getTaskCount());
+            Math.min(MAX_INLINE_TASK_BYTES, MAX_INLINE_STAGE_BYTES / stage.getTaskCount()));
     outputConsumer.accept(
         SinkOutput.newBuilder()
             .setSinkIndex(sinkIndex)

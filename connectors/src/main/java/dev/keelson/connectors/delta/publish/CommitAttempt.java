@@ -154,7 +154,7 @@ final class CommitAttempt implements AutoCloseable {
     replacedFiles.checkEmptiedPartitions();
     Iterable<StagedFile> files = StagedFiles.parseFiles(commit.pendingWrites());
     try {
-      StagedFiles.verifyFiles(target.getStore(), files);
+      StagedFiles.verifyFiles(target.getStore(), files, !commit.isStream());
       return files;
     } catch (KeelsonException e) {
       if (e.getErrorCode() != ErrorCode.PATH_NOT_FOUND || !commit.isStream()) {

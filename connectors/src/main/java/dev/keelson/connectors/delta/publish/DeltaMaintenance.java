@@ -116,7 +116,7 @@ final class DeltaMaintenance implements AutoCloseable {
       } else {
         // An idle stream may have left the result uncommitted for longer than another engine's
         // VACUUM allows.
-        StagedFiles.verifyFiles(target.getStore(), compaction.addedFiles());
+        StagedFiles.verifyFiles(target.getStore(), compaction.addedFiles(), false);
         if (!logWriter.tryCommit(
             "OPTIMIZE", false, compaction.createEntries(target.tableUri())::forEach)) {
           reportFailedCommit();

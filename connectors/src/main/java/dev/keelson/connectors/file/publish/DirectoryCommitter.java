@@ -64,7 +64,7 @@ public final class DirectoryCommitter implements SinkCommitter {
     if (!isPublished(commit.ownerId())) {
       checkOutputIsAbsent();
       StagedFiles.verifyWriteAccess(store, ObjectUris.getParentUri(target.uri()));
-      StagedFiles.verifyFiles(store, StagedFiles.parseFiles(commit.pendingWrites()));
+      StagedFiles.verifyFiles(store, StagedFiles.parseFiles(commit.pendingWrites()), true);
     }
   }
 
@@ -74,7 +74,7 @@ public final class DirectoryCommitter implements SinkCommitter {
       return;
     }
     checkOutputIsAbsent();
-    StagedFiles.verifyFiles(store, StagedFiles.parseFiles(commit.pendingWrites()));
+    StagedFiles.verifyFiles(store, StagedFiles.parseFiles(commit.pendingWrites()), true);
     Path output = ObjectUris.toPath(target.uri());
     try {
       fence.fenceEarlierTokens();
