@@ -25,6 +25,7 @@ final class Dispatcher {
   // Bounds on the work that one slot has queued.
   private static final double MAX_QUEUED_SECONDS = 4;
   private static final int MAX_QUEUED_TASK_COUNT = 32;
+private static final int MAX_REQUEST_BOUND_TASK_COUNT = 128;
   // A stage of at most this estimated cost does not wait behind other tasks.
   private static final double TINY_STAGE_SECONDS = 0.1;
   // Moving a shorter queued task costs more than waiting for it.
@@ -135,15 +136,17 @@ final class Dispatcher {
     ScheduledTask task = attempt.task;
     ScheduledWorker worker = attempt.worker;
     Attempt head = worker.slotAttempts.getFirst();
-    double headSeconds =
-        head.startMillis == Attempt.NEVER ? 0 : (nowMillis - head.startMillis) / 1e3;
+    StageStatistics statistics = task.stage.statistics;
+    // The first task of a queue is not late while it fetches, because the others fetch with it.
+    double headSeconds = head.startMillis == Attempt.NEVER ? 0 : (nowMillis - head.startMillis) / 1e3 - statistics.getMeanFetchSeconds();
     int queuedCount = worker.slotAttempts.size() - worker.getSlotCount();
     double waitSeconds =
         Math.max(
             headSeconds, task.stage.getMeanTaskSeconds() * queuedCount / worker.getSlotCount());
     // An attempt that overtook the queue has probably started.
     return attempt.priority >= NORMAL_PRIORITY
-        && waitSeconds >= MIN_MOVED_QUEUE_SECONDS
+        // The target fetches the input again, with one request to each source.
+&& waitSeconds >= Math.max(MIN_MOVED_QUEUE_SECONDS, statistics.getMinFetchSeconds())
         && !mayHaveRunLong(attempt)
         // Each move can add a worker on which the task starts and that it crashes.
         && task.formerWorker == null
@@ -189,17 +192,14 @@ final class Dispatcher {
 
   /** Returns how many of the queue's tasks one slot should have waiting. */
   private int computeQueueDepth(TaskQueue queue) {
-    double evenShare = (double) (queue.getSize() + 1) / workers.getSlotCount();
-    if (queue.stage.workerLimit.isLimited()) {
-      // Rounding up spares a second round of requests for the remainder.
-      evenShare =
-          Math.ceil(
-              evenShare
-                  * workers.getUsableWorkers().size()
-                  / queue.stage.workerLimit.getMaxWorkerCount());
-    }
-    double timeLimit = MAX_QUEUED_SECONDS / Math.max(1e-3, queue.stage.getMeanTaskSeconds());
-    return (int) Math.clamp(Math.min(evenShare, timeLimit), 1, MAX_QUEUED_TASK_COUNT);
+    ScheduledStage stage = queue.stage;
+    int workerCount = workers.getUsableWorkers().size();
+    double evenShare = (queue.getSize() + 1.0) / workers.getSlotCount() * workerCount / Math.min(workerCount, stage.workerLimit.getMaxWorkerCount());
+    double timeLimit = MAX_QUEUED_SECONDS / Math.max(1e-3, stage.getMeanTaskSeconds());
+    // Assigning the whole share at once spares a second round of requests for the remainder.
+    return stage.workerLimit.isRequestBound()
+        ? (int) Math.clamp(Math.min(Math.ceil(evenShare), timeLimit), 1, MAX_REQUEST_BOUND_TASK_COUNT)
+        : (int) Math.clamp(Math.min(evenShare, timeLimit), 1, MAX_QUEUED_TASK_COUNT);
   }
 
   /** Assigns a task of the job with the lowest weighted usage, and returns the task's queue. */

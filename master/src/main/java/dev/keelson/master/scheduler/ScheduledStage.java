@@ -136,7 +136,14 @@ final class ScheduledStage {
     return job.stages.get(getExchange(slice).getStageId());
   }
 
-  ExchangeId getExchange(ExchangeSlice slice) {
+  /** Returns the number of workers that a task asks for its widest slice. */
+  int countShuffleSources() {
+    return tasks[0].getDefinition().getSlicesList().stream()
+        .mapToInt(slice -> Math.min(slice.getMapEnd() - slice.getMapStart(), getProducer(slice).sourceWorkers.cardinality()))
+        .max().orElse(0);
+  }
+
+ExchangeId getExchange(ExchangeSlice slice) {
     return definition.getFragment().getNodes(slice.getNodeIndex()).getExchangeRead().getExchange();
   }
 

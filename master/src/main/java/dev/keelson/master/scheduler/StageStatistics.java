@@ -44,6 +44,9 @@ final class StageStatistics {
   private long firstRunMicros;
   private long recomputationMicros;
   private long maxRunMicros;
+private int fetchCount;
+private long fetchMicros;
+private long minFetchMicros = Long.MAX_VALUE;
   private long spilledBytes;
   private long startMillis = Attempt.NEVER;
   private long endMillis;
@@ -79,6 +82,12 @@ final class StageStatistics {
     firstRunMicros += result.getRunTimeMicros();
     maxRunMicros = Math.max(maxRunMicros, result.getRunTimeMicros());
     spilledBytes += result.getSpilledBytes();
+    // A result that a worker has restored from its output file has no fetch time.
+    if (result.getFetchTimeMicros() > 0) {
+      fetchCount++;
+      fetchMicros += result.getFetchTimeMicros();
+      minFetchMicros = Math.min(minFetchMicros, result.getFetchTimeMicros());
+    }
     endMillis = nowMillis;
     return rowCounts;
   }
@@ -142,7 +151,17 @@ final class StageStatistics {
     return firstRunMicros / 1e6;
   }
 
-  double getRecomputationSeconds() {
+  /** Returns how long a task waited for its input, which it fetched together with other tasks. */
+  double getMeanFetchSeconds() {
+    return fetchMicros / 1e6 / Math.max(1, fetchCount);
+  }
+
+  /** Returns the shortest such wait, which approximates that of a task that fetches alone. */
+  double getMinFetchSeconds() {
+    return fetchCount == 0 ? 0 : minFetchMicros / 1e6;
+  }
+
+double getRecomputationSeconds() {
     return recomputationMicros / 1e6;
   }
 

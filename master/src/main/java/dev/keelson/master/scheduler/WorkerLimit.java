@@ -17,6 +17,7 @@ final class WorkerLimit {
 
   private final BitSet admittedWorkers = new BitSet();
   private int maxWorkerCount = Integer.MAX_VALUE;
+private boolean isRequestBound;
 
   /** Forgets the admitted workers, so that others can replace those that have failed. */
   void resetLimit(ScheduledStage stage, int clusterWorkerCount) {
@@ -30,7 +31,11 @@ final class WorkerLimit {
             && stage.tasks[0].getDefinition().getSlicesList().stream()
                 .anyMatch(slice -> slice.getMapEnd() - slice.getMapStart() > bestCount);
     maxWorkerCount = isLimited ? bestCount : Integer.MAX_VALUE;
+ isRequestBound = isLimited || (stage.countShuffleSources() >= 16 && stage.countShuffleSources() * REQUEST_SECONDS > seconds / stage.tasks.length);
   }
+
+  /** Returns whether a round of requests to the stage's sources takes longer than a task. */
+  boolean isRequestBound() { return isRequestBound; }
 
   boolean isLimited() {
     return maxWorkerCount != Integer.MAX_VALUE;

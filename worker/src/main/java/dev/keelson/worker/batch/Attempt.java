@@ -26,6 +26,12 @@ final class Attempt {
       new EnumMap<>(ExchangeInput.State.class);
   boolean hasOpenedInputs;
 
+  /** When the inputs were last opened. */
+  long fetchStartNanos;
+
+  /** How long the inputs took to become complete, or -1 until they are. */
+  long fetchNanos = -1;
+
   /** The bytes to fetch from other workers: 0 if there are none, and -1 if unknown. */
   long estimatedRemoteBytes;
 
@@ -67,6 +73,9 @@ final class Attempt {
     inputStates.clear();
     ownedInputs.values().forEach(input -> inputStates.put(input.getState(), input));
     broadcastInputs.values().forEach(input -> inputStates.put(input.getState(), input));
+    if (fetchNanos < 0 && isReady()) {
+      fetchNanos = System.nanoTime() - fetchStartNanos;
+    }
   }
 
   /** Returns an input that had {@code state} at the last {@link #updateInputStates}. */

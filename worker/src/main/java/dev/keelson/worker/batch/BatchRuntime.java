@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -448,7 +449,7 @@ public final class BatchRuntime implements AutoCloseable {
       attempt.stage.recordRunTime(success.result().getRunTimeMicros());
       attempt.stage.addHistograms(success.histograms());
     }
-    reporter.reportResult(success.result());
+    reporter.reportResult(success.result().toBuilder().setFetchTimeMicros(TimeUnit.NANOSECONDS.toMicros(attempt.fetchNanos)).build());
     removeAttempt(attempt);
   }
 

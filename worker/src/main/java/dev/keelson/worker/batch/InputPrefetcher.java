@@ -116,6 +116,7 @@ final class InputPrefetcher {
       return;
     }
     attempt.hasOpenedInputs = true;
+attempt.fetchStartNanos = System.nanoTime();
     if (attempt.stage != null) {
       attempt
           .stage
