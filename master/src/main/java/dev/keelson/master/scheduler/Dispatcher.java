@@ -71,7 +71,7 @@ private static final int MAX_REQUEST_BOUND_TASK_COUNT = 128;
     }
     if (!readyJobs.isEmpty() && workers.getSlotCount() > 0) {
       List<ScheduledWorker> candidates = workers.listShortQueueWorkers();
-      candidates.sort(Comparator.comparingInt(worker -> worker.slotAttempts.size()));
+      candidates.sort(ScheduledWorker.PREFERENCE_ORDER);
       fillIdleSlots(candidates, false);
       fillIdleSlots(candidates, true);
       for (ScheduledJob job : List.copyOf(readyJobs)) {

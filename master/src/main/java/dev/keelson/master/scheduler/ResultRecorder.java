@@ -141,6 +141,7 @@ final class ResultRecorder {
     if (task.exchangeRowCounts == null && (holdsOutput || !stage.hasExchanges())) {
       task.exchangeRowCounts = stage.statistics.recordFirstResult(result, nowMillis);
       stage.job.needsPlanning |= stage.isFinished();
+recordSpeed(task, reported);
     }
     if (holdsOutput) {
       addCopy(task, reported.copy());
@@ -158,7 +159,22 @@ final class ResultRecorder {
     }
   }
 
-  private static void addCopy(ScheduledTask task, OutputCopy copy) {
+  private static void recordSpeed(ScheduledTask task, ScheduledStage.ReportedResult reported) {
+    ScheduledStage stage = task.stage;
+    // The run time of such a task depends on the external system more than on the worker.
+    if (stage.hasScans || stage.hasSinks) {
+      return;
+    }
+    stage.speedSamples
+        .computeIfAbsent(reported.copy().worker(), worker -> new WorkerSpeed.Sample(worker.speed))
+        .addTask(reported.result().getRunTimeMicros() / 1e6, stage.getRelativeSize(task));
+    if (stage.isFinished()) {
+      WorkerSpeed.recordStage(stage.speedSamples.values());
+      stage.speedSamples.clear();
+    }
+  }
+
+private static void addCopy(ScheduledTask task, OutputCopy copy) {
     ScheduledStage stage = task.stage;
     task.copies = ScheduledTask.appendElement(task.copies, copy);
     // A late result of a released stage must be released too.

@@ -25,6 +25,7 @@ final class ScheduledStage {
   final StageKey key;
   final ScheduledTask[] tasks;
   final boolean hasSinks;
+final boolean hasScans;
   final StageStatistics statistics;
   final WorkerLimit workerLimit = new WorkerLimit();
   final List<Integer> producerIds;
@@ -42,7 +43,10 @@ final class ScheduledStage {
   final BitSet involvedWorkers = new BitSet();
   // Results of nondeterministic tasks that wait for a decision in the log.
   final Map<ScheduledTask, List<ReportedResult>> undecidedResults = new LinkedHashMap<>();
-  // Whether any output may ever be read again, also by a recomputation.
+  // The run times of first results by worker, until the stage has finished.
+final Map<ScheduledWorker, WorkerSpeed.Sample> speedSamples = new LinkedHashMap<>();
+
+// Whether any output may ever be read again, also by a recomputation.
   boolean mayBeNeeded = true;
   int outstandingTaskCount;
   int missingSinkResultCount;
@@ -88,7 +92,8 @@ final class ScheduledStage {
     Arrays.setAll(tasks, index -> new ScheduledTask(this, index));
     List<PlanNode> nodes = definition.getFragment().getNodesList();
     this.hasSinks = nodes.stream().anyMatch(node -> node.hasSink() || node.hasResult());
-    this.estimatedRowCount =
+    this.hasScans = nodes.stream().anyMatch(PlanNode::hasScan);
+this.estimatedRowCount =
         definition.getTasksList().stream().mapToLong(Task::getEstimatedRowCount).sum();
     this.statistics = new StageStatistics(definition);
     Set<Integer> producers = new TreeSet<>();

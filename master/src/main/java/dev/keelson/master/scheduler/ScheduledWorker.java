@@ -4,6 +4,7 @@ import dev.keelson.master.membership.Member;
 import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.WorkerState;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -12,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The scheduler's view of one worker. */
 final class ScheduledWorker {
-  final int index;
+  static final Comparator<ScheduledWorker> PREFERENCE_ORDER = Comparator.<ScheduledWorker>comparingInt(worker -> worker.slotAttempts.size()).thenComparingDouble(worker -> worker.speed.getSlowdown());
+
+final int index;
   Member member;
   // Increases whenever the worker's reported state is discarded, which invalidates its copies.
   int registrationNumber;
@@ -25,6 +28,7 @@ final class ScheduledWorker {
   // A task that must run alone. The worker gets no other task until that attempt has ended.
   @Nullable ScheduledTask isolatedTask;
   final WorkerDisk disk = new WorkerDisk();
+final WorkerSpeed speed = new WorkerSpeed();
 
   // Whether the tasks that write exchanges go to other workers, which have disk space left.
   boolean isAvoidedForDiskSpace;

@@ -14,6 +14,8 @@ final class WorkerLimit {
   // Above this cost, an estimate that is too low would cost more than the requests do.
   private static final double MAX_STAGE_SECONDS = 60;
   private static final int MIN_WORKER_COUNT = 64;
+  // With fewer sources, balancing the tasks matters more than a further round of requests.
+  private static final int MIN_REQUEST_BOUND_SOURCE_COUNT = 16;
 
   private final BitSet admittedWorkers = new BitSet();
   private int maxWorkerCount = Integer.MAX_VALUE;
@@ -31,7 +33,7 @@ private boolean isRequestBound;
             && stage.tasks[0].getDefinition().getSlicesList().stream()
                 .anyMatch(slice -> slice.getMapEnd() - slice.getMapStart() > bestCount);
     maxWorkerCount = isLimited ? bestCount : Integer.MAX_VALUE;
- isRequestBound = isLimited || (stage.countShuffleSources() >= 16 && stage.countShuffleSources() * REQUEST_SECONDS > seconds / stage.tasks.length);
+ isRequestBound = isLimited || (stage.countShuffleSources() >= MIN_REQUEST_BOUND_SOURCE_COUNT && stage.countShuffleSources() * REQUEST_SECONDS > seconds / stage.tasks.length);
   }
 
   /** Returns whether a round of requests to the stage's sources takes longer than a task. */
