@@ -15,7 +15,7 @@ import java.util.TreeSet;
 /** Starts and ends attempts, and keeps the counts that depend on them. */
 final class AttemptTracker {
   // A slice of at most this many maps is located map by map.
-  private static final int MAX_HINTED_MAP_COUNT = 16;
+  static final int MAX_HINTED_MAP_COUNT = 16;
 
   private final long epoch;
   private final WorkerPool workers;
@@ -61,6 +61,7 @@ final class AttemptTracker {
       assignment.setJobWeight(stage.job.options.weight());
       addSliceHints(task, assignment);
       stage.statistics.recordAssignment(nowMillis);
+task.prefetchWorker = null;
     } else if (assignment.getKind() == Assignment.Kind.DOWNLOAD) {
       assignment.setStoredOutput(Objects.requireNonNull(task.storedOutput));
     }

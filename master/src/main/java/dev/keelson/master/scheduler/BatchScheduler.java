@@ -53,6 +53,7 @@ public final class BatchScheduler {
   private final StuckReaderResolver stuckReaders;
   private final OutputCopier copier;
   private final OutputEvictor evictor;
+private final PrefetchPlanner prefetchPlanner;
   private final LineageCheckpointer checkpointer;
   private final ProgressReporter progressReporter;
 
@@ -80,6 +81,7 @@ public final class BatchScheduler {
     monitor = new AttemptMonitor(workers, attempts, outbox);
     stuckReaders = new StuckReaderResolver(workers, attempts, failurePolicy, outbox);
     copier = new OutputCopier(workers, attempts);
+prefetchPlanner = new PrefetchPlanner(workers, outbox);
     checkpointer = new LineageCheckpointer(workers, copier, outbox);
     progressReporter = new ProgressReporter(workers, dispatcher);
   }
@@ -257,7 +259,8 @@ public final class BatchScheduler {
       dispatcher.rebalanceQueues(nowMillis);
     }
     if (isMaintenanceDue) {
-      jobs.values().forEach(job -> checkpointer.advanceCheckpoints(job, nowMillis));
+      jobs.values().forEach(prefetchPlanner::advancePrefetches);
+jobs.values().forEach(job -> checkpointer.advanceCheckpoints(job, nowMillis));
       for (ScheduledWorker worker : workers.getWorkers()) {
         if (worker.isPartlyReachable) {
           jobs.values().forEach(job -> copier.relayOutputs(job, worker, nowMillis));

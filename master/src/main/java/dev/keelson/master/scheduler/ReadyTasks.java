@@ -89,9 +89,10 @@ final class ReadyTasks {
     return null;
   }
 
-  /** Returns the worker that holds the largest output that only few tasks read, if it is usable. */
+  /** Returns a usable worker that has prefetched the input, or holds the largest output that only few tasks read. */
   private static @Nullable ScheduledWorker findInputHolder(ScheduledTask task) {
-    ScheduledWorker holder = null;
+    if (task.prefetchWorker != null && task.prefetchWorker.canRunTasks()) { return task.prefetchWorker; }
+ScheduledWorker holder = null;
     long largestByteCount = -1;
     for (ExchangeSlice slice : task.getDefinition().getSlicesList()) {
       ScheduledStage producer = task.stage.getProducer(slice);

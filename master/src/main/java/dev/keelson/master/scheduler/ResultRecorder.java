@@ -153,8 +153,7 @@ recordSpeed(task, reported);
       attempts.cancelProducers(task);
       if (--stage.outstandingTaskCount == 0) {
         stage.job.isLineageStale = true;
-        stage.definitionRecipients.stream()
-            .forEach(index -> outbox.getWorkerCommand(index).addCompletions(stage.key));
+        outbox.sendCompletion(stage);
       }
     }
   }

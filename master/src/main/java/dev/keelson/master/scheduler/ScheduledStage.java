@@ -51,6 +51,7 @@ final Map<ScheduledWorker, WorkerSpeed.Sample> speedSamples = new LinkedHashMap<
   int outstandingTaskCount;
   int missingSinkResultCount;
   int attemptCount;
+int prefetchRoundCount;
   CheckpointState checkpointState = CheckpointState.NONE;
   boolean hasHadCheckpoint;
 

@@ -33,7 +33,9 @@ final class ScheduledTask {
   // The worker from whose queue the task was moved, and its registration number then.
   @Nullable ScheduledWorker formerWorker;
   int formerRegistrationNumber;
-  // Where durable storage has the output.
+  // The worker that has been told to prefetch the input of the next attempt.
+@Nullable ScheduledWorker prefetchWorker;
+// Where durable storage has the output.
   @Nullable StoredOutput storedOutput;
   boolean isUploadCorrupt;
   // The logged digest of a nondeterministic task.

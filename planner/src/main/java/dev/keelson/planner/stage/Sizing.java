@@ -127,7 +127,11 @@ final class Sizing {
     return getTaskRows(rowCount * rowWeight, getMaxScanTaskRows(rowCount * rowWeight)) / rowWeight;
   }
 
-  private double getMaxScanTaskRows(double rowCount) {
+  boolean isLongScanOnLargeCluster(double rowCount) {
+    return cluster.workerCount() >= LARGE_CLUSTER_WORKER_COUNT && rowCount >= MAX_SCAN_TASK_ROWS * cluster.slotCount();
+  }
+
+private double getMaxScanTaskRows(double rowCount) {
     if (options.getMaxScanTaskRowCount() > 0) {
       return (double) options.getMaxScanTaskRowCount();
     }

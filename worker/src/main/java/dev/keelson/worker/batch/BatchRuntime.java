@@ -9,6 +9,7 @@ import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.BatchCommand;
 import dev.keelson.protocol.control.BatchReport;
 import dev.keelson.protocol.control.OutputSources;
+import dev.keelson.protocol.control.Prefetch;
 import dev.keelson.protocol.control.SliceHint;
 import dev.keelson.protocol.control.StageDefinition;
 import dev.keelson.protocol.control.StageKey;
@@ -63,6 +64,7 @@ public final class BatchRuntime implements AutoCloseable {
   private final BroadcastCache broadcasts;
   private final ShuffleServer server;
   private final InputPrefetcher prefetcher;
+private final PrefetchedInputs prefetchedInputs;
   private final TaskThreads threads;
   private final SlotPool slots;
   private final BatchReporter reporter;
@@ -104,7 +106,8 @@ public final class BatchRuntime implements AutoCloseable {
             this::handleInputChange);
     broadcasts = new BroadcastCache(services, fetcher);
     server = new ShuffleServer(outputs, broadcasts);
-    prefetcher = new InputPrefetcher(fetcher, broadcasts, slotCount);
+    prefetchedInputs = new PrefetchedInputs(fetcher);
+prefetcher = new InputPrefetcher(fetcher, broadcasts, prefetchedInputs, slotCount);
     // With more slots, a low priority would make stragglers on a machine that has several workers.
     threads =
         new TaskThreads(
@@ -132,6 +135,7 @@ public final class BatchRuntime implements AutoCloseable {
   /** Returns the complete state, for a registration. */
   public BatchReport createState() {
     diskMonitor.requestReport();
+prefetchedInputs.removeStages(_ -> true);
     return reporter.createState(attempts.values(), outputs.listResults());
   }
 
@@ -192,6 +196,10 @@ public final class BatchRuntime implements AutoCloseable {
         .map(stages::get)
         .filter(Objects::nonNull)
         .forEach(this::finishStage);
+for (Prefetch prefetch : command.getPrefetchesList()) {
+ StageRuntime stage = stages.get(prefetch.getStage());
+ if (stage != null) { prefetchedInputs.startPrefetch(stage, prefetch); }
+}
     dispatchAttempts();
   }
 
@@ -211,6 +219,7 @@ public final class BatchRuntime implements AutoCloseable {
 
   /** Frees what the stage's tasks shared. Lineage may keep the stage's inputs for much longer. */
   private void finishStage(StageRuntime stage) {
+prefetchedInputs.removeStages(stage.getDefinition().getStage()::equals);
     stage.markFinished();
     Set<SliceRead> unusedReads = new HashSet<>(stage.createBroadcastReads().values());
     attempts.values().stream()
@@ -223,6 +232,7 @@ public final class BatchRuntime implements AutoCloseable {
 
   private void deleteStageData(Predicate<StageKey> condition) {
     outputs.deleteStages(condition);
+prefetchedInputs.removeStages(condition);
     broadcasts.removeStages(condition);
     stages.forEach(
         (key, stage) -> {
@@ -465,6 +475,7 @@ public final class BatchRuntime implements AutoCloseable {
     threads.close();
     attempts.values().forEach(prefetcher::closeInputs);
     broadcasts.removeStages(_ -> true);
+prefetchedInputs.removeStages(_ -> true);
     localReadLoop.close();
     deletionLoop.close();
     outputs.close();

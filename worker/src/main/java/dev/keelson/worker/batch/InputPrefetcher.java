@@ -22,9 +22,10 @@ final class InputPrefetcher {
 
   private final ShuffleFetcher fetcher;
   private final BroadcastCache broadcasts;
-  private final int slotCount;
+  private final PrefetchedInputs prefetchedInputs;
+private final int slotCount;
 
-  InputPrefetcher(ShuffleFetcher fetcher, BroadcastCache broadcasts, int slotCount) {
+  InputPrefetcher(ShuffleFetcher fetcher, BroadcastCache broadcasts, PrefetchedInputs prefetchedInputs, int slotCount) { this.prefetchedInputs = prefetchedInputs;
     this.fetcher = fetcher;
     this.broadcasts = broadcasts;
     this.slotCount = slotCount;
@@ -130,7 +131,9 @@ attempt.fetchStartNanos = System.nanoTime();
   }
 
   private void openOwnedInput(Attempt attempt, int nodeIndex, SliceRead read) {
-    List<String> hintedSources = attempt.hintedSources.getOrDefault(nodeIndex, List.of());
+    ExchangeInput prefetchedInput = attempt.isTask() ? prefetchedInputs.takeInput(attempt.getId(), nodeIndex) : null;
+if (prefetchedInput != null) { attempt.ownedInputs.put(nodeIndex, prefetchedInput); return; }
+List<String> hintedSources = attempt.hintedSources.getOrDefault(nodeIndex, List.of());
     // A rerun asks for the bytes, so that it does not depend on a file that may vanish again.
     SliceRead ownedRead =
         requestVerification(attempt, read).toBuilder()

@@ -31,7 +31,15 @@ final class FetchPlan {
   /** The workers to ask and what to ask them. */
   record Round(List<String> workerIds, SliceRead read) {}
 
-  private final List<String> hintedSources;
+  enum Mode {
+    UNTIL_COMPLETE,
+    /** Some maps have not finished. After one more round, the mode is PAUSED. */
+    PREFETCH,
+    PAUSED
+  }
+
+private final List<String> hintedSources;
+private Mode mode = Mode.UNTIL_COMPLETE;
   private @Nullable String relayParent;
   private boolean isRelaying;
   private int roundCount;
@@ -55,7 +63,11 @@ final class FetchPlan {
     return hintedSources;
   }
 
-  /** Returns whether the relay parent's answer is late. */
+  void setMode(Mode newMode) { mode = newMode; }
+
+boolean isPaused() { return mode == Mode.PAUSED; }
+
+/** Returns whether the relay parent's answer is late. */
   boolean isRelayOverdue(long nowNanos) {
     return isRelaying && nowNanos - lastRoundNanos > RELAY_TIMEOUT_NANOS;
   }
@@ -88,9 +100,11 @@ final class FetchPlan {
     if (parent != null && isRelaying) {
       return new Round(List.of(parent), slice.toBuilder().addAllRelaySourceIds(sources).build());
     }
-    if (roundCount++ == 0) {
-      return hintedSources.isEmpty()
-          ? new Round(sources, slice)
+    if (mode == Mode.PREFETCH) {
+      mode = Mode.PAUSED;
+      return new Round(sources, omitPrefetchedMaps(slice, missingMaps).setIsBackground(true).build());
+    }
+    if (roundCount++ == 0) { return hintedSources.isEmpty() ? new Round(sources, omitPrefetchedMaps(slice, missingMaps).build())
           : new Round(hintedSources, slice.toBuilder().setIncludesCopies(true).build());
     }
     hasAskedAll = true;
@@ -98,8 +112,16 @@ final class FetchPlan {
     double growth = ThreadLocalRandom.current().nextDouble(1.5, 2.5);
     long baseNanos = Math.clamp(backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS / 2);
     backoffNanos = (long) (growth * Math.max(baseNanos, sources.size() * BACKOFF_NANOS_PER_SOURCE));
-    SliceRead.Builder read = slice.toBuilder().setIncludesCopies(true).setIsBackground(true);
-    missingMaps.stream().limit(MAX_LISTED_MAP_COUNT).forEach(read::addMapIndexes);
-    return new Round(sources, read.build());
+    return new Round(sources, listMaps(slice, missingMaps).setIncludesCopies(true).setIsBackground(true).build());
+  }
+
+  private static SliceRead.Builder omitPrefetchedMaps(SliceRead slice, BitSet missingMaps) {
+    return missingMaps.cardinality() == slice.getMapEnd() - slice.getMapStart() ? slice.toBuilder() : listMaps(slice, missingMaps);
+  }
+
+  private static SliceRead.Builder listMaps(SliceRead slice, BitSet maps) {
+    SliceRead.Builder read = slice.toBuilder();
+    maps.stream().limit(MAX_LISTED_MAP_COUNT).forEach(read::addMapIndexes);
+    return read;
   }
 }

@@ -86,7 +86,9 @@ public final class ShuffleFetcher {
     return memoryBudgetBytes;
   }
 
-  /** Returns the bytes received from other workers. */
+  public long getAvailableMemoryBytes() { return availableMemoryBytes.get(); }
+
+/** Returns the bytes received from other workers. */
   public long getFetchedBytes() {
     return fetchedBytes;
   }
@@ -139,7 +141,26 @@ public final class ShuffleFetcher {
     return openInput(slice, new FetchPlan(hintedSources, null));
   }
 
-  ExchangeInput openInput(SliceRead slice, FetchPlan plan) {
+  /** As {@link #openInput}, but asks each source only once. The input does not become BLOCKED. */
+  public ExchangeInput startPrefetch(SliceRead slice) {
+    FetchPlan plan = new FetchPlan(List.of(), null);
+    plan.setMode(FetchPlan.Mode.PREFETCH);
+    return openInput(slice, plan);
+  }
+
+  /** Asks each source once more for the maps that a prefetched input lacks. */
+  public void continuePrefetch(ExchangeInput input) {
+    input.plan.setMode(FetchPlan.Mode.PREFETCH);
+    advanceInput(input);
+  }
+
+  /** Makes a prefetched input behave as one from {@link #openInput}. */
+  public void finishPrefetch(ExchangeInput input) {
+    input.plan.setMode(FetchPlan.Mode.UNTIL_COMPLETE);
+    advanceInput(input);
+  }
+
+ExchangeInput openInput(SliceRead slice, FetchPlan plan) {
     ChunkStore chunkStore =
         new ChunkStore(
             availableMemoryBytes, services.temporaryDirectory().resolve("fetch-" + inputCount++));
@@ -164,7 +185,7 @@ public final class ShuffleFetcher {
       cancelReads(input);
     }
     while (input.isIncomplete()
-        && !input.isReadingLocally
+        && !input.isReadingLocally && !input.plan.isPaused()
         && input.pendingReads.keySet().stream().noneMatch(peers::isResponsive)) {
       List<String> sources = getSources(input);
       if (input.plan.isExhausted(input.missingMaps)) {
