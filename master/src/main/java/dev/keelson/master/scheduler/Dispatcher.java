@@ -22,10 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class Dispatcher {
   // The share of all slots that reruns and backups may use while another job has ready tasks.
   private static final double RECOVERY_SLOT_SHARE = 0.25;
-  // Bounds on the work that one slot has queued.
-  private static final double MAX_QUEUED_SECONDS = 4;
-  private static final int MAX_QUEUED_TASK_COUNT = 32;
-private static final int MAX_REQUEST_BOUND_TASK_COUNT = 128;
+  
   // A stage of at most this estimated cost does not wait behind other tasks.
   private static final double TINY_STAGE_SECONDS = 0.1;
   // Moving a shorter queued task costs more than waiting for it.
@@ -48,7 +45,7 @@ private static final int MAX_REQUEST_BOUND_TASK_COUNT = 128;
   private final Set<ScheduledWorker> isolatingWorkers = new LinkedHashSet<>();
   // The state of one call of dispatchTasks.
   private final List<ScheduledJob> readyJobs = new ArrayList<>();
-  private final Map<TaskQueue, Integer> queueDepths = new HashMap<>();
+  private final Map<TaskQueue, QueueDepth> queueDepths = new HashMap<>();
   private long nowMillis;
 
   Dispatcher(WorkerPool workers, AttemptTracker attempts) {
@@ -186,21 +183,11 @@ private static final int MAX_REQUEST_BOUND_TASK_COUNT = 128;
       if (queue == null) {
         return;
       }
-      depth = queueDepths.computeIfAbsent(queue, this::computeQueueDepth);
+      depth = queueDepths.computeIfAbsent(queue, _ -> new QueueDepth(queue, workers)).getDepth(worker);
     }
   }
 
-  /** Returns how many of the queue's tasks one slot should have waiting. */
-  private int computeQueueDepth(TaskQueue queue) {
-    ScheduledStage stage = queue.stage;
-    int workerCount = workers.getUsableWorkers().size();
-    double evenShare = (queue.getSize() + 1.0) / workers.getSlotCount() * workerCount / Math.min(workerCount, stage.workerLimit.getMaxWorkerCount());
-    double timeLimit = MAX_QUEUED_SECONDS / Math.max(1e-3, stage.getMeanTaskSeconds());
-    // Assigning the whole share at once spares a second round of requests for the remainder.
-    return stage.workerLimit.isRequestBound()
-        ? (int) Math.clamp(Math.min(Math.ceil(evenShare), timeLimit), 1, MAX_REQUEST_BOUND_TASK_COUNT)
-        : (int) Math.clamp(Math.min(evenShare, timeLimit), 1, MAX_QUEUED_TASK_COUNT);
-  }
+  
 
   /** Assigns a task of the job with the lowest weighted usage, and returns the task's queue. */
   private @Nullable TaskQueue assignNextTask(ScheduledWorker worker, boolean allowsRemoteInput) {
