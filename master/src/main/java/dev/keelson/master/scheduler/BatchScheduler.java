@@ -44,6 +44,7 @@ public final class BatchScheduler {
   private final WorkerPool workers = new WorkerPool();
   private final Outbox outbox = new Outbox();
   private final InheritedJobs inheritedJobs = new InheritedJobs();
+private final RequestCost requestCost = new RequestCost();
   private final AttemptTracker attempts;
   private final Lineage lineage;
   private final ResultRecorder results;
@@ -75,7 +76,7 @@ private final PrefetchPlanner prefetchPlanner;
     lineage = new Lineage(attempts, outbox);
     evictor = new OutputEvictor(workers, outbox);
     FailurePolicy failurePolicy = new FailurePolicy(jobs.values(), workers, evictor, epoch);
-    results = new ResultRecorder(attempts, failurePolicy, lineage, outbox);
+    results = new ResultRecorder(attempts, failurePolicy, lineage, requestCost, outbox);
     reports = new ReportHandler(jobs, workers, attempts, results, failurePolicy, outbox);
     dispatcher = new Dispatcher(workers, attempts);
     monitor = new AttemptMonitor(workers, attempts, outbox);
@@ -319,7 +320,7 @@ jobs.values().forEach(job -> checkpointer.advanceCheckpoints(job, nowMillis));
       return;
     }
     if (job.isLineageStale) {
-      lineage.analyzeJob(job, workers.getUsableWorkers().size());
+      lineage.analyzeJob(job, workers.getUsableWorkers().size(), requestCost.getSeconds());
     }
     if (job.needsPlanning && job.canPlan() && workers.getSlotCount() > 0) {
       requestPlanStep(job);

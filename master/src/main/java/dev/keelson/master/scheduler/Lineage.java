@@ -23,7 +23,7 @@ final class Lineage {
     this.outbox = outbox;
   }
 
-  void analyzeJob(ScheduledJob job, int workerCount) {
+  void analyzeJob(ScheduledJob job, int workerCount, double requestSeconds) {
     job.readyTasks.clear();
     Demand[] demands = new Demand[job.stages.size()];
     Arrays.setAll(demands, _ -> new Demand());
@@ -32,7 +32,7 @@ final class Lineage {
     }
     for (ScheduledStage stage : job.stages) {
       if (stage.outstandingTaskCount > 0) {
-        stage.workerLimit.resetLimit(stage, workerCount);
+        stage.workerLimit.resetLimit(stage, workerCount, requestSeconds);
         for (ScheduledTask task : stage.tasks) {
           job.readyTasks.addTask(task);
         }

@@ -18,13 +18,15 @@ final class ResultRecorder {
   private final AttemptTracker attempts;
   private final FailurePolicy failurePolicy;
   private final Lineage lineage;
+private final RequestCost requestCost;
   private final Outbox outbox;
 
   ResultRecorder(
-      AttemptTracker attempts, FailurePolicy failurePolicy, Lineage lineage, Outbox outbox) {
+      AttemptTracker attempts, FailurePolicy failurePolicy, Lineage lineage, RequestCost requestCost, Outbox outbox) {
     this.attempts = attempts;
     this.failurePolicy = failurePolicy;
     this.lineage = lineage;
+this.requestCost = requestCost;
     this.outbox = outbox;
   }
 
@@ -141,7 +143,9 @@ final class ResultRecorder {
     if (task.exchangeRowCounts == null && (holdsOutput || !stage.hasExchanges())) {
       task.exchangeRowCounts = stage.statistics.recordFirstResult(result, nowMillis);
       stage.job.needsPlanning |= stage.isFinished();
+stage.job.isLineageStale |= stage.workerLimit.isTooLow(stage);
 recordSpeed(task, reported);
+if (stage.isFinished()) { requestCost.recordFinishedStage(stage); }
     }
     if (holdsOutput) {
       addCopy(task, reported.copy());

@@ -3,37 +3,45 @@ package dev.keelson.master.scheduler;
 import java.util.BitSet;
 
 /**
- * Confines a cheap shuffle stage to a part of a large cluster. On k workers it takes its CPU time
+ * Confines a shuffle stage to a part of a large cluster. On k workers it takes its CPU time
  * divided by k, and makes its readers send k requests each, so the best k is the square root of the
- * ratio of the two costs. See journal/scale.md.
+ * ratio of the two costs. See journal/stage-latency.md.
  */
 final class WorkerLimit {
-  // The time for which one request occupies its sender and its receiver together.
-  private static final double REQUEST_SECONDS = 0.0017;
+  
   private static final double MIN_TASK_SECONDS = 0.008;
-  // Above this cost, an estimate that is too low would cost more than the requests do.
-  private static final double MAX_STAGE_SECONDS = 60;
+  // A more expensive stage is confined only if it has little input and loses at least half of its workers.
+private static final double MAX_CHEAP_STAGE_SECONDS = 60;
+// Tasks that take this many times longer than assumed double the best worker count.
+private static final double MAX_ESTIMATE_ERROR = 4;
   private static final int MIN_WORKER_COUNT = 64;
-  // With fewer sources, balancing the tasks matters more than a further round of requests.
-  private static final int MIN_REQUEST_BOUND_SOURCE_COUNT = 16;
+  
 
   private final BitSet admittedWorkers = new BitSet();
   private int maxWorkerCount = Integer.MAX_VALUE;
 private boolean isRequestBound;
+private double taskSeconds;
 
   /** Forgets the admitted workers, so that others can replace those that have failed. */
-  void resetLimit(ScheduledStage stage, int clusterWorkerCount) {
+  void resetLimit(ScheduledStage stage, int clusterWorkerCount, double requestSeconds) {
     admittedWorkers.clear();
-    double seconds =
-        Math.max(stage.definition.getEstimatedCost(), stage.tasks.length * MIN_TASK_SECONDS);
-    int bestCount = Math.max(MIN_WORKER_COUNT, (int) Math.sqrt(seconds / REQUEST_SECONDS));
+    taskSeconds = Math.max(stage.getMeanTaskSeconds(), MIN_TASK_SECONDS);
+    double seconds = taskSeconds * stage.tasks.length;
+    int bestCount = Math.max(MIN_WORKER_COUNT, (int) Math.sqrt(seconds / requestSeconds));
+    int unlimitedCount = Math.min(clusterWorkerCount, stage.tasks.length);
     boolean isLimited =
-        seconds <= MAX_STAGE_SECONDS
-            && bestCount < Math.min(clusterWorkerCount, stage.tasks.length)
+        bestCount < unlimitedCount
+            && (seconds <= MAX_CHEAP_STAGE_SECONDS || (bestCount <= unlimitedCount / 2 && RequestCost.hasSmallAnswers(stage, unlimitedCount)))
             && stage.tasks[0].getDefinition().getSlicesList().stream()
                 .anyMatch(slice -> slice.getMapEnd() - slice.getMapStart() > bestCount);
     maxWorkerCount = isLimited ? bestCount : Integer.MAX_VALUE;
- isRequestBound = isLimited || (stage.countShuffleSources() >= MIN_REQUEST_BOUND_SOURCE_COUNT && stage.countShuffleSources() * REQUEST_SECONDS > seconds / stage.tasks.length);
+    int sourceCount = stage.countShuffleSources();
+    isRequestBound = isLimited || (sourceCount >= RequestCost.MIN_SOURCE_COUNT && sourceCount * requestSeconds > taskSeconds);
+  }
+
+  /** Returns whether the finished tasks show that the stage deserves many more workers. */
+  boolean isTooLow(ScheduledStage stage) {
+    return isLimited() && stage.getMeanTaskSeconds() > MAX_ESTIMATE_ERROR * taskSeconds;
   }
 
   /** Returns whether a round of requests to the stage's sources takes longer than a task. */
