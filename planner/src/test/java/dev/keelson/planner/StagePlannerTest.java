@@ -343,6 +343,27 @@ class StagePlannerTest {
   }
 
   @Test
+  void plansTheReaderOfALongUnfilteredScanAtOnceOnALargeCluster() {
+    ClusterShape largeCluster = new ClusterShape(40, 40, 256 << 20);
+
+    assertThat(planDeduplication("TRUE", largeCluster).getStagesList()).hasSize(2);
+    assertThat(planDeduplication("id % 7 = 0", largeCluster).getStagesList()).hasSize(1);
+    assertThat(planDeduplication("TRUE", CLUSTER).getStagesList()).hasSize(1);
+  }
+
+  private PlanStep planDeduplication(String condition, ClusterShape cluster) {
+    String script =
+        """
+        CREATE TABLE numbers (id BIGINT) WITH ('connector' = 'range', 'end' = '1000000000');
+        SELECT * FROM numbers WHERE %s QUALIFY ROW_NUMBER() OVER (PARTITION BY MOD(id, 900000000) ORDER BY id) = 1
+        """
+            .formatted(condition);
+    ByteString state =
+        LocalJobRunner.planScript(script, Map.of(), directory).getBatchPlannerState();
+    return StagePlanner.planNextStep(state, List.of(), cluster).orElseThrow();
+  }
+
+  @Test
   void refusesStateOfAnotherVersion() {
     ByteString state = PlannerState.newBuilder().setVersion(99).build().toByteString();
 

@@ -7,6 +7,7 @@ import dev.keelson.protocol.control.BatchCommand;
 import dev.keelson.protocol.control.DirectoryUpdate;
 import dev.keelson.protocol.control.MasterMessage;
 import dev.keelson.protocol.control.OutputSources;
+import dev.keelson.protocol.control.Prefetch;
 import dev.keelson.protocol.control.Registration;
 import dev.keelson.protocol.control.ResultOutput;
 import dev.keelson.protocol.control.StageDefinition;
@@ -181,6 +182,19 @@ final class TestWorkers implements AutoCloseable {
   AttemptId assignReducer(int index, TestStages job) {
     return assignTask(
         index, job.createReduceStage(), 0, job.createReduceTask(0, job.partitionCount()));
+  }
+
+  /** Announces the task of {@link #assignReducer}. */
+  void sendPrefetch(int index, TestStages job) {
+    StageDefinition stage = job.createReduceStage();
+    sendCommand(
+        index,
+        BatchCommand.newBuilder()
+            .addStages(stage)
+            .addPrefetches(
+                Prefetch.newBuilder()
+                    .setStage(stage.getStage())
+                    .setTask(job.createReduceTask(0, job.partitionCount()))));
   }
 
   /** Waits for the reducers, and returns their rows in ascending order. */

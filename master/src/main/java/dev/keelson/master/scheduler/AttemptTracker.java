@@ -61,7 +61,7 @@ final class AttemptTracker {
       assignment.setJobWeight(stage.job.options.weight());
       addSliceHints(task, assignment);
       stage.statistics.recordAssignment(nowMillis);
-task.prefetchWorker = null;
+      task.prefetchWorker = null;
     } else if (assignment.getKind() == Assignment.Kind.DOWNLOAD) {
       assignment.setStoredOutput(Objects.requireNonNull(task.storedOutput));
     }

@@ -44,7 +44,7 @@ public final class BatchScheduler {
   private final WorkerPool workers = new WorkerPool();
   private final Outbox outbox = new Outbox();
   private final InheritedJobs inheritedJobs = new InheritedJobs();
-private final RequestCost requestCost = new RequestCost();
+  private final RequestCost requestCost = new RequestCost();
   private final AttemptTracker attempts;
   private final Lineage lineage;
   private final ResultRecorder results;
@@ -54,7 +54,7 @@ private final RequestCost requestCost = new RequestCost();
   private final StuckReaderResolver stuckReaders;
   private final OutputCopier copier;
   private final OutputEvictor evictor;
-private final PrefetchPlanner prefetchPlanner;
+  private final PrefetchPlanner prefetchPlanner;
   private final LineageCheckpointer checkpointer;
   private final ProgressReporter progressReporter;
 
@@ -82,7 +82,7 @@ private final PrefetchPlanner prefetchPlanner;
     monitor = new AttemptMonitor(workers, attempts, outbox);
     stuckReaders = new StuckReaderResolver(workers, attempts, failurePolicy, outbox);
     copier = new OutputCopier(workers, attempts);
-prefetchPlanner = new PrefetchPlanner(workers, outbox);
+    prefetchPlanner = new PrefetchPlanner(workers, outbox);
     checkpointer = new LineageCheckpointer(workers, copier, outbox);
     progressReporter = new ProgressReporter(workers, dispatcher);
   }
@@ -261,7 +261,7 @@ prefetchPlanner = new PrefetchPlanner(workers, outbox);
     }
     if (isMaintenanceDue) {
       jobs.values().forEach(prefetchPlanner::advancePrefetches);
-jobs.values().forEach(job -> checkpointer.advanceCheckpoints(job, nowMillis));
+      jobs.values().forEach(job -> checkpointer.advanceCheckpoints(job, nowMillis));
       for (ScheduledWorker worker : workers.getWorkers()) {
         if (worker.isPartlyReachable) {
           jobs.values().forEach(job -> copier.relayOutputs(job, worker, nowMillis));

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class Dispatcher {
   // The share of all slots that reruns and backups may use while another job has ready tasks.
   private static final double RECOVERY_SLOT_SHARE = 0.25;
-  
+
   // A stage of at most this estimated cost does not wait behind other tasks.
   private static final double TINY_STAGE_SECONDS = 0.1;
   // Moving a shorter queued task costs more than waiting for it.
@@ -135,7 +135,10 @@ final class Dispatcher {
     Attempt head = worker.slotAttempts.getFirst();
     StageStatistics statistics = task.stage.statistics;
     // The first task of a queue is not late while it fetches, because the others fetch with it.
-    double headSeconds = head.startMillis == Attempt.NEVER ? 0 : (nowMillis - head.startMillis) / 1e3 - statistics.getMeanFetchSeconds();
+    double headSeconds =
+        head.startMillis == Attempt.NEVER
+            ? 0
+            : (nowMillis - head.startMillis) / 1e3 - statistics.getMeanFetchSeconds();
     int queuedCount = worker.slotAttempts.size() - worker.getSlotCount();
     double waitSeconds =
         Math.max(
@@ -143,7 +146,7 @@ final class Dispatcher {
     // An attempt that overtook the queue has probably started.
     return attempt.priority >= NORMAL_PRIORITY
         // The target fetches the input again, with one request to each source.
-&& waitSeconds >= Math.max(MIN_MOVED_QUEUE_SECONDS, statistics.getMinFetchSeconds())
+        && waitSeconds >= Math.max(MIN_MOVED_QUEUE_SECONDS, statistics.getMinFetchSeconds())
         && !mayHaveRunLong(attempt)
         // Each move can add a worker on which the task starts and that it crashes.
         && task.formerWorker == null
@@ -183,11 +186,10 @@ final class Dispatcher {
       if (queue == null) {
         return;
       }
-      depth = queueDepths.computeIfAbsent(queue, _ -> new QueueDepth(queue, workers)).getDepth(worker);
+      depth =
+          queueDepths.computeIfAbsent(queue, _ -> new QueueDepth(queue, workers)).getDepth(worker);
     }
   }
-
-  
 
   /** Assigns a task of the job with the lowest weighted usage, and returns the task's queue. */
   private @Nullable TaskQueue assignNextTask(ScheduledWorker worker, boolean allowsRemoteInput) {

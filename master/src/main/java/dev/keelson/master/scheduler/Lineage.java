@@ -86,8 +86,7 @@ final class Lineage {
     for (ScheduledTask task : stage.tasks) {
       task.isQueued = false;
       task.isOutputNeeded = isRetained || demand.includesOutput(task);
-      coversAncestors &=
-           task.canDownload();
+      coversAncestors &= task.canDownload();
       if (task.isOutstanding()) {
         stage.outstandingTaskCount++;
         if (task.needsInputs()) {

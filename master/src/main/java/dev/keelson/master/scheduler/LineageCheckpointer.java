@@ -1,7 +1,6 @@
 package dev.keelson.master.scheduler;
 
 import dev.keelson.master.scheduler.ScheduledStage.CheckpointState;
-
 import dev.keelson.protocol.control.AttemptResult;
 import dev.keelson.protocol.control.LineageCheckpoint;
 import dev.keelson.protocol.control.ObsoleteCheckpoints;
@@ -137,7 +136,10 @@ final class LineageCheckpointer {
     if (stage.checkpointState == CheckpointState.NONE && stage.needsChosenOutputs()) {
       stage.checkpointState = CheckpointState.COPYING;
     }
-    if (stage.checkpointState == CheckpointState.COPYING && copier.uploadOutputs(stage, nowMillis)) { logCheckpoint(stage); }
+    if (stage.checkpointState == CheckpointState.COPYING
+        && copier.uploadOutputs(stage, nowMillis)) {
+      logCheckpoint(stage);
+    }
   }
 
   private void logCheckpoint(ScheduledStage stage) {
@@ -211,7 +213,7 @@ final class LineageCheckpointer {
           && (stage.checkpointState == CheckpointState.NONE
               || stage.checkpointState == CheckpointState.OBSOLETE
               || (stage.checkpointState == CheckpointState.COPYING && stage.hasEvictedOutputs))) {
-        if (stage.hasEvictedOutputs ) {
+        if (stage.hasEvictedOutputs) {
           maxCostShare = MAX_COST_SHARE_AFTER_EVICTION;
         }
         lineageSeconds += stage.statistics.getFirstRunSeconds();

@@ -39,9 +39,12 @@ final class Outbox {
   }
 
   /** Lets the workers free what they keep for further tasks of {@code stage}. */
-void sendCompletion(ScheduledStage stage) { stage.definitionRecipients.stream().forEach(index -> getWorkerCommand(index).addCompletions(stage.key)); }
+  void sendCompletion(ScheduledStage stage) {
+    stage.definitionRecipients.stream()
+        .forEach(index -> getWorkerCommand(index).addCompletions(stage.key));
+  }
 
-void releaseStage(int workerIndex, StageKey stage) {
+  void releaseStage(int workerIndex, StageKey stage) {
     getWorkerCommand(workerIndex).addReleases(stage);
     // A worker applies definitions before releases, so a new definition needs a later message.
     closeWorkerCommand(workerIndex);

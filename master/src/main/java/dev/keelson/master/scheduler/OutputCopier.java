@@ -88,8 +88,6 @@ final class OutputCopier {
     return isComplete;
   }
 
-  
-
   private static boolean isUploading(ScheduledWorker worker, ScheduledStage stage) {
     return worker.attempts.values().stream()
         .anyMatch(

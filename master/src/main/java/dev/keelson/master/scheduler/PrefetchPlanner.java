@@ -48,7 +48,13 @@ final class PrefetchPlanner {
     double availableShare =
         stage.getProducers().stream()
             .filter(producer -> !producer.unavailableOutputs.isEmpty())
-            .mapToDouble(producer -> isWorthPrefetching(producer) ? 1 - (double) producer.unavailableOutputs.cardinality() / producer.tasks.length : 0)
+            .mapToDouble(
+                producer ->
+                    isWorthPrefetching(producer)
+                        ? 1
+                            - (double) producer.unavailableOutputs.cardinality()
+                                / producer.tasks.length
+                        : 0)
             .min()
             .orElse(0);
     return (int) Arrays.stream(ROUND_SHARES).filter(share -> share <= availableShare).count();
@@ -59,12 +65,18 @@ final class PrefetchPlanner {
     long sourceCount = producer.sourceWorkers.cardinality();
     return sourceCount >= MIN_SOURCE_COUNT
         && producer.unavailableOutputs.cardinality() <= MAX_MISSING_MAP_COUNT
-        && producer.estimateOutputBytes(producer.tasks.length) >= MIN_REQUEST_BYTES * sourceCount * workers.getUsableWorkers().size()
-        && producer.unavailableOutputs.stream().anyMatch(index -> producer.tasks[index].attempts.stream().anyMatch(Attempt::isReliable));
+        && producer.estimateOutputBytes(producer.tasks.length)
+            >= MIN_REQUEST_BYTES * sourceCount * workers.getUsableWorkers().size()
+        && producer.unavailableOutputs.stream()
+            .anyMatch(
+                index -> producer.tasks[index].attempts.stream().anyMatch(Attempt::isReliable));
   }
 
   private void startRound(ScheduledStage stage) {
-    List<ScheduledTask> tasks = Arrays.stream(stage.tasks).filter(task -> task.needsAttempt() && readsOnlyShuffles(task)).toList();
+    List<ScheduledTask> tasks =
+        Arrays.stream(stage.tasks)
+            .filter(task -> task.needsAttempt() && readsOnlyShuffles(task))
+            .toList();
     if (stage.prefetchRoundCount == 0 && !stage.workerLimit.isLimited()) {
       chooseWorkers(stage, tasks);
     }
@@ -73,8 +85,13 @@ final class PrefetchPlanner {
       if (worker != null && worker.canRunTasks()) {
         outbox.sendDefinition(stage, worker);
         outbox.sendInputSources(stage, worker);
-        outbox.getWorkerCommand(worker).addPrefetches(
-            Prefetch.newBuilder().setStage(stage.key).setTaskIndex(task.index).setTask(task.getDefinition()));
+        outbox
+            .getWorkerCommand(worker)
+            .addPrefetches(
+                Prefetch.newBuilder()
+                    .setStage(stage.key)
+                    .setTaskIndex(task.index)
+                    .setTask(task.getDefinition()));
       }
     }
   }
@@ -90,7 +107,8 @@ final class PrefetchPlanner {
       int usedCount = slotCount;
       candidates.removeIf(worker -> worker.getSlotCount() <= usedCount);
     }
-    int tasksPerSlot = Math.clamp(tasks.size() / Math.max(1, workers.getSlotCount()), 1, MAX_TASKS_PER_SLOT);
+    int tasksPerSlot =
+        Math.clamp(tasks.size() / Math.max(1, workers.getSlotCount()), 1, MAX_TASKS_PER_SLOT);
     for (int index = 0; index < Math.min(tasks.size(), tasksPerSlot * slots.size()); index++) {
       tasks.get(index).prefetchWorker = slots.get(index % slots.size());
     }
@@ -99,7 +117,11 @@ final class PrefetchPlanner {
   /** Other tasks run where their stored input is, or ask only a few sources. */
   private static boolean readsOnlyShuffles(ScheduledTask task) {
     List<ExchangeSlice> slices = task.getDefinition().getSlicesList();
-    return !slices.isEmpty() && slices.stream().allMatch(slice -> slice.getMapEnd() - slice.getMapStart() > AttemptTracker.MAX_HINTED_MAP_COUNT);
+    return !slices.isEmpty()
+        && slices.stream()
+            .allMatch(
+                slice ->
+                    slice.getMapEnd() - slice.getMapStart() > AttemptTracker.MAX_HINTED_MAP_COUNT);
   }
 
   /** Also covers reruns that have become unnecessary because a suspect worker is back. */

@@ -20,7 +20,10 @@ final class QueueDepth {
     maxDepth = (int) Math.clamp(timeLimit, 1, isRequestBound ? MAX_REQUEST_BOUND_DEPTH : MAX_DEPTH);
     // Normally the remainder of the division goes to the workers that finish first. If that would
     // cost more in requests than it gains, all tasks are divided at once by the workers' speeds.
-    duration = isRequestBound ? findMinDuration(taskCount, queue.stage, workers) : 1 + (double) taskCount / workers.getSlotCount();
+    duration =
+        isRequestBound
+            ? findMinDuration(taskCount, queue.stage, workers)
+            : 1 + (double) taskCount / workers.getSlotCount();
   }
 
   int getDepth(ScheduledWorker worker) {

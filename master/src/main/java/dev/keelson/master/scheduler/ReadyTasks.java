@@ -89,10 +89,15 @@ final class ReadyTasks {
     return null;
   }
 
-  /** Returns a usable worker that has prefetched the input, or holds the largest output that only few tasks read. */
+  /**
+   * Returns a usable worker that has prefetched the input, or holds the largest output that only
+   * few tasks read.
+   */
   private static @Nullable ScheduledWorker findInputHolder(ScheduledTask task) {
-    if (task.prefetchWorker != null && task.prefetchWorker.canRunTasks()) { return task.prefetchWorker; }
-ScheduledWorker holder = null;
+    if (task.prefetchWorker != null && task.prefetchWorker.canRunTasks()) {
+      return task.prefetchWorker;
+    }
+    ScheduledWorker holder = null;
     long largestByteCount = -1;
     for (ExchangeSlice slice : task.getDefinition().getSlicesList()) {
       ScheduledStage producer = task.stage.getProducer(slice);

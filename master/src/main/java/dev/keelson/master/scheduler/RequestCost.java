@@ -12,8 +12,8 @@ final class RequestCost {
   static final int MIN_SOURCE_COUNT = 16;
 
   private static final double INITIAL_SECONDS = 0.0017;
-// Bounds the error while all samples include a wait for a lost worker's outputs.
-private static final double MAX_SECONDS = 0.01;
+  // Bounds the error while all samples include a wait for a lost worker's outputs.
+  private static final double MAX_SECONDS = 0.01;
   private static final long MAX_SMALL_ANSWER_BYTES = 32 << 10;
   private static final int MAX_SAMPLE_COUNT = 32;
 
@@ -21,7 +21,10 @@ private static final double MAX_SECONDS = 0.01;
 
   /** Returns whether the stage's input is so small that requests cost more than its bytes. */
   static boolean hasSmallAnswers(ScheduledStage stage, int readerCount) {
-    long inputBytes = stage.getProducers().stream().mapToLong(producer -> producer.statistics.getByteCount()).sum();
+    long inputBytes =
+        stage.getProducers().stream()
+            .mapToLong(producer -> producer.statistics.getByteCount())
+            .sum();
     return inputBytes <= MAX_SMALL_ANSWER_BYTES * stage.countShuffleSources() * readerCount;
   }
 
@@ -29,7 +32,9 @@ private static final double MAX_SECONDS = 0.01;
     int sourceCount = stage.countShuffleSources();
     double fetchSeconds = stage.statistics.getMeanFetchSeconds();
     int readerCount = stage.definitionRecipients.cardinality();
-    if (Math.min(sourceCount, readerCount) >= MIN_SOURCE_COUNT && fetchSeconds > 0 && hasSmallAnswers(stage, readerCount)) {
+    if (Math.min(sourceCount, readerCount) >= MIN_SOURCE_COUNT
+        && fetchSeconds > 0
+        && hasSmallAnswers(stage, readerCount)) {
       samples.addLast(Math.min(MAX_SECONDS, fetchSeconds / sourceCount));
       if (samples.size() > MAX_SAMPLE_COUNT) {
         samples.removeFirst();

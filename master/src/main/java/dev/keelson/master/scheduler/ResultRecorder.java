@@ -18,15 +18,19 @@ final class ResultRecorder {
   private final AttemptTracker attempts;
   private final FailurePolicy failurePolicy;
   private final Lineage lineage;
-private final RequestCost requestCost;
+  private final RequestCost requestCost;
   private final Outbox outbox;
 
   ResultRecorder(
-      AttemptTracker attempts, FailurePolicy failurePolicy, Lineage lineage, RequestCost requestCost, Outbox outbox) {
+      AttemptTracker attempts,
+      FailurePolicy failurePolicy,
+      Lineage lineage,
+      RequestCost requestCost,
+      Outbox outbox) {
     this.attempts = attempts;
     this.failurePolicy = failurePolicy;
     this.lineage = lineage;
-this.requestCost = requestCost;
+    this.requestCost = requestCost;
     this.outbox = outbox;
   }
 
@@ -143,9 +147,11 @@ this.requestCost = requestCost;
     if (task.exchangeRowCounts == null && (holdsOutput || !stage.hasExchanges())) {
       task.exchangeRowCounts = stage.statistics.recordFirstResult(result, nowMillis);
       stage.job.needsPlanning |= stage.isFinished();
-stage.job.isLineageStale |= stage.workerLimit.isTooLow(stage);
-recordSpeed(task, reported);
-if (stage.isFinished()) { requestCost.recordFinishedStage(stage); }
+      stage.job.isLineageStale |= stage.workerLimit.isTooLow(stage);
+      recordSpeed(task, reported);
+      if (stage.isFinished()) {
+        requestCost.recordFinishedStage(stage);
+      }
     }
     if (holdsOutput) {
       addCopy(task, reported.copy());
@@ -168,7 +174,8 @@ if (stage.isFinished()) { requestCost.recordFinishedStage(stage); }
     if (stage.hasScans || stage.hasSinks) {
       return;
     }
-    stage.speedSamples
+    stage
+        .speedSamples
         .computeIfAbsent(reported.copy().worker(), worker -> new WorkerSpeed.Sample(worker.speed))
         .addTask(reported.result().getRunTimeMicros() / 1e6, stage.getRelativeSize(task));
     if (stage.isFinished()) {
@@ -177,7 +184,7 @@ if (stage.isFinished()) { requestCost.recordFinishedStage(stage); }
     }
   }
 
-private static void addCopy(ScheduledTask task, OutputCopy copy) {
+  private static void addCopy(ScheduledTask task, OutputCopy copy) {
     ScheduledStage stage = task.stage;
     task.copies = ScheduledTask.appendElement(task.copies, copy);
     // A late result of a released stage must be released too.

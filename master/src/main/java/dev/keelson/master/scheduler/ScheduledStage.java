@@ -25,7 +25,7 @@ final class ScheduledStage {
   final StageKey key;
   final ScheduledTask[] tasks;
   final boolean hasSinks;
-final boolean hasScans;
+  final boolean hasScans;
   final StageStatistics statistics;
   final WorkerLimit workerLimit = new WorkerLimit();
   final List<Integer> producerIds;
@@ -44,14 +44,14 @@ final boolean hasScans;
   // Results of nondeterministic tasks that wait for a decision in the log.
   final Map<ScheduledTask, List<ReportedResult>> undecidedResults = new LinkedHashMap<>();
   // The run times of first results by worker, until the stage has finished.
-final Map<ScheduledWorker, WorkerSpeed.Sample> speedSamples = new LinkedHashMap<>();
+  final Map<ScheduledWorker, WorkerSpeed.Sample> speedSamples = new LinkedHashMap<>();
 
-// Whether any output may ever be read again, also by a recomputation.
+  // Whether any output may ever be read again, also by a recomputation.
   boolean mayBeNeeded = true;
   int outstandingTaskCount;
   int missingSinkResultCount;
   int attemptCount;
-int prefetchRoundCount;
+  int prefetchRoundCount;
   CheckpointState checkpointState = CheckpointState.NONE;
   boolean hasHadCheckpoint;
 
@@ -94,7 +94,7 @@ int prefetchRoundCount;
     List<PlanNode> nodes = definition.getFragment().getNodesList();
     this.hasSinks = nodes.stream().anyMatch(node -> node.hasSink() || node.hasResult());
     this.hasScans = nodes.stream().anyMatch(PlanNode::hasScan);
-this.estimatedRowCount =
+    this.estimatedRowCount =
         definition.getTasksList().stream().mapToLong(Task::getEstimatedRowCount).sum();
     this.statistics = new StageStatistics(definition);
     Set<Integer> producers = new TreeSet<>();
@@ -145,11 +145,16 @@ this.estimatedRowCount =
   /** Returns the number of workers that a task asks for its widest slice. */
   int countShuffleSources() {
     return tasks[0].getDefinition().getSlicesList().stream()
-        .mapToInt(slice -> Math.min(slice.getMapEnd() - slice.getMapStart(), getProducer(slice).sourceWorkers.cardinality()))
-        .max().orElse(0);
+        .mapToInt(
+            slice ->
+                Math.min(
+                    slice.getMapEnd() - slice.getMapStart(),
+                    getProducer(slice).sourceWorkers.cardinality()))
+        .max()
+        .orElse(0);
   }
 
-ExchangeId getExchange(ExchangeSlice slice) {
+  ExchangeId getExchange(ExchangeSlice slice) {
     return definition.getFragment().getNodes(slice.getNodeIndex()).getExchangeRead().getExchange();
   }
 

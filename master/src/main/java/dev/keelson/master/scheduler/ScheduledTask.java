@@ -34,8 +34,8 @@ final class ScheduledTask {
   @Nullable ScheduledWorker formerWorker;
   int formerRegistrationNumber;
   // The worker that has been told to prefetch the input of the next attempt.
-@Nullable ScheduledWorker prefetchWorker;
-// Where durable storage has the output.
+  @Nullable ScheduledWorker prefetchWorker;
+  // Where durable storage has the output.
   @Nullable StoredOutput storedOutput;
   boolean isUploadCorrupt;
   // The logged digest of a nondeterministic task.

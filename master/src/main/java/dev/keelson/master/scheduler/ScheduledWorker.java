@@ -13,9 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The scheduler's view of one worker. */
 final class ScheduledWorker {
-  static final Comparator<ScheduledWorker> PREFERENCE_ORDER = Comparator.<ScheduledWorker>comparingInt(worker -> worker.slotAttempts.size()).thenComparingDouble(worker -> worker.speed.getSlowdown());
+  static final Comparator<ScheduledWorker> PREFERENCE_ORDER =
+      Comparator.<ScheduledWorker>comparingInt(worker -> worker.slotAttempts.size())
+          .thenComparingDouble(worker -> worker.speed.getSlowdown());
 
-final int index;
+  final int index;
   Member member;
   // Increases whenever the worker's reported state is discarded, which invalidates its copies.
   int registrationNumber;
@@ -28,7 +30,7 @@ final int index;
   // A task that must run alone. The worker gets no other task until that attempt has ended.
   @Nullable ScheduledTask isolatedTask;
   final WorkerDisk disk = new WorkerDisk();
-final WorkerSpeed speed = new WorkerSpeed();
+  final WorkerSpeed speed = new WorkerSpeed();
 
   // Whether the tasks that write exchanges go to other workers, which have disk space left.
   boolean isAvoidedForDiskSpace;
@@ -59,8 +61,6 @@ final WorkerSpeed speed = new WorkerSpeed();
   int getSlotCount() {
     return member.descriptor().getSlotCount();
   }
-
-  
 
   boolean isAlive() {
     return member.state() == WorkerState.ALIVE;

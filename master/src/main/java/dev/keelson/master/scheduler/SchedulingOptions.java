@@ -1,6 +1,5 @@
 package dev.keelson.master.scheduler;
 
-
 import java.util.Map;
 
 /**
@@ -9,13 +8,11 @@ import java.util.Map;
  * @param minRecomputationSeconds the least time that the whole cluster would need to recompute a
  *     stage for the stage to get a lineage checkpoint
  */
-record SchedulingOptions(
-    int weight, boolean allowsCheckpoints, double minRecomputationSeconds) {
-  
+record SchedulingOptions(int weight, boolean allowsCheckpoints, double minRecomputationSeconds) {
 
   static SchedulingOptions parseOptions(Map<String, String> options) {
     // A plan that an earlier release logged may have the mode `replica`, which now means `storage`.
-String mode = options.getOrDefault("batch.lineage-checkpoint.mode", "storage");
+    String mode = options.getOrDefault("batch.lineage-checkpoint.mode", "storage");
     return new SchedulingOptions(
         Integer.parseInt(options.getOrDefault("job.weight", "1")),
         !mode.equals("off"),

@@ -44,9 +44,9 @@ final class StageStatistics {
   private long firstRunMicros;
   private long recomputationMicros;
   private long maxRunMicros;
-private int fetchCount;
-private long fetchMicros;
-private long minFetchMicros = Long.MAX_VALUE;
+  private int fetchCount;
+  private long fetchMicros;
+  private long minFetchMicros = Long.MAX_VALUE;
   private long spilledBytes;
   private long startMillis = Attempt.NEVER;
   private long endMillis;
@@ -82,7 +82,7 @@ private long minFetchMicros = Long.MAX_VALUE;
     firstRunMicros += result.getRunTimeMicros();
     maxRunMicros = Math.max(maxRunMicros, result.getRunTimeMicros());
     spilledBytes += result.getSpilledBytes();
-    // A result that a worker has restored from its output file has no fetch time.
+    // The result of a copy has no fetch time.
     if (result.getFetchTimeMicros() > 0) {
       fetchCount++;
       fetchMicros += result.getFetchTimeMicros();
@@ -161,7 +161,7 @@ private long minFetchMicros = Long.MAX_VALUE;
     return fetchCount == 0 ? 0 : minFetchMicros / 1e6;
   }
 
-double getRecomputationSeconds() {
+  double getRecomputationSeconds() {
     return recomputationMicros / 1e6;
   }
 

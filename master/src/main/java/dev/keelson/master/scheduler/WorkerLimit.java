@@ -3,24 +3,24 @@ package dev.keelson.master.scheduler;
 import java.util.BitSet;
 
 /**
- * Confines a shuffle stage to a part of a large cluster. On k workers it takes its CPU time
- * divided by k, and makes its readers send k requests each, so the best k is the square root of the
- * ratio of the two costs. See journal/stage-latency.md.
+ * Confines a shuffle stage to a part of a large cluster. On k workers it takes its CPU time divided
+ * by k, and makes its readers send k requests each, so the best k is the square root of the ratio
+ * of the two costs. See journal/stage-latency.md.
  */
 final class WorkerLimit {
-  
+
   private static final double MIN_TASK_SECONDS = 0.008;
-  // A more expensive stage is confined only if it has little input and loses at least half of its workers.
-private static final double MAX_CHEAP_STAGE_SECONDS = 60;
-// Tasks that take this many times longer than assumed double the best worker count.
-private static final double MAX_ESTIMATE_ERROR = 4;
+  // A more expensive stage is confined only if it has little input and loses at least half of its
+  // workers.
+  private static final double MAX_CHEAP_STAGE_SECONDS = 60;
+  // Tasks that take this many times longer than assumed double the best worker count.
+  private static final double MAX_ESTIMATE_ERROR = 4;
   private static final int MIN_WORKER_COUNT = 64;
-  
 
   private final BitSet admittedWorkers = new BitSet();
   private int maxWorkerCount = Integer.MAX_VALUE;
-private boolean isRequestBound;
-private double taskSeconds;
+  private boolean isRequestBound;
+  private double taskSeconds;
 
   /** Forgets the admitted workers, so that others can replace those that have failed. */
   void resetLimit(ScheduledStage stage, int clusterWorkerCount, double requestSeconds) {
@@ -31,12 +31,17 @@ private double taskSeconds;
     int unlimitedCount = Math.min(clusterWorkerCount, stage.tasks.length);
     boolean isLimited =
         bestCount < unlimitedCount
-            && (seconds <= MAX_CHEAP_STAGE_SECONDS || (bestCount <= unlimitedCount / 2 && RequestCost.hasSmallAnswers(stage, unlimitedCount)))
+            && (seconds <= MAX_CHEAP_STAGE_SECONDS
+                || (bestCount <= unlimitedCount / 2
+                    && RequestCost.hasSmallAnswers(stage, unlimitedCount)))
             && stage.tasks[0].getDefinition().getSlicesList().stream()
                 .anyMatch(slice -> slice.getMapEnd() - slice.getMapStart() > bestCount);
     maxWorkerCount = isLimited ? bestCount : Integer.MAX_VALUE;
     int sourceCount = stage.countShuffleSources();
-    isRequestBound = isLimited || (sourceCount >= RequestCost.MIN_SOURCE_COUNT && sourceCount * requestSeconds > taskSeconds);
+    isRequestBound =
+        isLimited
+            || (sourceCount >= RequestCost.MIN_SOURCE_COUNT
+                && sourceCount * requestSeconds > taskSeconds);
   }
 
   /** Returns whether the finished tasks show that the stage deserves many more workers. */
@@ -45,7 +50,9 @@ private double taskSeconds;
   }
 
   /** Returns whether a round of requests to the stage's sources takes longer than a task. */
-  boolean isRequestBound() { return isRequestBound; }
+  boolean isRequestBound() {
+    return isRequestBound;
+  }
 
   boolean isLimited() {
     return maxWorkerCount != Integer.MAX_VALUE;

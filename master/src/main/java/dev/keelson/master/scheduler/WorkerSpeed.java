@@ -36,7 +36,9 @@ final class WorkerSpeed {
     double runSeconds = samples.stream().mapToDouble(sample -> sample.runSeconds).sum();
     double size = samples.stream().mapToDouble(sample -> sample.relativeSize).sum();
     if (samples.size() > 1 && size > 0) {
-      samples.forEach(sample -> sample.speed.addTime(sample.runSeconds, runSeconds * sample.relativeSize / size));
+      samples.forEach(
+          sample ->
+              sample.speed.addTime(sample.runSeconds, runSeconds * sample.relativeSize / size));
     }
   }
 

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.protocol.control.SchedulerDecision;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * What lineage checkpoints let the cluster delete, and what happens to nondeterministic outputs.
@@ -17,7 +15,8 @@ class LineageCheckpointSimulationTest {
   private final SimulatedCluster cluster = new SimulatedCluster(3, 4, 5, 1);
 
   @Test
-  void boundsTheStoredStagesOfALongJob() { SimulatedJob job = submitCheckpointedChain();
+  void boundsTheStoredStagesOfALongJob() {
+    SimulatedJob job = submitCheckpointedChain();
 
     while (!job.hasEnded()) {
       assertThat(job.countUploadedStages()).isLessThanOrEqualTo(2);
@@ -30,7 +29,8 @@ class LineageCheckpointSimulationTest {
   }
 
   @Test
-  void recomputesNoCheckpointedStageAfterTwoRacksAreLostInTurn() { SimulatedJob job = submitCheckpointedChain();
+  void recomputesNoCheckpointedStageAfterTwoRacksAreLostInTurn() {
+    SimulatedJob job = submitCheckpointedChain();
     for (int rack = 0; rack < 2; rack++) {
       cluster.waitForProgress(job, (5.5 + 3 * rack) / STAGE_COUNT);
       cluster.listRackHosts(rack).forEach(host -> cluster.destroyWorker(host, false));
@@ -92,9 +92,7 @@ class LineageCheckpointSimulationTest {
   private SimulatedJob submitCheckpointedChain() {
     return cluster.submitJob(
         JobShape.createChain(STAGE_COUNT, 40, 10_000),
-        Map.of(
-            "batch.lineage-checkpoint.min-recomputation-seconds",
-            "0"));
+        Map.of("batch.lineage-checkpoint.min-recomputation-seconds", "0"));
   }
 
   /** Returns while every worker runs its second task of the nondeterministic stage. */

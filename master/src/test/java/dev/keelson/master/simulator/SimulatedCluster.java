@@ -33,6 +33,8 @@ final class SimulatedCluster {
   boolean jobsShareTable;
   long tableWriteMillis = 1;
   long planReadMillis;
+  // Workers report this fetch time per source. A simulated fetch takes no time.
+  long reportedRequestMicros;
   SimulatedLeader leader;
   private final Map<String, SimulatedTable> tables = new HashMap<>();
   private final Map<String, SimulatedJob> jobs = new LinkedHashMap<>();

@@ -15,6 +15,7 @@ import dev.keelson.protocol.control.BatchReport;
 import dev.keelson.protocol.control.ExchangeSize;
 import dev.keelson.protocol.control.InputStage;
 import dev.keelson.protocol.control.MasterMessage;
+import dev.keelson.protocol.control.Prefetch;
 import dev.keelson.protocol.control.Registration;
 import dev.keelson.protocol.control.StageDefinition;
 import dev.keelson.protocol.control.StageKey;
@@ -25,10 +26,12 @@ import dev.keelson.protocol.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** A worker process that follows control.proto, with numbers in place of rows. */
 final class SimulatedWorker extends SimulatedProcess {
@@ -64,6 +67,7 @@ final class SimulatedWorker extends SimulatedProcess {
   private final Map<AttemptId, Run> runs = new LinkedHashMap<>();
   private final Map<StageKey, StageDefinition> stages = new HashMap<>();
   private final Map<StageKey, List<Integer>> sources = new HashMap<>();
+  private final Set<Prefetch> prefetches = new HashSet<>();
   private Connection connection;
   private int knownWorkerCount;
 
@@ -111,6 +115,10 @@ final class SimulatedWorker extends SimulatedProcess {
     startRuns();
   }
 
+  boolean hasPrefetches() {
+    return !prefetches.isEmpty();
+  }
+
   boolean isIdle() {
     return runs.isEmpty();
   }
@@ -153,6 +161,8 @@ final class SimulatedWorker extends SimulatedProcess {
       runs.values().stream().filter(Run::isBlocked).toList().forEach(this::fetchInputs);
     }
     command.getAssignmentsList().forEach(this::addRun);
+    prefetches.removeIf(prefetch -> command.getCompletionsList().contains(prefetch.getStage()));
+    prefetches.addAll(command.getPrefetchesList());
     startRuns();
   }
 
@@ -219,6 +229,12 @@ final class SimulatedWorker extends SimulatedProcess {
     assertThat(stage).as("definition for %s", assignment.getAttempt()).isNotNull();
     Run run = new Run(assignment, stage);
     runs.put(assignment.getAttempt(), run);
+    if (prefetches.removeIf(
+        prefetch ->
+            prefetch.getStage().equals(stage.getStage())
+                && prefetch.getTaskIndex() == assignment.getAttempt().getTaskIndex())) {
+      cluster.metrics.usedPrefetchCount++;
+    }
     if (assignment.getKind() != Assignment.Kind.COMPUTE) {
       boolean isUpload = assignment.getKind() == Assignment.Kind.UPLOAD;
       long copyMillis =
@@ -339,6 +355,11 @@ final class SimulatedWorker extends SimulatedProcess {
             .setAttempt(id)
             .setDigest(value)
             .setRunTimeMicros(durationMillis * 1000)
+            .setFetchTimeMicros(
+                cluster.reportedRequestMicros
+                    * run.inputs.stream()
+                        .mapToInt(input -> sources.getOrDefault(input.stage, List.of()).size())
+                        .sum())
             .setHasRunSinks(!run.assignment.getSkipsSinks());
     List<PlanNode> nodes = run.stage.getFragment().getNodesList();
     for (int index = 0; index < nodes.size(); index++) {

@@ -18,6 +18,7 @@ final class SimulationMetrics {
   int rejectedCommandCount;
   int rejectedAppendCount;
   long assignmentCount;
+  int usedPrefetchCount;
   // Real time inside the state machines. It never influences the simulation.
   long leaderNanos;
 

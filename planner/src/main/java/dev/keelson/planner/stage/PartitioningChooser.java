@@ -62,23 +62,29 @@ final class PartitioningChooser {
         && preference.get().otherRowCount() >= placer.estimateRows(exchange)) {
       placer.assumeSize(exchange);
     }
-    if (canPrefetchDuringScan(exchange, consumer)) { placer.assumeSize(exchange); }
-exchange.setOperator(exchange.getOperator().toBuilder().setExchangeWrite(write));
+    if (canPrefetchDuringScan(exchange, consumer)) {
+      placer.assumeSize(exchange);
+    }
+    exchange.setOperator(exchange.getOperator().toBuilder().setExchangeWrite(write));
   }
 
   /**
    * Returns whether {@code exchange} shuffles a whole large table to an operator that splits no hot
-   * partition. Planning that operator at once lets its tasks fetch while the scan waits for storage.
+   * partition. Planning that operator at once lets its tasks fetch while the scan waits for
+   * storage.
    */
   private boolean canPrefetchDuringScan(LogicalNode exchange, LogicalNode consumer) {
     LogicalNode source = exchange.getInput(0);
-    while (source.getOperator().hasTopRank() || (source.getOperator().hasProject() && !source.getOperator().getProject().hasCondition())) {
+    while (source.getOperator().hasTopRank()
+        || (source.getOperator().hasProject()
+            && !source.getOperator().getProject().hasCondition())) {
       source = source.getInput(0);
     }
     return source.getOperator().hasScan()
         && sizing.isLongScanOnLargeCluster(placer.estimateRows(source))
         && !consumers.isShared(exchange)
-        && (consumer.getOperator().hasTopRank() || (consumer.getOperator().hasWindow() && !RankSplitting.canSplit(consumer)));
+        && (consumer.getOperator().hasTopRank()
+            || (consumer.getOperator().hasWindow() && !RankSplitting.canSplit(consumer)));
   }
 
   private Optional<Preference> findPreference(LogicalNode node, HashKeys keys, int depth) {

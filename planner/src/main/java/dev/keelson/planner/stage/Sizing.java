@@ -128,10 +128,11 @@ final class Sizing {
   }
 
   boolean isLongScanOnLargeCluster(double rowCount) {
-    return cluster.workerCount() >= LARGE_CLUSTER_WORKER_COUNT && rowCount >= MAX_SCAN_TASK_ROWS * cluster.slotCount();
+    return cluster.workerCount() >= LARGE_CLUSTER_WORKER_COUNT
+        && rowCount >= MAX_SCAN_TASK_ROWS * cluster.slotCount();
   }
 
-private double getMaxScanTaskRows(double rowCount) {
+  private double getMaxScanTaskRows(double rowCount) {
     if (options.getMaxScanTaskRowCount() > 0) {
       return (double) options.getMaxScanTaskRowCount();
     }

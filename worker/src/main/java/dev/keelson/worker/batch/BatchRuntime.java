@@ -37,7 +37,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -64,7 +63,7 @@ public final class BatchRuntime implements AutoCloseable {
   private final BroadcastCache broadcasts;
   private final ShuffleServer server;
   private final InputPrefetcher prefetcher;
-private final PrefetchedInputs prefetchedInputs;
+  private final PrefetchedInputs prefetchedInputs;
   private final TaskThreads threads;
   private final SlotPool slots;
   private final BatchReporter reporter;
@@ -107,7 +106,7 @@ private final PrefetchedInputs prefetchedInputs;
     broadcasts = new BroadcastCache(services, fetcher);
     server = new ShuffleServer(outputs, broadcasts);
     prefetchedInputs = new PrefetchedInputs(fetcher);
-prefetcher = new InputPrefetcher(fetcher, broadcasts, prefetchedInputs, slotCount);
+    prefetcher = new InputPrefetcher(fetcher, broadcasts, prefetchedInputs, slotCount);
     // With more slots, a low priority would make stragglers on a machine that has several workers.
     threads =
         new TaskThreads(
@@ -135,7 +134,7 @@ prefetcher = new InputPrefetcher(fetcher, broadcasts, prefetchedInputs, slotCoun
   /** Returns the complete state, for a registration. */
   public BatchReport createState() {
     diskMonitor.requestReport();
-prefetchedInputs.removeStages(_ -> true);
+    prefetchedInputs.removeStages(_ -> true);
     return reporter.createState(attempts.values(), outputs.listResults());
   }
 
@@ -196,10 +195,12 @@ prefetchedInputs.removeStages(_ -> true);
         .map(stages::get)
         .filter(Objects::nonNull)
         .forEach(this::finishStage);
-for (Prefetch prefetch : command.getPrefetchesList()) {
- StageRuntime stage = stages.get(prefetch.getStage());
- if (stage != null) { prefetchedInputs.startPrefetch(stage, prefetch); }
-}
+    for (Prefetch prefetch : command.getPrefetchesList()) {
+      StageRuntime stage = stages.get(prefetch.getStage());
+      if (stage != null) {
+        prefetchedInputs.startPrefetch(stage, prefetch);
+      }
+    }
     dispatchAttempts();
   }
 
@@ -219,7 +220,7 @@ for (Prefetch prefetch : command.getPrefetchesList()) {
 
   /** Frees what the stage's tasks shared. Lineage may keep the stage's inputs for much longer. */
   private void finishStage(StageRuntime stage) {
-prefetchedInputs.removeStages(stage.getDefinition().getStage()::equals);
+    prefetchedInputs.removeStages(stage.getDefinition().getStage()::equals);
     stage.markFinished();
     Set<SliceRead> unusedReads = new HashSet<>(stage.createBroadcastReads().values());
     attempts.values().stream()
@@ -232,7 +233,7 @@ prefetchedInputs.removeStages(stage.getDefinition().getStage()::equals);
 
   private void deleteStageData(Predicate<StageKey> condition) {
     outputs.deleteStages(condition);
-prefetchedInputs.removeStages(condition);
+    prefetchedInputs.removeStages(condition);
     broadcasts.removeStages(condition);
     stages.forEach(
         (key, stage) -> {
@@ -409,9 +410,7 @@ prefetchedInputs.removeStages(condition);
         stage.getDefinition(),
         stage.hasManyTasks(services.workers().getWorkerCount()),
         stage.acquireSharedBuilds(),
-        attempt.assignment,
-        attempt.getInputs(),
-        attempt.runCount);
+        attempt);
   }
 
   private AttemptBody createCopyBody(Attempt attempt) {
@@ -459,7 +458,7 @@ prefetchedInputs.removeStages(condition);
       attempt.stage.recordRunTime(success.result().getRunTimeMicros());
       attempt.stage.addHistograms(success.histograms());
     }
-    reporter.reportResult(success.result().toBuilder().setFetchTimeMicros(TimeUnit.NANOSECONDS.toMicros(attempt.fetchNanos)).build());
+    reporter.reportResult(success.result());
     removeAttempt(attempt);
   }
 
@@ -475,7 +474,7 @@ prefetchedInputs.removeStages(condition);
     threads.close();
     attempts.values().forEach(prefetcher::closeInputs);
     broadcasts.removeStages(_ -> true);
-prefetchedInputs.removeStages(_ -> true);
+    prefetchedInputs.removeStages(_ -> true);
     localReadLoop.close();
     deletionLoop.close();
     outputs.close();

@@ -23,9 +23,14 @@ final class InputPrefetcher {
   private final ShuffleFetcher fetcher;
   private final BroadcastCache broadcasts;
   private final PrefetchedInputs prefetchedInputs;
-private final int slotCount;
+  private final int slotCount;
 
-  InputPrefetcher(ShuffleFetcher fetcher, BroadcastCache broadcasts, PrefetchedInputs prefetchedInputs, int slotCount) { this.prefetchedInputs = prefetchedInputs;
+  InputPrefetcher(
+      ShuffleFetcher fetcher,
+      BroadcastCache broadcasts,
+      PrefetchedInputs prefetchedInputs,
+      int slotCount) {
+    this.prefetchedInputs = prefetchedInputs;
     this.fetcher = fetcher;
     this.broadcasts = broadcasts;
     this.slotCount = slotCount;
@@ -117,7 +122,7 @@ private final int slotCount;
       return;
     }
     attempt.hasOpenedInputs = true;
-attempt.fetchStartNanos = System.nanoTime();
+    attempt.fetchStartNanos = System.nanoTime();
     if (attempt.stage != null) {
       attempt
           .stage
@@ -131,9 +136,13 @@ attempt.fetchStartNanos = System.nanoTime();
   }
 
   private void openOwnedInput(Attempt attempt, int nodeIndex, SliceRead read) {
-    ExchangeInput prefetchedInput = attempt.isTask() ? prefetchedInputs.takeInput(attempt.getId(), nodeIndex) : null;
-if (prefetchedInput != null) { attempt.ownedInputs.put(nodeIndex, prefetchedInput); return; }
-List<String> hintedSources = attempt.hintedSources.getOrDefault(nodeIndex, List.of());
+    ExchangeInput prefetchedInput =
+        attempt.isTask() ? prefetchedInputs.takeInput(attempt.getId(), nodeIndex) : null;
+    if (prefetchedInput != null) {
+      attempt.ownedInputs.put(nodeIndex, prefetchedInput);
+      return;
+    }
+    List<String> hintedSources = attempt.hintedSources.getOrDefault(nodeIndex, List.of());
     // A rerun asks for the bytes, so that it does not depend on a file that may vanish again.
     SliceRead ownedRead =
         requestVerification(attempt, read).toBuilder()

@@ -32,23 +32,30 @@ final class PrefetchedInputs {
 
   /** Asks the sources for the task's missing maps, unless its complete input would not fit. */
   void startPrefetch(StageRuntime stage, Prefetch prefetch) {
-    stage.createSliceReads(prefetch.getTask()).forEach(
-        (nodeIndex, read) -> {
-          InputKey key = new InputKey(prefetch.getStage(), prefetch.getTaskIndex(), nodeIndex);
-          Entry entry = entries.get(key);
-          long byteCount = fetcher.estimateRemoteBytes(read);
-          if (entry != null) {
-            fetcher.continuePrefetch(entry.input());
-          } else if (byteCount >= 0 && hasMemory(byteCount)) {
-            estimatedBytes += byteCount;
-            entries.put(key, new Entry(fetcher.startPrefetch(read.toBuilder().setAcceptsFileRanges(true).build()), byteCount));
-          }
-        });
+    stage
+        .createSliceReads(prefetch.getTask())
+        .forEach(
+            (nodeIndex, read) -> {
+              InputKey key = new InputKey(prefetch.getStage(), prefetch.getTaskIndex(), nodeIndex);
+              Entry entry = entries.get(key);
+              long byteCount = fetcher.estimateRemoteBytes(read);
+              if (entry != null) {
+                fetcher.continuePrefetch(entry.input());
+              } else if (byteCount >= 0 && hasMemory(byteCount)) {
+                estimatedBytes += byteCount;
+                entries.put(
+                    key,
+                    new Entry(
+                        fetcher.startPrefetch(read.toBuilder().setAcceptsFileRanges(true).build()),
+                        byteCount));
+              }
+            });
   }
 
   /** Returns the prefetched input of an attempt, if any, which now fetches until it is complete. */
   @Nullable ExchangeInput takeInput(AttemptId attempt, int nodeIndex) {
-    Entry entry = entries.remove(new InputKey(attempt.getStage(), attempt.getTaskIndex(), nodeIndex));
+    Entry entry =
+        entries.remove(new InputKey(attempt.getStage(), attempt.getTaskIndex(), nodeIndex));
     if (entry == null) {
       return null;
     }

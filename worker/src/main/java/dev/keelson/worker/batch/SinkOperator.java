@@ -19,8 +19,9 @@ record SinkOperator(
     Consumer<SinkOutput> outputConsumer)
     implements Operator {
   /**
-   * The pending writes that all tasks of a stage together send to the leader for one sink. A manifest costs the
-   * publisher two storage requests, so the limit lets a few thousand tasks describe one file each without one.
+   * The pending writes that all tasks of a stage together send to the leader for one sink. A
+   * manifest costs the publisher two storage requests, so the limit lets a few thousand tasks
+   * describe one file each without one.
    */
   private static final int MAX_INLINE_STAGE_BYTES = 4 << 20;
 

@@ -62,27 +62,20 @@ final class TaskExecution implements AttemptBody {
   private boolean isCancelled;
   private boolean isSuspended;
 
-  /**
-   * Prepares a run, on the event loop.
-   *
-   * @param inputs by the index of their exchange-read node
-   * @param runNumber distinguishes the files of repeated runs of one attempt
-   */
+  /** Prepares the current run of {@code attempt}, on the event loop. */
   TaskExecution(
       WorkerServices services,
       OutputStore outputs,
       StageDefinition stage,
       boolean hasManyTasks,
       SharedJoinBuilds sharedBuilds,
-      Assignment assignment,
-      Map<Integer, ExchangeInput> inputs,
-      int runNumber) {
+      Attempt attempt) {
     this.services = services;
     this.outputs = outputs;
     this.stage = stage;
     this.sharedBuilds = sharedBuilds;
-    this.assignment = assignment;
-    this.inputs = inputs;
+    this.assignment = attempt.assignment;
+    this.inputs = attempt.getInputs();
     this.hasManyTasks = hasManyTasks;
     AttemptId id = assignment.getAttempt();
     this.writerName =
@@ -92,7 +85,8 @@ final class TaskExecution implements AttemptBody {
                 id.getTaskIndex(),
                 id.getEpoch(),
                 id.getSequenceNumber(),
-                runNumber);
+                attempt.runCount);
+    result.setFetchTimeMicros(TimeUnit.NANOSECONDS.toMicros(attempt.fetchNanos));
   }
 
   @Override

@@ -38,8 +38,8 @@ final class FetchPlan {
     PAUSED
   }
 
-private final List<String> hintedSources;
-private Mode mode = Mode.UNTIL_COMPLETE;
+  private final List<String> hintedSources;
+  private Mode mode = Mode.UNTIL_COMPLETE;
   private @Nullable String relayParent;
   private boolean isRelaying;
   private int roundCount;
@@ -63,11 +63,15 @@ private Mode mode = Mode.UNTIL_COMPLETE;
     return hintedSources;
   }
 
-  void setMode(Mode newMode) { mode = newMode; }
+  void setMode(Mode newMode) {
+    mode = newMode;
+  }
 
-boolean isPaused() { return mode == Mode.PAUSED; }
+  boolean isPaused() {
+    return mode == Mode.PAUSED;
+  }
 
-/** Returns whether the relay parent's answer is late. */
+  /** Returns whether the relay parent's answer is late. */
   boolean isRelayOverdue(long nowNanos) {
     return isRelaying && nowNanos - lastRoundNanos > RELAY_TIMEOUT_NANOS;
   }
@@ -102,9 +106,12 @@ boolean isPaused() { return mode == Mode.PAUSED; }
     }
     if (mode == Mode.PREFETCH) {
       mode = Mode.PAUSED;
-      return new Round(sources, omitPrefetchedMaps(slice, missingMaps).setIsBackground(true).build());
+      return new Round(
+          sources, omitPrefetchedMaps(slice, missingMaps).setIsBackground(true).build());
     }
-    if (roundCount++ == 0) { return hintedSources.isEmpty() ? new Round(sources, omitPrefetchedMaps(slice, missingMaps).build())
+    if (roundCount++ == 0) {
+      return hintedSources.isEmpty()
+          ? new Round(sources, omitPrefetchedMaps(slice, missingMaps).build())
           : new Round(hintedSources, slice.toBuilder().setIncludesCopies(true).build());
     }
     hasAskedAll = true;
@@ -112,11 +119,15 @@ boolean isPaused() { return mode == Mode.PAUSED; }
     double growth = ThreadLocalRandom.current().nextDouble(1.5, 2.5);
     long baseNanos = Math.clamp(backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS / 2);
     backoffNanos = (long) (growth * Math.max(baseNanos, sources.size() * BACKOFF_NANOS_PER_SOURCE));
-    return new Round(sources, listMaps(slice, missingMaps).setIncludesCopies(true).setIsBackground(true).build());
+    return new Round(
+        sources,
+        listMaps(slice, missingMaps).setIncludesCopies(true).setIsBackground(true).build());
   }
 
   private static SliceRead.Builder omitPrefetchedMaps(SliceRead slice, BitSet missingMaps) {
-    return missingMaps.cardinality() == slice.getMapEnd() - slice.getMapStart() ? slice.toBuilder() : listMaps(slice, missingMaps);
+    return missingMaps.cardinality() == slice.getMapEnd() - slice.getMapStart()
+        ? slice.toBuilder()
+        : listMaps(slice, missingMaps);
   }
 
   private static SliceRead.Builder listMaps(SliceRead slice, BitSet maps) {

@@ -86,9 +86,11 @@ public final class ShuffleFetcher {
     return memoryBudgetBytes;
   }
 
-  public long getAvailableMemoryBytes() { return availableMemoryBytes.get(); }
+  public long getAvailableMemoryBytes() {
+    return availableMemoryBytes.get();
+  }
 
-/** Returns the bytes received from other workers. */
+  /** Returns the bytes received from other workers. */
   public long getFetchedBytes() {
     return fetchedBytes;
   }
@@ -160,7 +162,7 @@ public final class ShuffleFetcher {
     advanceInput(input);
   }
 
-ExchangeInput openInput(SliceRead slice, FetchPlan plan) {
+  ExchangeInput openInput(SliceRead slice, FetchPlan plan) {
     ChunkStore chunkStore =
         new ChunkStore(
             availableMemoryBytes, services.temporaryDirectory().resolve("fetch-" + inputCount++));
@@ -185,7 +187,8 @@ ExchangeInput openInput(SliceRead slice, FetchPlan plan) {
       cancelReads(input);
     }
     while (input.isIncomplete()
-        && !input.isReadingLocally && !input.plan.isPaused()
+        && !input.isReadingLocally
+        && !input.plan.isPaused()
         && input.pendingReads.keySet().stream().noneMatch(peers::isResponsive)) {
       List<String> sources = getSources(input);
       if (input.plan.isExhausted(input.missingMaps)) {

@@ -23,7 +23,7 @@ import java.util.UUID;
 /** Checks and deletes staged files, for every sink that writes files. */
 public final class StagedFiles {
   private static final int VERIFICATION_CHUNK_SIZE = 16_384;
- private static final String DESCRIPTION = "Staged file";
+  private static final String DESCRIPTION = "Staged file";
 
   private StagedFiles() {}
 
@@ -37,9 +37,11 @@ public final class StagedFiles {
   /**
    * Throws unless each of {@code files} exists with its recorded length.
    *
-   * @param allowsListing false if their directories can have far more other files, as that of a stream job does
+   * @param allowsListing false if their directories can have far more other files, as that of a
+   *     stream job does
    */
-  public static void verifyFiles(ObjectStore store, Iterable<StagedFile> files, boolean allowsListing) {
+  public static void verifyFiles(
+      ObjectStore store, Iterable<StagedFile> files, boolean allowsListing) {
     Map<String, Long> lengthsByUri = new HashMap<>();
     boolean isListed = allowsListing;
     for (StagedFile file : files) {

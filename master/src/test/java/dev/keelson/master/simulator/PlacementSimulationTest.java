@@ -1,0 +1,97 @@
+package dev.keelson.master.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Which workers run a stage, given what the scheduler has measured and prefetched. */
+class PlacementSimulationTest {
+  private static final Map<String, String> NO_CHECKPOINTS =
+      Map.of("batch.lineage-checkpoint.mode", "off");
+
+  @Test
+  void runsANarrowStageOnTheFastestWorkers() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 2, 10, 1);
+    cluster.chooseLiveHosts(15).forEach(host -> host.slowdownFactor = 2);
+    JobShape shape = JobShape.createChain(2, 100, 500);
+    shape.addStage(
+        1, 10_000, 0, JobShape.shuffle(shape.addStage(5, 500, 1_000, JobShape.shuffle(1))));
+    SimulatedJob job = cluster.submitJob(shape);
+
+    assertThat(waitForOutputHosts(cluster, 2, 5))
+        .hasSize(5)
+        .allMatch(host -> host.slowdownFactor == 1);
+    cluster.waitForSuccess(job);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 10, 300, 300", "10, 1000, 130, 150", "10, 5000, 64, 64", "50, 5000, 130, 150"})
+  void confinesAStageByTheMeasuredRequestCost(
+      long taskMillis, long requestMicros, int minHostCount, int maxHostCount) {
+    SimulatedCluster cluster = new SimulatedCluster(1, 10, 30, 1);
+    cluster.reportedRequestMicros = requestMicros;
+    JobShape shape = new JobShape();
+    int stageId = shape.addStage(2_000, taskMillis, 1_000);
+    for (int count = 0; count < 3; count++) {
+      stageId = shape.addStage(2_000, taskMillis, 1_000, JobShape.shuffle(stageId));
+    }
+    SimulatedJob job = cluster.submitJob(shape);
+
+    assertThat(waitForOutputHosts(cluster, 2, 2_000)).hasSizeBetween(minHostCount, maxHostCount);
+    cluster.waitForSuccess(job);
+  }
+
+  @Test
+  void rerunsTasksWhereTheirInputWasPrefetched() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 10, 4, 1);
+    SimulatedJob job = cluster.submitJob(JobShape.createChain(5, 120, 1_000), NO_CHECKPOINTS);
+    cluster.waitForProgress(job, 0.7);
+    cluster.listRackHosts(0).forEach(host -> cluster.destroyWorker(host, false));
+    cluster.waitForSuccess(job);
+
+    // The rack held about 12 outputs of each of stages 1 and 2.
+    assertThat(cluster.metrics.usedPrefetchCount).isGreaterThanOrEqualTo(20);
+  }
+
+  @Test
+  void freesPrefetchedInputsWhenAPausedRackReturns() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 10, 4, 1);
+    JobShape shape = JobShape.createChain(2, 40, 20_000);
+    shape.addStage(
+        40,
+        1_000,
+        0,
+        JobShape.shuffle(1),
+        JobShape.shuffle(shape.addStage(1, 100_000, 1_000, JobShape.shuffle(1))));
+    SimulatedJob job = cluster.submitJob(shape, NO_CHECKPOINTS);
+    waitForOutputHosts(cluster, 1, 40);
+    cluster.listRackHosts(0).forEach(host -> host.worker.pauseProcess(10_000));
+
+    cluster.advanceTime(8_000);
+    assertThat(cluster.hosts).anyMatch(host -> host.worker.hasPrefetches());
+    cluster.advanceTime(8_000);
+    assertThat(cluster.hosts).noneMatch(host -> host.worker.hasPrefetches());
+    cluster.waitForSuccess(job);
+  }
+
+  private static List<SimulatedHost> waitForOutputHosts(
+      SimulatedCluster cluster, int stageId, int outputCount) {
+    while (cluster.hosts.stream().mapToInt(host -> countOutputs(host, stageId)).sum()
+        < outputCount) {
+      assertThat(cluster.listLiveJobs()).isNotEmpty();
+      cluster.advanceTime(10);
+    }
+    return cluster.hosts.stream().filter(host -> countOutputs(host, stageId) > 0).toList();
+  }
+
+  private static int countOutputs(SimulatedHost host, int stageId) {
+    return host.outputs.entrySet().stream()
+        .filter(entry -> entry.getKey().getStageId() == stageId)
+        .mapToInt(entry -> entry.getValue().size())
+        .sum();
+  }
+}
