@@ -1,5 +1,6 @@
 package dev.keelson.planner;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -71,6 +72,24 @@ class RefusalTest {
                 .getSettings()
                 .getMixesTextWithNumbers())
         .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1", "COALESCE(id, 0) > 1", "ABS(COALESCE(id, 0))"})
+  void storesCountOfNonNullValueAsRowCount(String value) {
+    assertThat(listCountOperatorIds(value)).isNotEmpty().isEqualTo(listCountOperatorIds("*"));
+  }
+
+  private static List<String> listCountOperatorIds(String argument) {
+    String statement =
+        """
+        CREATE TABLE counts (id INT PRIMARY KEY, n BIGINT) WITH ('connector' = 'delta', 'path' = 'counts');
+        INSERT INTO counts SELECT id, COUNT(%s) FILTER (WHERE t IS NULL) FROM events GROUP BY id""".formatted(argument);
+    return LocalJobRunner.planScript(DECLARATIONS + statement, Map.of(), directory).getStream().getStagesList().stream()
+        .flatMap(stage -> stage.getFragment().getNodesList().stream())
+        .map(node -> node.getStream().getOperatorId())
+        .filter(operatorId -> !operatorId.isEmpty())
+        .toList();
   }
 
   @Test
