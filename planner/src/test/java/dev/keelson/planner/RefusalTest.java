@@ -1,6 +1,5 @@
 package dev.keelson.planner;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A construct that would have no effect, or another than it says, is refused at its position. */
 class RefusalTest {
@@ -84,8 +84,12 @@ class RefusalTest {
     String statement =
         """
         CREATE TABLE counts (id INT PRIMARY KEY, n BIGINT) WITH ('connector' = 'delta', 'path' = 'counts');
-        INSERT INTO counts SELECT id, COUNT(%s) FILTER (WHERE t IS NULL) FROM events GROUP BY id""".formatted(argument);
-    return LocalJobRunner.planScript(DECLARATIONS + statement, Map.of(), directory).getStream().getStagesList().stream()
+        INSERT INTO counts SELECT id, COUNT(%s) FILTER (WHERE t IS NULL) FROM events GROUP BY id"""
+            .formatted(argument);
+    return LocalJobRunner.planScript(DECLARATIONS + statement, Map.of(), directory)
+        .getStream()
+        .getStagesList()
+        .stream()
         .flatMap(stage -> stage.getFragment().getNodesList().stream())
         .map(node -> node.getStream().getOperatorId())
         .filter(operatorId -> !operatorId.isEmpty())

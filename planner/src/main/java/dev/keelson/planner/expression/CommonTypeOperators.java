@@ -15,6 +15,7 @@ import org.apache.calcite.sql.fun.SqlMapValueConstructor;
 import org.apache.calcite.sql.type.OperandTypes;
 import org.apache.calcite.sql.type.ReturnTypes;
 import org.apache.calcite.sql.type.SqlOperandCountRanges;
+import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.type.SqlTypeUtil;
 
 /** Replaces the Calcite operators that cast their operands by rules of their own. */
@@ -62,8 +63,17 @@ final class CommonTypeOperators {
 
   private static final class ArrayConstructor extends SqlArrayValueConstructor {
     @Override
+    public boolean checkOperandTypes(SqlCallBinding binding, boolean throwsOnFailure) {
+      return binding.getOperandCount() == 0 || super.checkOperandTypes(binding, throwsOnFailure);
+    }
+
+    /** The elements of an empty array have the type of NULL, so they take any other type. */
+    @Override
     public RelDataType inferReturnType(SqlOperatorBinding binding) {
-      return super.inferReturnType(hideSyntax(binding));
+      return binding.getOperandCount() == 0
+          ? TypeMapping.TYPE_FACTORY.createArrayType(
+              TypeMapping.TYPE_FACTORY.createSqlType(SqlTypeName.NULL), -1)
+          : super.inferReturnType(hideSyntax(binding));
     }
   }
 
