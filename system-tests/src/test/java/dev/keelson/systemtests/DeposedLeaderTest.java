@@ -13,6 +13,7 @@ import dev.keelson.systemtests.harness.StorageProxy.Phase;
 import dev.keelson.testservices.MinioServer;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -67,12 +68,28 @@ class DeposedLeaderTest extends ServiceClusterFixture {
       deletion.waitUntilReached();
       String oldLeaderId = cluster.getLeaderId();
       long oldEpoch = client.getCluster().epoch();
+      // The literal makes the leader store the plan, after a worker has verified the sink and
+      // before any task is assigned.
+      SubmitJobRequest request =
+          SubmitJobRequest.forScript(
+              table
+                  + "CREATE TABLE numbers WITH ('connector' = 'range', 'end' = '1000000');"
+                  + "INSERT INTO ids SELECT id FROM numbers; SELECT '%s' AS text"
+                      .formatted("x".repeat(600_000)));
+      Breakpoint planWrite =
+          storage.addBreakpoint(
+              "PUT", "cluster/log/(?!%s)".formatted(streamJobId), Phase.BEFORE_WRITE);
+      CompletableFuture<String> submission =
+          CompletableFuture.supplyAsync(() -> client.submitJob(request));
+      planWrite.waitUntilReached();
       cluster.getNetwork().setBlocked(selectWorkerLinks(oldLeaderId), true);
-      String batchJobId =
-          client.submitJob(
-              SubmitJobRequest.forScript(
-                  table
-                      + "CREATE TABLE numbers WITH ('connector' = 'range', 'end' = '1000000'); INSERT INTO ids SELECT id FROM numbers"));
+      planWrite.forwardRequest();
+      String batchJobId = submission.join();
+      waitUntil(
+          "the leader has assigned a task",
+          () ->
+              client.getJob(batchJobId).stages().stream()
+                  .anyMatch(stage -> stage.runningTaskCount() > 0));
 
       cluster.pauseNodes(List.of(oldLeaderId));
       cluster.isolateMaster(oldLeaderId);
