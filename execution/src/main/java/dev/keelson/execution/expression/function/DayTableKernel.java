@@ -22,10 +22,11 @@ public final class DayTableKernel implements Kernel {
   /** The least and the greatest day of all batches so far. A NULL row holds day 0. */
   private final long[] dayRange = {Long.MAX_VALUE, Long.MIN_VALUE};
 
-  /** The results from {@code firstDay} on, none of which is NULL. */
+  /** The results of {@code tableDayCount} days from {@code firstDay}, none of which is NULL. */
   private long[] results = {};
 
   private long firstDay;
+  private int tableDayCount;
 
   /** The number of rows that {@code kernel} has computed since the table was last built. */
   private long computedRowCount;
@@ -72,7 +73,7 @@ public final class DayTableKernel implements Kernel {
     long span = dayRange[1] - dayRange[0];
     if (Long.compareUnsigned(span, MAX_DAY_COUNT) >= 0) {
       isTableUsable = false;
-    } else if (span >= results.length) {
+    } else if (span >= tableDayCount) {
       computedRowCount += rowCount;
       if (computedRowCount <= span + 1) {
         return false;
@@ -84,6 +85,7 @@ public final class DayTableKernel implements Kernel {
 
   private boolean tryBuildTable(Column[] arguments, int dayCount) {
     firstDay = dayRange[0];
+    tableDayCount = dayCount;
     computedRowCount = 0;
     // An additional NULL row verifies that the result is NULL exactly if the day is.
     int rowCount = dayCount + 1;

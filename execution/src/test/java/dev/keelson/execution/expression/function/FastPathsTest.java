@@ -86,6 +86,19 @@ class FastPathsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 1})
+  void dayTableGrowsByASingleDay(int step) {
+    Kernel kernel = new DayTableKernel(RowKernels.mapLongs(day -> day + 1000), 0);
+    for (int day = 0; Math.abs(day) < 10; day += step) {
+      Column[] arguments = {
+        ColumnValues.createConstant(DataType.DATE, LocalDate.ofEpochDay(day), 100)
+      };
+
+      assertThat(RowKernels.getLong(kernel.computeColumn(arguments, 100), 0)).isEqualTo(day + 1000);
+    }
+  }
+
   @Test
   void dayTableKeepsTheResultOfAFunctionThatAcceptsNull() {
     Kernel kernel = RowKernels.computeLongsWithNulls((_, _) -> 1);
