@@ -13,4 +13,19 @@ public interface BatchConsumer {
   default boolean retainsBatches() {
     return true;
   }
+
+  /** Returns a consumer that calls {@code action}, which must not retain the batches. */
+  static BatchConsumer createNonRetaining(BatchConsumer action) {
+    return new BatchConsumer() {
+      @Override
+      public void addBatch(RowBatch batch) {
+        action.addBatch(batch);
+      }
+
+      @Override
+      public boolean retainsBatches() {
+        return false;
+      }
+    };
+  }
 }

@@ -25,6 +25,12 @@ public interface Operator extends AutoCloseable {
     return true;
   }
 
+  /**
+   * Tells the operator, before the first batch of an input, that it can read all of that input again
+   * from {@code source}. It then need not buffer the batches.
+   */
+  default void offerInputSource(int inputIndex, BatchSource source) {}
+
   /** Returns false once no further input row can change the output. */
   default boolean needsMoreRows() {
     return true;

@@ -1,5 +1,11 @@
 package dev.keelson.execution;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.keelson.protocol.plan.ExchangeReadNode;
+import dev.keelson.columnar.LongColumn;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.keelson.columnar.RowBatches;
 import static dev.keelson.execution.TestPlans.UNLIMITED_BYTES;
 import static dev.keelson.execution.TestPlans.createContext;
 import static dev.keelson.execution.TestPlans.createNode;
@@ -90,6 +96,27 @@ class FragmentRunnerTest {
 
     assertThat(runTask(fragment, leafReader)).hasSize(1 + 2 * 2 * 2);
     assertThat(readLeaves).containsExactly(2, 1, 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, true", "200000, false"})
+  void rereadsBroadcastWhetherOrNotItsTableCanBeShared(int keyCount, boolean isShared) {
+    PlanNode broadcast =
+        createNode(TYPES).setExchangeRead(ExchangeReadNode.newBuilder().setIsBroadcast(true)).build();
+    Fragment fragment = SHARED_JOIN.toBuilder().setNodes(1, broadcast).build();
+    long[] keys = LongStream.range(0, keyCount).map(index -> 2 + (index / 2 << 40)).toArray();
+    RowBatch buildRows = new RowBatch(keyCount, new LongColumn(keyCount, keys, null));
+    LeafReader reader =
+        (nodeIndex, output) -> {
+          readLeaves.add(nodeIndex);
+          RowBatches.emitInPieces(nodeIndex == 0 ? ROWS : buildRows, output);
+        };
+
+    assertThat(runTask(fragment, reader)).containsExactly(2L, 2L, 2L, 2L);
+    assertThat(readLeaves).startsWith(1, 1);
+    readLeaves.clear();
+    assertThat(runTask(fragment, reader)).containsExactly(2L, 2L, 2L, 2L);
+    assertThat(readLeaves.contains(1)).isEqualTo(!isShared);
   }
 
   @Test

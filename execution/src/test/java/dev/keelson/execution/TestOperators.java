@@ -91,17 +91,7 @@ public final class TestOperators {
 
   /** Returns a consumer that appends to {@code rows}, and lets the producer reuse its arrays. */
   public static BatchConsumer createRowCollector(List<DataType> types, List<List<Object>> rows) {
-    return new BatchConsumer() {
-      @Override
-      public void addBatch(RowBatch batch) {
-        rows.addAll(readRows(types, batch));
-      }
-
-      @Override
-      public boolean retainsBatches() {
-        return false;
-      }
-    };
+    return BatchConsumer.createNonRetaining(batch -> rows.addAll(readRows(types, batch)));
   }
 
   /** Also checks the invariant that a NULL row holds zero or no bytes. */

@@ -306,13 +306,14 @@ final class LocalJobRunner {
         FragmentRunner runner =
             new FragmentRunner(
                 stage.getFragment(), taskIndex, taskContext, outputFactory, sharedBuilds)) {
+      long orderSeed = random.nextLong();
       runner.runToCompletion(
           (nodeIndex, output) ->
               readLeaf(
                   stage,
                   stage.getTasks(taskIndex),
                   runner,
-                  nodeIndex,
+                  nodeIndex, orderSeed,
                   batch -> {
                     onBatch.run();
                     output.addBatch(batch);
@@ -357,7 +358,7 @@ final class LocalJobRunner {
   }
 
   private void readLeaf(
-      Stage stage, Task task, FragmentRunner runner, int nodeIndex, BatchConsumer output) {
+      Stage stage, Task task, FragmentRunner runner, int nodeIndex, long orderSeed, BatchConsumer output) {
     PlanNode node = stage.getFragment().getNodes(nodeIndex);
     if (node.hasScan()) {
       TableSource.Bounded source =
@@ -386,7 +387,7 @@ final class LocalJobRunner {
                   || block.partition() < slice.getPartitionStart()
                   || block.partition() >= slice.getPartitionEnd());
     }
-    Collections.shuffle(blocks, random);
+    Collections.shuffle(blocks, new Random(orderSeed + nodeIndex));
     blocks.forEach(block -> output.addBatch(block.batch()));
   }
 

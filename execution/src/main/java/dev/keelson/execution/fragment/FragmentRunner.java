@@ -121,6 +121,11 @@ public final class FragmentRunner implements AutoCloseable {
   }
 
   private static void readLeaf(LeafReader leafReader, RunningNode leaf) {
+    if (leaf.plan.getExchangeRead().getIsBroadcast()) {
+      for (Edge edge : leaf.consumers) {
+        edge.operator().offerInputSource(edge.inputIndex(), output -> leafReader.readLeaf(leaf.index, output));
+      }
+    }
     try {
       leafReader.readLeaf(leaf.index, leaf.plan.hasScan() ? leaf.createScanConsumer() : leaf);
     } catch (EndOfScanException _) {

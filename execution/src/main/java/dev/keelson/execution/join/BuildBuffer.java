@@ -1,5 +1,6 @@
 package dev.keelson.execution.join;
 
+import dev.keelson.execution.BatchSource;
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BatchCodec;
 import dev.keelson.columnar.BatchConsumer;
@@ -69,8 +70,7 @@ final class BuildBuffer {
    * batch is never too large.
    */
   boolean addBatch(RowBatch batch) {
-    keyBounds.addBatch(batch.selectColumns(schema.build.keyColumns));
-    fixedWidthBounds.addBatch(batch.selectColumns(schema.fixedWidthBuildColumns));
+    measureBatch(batch);
     if (spillFile != null) {
       spillFile.addBatch(batch);
     } else if (bufferedBytes + batch.getRetainedBytes() <= MAX_UNENCODED_BYTES) {
@@ -81,16 +81,22 @@ final class BuildBuffer {
       encodedBatches.add(encoded);
       bufferedBytes += encoded.length;
     }
-    // Growing arrays of strings may be half empty.
-    stringBytes +=
-        2 * BatchSizes.computeCopyBytes(batch.selectColumns(schema.bytesBuildColumns))
-            + 2 * BatchSizes.computeCopyBytes(batch.selectColumns(bytesKeyColumns))
-            + (long) BYTES_PER_KEY_STRING * bytesKeyColumns.length * batch.getRowCount();
     if (keyBounds.getRowCount() == batch.getRowCount()) {
       reservation.resize(computeTableBytes() + bufferedBytes);
       return true;
     }
     return tryReserve();
+  }
+
+  /** Adds {@code batch} only to the bounds and sizes. See {@link #tryBuildTable}. */
+  void measureBatch(RowBatch batch) {
+    keyBounds.addBatch(batch.selectColumns(schema.build.keyColumns));
+    fixedWidthBounds.addBatch(batch.selectColumns(schema.fixedWidthBuildColumns));
+    // Growing arrays of strings may be half empty.
+    stringBytes +=
+        2 * BatchSizes.computeCopyBytes(batch.selectColumns(schema.bytesBuildColumns))
+            + 2 * BatchSizes.computeCopyBytes(batch.selectColumns(bytesKeyColumns))
+            + (long) BYTES_PER_KEY_STRING * bytesKeyColumns.length * batch.getRowCount();
   }
 
   private long computeTableBytes() {
@@ -125,11 +131,27 @@ final class BuildBuffer {
 
   /** Empties the buffer into a table. The reservation covers the table until the next batch. */
   JoinTable buildTable() {
+    return buildTable(this::emitBatches);
+  }
+
+  private JoinTable buildTable(BatchSource source) {
     JoinTable table =
-        new JoinTableBuilder(schema, keyBounds, fixedWidthBounds, this::emitBatches).buildTable();
+        new JoinTableBuilder(schema, keyBounds, fixedWidthBounds, source, context).buildTable();
     clear();
     reservation.resize(Math.min(reservation.getReservedBytes(), table.getRetainedBytes()));
     return table;
+  }
+
+  /**
+   * Builds the table of the measured batches, which {@code source} emits again. Returns null if it
+   * does not fit. Either way the buffer is then empty.
+   */
+  @Nullable JoinTable tryBuildTable(BatchSource source) {
+    if (tryReserve()) {
+      return buildTable(source);
+    }
+    clear();
+    return null;
   }
 
   /** Empties the buffer into {@code output}, which must not retain the batches. */

@@ -1,5 +1,6 @@
 package dev.keelson.execution.join;
 
+import dev.keelson.execution.BatchSource;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
@@ -33,6 +34,9 @@ public final class JoinOperator implements Operator {
 
   /** Set while this operator has claimed the shared table, for which other tasks may wait. */
   private @Nullable SharedJoinBuilds claimedBuilds;
+
+  /** Emits the reduced build batches again. While it is set, they are measured and not buffered. */
+  private @Nullable BatchSource buildSource;
 
   private @Nullable SpillableBuffer earlyProbeRows;
   private @Nullable JoinProber prober;
@@ -79,7 +83,7 @@ public final class JoinOperator implements Operator {
     hasSharedTable = prober != null;
     reservation.setRevocationHandler(
         () -> {
-          if (!isBuildFinished && spilledJoin == null) {
+          if (!isBuildFinished && spilledJoin == null && buildSource == null) {
             spillBuild();
           }
         });
@@ -100,6 +104,16 @@ public final class JoinOperator implements Operator {
   }
 
   @Override
+  public void offerInputSource(int inputIndex, BatchSource source) {
+    if (inputIndex == BUILD_INPUT && schema.build.usesMostInputColumns) {
+      buildSource =
+          consumer ->
+              source.emitBatches(
+                  BatchConsumer.createNonRetaining(batch -> consumer.addBatch(batch.selectColumns(schema.build.inputColumns))));
+    }
+  }
+
+  @Override
   public List<KeyFilter> getKeyFilters() {
     return keyFilters;
   }
@@ -115,7 +129,9 @@ public final class JoinOperator implements Operator {
   }
 
   private void addBuildBatch(RowBatch batch) {
-    if (spilledJoin != null) {
+    if (buildSource != null) {
+      buildBuffer.measureBatch(batch);
+    } else if (spilledJoin != null) {
       spilledJoin.addBuildBatch(batch);
     } else if (!buildBuffer.addBatch(batch) && !tryKeepUnshared()) {
       spillBuild();
@@ -163,8 +179,8 @@ public final class JoinOperator implements Operator {
       keyFilters =
           keySummaries.stream().flatMap(summary -> summary.createFilter().stream()).toList();
     }
-    if (inputIndex == BUILD_INPUT && spilledJoin == null) {
-      JoinTable table = buildBuffer.buildTable();
+    JoinTable table = inputIndex == BUILD_INPUT ? buildTable() : null;
+    if (table != null) {
       KeyBitmap bitmap = table.getBitmap();
       if (bitmap != null) {
         keyFilters = bitmap.attachToFilters(keyFilters, schema);
@@ -184,6 +200,24 @@ public final class JoinOperator implements Operator {
     } else if (spilledJoin != null) {
       spilledJoin.joinPartitions();
     }
+  }
+
+  /** Returns the table of all build rows, or null if the join has spilled them. */
+  private @Nullable JoinTable buildTable() {
+    BatchSource source = buildSource;
+    buildSource = null;
+    if (source != null) {
+      JoinTable table = buildBuffer.tryBuildTable(source);
+      if (table != null) {
+        return table;
+      }
+      source.emitBatches(
+          batch -> {
+            context.checkCancellation();
+            addBuildBatch(batch);
+          });
+    }
+    return spilledJoin == null ? buildBuffer.buildTable() : null;
   }
 
   /** Emits the output of every probe row so far, unless later rows can still change it. */

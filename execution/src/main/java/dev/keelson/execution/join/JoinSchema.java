@@ -22,6 +22,7 @@ final class JoinSchema {
   static final class Side {
     final int[] inputColumns;
     final List<DataType> types;
+    final boolean usesMostInputColumns;
     final int payloadColumnCount;
     final int[] keyColumns;
 
@@ -33,6 +34,7 @@ final class JoinSchema {
         keyColumns[index] = findOrAdd(columns, inputKeyColumns.get(index));
       }
       inputColumns = ColumnIndexes.toArray(columns);
+      usesMostInputColumns = 2 * inputColumns.length > inputTypes.size();
       types = ColumnIndexes.selectTypes(inputTypes, inputColumns);
     }
 

@@ -1,5 +1,7 @@
 package dev.keelson.execution.join;
 
+import dev.keelson.execution.BatchSource;
+import dev.keelson.execution.OperatorContext;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatchBuilder;
@@ -21,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class JoinTableBuilder {
   private final JoinSchema schema;
   private final int rowCount;
-  private final Consumer<BatchConsumer> batchSource;
+  private final BatchSource batchSource;
+  private final OperatorContext context;
   private final KeyLookup keys;
   private final @Nullable KeyBitmap bitmap;
   private final GroupFinder finder;
@@ -42,9 +45,10 @@ final class JoinTableBuilder {
       JoinSchema schema,
       RowBounds keyBounds,
       RowBounds fixedWidthBounds,
-      Consumer<BatchConsumer> batchSource) {
+      BatchSource batchSource, OperatorContext context) {
     this.schema = schema;
     this.rowCount = keyBounds.getRowCount();
+    this.context = context;
     this.batchSource = batchSource;
     this.bitmap =
         KeyBitmap.chooseLayout(schema, keyBounds)
@@ -70,11 +74,12 @@ final class JoinTableBuilder {
 
   private void forEachBatch(Consumer<RowBatch> action) {
     firstRow = 0;
-    batchSource.accept(
+    batchSource.emitBatches(
         batch -> {
-          batchGroups = ArrayGrowth.ensureLength(batchGroups, batch.getRowCount());
-          action.accept(batch);
-          firstRow += batch.getRowCount();
+            context.checkCancellation();
+            batchGroups = ArrayGrowth.ensureLength(batchGroups, batch.getRowCount());
+            action.accept(batch);
+            firstRow += batch.getRowCount();
         });
   }
 
