@@ -62,6 +62,7 @@ public final class HashOperatorBenchmark {
     cases.put("join-four-matches", () -> joinByKey(row -> RowHasher.hashLong(row / 4) >>> 24, 1));
     cases.put("join-selective-21-bit", () -> joinSelectively(key -> key));
     cases.put("join-selective-64-bit", () -> joinSelectively(RowHasher::hashLong));
+    cases.put("join-selective-sorted", HashOperatorBenchmark::joinSortedKeysSelectively);
     cases.put("join-build-dense", () -> buildTable(row -> row * 9_999_991L % (1 << 25)));
     cases.put("join-build-sparse", () -> buildTable(RowHasher::hashLong));
     cases.put("join-string", this::joinByString);
@@ -172,6 +173,13 @@ public final class HashOperatorBenchmark {
         generateLongs(
             10 * BUILD_ROW_COUNT, _ -> keyGenerator.applyAsLong(random.nextInt(2_000_000))),
         generateLongs(4000, row -> keyGenerator.applyAsLong(500 * row)));
+  }
+
+  /** One in 200 of the ascending probe keys is among the build keys. */
+  private static OperatorWorkload joinSortedKeysSelectively() {
+    return joinColumns(
+        generateLongs(LARGE_ROW_COUNT, row -> row),
+        generateLongs(LARGE_ROW_COUNT / 200, row -> 200L * row));
   }
 
   private static OperatorWorkload buildTable(IntToLongFunction keyGenerator) {

@@ -1,5 +1,6 @@
 package dev.keelson.execution.join;
 
+import dev.keelson.execution.hash.ArrayGrowth;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
@@ -24,7 +25,7 @@ final class KeyBitmap {
   /** A join with more build rows is rarely selective enough to repay setting their bits. */
   private static final int MAX_ROW_COUNT = 1 << 22;
 
-  private static final int MAX_DENSE_BITS_PER_ROW = 64;
+  private static final int MAX_DENSE_BITS_PER_ROW = 128;
 
   /** A larger Bloom filter would miss the cache almost as often as the table. */
   private static final int MAX_HASHED_ROW_COUNT = 1 << 20;
@@ -33,16 +34,24 @@ final class KeyBitmap {
   private static final int MIN_HASHED_BIT_COUNT = 1 << 16;
   private static final long HASH_MULTIPLIER = 0x9fb21c651e98df25L;
 
+  /** Values that differ only in this many low bits get adjacent bits, as sorted probes need. */
+  private static final int UNHASHED_BIT_COUNT = 9;
+
+  /** The rows that are tested by one method, which depends on the candidates among those before. */
+  private static final int CHUNK_ROW_COUNT = 512;
+
+  /** With fewer candidates per chunk, a branch is predicted well enough to beat a store per row. */
+  private static final int MAX_BRANCHING_CANDIDATE_COUNT = CHUNK_ROW_COUNT / 8;
+
   /**
    * How values map to bits.
    *
    * @param keyIndex the index of the column among the join's keys
-   * @param minimum the value of bit 0, unless the values are hashed
+   * @param minimum the value of bit 1, unless the values are hashed. Values outside the range read bit 0, which is never set.
    */
   record Layout(int keyIndex, long minimum, long bitCount, boolean isHashed) {
-    /** Includes the word that values outside the range read, which has no bit set. */
     int getWordCount() {
-      return (int) Math.ceilDiv(bitCount, Long.SIZE) + 1;
+      return (int) (bitCount / Long.SIZE) + 1;
     }
   }
 
@@ -50,6 +59,7 @@ final class KeyBitmap {
   private final int probeColumn;
   private final int buildColumn;
   private final long[] words;
+  private int[] addedBitIndexes = new int[0];
 
   KeyBitmap(JoinSchema schema, Layout layout) {
     this.layout = layout;
@@ -95,19 +105,39 @@ final class KeyBitmap {
   /** Adds the keys of a reduced build batch. */
   void addKeys(RowBatch build) {
     LongColumn keys = build.getLongColumn(buildColumn);
-    long[] values = keys.getValues();
-    long multiplier = layout.isHashed ? HASH_MULTIPLIER : 1;
-    int shift = layout.isHashed ? getHashShift() : 0;
-    for (int row = 0; row < build.getRowCount(); row++) {
+    addedBitIndexes = ArrayGrowth.ensureLength(addedBitIndexes, keys.getRowCount());
+    int[] bitIndexes = addedBitIndexes;
+    computeBitIndexes(keys, bitIndexes);
+    for (int row = 0; row < keys.getRowCount(); row++) {
       if (!keys.isNull(row)) {
-        long bitIndex = ((values[row] - layout.minimum) * multiplier) >>> shift;
-        words[(int) (bitIndex >>> 6)] |= 1L << bitIndex;
+        words[bitIndexes[row] >>> 6] |= 1L << bitIndexes[row];
       }
     }
   }
 
-  private int getHashShift() {
-    return Long.numberOfLeadingZeros(layout.bitCount - 1);
+  /** These loops are vectorized only while they are separate from those that access the bits. */
+  private void computeBitIndexes(LongColumn keys, int[] bitIndexes) {
+    if (layout.isHashed) {
+      hashValues(keys.getValues(), keys.getRowCount(), layout.bitCount - 1, bitIndexes);
+    } else {
+      subtractMinimum(keys.getValues(), keys.getRowCount(), layout.minimum, layout.bitCount - 1, bitIndexes);
+    }
+  }
+
+  private static void hashValues(long[] values, int rowCount, long mask, int[] bitIndexes) {
+    int shift = Long.numberOfLeadingZeros(mask);
+    for (int row = 0; row < rowCount; row++) {
+      long blockHash = (values[row] >>> UNHASHED_BIT_COUNT) * HASH_MULTIPLIER;
+      bitIndexes[row] = (int) (((blockHash >>> shift) + values[row]) & mask);
+    }
+  }
+
+  private static void subtractMinimum(long[] values, int rowCount, long minimum, long span, int[] bitIndexes) {
+    for (int row = 0; row < rowCount; row++) {
+      long offset = values[row] - minimum;
+      long outsideMask = (offset | (span - offset)) >> 63;
+      bitIndexes[row] = (int) ((offset + 1) & ~outsideMask);
+    }
   }
 
   /** Writes the rows of a reduced probe batch that may match to {@code rows}, and counts them. */
@@ -125,35 +155,44 @@ final class KeyBitmap {
   }
 
   private int selectKeys(LongColumn keys, int[] rows) {
-    return layout.isHashed
-        ? selectHashedValues(words, getHashShift(), keys.getValues(), keys.getRowCount(), rows)
-        : selectDenseValues(words, layout.minimum, keys.getValues(), keys.getRowCount(), rows);
-  }
-
-  private static int selectDenseValues(
-      long[] words, long minimum, long[] values, int rowCount, int[] rows) {
-    long lastWordIndex = words.length - 1L;
+    // The selected rows overwrite only bit indexes that have been read.
+    computeBitIndexes(keys, rows);
     int count = 0;
-    for (int row = 0; row < rowCount; row++) {
-      long bitIndex = values[row] - minimum;
-      // The minimum of the two indexes; Math.min may be compiled to a branch.
-      long excess = (bitIndex >>> 6) - lastWordIndex;
-      long word = words[(int) (lastWordIndex + (excess & (excess >> 63)))];
-      rows[count] = row;
-      count += (int) (word >>> bitIndex) & 1;
+    boolean isSparse = true;
+    for (int start = 0; start < keys.getRowCount(); start += CHUNK_ROW_COUNT) {
+      int end = Math.min(keys.getRowCount(), start + CHUNK_ROW_COUNT);
+      int newCount =
+          isSparse
+              ? selectFewRows(words, rows, start, end, count)
+              : selectManyRows(words, rows, start, end, count);
+      isSparse = newCount - count <= MAX_BRANCHING_CANDIDATE_COUNT;
+      count = newCount;
     }
     return count;
   }
 
-  private static int selectHashedValues(
-      long[] words, int shift, long[] values, int rowCount, int[] rows) {
-    int count = 0;
-    for (int row = 0; row < rowCount; row++) {
-      long bitIndex = (values[row] * HASH_MULTIPLIER) >>> shift;
-      rows[count] = row;
-      count += (int) (words[(int) (bitIndex >>> 6)] >>> bitIndex) & 1;
+  private static int selectFewRows(long[] words, int[] rows, int start, int end, int previousCount) {
+    int count = previousCount;
+    for (int row = start; row < end; row++) {
+      if (getBit(words, rows[row]) != 0) {
+        rows[count++] = row;
+      }
     }
     return count;
+  }
+
+  private static int selectManyRows(long[] words, int[] rows, int start, int end, int previousCount) {
+    int count = previousCount;
+    for (int row = start; row < end; row++) {
+      int bit = getBit(words, rows[row]);
+      rows[count] = row;
+      count += bit;
+    }
+    return count;
+  }
+
+  private static int getBit(long[] words, int bitIndex) {
+    return (int) (words[bitIndex >>> 6] >>> bitIndex) & 1;
   }
 
   long getRetainedBytes() {
