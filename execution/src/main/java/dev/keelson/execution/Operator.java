@@ -26,8 +26,8 @@ public interface Operator extends AutoCloseable {
   }
 
   /**
-   * Tells the operator, before the first batch of an input, that it can read all of that input again
-   * from {@code source}. It then need not buffer the batches.
+   * Tells the operator, before the first batch of an input, that it can read all of that input
+   * again from {@code source}. It then need not buffer the batches.
    */
   default void offerInputSource(int inputIndex, BatchSource source) {}
 

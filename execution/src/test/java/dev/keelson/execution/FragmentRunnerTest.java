@@ -1,11 +1,5 @@
 package dev.keelson.execution;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.keelson.protocol.plan.ExchangeReadNode;
-import dev.keelson.columnar.LongColumn;
-import java.util.stream.LongStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.keelson.columnar.RowBatches;
 import static dev.keelson.execution.TestPlans.UNLIMITED_BYTES;
 import static dev.keelson.execution.TestPlans.createContext;
 import static dev.keelson.execution.TestPlans.createNode;
@@ -14,12 +8,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.fragment.FragmentRunner;
 import dev.keelson.execution.fragment.TaskContext;
 import dev.keelson.execution.join.SharedJoinBuilds;
 import dev.keelson.execution.memory.MemoryManager;
 import dev.keelson.protocol.plan.AggregateNode;
+import dev.keelson.protocol.plan.ExchangeReadNode;
 import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
@@ -35,7 +32,10 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FragmentRunnerTest {
   private static final List<DataType> TYPES = List.of(DataType.BIGINT);
@@ -102,7 +102,9 @@ class FragmentRunnerTest {
   @CsvSource({"1000, true", "200000, false"})
   void rereadsBroadcastWhetherOrNotItsTableCanBeShared(int keyCount, boolean isShared) {
     PlanNode broadcast =
-        createNode(TYPES).setExchangeRead(ExchangeReadNode.newBuilder().setIsBroadcast(true)).build();
+        createNode(TYPES)
+            .setExchangeRead(ExchangeReadNode.newBuilder().setIsBroadcast(true))
+            .build();
     Fragment fragment = SHARED_JOIN.toBuilder().setNodes(1, broadcast).build();
     long[] keys = LongStream.range(0, keyCount).map(index -> 2 + (index / 2 << 40)).toArray();
     RowBatch buildRows = new RowBatch(keyCount, new LongColumn(keyCount, keys, null));

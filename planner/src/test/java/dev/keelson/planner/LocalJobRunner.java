@@ -313,7 +313,8 @@ final class LocalJobRunner {
                   stage,
                   stage.getTasks(taskIndex),
                   runner,
-                  nodeIndex, orderSeed,
+                  nodeIndex,
+                  orderSeed,
                   batch -> {
                     onBatch.run();
                     output.addBatch(batch);
@@ -358,7 +359,12 @@ final class LocalJobRunner {
   }
 
   private void readLeaf(
-      Stage stage, Task task, FragmentRunner runner, int nodeIndex, long orderSeed, BatchConsumer output) {
+      Stage stage,
+      Task task,
+      FragmentRunner runner,
+      int nodeIndex,
+      long orderSeed,
+      BatchConsumer output) {
     PlanNode node = stage.getFragment().getNodes(nodeIndex);
     if (node.hasScan()) {
       TableSource.Bounded source =

@@ -123,7 +123,8 @@ public final class FragmentRunner implements AutoCloseable {
   private static void readLeaf(LeafReader leafReader, RunningNode leaf) {
     if (leaf.plan.getExchangeRead().getIsBroadcast()) {
       for (Edge edge : leaf.consumers) {
-        edge.operator().offerInputSource(edge.inputIndex(), output -> leafReader.readLeaf(leaf.index, output));
+        edge.operator()
+            .offerInputSource(edge.inputIndex(), output -> leafReader.readLeaf(leaf.index, output));
       }
     }
     try {

@@ -1,6 +1,5 @@
 package dev.keelson.execution.join;
 
-import dev.keelson.execution.BatchSource;
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BatchCodec;
 import dev.keelson.columnar.BatchConsumer;
@@ -9,6 +8,7 @@ import dev.keelson.columnar.ByteReader;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.BatchSource;
 import dev.keelson.execution.ColumnIndexes;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.SpillFile;

@@ -1,9 +1,9 @@
 package dev.keelson.execution.join;
 
-import dev.keelson.execution.BatchSource;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.BatchSource;
 import dev.keelson.execution.KeyFilter;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorContext;
@@ -109,7 +109,8 @@ public final class JoinOperator implements Operator {
       buildSource =
           consumer ->
               source.emitBatches(
-                  BatchConsumer.createNonRetaining(batch -> consumer.addBatch(batch.selectColumns(schema.build.inputColumns))));
+                  BatchConsumer.createNonRetaining(
+                      batch -> consumer.addBatch(batch.selectColumns(schema.build.inputColumns))));
     }
   }
 

@@ -1,11 +1,10 @@
 package dev.keelson.execution.join;
 
-import dev.keelson.execution.BatchSource;
-import dev.keelson.execution.OperatorContext;
-import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatchBuilder;
+import dev.keelson.execution.BatchSource;
 import dev.keelson.execution.ColumnIndexes;
+import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.hash.ArrayGrowth;
 import dev.keelson.execution.hash.DenseKeySet;
 import dev.keelson.execution.hash.GroupFinder;
@@ -45,7 +44,8 @@ final class JoinTableBuilder {
       JoinSchema schema,
       RowBounds keyBounds,
       RowBounds fixedWidthBounds,
-      BatchSource batchSource, OperatorContext context) {
+      BatchSource batchSource,
+      OperatorContext context) {
     this.schema = schema;
     this.rowCount = keyBounds.getRowCount();
     this.context = context;
@@ -76,10 +76,10 @@ final class JoinTableBuilder {
     firstRow = 0;
     batchSource.emitBatches(
         batch -> {
-            context.checkCancellation();
-            batchGroups = ArrayGrowth.ensureLength(batchGroups, batch.getRowCount());
-            action.accept(batch);
-            firstRow += batch.getRowCount();
+          context.checkCancellation();
+          batchGroups = ArrayGrowth.ensureLength(batchGroups, batch.getRowCount());
+          action.accept(batch);
+          firstRow += batch.getRowCount();
         });
   }
 

@@ -1,10 +1,10 @@
 package dev.keelson.execution.join;
 
-import dev.keelson.execution.hash.ArrayGrowth;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.KeyFilter;
+import dev.keelson.execution.hash.ArrayGrowth;
 import dev.keelson.execution.hash.RowBounds;
 import dev.keelson.spi.read.RowFilter;
 import java.util.Arrays;
@@ -47,7 +47,8 @@ final class KeyBitmap {
    * How values map to bits.
    *
    * @param keyIndex the index of the column among the join's keys
-   * @param minimum the value of bit 1, unless the values are hashed. Values outside the range read bit 0, which is never set.
+   * @param minimum the value of bit 1, unless the values are hashed. Values outside the range read
+   *     bit 0, which is never set.
    */
   record Layout(int keyIndex, long minimum, long bitCount, boolean isHashed) {
     int getWordCount() {
@@ -120,7 +121,8 @@ final class KeyBitmap {
     if (layout.isHashed) {
       hashValues(keys.getValues(), keys.getRowCount(), layout.bitCount - 1, bitIndexes);
     } else {
-      subtractMinimum(keys.getValues(), keys.getRowCount(), layout.minimum, layout.bitCount - 1, bitIndexes);
+      subtractMinimum(
+          keys.getValues(), keys.getRowCount(), layout.minimum, layout.bitCount - 1, bitIndexes);
     }
   }
 
@@ -132,7 +134,8 @@ final class KeyBitmap {
     }
   }
 
-  private static void subtractMinimum(long[] values, int rowCount, long minimum, long span, int[] bitIndexes) {
+  private static void subtractMinimum(
+      long[] values, int rowCount, long minimum, long span, int[] bitIndexes) {
     for (int row = 0; row < rowCount; row++) {
       long offset = values[row] - minimum;
       long outsideMask = (offset | (span - offset)) >> 63;
@@ -171,7 +174,8 @@ final class KeyBitmap {
     return count;
   }
 
-  private static int selectFewRows(long[] words, int[] rows, int start, int end, int previousCount) {
+  private static int selectFewRows(
+      long[] words, int[] rows, int start, int end, int previousCount) {
     int count = previousCount;
     for (int row = start; row < end; row++) {
       if (getBit(words, rows[row]) != 0) {
@@ -181,7 +185,8 @@ final class KeyBitmap {
     return count;
   }
 
-  private static int selectManyRows(long[] words, int[] rows, int start, int end, int previousCount) {
+  private static int selectManyRows(
+      long[] words, int[] rows, int start, int end, int previousCount) {
     int count = previousCount;
     for (int row = start; row < end; row++) {
       int bit = getBit(words, rows[row]);
