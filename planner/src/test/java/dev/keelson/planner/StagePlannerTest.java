@@ -274,6 +274,20 @@ class StagePlannerTest {
   }
 
   @Test
+  void dividesAHotWindowPartitionByItsSizeDespiteAConfiguredPartitionCount() {
+    JobResult job =
+        runScript(
+            """
+            SET 'batch.shuffle.partitions' = '100';
+            SET 'batch.skew.min-rows' = '30000';
+            SELECT SUM(n) FROM (SELECT ROW_NUMBER() OVER (PARTITION BY id % 2 ORDER BY id) AS n FROM numbers)
+            """);
+
+    assertThat(job.getRows()).containsExactly(List.of(300_000L * 300_001));
+    assertThat(job.listNodes(KindCase.RANGE_INDEX)).extracting(node -> node.getRangeIndex().getRangeCount()).containsOnly(40);
+  }
+
+@Test
   void sortsLargeResultInSeveralTasks() {
     JobResult job = runScript("SELECT id FROM events ORDER BY digit DESC, id");
 

@@ -232,9 +232,16 @@ final class Sizing {
         : findHotPartitions(partitionRows, 0.75, (double) options.getMinHotRowCount());
   }
 
-  /** Splitting a window takes four more stages, so it needs far more rows than splitting a join. */
+  /** A configured partition count would give each of few hot rows' ranges a task and a file. */
+  int chooseWindowRangeCount(double rowCount, double rowBytes) {
+    double minRangeRows = Math.min(options.getMinHotRowCount() / 2.0, getMemoryRows(rowBytes));
+    int count = choosePartitionCount(rowCount, rowBytes);
+    return hasFixedPartitionCount() ? (int) Math.min(count, Math.max(2, Math.ceil(rowCount / minRangeRows))) : count;
+  }
+
+/** Splitting a window takes four more stages, so it needs far more rows than splitting a join. */
   double getMinHotWindowRows() {
-    return 16.0 * options.getMinHotRowCount();
+    return 8.0 * options.getMinHotRowCount();
   }
 
   /** Returns the partitions with over {@code slotShares} times a slot's share of all rows. */
