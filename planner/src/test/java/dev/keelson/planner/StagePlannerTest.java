@@ -284,10 +284,12 @@ class StagePlannerTest {
             """);
 
     assertThat(job.getRows()).containsExactly(List.of(300_000L * 300_001));
-    assertThat(job.listNodes(KindCase.RANGE_INDEX)).extracting(node -> node.getRangeIndex().getRangeCount()).containsOnly(40);
+    assertThat(job.listNodes(KindCase.RANGE_INDEX))
+        .extracting(node -> node.getRangeIndex().getRangeCount())
+        .containsOnly(40);
   }
 
-@Test
+  @Test
   void sortsLargeResultInSeveralTasks() {
     JobResult job = runScript("SELECT id FROM events ORDER BY digit DESC, id");
 

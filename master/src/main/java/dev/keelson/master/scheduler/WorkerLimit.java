@@ -10,8 +10,8 @@ import java.util.BitSet;
 final class WorkerLimit {
 
   private static final double MIN_TASK_SECONDS = 0.008;
-  // A more expensive stage is confined only if it has little input and loses at least half of its
-  // workers.
+  // A more expensive stage is confined only if it has little input and needs at most a third of the
+  // workers, because its estimate may be too low.
   private static final double MAX_CHEAP_STAGE_SECONDS = 60;
   // Tasks that take this many times longer than assumed double the best worker count.
   private static final double MAX_ESTIMATE_ERROR = 4;
@@ -32,7 +32,7 @@ final class WorkerLimit {
     boolean isLimited =
         bestCount < unlimitedCount
             && (seconds <= MAX_CHEAP_STAGE_SECONDS
-                || (bestCount <= unlimitedCount / 2
+                || (bestCount <= unlimitedCount / 3
                     && RequestCost.hasSmallAnswers(stage, unlimitedCount)))
             && stage.tasks[0].getDefinition().getSlicesList().stream()
                 .anyMatch(slice -> slice.getMapEnd() - slice.getMapStart() > bestCount);

@@ -29,7 +29,7 @@ class PlacementSimulationTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"10, 10, 300, 300", "10, 1000, 130, 150", "10, 5000, 64, 64", "50, 5000, 130, 150"})
+  @CsvSource({"10, 10, 300, 300", "10, 1000, 130, 150", "10, 5000, 64, 64", "35, 9000, 80, 95"})
   void confinesAStageByTheMeasuredRequestCost(
       long taskMillis, long requestMicros, int minHostCount, int maxHostCount) {
     SimulatedCluster cluster = new SimulatedCluster(1, 10, 30, 1);

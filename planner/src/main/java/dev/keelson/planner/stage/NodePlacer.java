@@ -298,7 +298,10 @@ final class NodePlacer {
 
   private LogicalNode splitRanks(LogicalNode window, LogicalNode input) {
     return RankSplitting.splitWindow(
-        window.getOperator().getWindow(), input, estimateRows(input), sizing.chooseWindowRangeCount(estimateRows(input), RowEstimator.estimateRowBytes(input)));
+        window.getOperator().getWindow(),
+        input,
+        estimateRows(input),
+        sizing.chooseWindowRangeCount(estimateRows(input), RowEstimator.estimateRowBytes(input)));
   }
 
   private int chooseRangeCount(LogicalNode input) {

@@ -236,10 +236,12 @@ final class Sizing {
   int chooseWindowRangeCount(double rowCount, double rowBytes) {
     double minRangeRows = Math.min(options.getMinHotRowCount() / 2.0, getMemoryRows(rowBytes));
     int count = choosePartitionCount(rowCount, rowBytes);
-    return hasFixedPartitionCount() ? (int) Math.min(count, Math.max(2, Math.ceil(rowCount / minRangeRows))) : count;
+    return hasFixedPartitionCount()
+        ? (int) Math.min(count, Math.max(2, Math.ceil(rowCount / minRangeRows)))
+        : count;
   }
 
-/** Splitting a window takes four more stages, so it needs far more rows than splitting a join. */
+  /** Splitting a window takes four more stages, so it needs far more rows than splitting a join. */
   double getMinHotWindowRows() {
     return 8.0 * options.getMinHotRowCount();
   }
