@@ -135,8 +135,10 @@ Ratis's source against our use of it. "Read" means that no test produces the fau
 | Retries the same request without limit | A 5 MiB append never passes a 3 s timeout below 14 Mbit/s | The timeout grows with the size | Read |
 | Warns for every tenth failed append | Two entries a second while a follower is down | One warning, and one line when it answers again | Seen |
 
-Seen once and not fixed: a leader that steps down holds the server's lock while it waits for its appenders, and an appender that has
+A leader that steps down holds the server's lock while it waits for its appenders, and an appender that has
 just seen the later term waits for that lock. Ratis gives up after 5 s, during which that master answers no append.
+It was first left unfixed as rare. When leaders were paused in turn, it delayed one of eight elections from 1.3 to 3.2 s, because the blocked
+master's vote was needed. The transport now requests the step-down itself, and ends the appender before it asks for the lock.
 
 ## The vote gate in a group of five
 

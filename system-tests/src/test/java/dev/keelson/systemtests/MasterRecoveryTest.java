@@ -92,6 +92,24 @@ class MasterRecoveryTest {
     assertAcknowledgedJobsSucceed();
   }
 
+  /** Each election needs the vote of the leader that was paused before. */
+  @Test
+  void resumedLeaderStepsDownWithoutDeadlock() throws Exception {
+    for (int pauseCount = 0; pauseCount < 5; pauseCount++) {
+      List<String> leaderIds = List.of(cluster.getLeaderId());
+      cluster.pauseNodes(leaderIds);
+      submitJob();
+      cluster.resumeNodes(leaderIds);
+      assertAcknowledgedJobsSucceed();
+    }
+
+    for (String masterId : MASTER_IDS) {
+      assertThat(cluster.getLocalCluster().getProcess(masterId).getLogFile())
+          .content()
+          .doesNotContain("Failed to step down");
+    }
+  }
+
   /** The damaged master must not elect the lagging one, which lacks the jobs. */
   @ParameterizedTest
   @EnumSource

@@ -90,6 +90,14 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
     highestFollowerTerm.accumulateAndGet(reply.getTerm(), Math::max);
     LogAppender appender = appenders.get(getTargetId(request.getServerRequest()));
     if (appender != null
+        && appender.getLeaderState().onFollowerTerm(appender.getFollower(), reply.getTerm())) {
+      // The step-down holds the server's lock while it waits up to 5 s for the appenders to end. An
+      // appender would
+      // need that lock to handle this reply, so it ends here, which only this type of exception
+      // achieves.
+      throw new InterruptedIOException("a follower is in the later term " + reply.getTerm());
+    }
+    if (appender != null
         && reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
         && reply.getNextIndex() <= appender.getFollower().getMatchIndex()) {
       // The follower has lost entries that it acknowledged. Ratis never lowers a match index, so
