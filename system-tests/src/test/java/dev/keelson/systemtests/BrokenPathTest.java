@@ -3,10 +3,14 @@ package dev.keelson.systemtests;
 import static dev.keelson.systemtests.harness.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.api.client.NodeStatus;
 import dev.keelson.api.client.TaskTotals;
 import dev.keelson.systemtests.harness.ProxyNetwork;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -54,6 +58,34 @@ class BrokenPathTest extends ServiceClusterFixture {
       stream.waitUntilCaughtUp();
       stream.waitUntilCaughtUp();
       assertThat(client.getJob(jobId).stream().restartCount()).isPositive();
+    }
+  }
+
+  @Test
+  void movesAStreamJobOutOfAPartitionBetweenRacksOnce() throws Exception {
+    try (PrefixCheckedStream stream = createStream()) {
+      String jobId = startStreamJob(stream, Map.of("parallelism.default", "5"));
+      List<String> workerIds = client.getJob(jobId).stream().workerIds();
+      List<List<String>> racks =
+          client.getCluster().nodes().stream()
+              .filter(node -> node.rack() != null)
+              .collect(
+                  Collectors.groupingBy(
+                      NodeStatus::rack,
+                      TreeMap::new,
+                      Collectors.mapping(NodeStatus::id, Collectors.toList())))
+              .values()
+              .stream()
+              .filter(rack -> !Collections.disjoint(rack, workerIds))
+              .toList();
+
+      for (String sourceId : racks.get(0)) {
+        racks.get(1).forEach(targetId -> cluster.getNetwork().blockWorkerPair(sourceId, targetId));
+      }
+
+      stream.waitUntilCaughtUp();
+      stream.waitUntilCaughtUp();
+      assertThat(client.getJob(jobId).stream().restartCount()).isEqualTo(1);
     }
   }
 
