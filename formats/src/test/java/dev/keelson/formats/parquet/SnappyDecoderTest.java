@@ -35,10 +35,7 @@ class SnappyDecoderTest {
   void restoresPlainEncodedIntegers() {
     Random random = new Random(3);
     for (int bitCount = 1; bitCount <= Long.SIZE; bitCount++) {
-      byte[] original = new byte[5000 * Long.BYTES];
-      for (int offset = 0; offset < original.length; offset += Long.BYTES) {
-        LittleEndian.setLong(original, offset, random.nextLong() >>> (Long.SIZE - bitCount));
-      }
+      byte[] original = createIntegers(random, 5000, bitCount);
 
       assertThat(decompress(compress(original), original.length)).isEqualTo(original);
     }
@@ -57,7 +54,10 @@ class SnappyDecoderTest {
     Random random = new Random(2);
     int failureCount = 0;
     for (int iteration = 0; iteration < 20_000; iteration++) {
-      byte[] original = createData(random, 1 + random.nextInt(1 << random.nextInt(16)));
+      byte[] original =
+          iteration % 2 == 0
+              ? createData(random, 1 + random.nextInt(1 << random.nextInt(16)))
+              : createIntegers(random, 1 + random.nextInt(1500), 1 + random.nextInt(40));
       byte[] block = compress(original);
       for (int count = 1 + random.nextInt(2); count > 0; count--) {
         block[random.nextInt(block.length)] = (byte) random.nextInt();
@@ -77,6 +77,14 @@ class SnappyDecoderTest {
       assertThat(Arrays.mismatch(actual, expected)).as("iteration %d", iteration).isEqualTo(-1);
     }
     assertThat(failureCount).isBetween(1000, 19_000);
+  }
+
+  private static byte[] createIntegers(Random random, int count, int bitCount) {
+    byte[] data = new byte[count * Long.BYTES];
+    for (int offset = 0; offset < data.length; offset += Long.BYTES) {
+      LittleEndian.setLong(data, offset, random.nextLong() >>> (Long.SIZE - bitCount));
+    }
+    return data;
   }
 
   private static byte[] createData(Random random, int length) {
