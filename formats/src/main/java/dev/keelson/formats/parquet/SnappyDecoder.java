@@ -8,8 +8,8 @@ import dev.keelson.formats.io.BufferPool;
 /**
  * Decompresses a Snappy block, which is a sequence of elements: literals and copies of earlier
  * output. Each segment of the input is first copied to the end of the output array. A short literal
- * and a short copy are then the same move within one array, so the general loop has no branch on
- * the type of an element; see journal/parquet.md.
+ * and a short copy are then the same move within one array, so the loop has no branch on the type
+ * of an element; see journal/parquet.md.
  *
  * <p>Both arrays have the padding of {@link BufferPool}, which reads and writes may overrun into.
  */
@@ -29,10 +29,6 @@ final class SnappyDecoder {
   private static final int MAX_INLINE_LITERAL_LENGTH = 60;
   private static final int MAX_SHORT_LENGTH = 2 * Long.BYTES;
   private static final long LOW_BIT_OF_EACH_BYTE = 0x0101010101010101L;
-
-  // The loop over pairs is used while it exits less often than once per MIN_BYTES_PER_EXIT.
-  private static final int MIN_PAIR_ATTEMPT_COUNT = 4;
-  private static final int MIN_BYTES_PER_EXIT = 128;
 
   // The sections of TAG_TABLE, each indexed by the tag. One array occupies only one register.
   private static final int LENGTHS = 0;
@@ -124,14 +120,8 @@ final class SnappyDecoder {
     // Numbers rarely need a second word. In text the need is unpredictable, so it is always moved.
     int maxOneWordLength = twoWordCount < SEGMENT_BYTES / 128 ? Long.BYTES : 0;
     twoWordCount = 0;
-    for (int exitCount = 0; inputOffset - start < size; exitCount++) {
-      int index = inputOffset - start;
-      boolean expectsPairs = exitCount < MIN_PAIR_ATTEMPT_COUNT + index / MIN_BYTES_PER_EXIT;
-      inputOffset =
-          start
-              + (expectsPairs
-                  ? decodePairs(index, size)
-                  : decodeShortElements(index, size, maxOneWordLength));
+    while (inputOffset - start < size) {
+      inputOffset = start + decodeShortElements(inputOffset - start, size, maxOneWordLength);
       if (inputOffset - start < size) {
         decodeElement();
       }
@@ -148,41 +138,6 @@ final class SnappyDecoder {
       LittleEndian.setLong(
           elementSizes, index, LOW_BIT_OF_EACH_BYTE + literalLengths + offsetSizes);
     }
-  }
-
-  /**
-   * Like {@link #decodeShortElements} for copies of up to a word, each optionally after a literal
-   * shorter than a word. Numbers compress to such pairs, for which the branches are predictable.
-   */
-  private int decodePairs(int index, int size) {
-    byte[] bytes = output;
-    byte[] sizes = elementSizes;
-    int segmentOffset = scratchOffset;
-    int written = outputOffset;
-    while (index < size) {
-      long literal = LittleEndian.getLong(bytes, segmentOffset + index);
-      if ((literal & 3) == LITERAL) {
-        int literalSize = sizes[index];
-        if (literalSize > Long.BYTES || index + literalSize >= size) {
-          break;
-        }
-        LittleEndian.setLong(bytes, written, literal >>> Byte.SIZE);
-        written += literalSize - 1;
-        index += literalSize;
-      }
-      int word = LittleEndian.getInt(bytes, segmentOffset + index);
-      int tag = word & 0xFF;
-      int length = TAG_TABLE[LENGTHS + tag];
-      int distance = getDistance(tag, word >>> Byte.SIZE);
-      if (distance < length || length > Long.BYTES || (tag & 3) == LITERAL) {
-        break;
-      }
-      LittleEndian.setLong(bytes, written, LittleEndian.getLong(bytes, written - distance));
-      written += length;
-      index += sizes[index];
-    }
-    outputOffset = written;
-    return index;
   }
 
   /**
