@@ -44,6 +44,10 @@ public final class ValueText {
   /** A month, day, hour, minute or second without its leading zero. */
   private static final Pattern SINGLE_DIGIT_FIELD = Pattern.compile("(?<![\\d.])\\d(?!\\d)");
 
+  /** A date such as {@code 2027/01/03} or, without a time, {@code 20270103}. */
+  private static final Pattern YEAR_FIRST_DATE =
+      Pattern.compile("^(\\d{4})([/.]|(?=\\d{4}$))(\\d\\d)\\2(\\d\\d)");
+
   private ValueText() {}
 
   public static String formatValue(@Nullable Object value) {
@@ -73,7 +77,9 @@ public final class ValueText {
     String stripped =
         switch (type.kind()) {
           case DATE, TIME, TIMESTAMP, TIMESTAMP_TZ ->
-              SINGLE_DIGIT_FIELD.matcher(text.strip()).replaceAll("0$0");
+              YEAR_FIRST_DATE
+                  .matcher(SINGLE_DIGIT_FIELD.matcher(text.strip()).replaceAll("0$0"))
+                  .replaceFirst("$1-$3-$4");
           default -> text.strip();
         };
     try {
