@@ -16,6 +16,10 @@ public final class LongRanges {
    * first one are compared as 32-bit differences, which is three times as fast.
    */
   public static void extendRange(long[] values, int start, int end, long[] range) {
+    if (!VectorWarmUp.HAS_VECTORIZING_COMPILER) {
+      extendWithBranches(values, start, end, range);
+      return;
+    }
     if (end - start >= MIN_NARROWED_COUNT && areDifferencesNarrow(values, start, end)) {
       extendByDifferences(values, start, end, range);
       return;
@@ -25,6 +29,23 @@ public final class LongRanges {
     for (int index = start; index < end; index++) {
       min = Math.min(min, values[index]);
       max = Math.max(max, values[index]);
+    }
+    range[0] = min;
+    range[1] = max;
+  }
+
+  /** The fastest scalar loop, since its branches are rarely taken. */
+  private static void extendWithBranches(long[] values, int start, int end, long[] range) {
+    long min = range[0];
+    long max = range[1];
+    for (int index = start; index < end; index++) {
+      long value = values[index];
+      if (value < min) {
+        min = value;
+      }
+      if (value > max) {
+        max = value;
+      }
     }
     range[0] = min;
     range[1] = max;

@@ -12,6 +12,9 @@ import java.util.concurrent.locks.LockSupport;
  * thread calls it on a few values until it no longer allocates; see journal/shuffle-speed.md.
  */
 final class VectorWarmUp {
+  /** False in small workers, which run without the optimizing compiler. */
+  static final boolean HAS_VECTORIZING_COMPILER = !System.getProperty("java.vm.info", "").matches(".*(emulated-client|interpreted).*");
+
   private static final int MAX_ROUND_COUNT = 3000;
   private static final int CALLS_PER_ROUND = 200;
   private static final int VALUE_COUNT = 16;
@@ -45,7 +48,7 @@ final class VectorWarmUp {
 
   private static void runRounds() {
     if (ModuleLayer.boot().findModule("jdk.incubator.vector").isEmpty()
-        || System.getProperty("java.vm.info", "").matches(".*(emulated-client|interpreted).*")
+        || !HAS_VECTORIZING_COMPILER
         || !VectorBitPacking.isSupported()
         || !(ManagementFactory.getThreadMXBean() instanceof ThreadMXBean threads)) {
       return;
