@@ -9,7 +9,8 @@ costs little. NULL rows hold zero and doubles are canonical, so equality is bit 
 
 **Immutable, garbage-collected batches.** Reused buffers would avoid zeroing and cache misses in the young generation. They
 would also make every operator that keeps rows copy them, and make a DAG with two consumers unsafe. With immutable batches a
-projection or a one-to-one join passes columns through untouched.
+projection or a one-to-one join passes columns through untouched. Reuse was added later, for consumers that permit it; see
+[packed-rows.md](packed-rows.md).
 
 **A stage is a DAG of operators, pushed by one thread.** A view with several consumers is then computed once inside one task.
 A pull model needs a buffer at every fork.

@@ -13,7 +13,8 @@ import java.util.concurrent.locks.LockSupport;
  */
 final class VectorWarmUp {
   /** False in small workers, which run without the optimizing compiler. */
-  static final boolean HAS_VECTORIZING_COMPILER = !System.getProperty("java.vm.info", "").matches(".*(emulated-client|interpreted).*");
+  static final boolean HAS_VECTORIZING_COMPILER =
+      !System.getProperty("java.vm.info", "").matches(".*(emulated-client|interpreted).*");
 
   private static final int MAX_ROUND_COUNT = 3000;
   private static final int CALLS_PER_ROUND = 200;
