@@ -36,7 +36,42 @@ final class HashKeyIndex implements KeyIndex {
   public void findOrAddKeys(KeyBatch batch, PackedKeys keys, int[] groupIndexes) {
     loadCandidates(batch, keys, groupIndexes);
     int pendingCount = batch.getProbe().selectRowsBelow(groupIndexes, batch.getKeyCount(), 0);
-    probeRows(batch, pendingCount, keys, groupIndexes, true);
+    if (isHashExact()) {
+      int addedCount = insertHashes(slots, batch.getProbe(), pendingCount, keys.getKeyCount(), groupIndexes);
+      keys.addSingleWordKeys(batch.getWords()[0], batch.getProbe().getPendingRows(), addedCount);
+    } else {
+      probeRows(batch, pendingCount, keys, groupIndexes, true);
+    }
+  }
+
+  /**
+   * Resolves the pending rows by their exact hashes, without a branch on whether a key is new. Moves
+   * the rows that started a group to the front of the pending rows, and returns their count.
+   */
+  private static int insertHashes(
+      long[] table, SlotProbe probe, int pendingCount, int groupCount, int[] groupIndexes) {
+    long[] hashes = probe.getHashes();
+    int[] pendingRows = probe.getPendingRows();
+    int shift = HashSlots.getShift(table);
+    int mask = table.length - 1;
+    int addedCount = 0;
+    for (int index = 0; index < pendingCount; index++) {
+      int row = pendingRows[index];
+      long hashBits = hashes[row] & ~(long) mask;
+      int slotIndex = (int) (hashBits >>> shift);
+      long slot = table[slotIndex & mask];
+      while (slot != 0 && (slot & ~(long) mask) != hashBits) {
+        slot = table[++slotIndex & mask];
+      }
+      int foundGroup = ((int) slot & mask) - 1;
+      int newKeyMask = foundGroup >> 31;
+      int groupIndex = foundGroup + (newKeyMask & (groupCount + addedCount + 1));
+      table[slotIndex & mask] = hashBits | (groupIndex + 1);
+      groupIndexes[row] = groupIndex;
+      pendingRows[addedCount] = row;
+      addedCount -= newKeyMask;
+    }
+    return addedCount;
   }
 
   @Override

@@ -32,6 +32,16 @@ final class PackedKeys {
     return keyCount++;
   }
 
+  /** Appends the keys of {@code rows[0..count)}, for which there is capacity. */
+  void addSingleWordKeys(long[] batchWords, int[] rows, int count) {
+    long[] target = words;
+    int start = keyCount;
+    for (int index = 0; index < count; index++) {
+      target[start + index] = batchWords[rows[index]];
+    }
+    keyCount += count;
+  }
+
   /** Returns for each word an array with that word of {@code groupIndexes[0..count)}. */
   long[][] gatherWords(int[] groupIndexes, int count) {
     long[][] result = new long[wordCount][];
