@@ -134,7 +134,47 @@ for the others. It was slower in `HashOperatorBenchmark` (a sum and a count; pai
 
 Tables far beyond the L3, and many calls, were not measured.
 
+## 9. Selective probes, string keys and insertion
+
+Profiles of two workers with two slots each, by async-profiler, gave these shares of all samples to joins and aggregations: 20% in the
+nightly job (20M scans), 17% in TPC-H (scale 10) and 36% in TPC-DS (scale 1). The load average of the shared machine was 30 to 90.
+Each profile is one run, and other commits landed between them, so only large differences count.
+
+**A bitmap of the build keys.** A probe packed each key, loaded its block, ranked it, counted the matches and selected them, and NULL
+keys added three passes. `KeyBitmap` first selects the candidates.
+
+| Version | TPC-H samples that select the matching rows | ns per row with cached input |
+|---|---|---|
+| Before | About 750 | About 2.6, the sum of the passes |
+| One loop; a Bloom filter with a multiplicative hash | 1,155 | Not measured |
+| One loop; a hash that keeps 512 adjacent values adjacent | Not measured | 1.2 to 2.4 |
+| **That hash in a vectorized loop of its own; a branch if candidates are few** | 431 | 0.85; 1.1 without the branch |
+
+The first version was a loss that the microbenchmark missed: its probe keys were random, whereas `lineitem` is sorted by the order key, and
+the hash destroyed that locality. Loading the words alone takes 0.6 ns, which is the roofline. Setting the bits made a build of 6M rows
+about a fifth slower, so tables of over 4M rows have no bitmap.
+
+**String keys.** Strings that a join gathered from a large table were hashed for every row, because the cache of entries was used only if
+one batch repaid it. It now counts all batches. Plain strings are concatenated into one key. Together these halved the aggregations'
+samples in TPC-DS, from 1,913 to 964. Seven keys of 20 bytes in 150,000 groups took 426 and 422 ns per row, against 1,034, 1,062 and
+1,088. Dropping keys that other keys determine was not built: Parquet tables declare no unique keys, so it would need a check of every
+row, which costs the same comparison.
+
+**Insertion.** Exact hashes are inserted without a branch on whether the key is new, and the keys are appended afterwards.
+
+| Case | After | Before |
+|---|---|---|
+| Three Zipf keys, 2M rows | 44, 36, 42 | 46, 46, 45 |
+| The same, 400,000 rows | 36, 45, 35 | 48, 45, 43 |
+
+**Wrong guess:** that store forwarding limits the accumulators, so that runs of equal keys should be summed first. A sum by group
+takes 0.4 ns per row for one group, 0.5 for runs of 8, and 0.7 to 1.0 for random cached groups; a running sum takes 0.4. Unrolling by
+hand gained at most 0.35 ns. In the nightly job the same loop takes about 4 ns, so the rest is cache misses in tables that each task
+allocates anew. Its aggregations and probes, at about 190 ns per scan, did not measurably change with any of the above.
+
 ## Not tried
 
+- Reusing an aggregation's table, or its final size, in the next task of the stage.
+- Ranking dense keys with the Vector API, which took 0.25 ns against 1.0 in isolation.
 - Waiting tasks helping to build a shared table.
 - Radix partitioning inside an operator. The planner's partitions already bound most tables.

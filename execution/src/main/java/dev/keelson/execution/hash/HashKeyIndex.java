@@ -37,7 +37,8 @@ final class HashKeyIndex implements KeyIndex {
     loadCandidates(batch, keys, groupIndexes);
     int pendingCount = batch.getProbe().selectRowsBelow(groupIndexes, batch.getKeyCount(), 0);
     if (isHashExact()) {
-      int addedCount = insertHashes(slots, batch.getProbe(), pendingCount, keys.getKeyCount(), groupIndexes);
+      int addedCount =
+          insertHashes(slots, batch.getProbe(), pendingCount, keys.getKeyCount(), groupIndexes);
       keys.addSingleWordKeys(batch.getWords()[0], batch.getProbe().getPendingRows(), addedCount);
     } else {
       probeRows(batch, pendingCount, keys, groupIndexes, true);
@@ -45,8 +46,8 @@ final class HashKeyIndex implements KeyIndex {
   }
 
   /**
-   * Resolves the pending rows by their exact hashes, without a branch on whether a key is new. Moves
-   * the rows that started a group to the front of the pending rows, and returns their count.
+   * Resolves the pending rows by their exact hashes, without a branch on whether a key is new.
+   * Moves the rows that started a group to the front of the pending rows, and returns their count.
    */
   private static int insertHashes(
       long[] table, SlotProbe probe, int pendingCount, int groupCount, int[] groupIndexes) {
