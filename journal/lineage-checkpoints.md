@@ -94,3 +94,8 @@ whenever a silent worker held one without a copy. Copies started only when the w
 | Start a new generation before `LOST` | Not built: a pause would discard outputs. |
 
 A `RAND` output whose worker goes silent during its upload still waits for `LOST`.
+
+## Replica mode is removed
+
+The commit "Remove the replica mode of lineage checkpoints" deletes it, on the figures above. It won at most 0.8 s for the loss of one worker,
+and lost 38 s for a loss across racks. `stage-latency.md` has the cost of earlier checkpoints on separate machines.
