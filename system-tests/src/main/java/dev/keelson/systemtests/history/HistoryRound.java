@@ -156,8 +156,7 @@ final class HistoryRound {
             "sink repair client",
             Duration.ZERO,
             random -> {
-              repairs.endJobWithBrokenSink(random);
-              stream.restartJob(random);
+              repairs.breakAndRepairSink(random);
               users.waitUnlessClosed(Duration.ofMillis(random.nextInt(10_000)));
             });
       } else {

@@ -2,7 +2,6 @@ package dev.keelson.systemtests.history;
 
 import dev.keelson.api.client.JobState;
 import dev.keelson.columnar.ErrorCode;
-import dev.keelson.systemtests.nemesis.FaultQueue;
 import dev.keelson.systemtests.nemesis.Retries;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -19,17 +18,13 @@ import java.util.Random;
 final class SinkRepairClient {
   private static final Duration REJECTION_TIMEOUT = Duration.ofSeconds(10);
 
-  private enum SinkFault {
-    CONSTRAINT,
-    CONSTRAINT_DURING_RESUME,
-    LOCK
-  }
+  
 
   private final RecordingClient client;
   private final StreamClient stream;
   private final Services services;
   private final String tableName;
-  private final FaultQueue<SinkFault> faults = new FaultQueue<>(List.of(SinkFault.values()));
+  
 
   SinkRepairClient(RecordingClient client, StreamClient stream, Workload workload) {
     this.client = client;
@@ -38,19 +33,21 @@ final class SinkRepairClient {
     tableName = workload.getRepairedTable().location();
   }
 
-  /** Returns when the job has ended and its sink is repaired. */
-  void endJobWithBrokenSink(Random random) throws InterruptedException, SQLException {
-    SinkFault fault = faults.drawFault(random);
-    if (fault == SinkFault.LOCK) {
+  /** Injects both faults, so that a short round covers them, and resumes the job after each. */
+void breakAndRepairSink(Random random) throws InterruptedException, SQLException {
+ endJobWithConstraint(random); stream.restartJob(random); endJobWithLock(random); stream.restartJob(random);
+}
+
+private void endJobWithLock(Random random) throws InterruptedException, SQLException {
       // This mode blocks writers but not readers.
       try (Connection _ =
           executeSql("BEGIN; LOCK TABLE %s IN EXCLUSIVE MODE".formatted(tableName))) {
         Thread.sleep(random.nextInt(1000, 4000));
         stream.stopOrCancelJob(random);
       }
-      return;
-    }
-    String dropStatement =
+      }
+
+private void endJobWithConstraint(Random random) throws InterruptedException, SQLException { String dropStatement =
         "ALTER TABLE %s DROP CONSTRAINT IF EXISTS acceptance".formatted(tableName);
     client.expectError(stream.getJobId(), ErrorCode.ROW_REJECTED);
     executeSql(
@@ -58,7 +55,7 @@ final class SinkRepairClient {
                 .formatted(dropStatement, SampledEvents.ACCEPTANCE_CONDITION))
         .close();
     waitForRejection(random);
-    if (fault == SinkFault.CONSTRAINT_DURING_RESUME) {
+    if (random.nextBoolean()) {
       stream.restartJob(random);
       client.expectError(stream.getJobId(), ErrorCode.ROW_REJECTED);
       waitForRejection(random);

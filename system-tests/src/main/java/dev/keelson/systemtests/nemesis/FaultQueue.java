@@ -8,15 +8,15 @@ import java.util.List;
 import java.util.Random;
 
 /** Draws faults without replacement, so that a short run has every kind. */
-public final class FaultQueue<T> {
+final class FaultQueue<T> {
   private final List<T> faults;
   private final Deque<T> remainingFaults = new ArrayDeque<>();
 
-  public FaultQueue(List<T> faults) {
+  FaultQueue(List<T> faults) {
     this.faults = List.copyOf(faults);
   }
 
-  public T drawFault(Random random) {
+  T drawFault(Random random) {
     if (remainingFaults.isEmpty()) {
       List<T> shuffledFaults = new ArrayList<>(faults);
       Collections.shuffle(shuffledFaults, random);
