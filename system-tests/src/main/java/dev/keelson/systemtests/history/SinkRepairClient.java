@@ -7,7 +7,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 
@@ -18,13 +17,10 @@ import java.util.Random;
 final class SinkRepairClient {
   private static final Duration REJECTION_TIMEOUT = Duration.ofSeconds(10);
 
-  
-
   private final RecordingClient client;
   private final StreamClient stream;
   private final Services services;
   private final String tableName;
-  
 
   SinkRepairClient(RecordingClient client, StreamClient stream, Workload workload) {
     this.client = client;
@@ -34,20 +30,23 @@ final class SinkRepairClient {
   }
 
   /** Injects both faults, so that a short round covers them, and resumes the job after each. */
-void breakAndRepairSink(Random random) throws InterruptedException, SQLException {
- endJobWithConstraint(random); stream.restartJob(random); endJobWithLock(random); stream.restartJob(random);
-}
+  void breakAndRepairSink(Random random) throws InterruptedException, SQLException {
+    endJobWithConstraint(random);
+    stream.restartJob(random);
+    endJobWithLock(random);
+    stream.restartJob(random);
+  }
 
-private void endJobWithLock(Random random) throws InterruptedException, SQLException {
-      // This mode blocks writers but not readers.
-      try (Connection _ =
-          executeSql("BEGIN; LOCK TABLE %s IN EXCLUSIVE MODE".formatted(tableName))) {
-        Thread.sleep(random.nextInt(1000, 4000));
-        stream.stopOrCancelJob(random);
-      }
-      }
+  private void endJobWithLock(Random random) throws InterruptedException, SQLException {
+    // This mode blocks writers but not readers.
+    try (Connection _ = executeSql("BEGIN; LOCK TABLE %s IN EXCLUSIVE MODE".formatted(tableName))) {
+      Thread.sleep(random.nextInt(1000, 4000));
+      stream.stopOrCancelJob(random);
+    }
+  }
 
-private void endJobWithConstraint(Random random) throws InterruptedException, SQLException { String dropStatement =
+  private void endJobWithConstraint(Random random) throws InterruptedException, SQLException {
+    String dropStatement =
         "ALTER TABLE %s DROP CONSTRAINT IF EXISTS acceptance".formatted(tableName);
     client.expectError(stream.getJobId(), ErrorCode.ROW_REJECTED);
     executeSql(

@@ -94,7 +94,7 @@ final class UpgradeTest {
   @Test
   void continuesRunningStreamJobsAndResumesStoppedOnes() throws Exception {
     for (UpgradeJob job : UpgradeJob.values()) {
-      resumeJob(job, JobState.STOPPED);
+      resumeJob(job, JobState.STOPPED, Map.of());
     }
     services.writeEvents(2);
     for (UpgradeJob job : UpgradeJob.values()) {
@@ -102,7 +102,7 @@ final class UpgradeTest {
       UpgradeFixtureGenerator.waitForFiles(client, Set.of(jobId), 3);
       client.stopJob(jobId);
       client.waitForJob(jobId, _ -> {});
-      resumeJob(job, JobState.RUNNING);
+      resumeJob(job, JobState.RUNNING, RECOVERY_OPTIONS);
     }
     services.writeEvents(3);
     services.writeClosingEvent(4);
@@ -121,10 +121,10 @@ final class UpgradeTest {
     }
   }
 
-  private void resumeJob(UpgradeJob job, JobState state) {
+  private void resumeJob(UpgradeJob job, JobState state, Map<String, String> options) {
     client.submitJob(
         SubmitJobRequest.forScript(job.formatScript(state))
-            .withOptions(RECOVERY_OPTIONS)
+            .withOptions(options)
             .withResumeJobId(fixture.getJobId(job.getInstanceName(state))));
   }
 
