@@ -135,7 +135,7 @@ class FullDiskTest extends ServiceClusterFixture {
     try (IsolationMonitor _ = startIsolationMonitor()) {
       JobStatus job = cluster.getRunner().runJob(createShuffleChain(1_200_000, 10));
       assertThat(job.stages().stream().mapToLong(StageStatus::outputBytes).sum())
-          .isGreaterThan(3L * SmallDisk.SIZE_MEBIBYTES << 20);
+          .isGreaterThan((3L * SmallDisk.SIZE_MEBIBYTES) << 20);
       assertThat(job.tasks().failedAttemptCount()).isZero();
       assertThat(job.tasks().recomputedTaskCount()).isZero();
       List<List<String>> rows = new ArrayList<>();
