@@ -46,7 +46,7 @@ These stay below twice Spark's speed at scale factor 10. The causes are from rea
 
 | Feature | Against Spark | Next idea |
 |---|---|---|
-| Date fields | 0.95x | Each row goes through `LocalDate`; compute once per day of the batch's range. |
+| Date fields | 0.95x | Each row went through `LocalDate`. Results are now computed once per day; see `scan-filters.md`. |
 | `MAX_BY` | 1.2x | A key is encoded per row; an accumulator could compare the rank first. |
 | Range join | 1.4x | It tests every pair; sort the build rows. |
 | `UNNEST` of `SPLIT` | 1.5x | The array is encoded and decoded again. |

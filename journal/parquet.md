@@ -38,6 +38,28 @@ On the column of source code it only ties the other Java decoder. The whole scan
 rows, alternating builds) went from 232, 244 and 282 to 198, 182 and 150 CPU nanoseconds per row. In the nightly job at
 100 million scans, reading is now 14% of the workers' Java samples, half of it Snappy, and writing is 3%.
 
+### A loop without a branch on the element type
+
+Snappy was still 47% of TPC-H and 11% of the nightly job. In text, the type of the next element is unpredictable. The decoder
+now copies each 4 KiB of input behind the output, so that a literal and a copy are the same move. The figures are thread CPU
+nanoseconds per value of one page, the median of 31 alternating passes, under a load average of about 40.
+
+| Decoder | `l_partkey` | `scan_time` | `barcode` | `l_comment` |
+|---|---|---|---|---|
+| With branches, as above | 10.5 | 10.4 | 40.8 | 63.1 |
+| One 16-byte move per element, fields packed in one table entry | 10.9 | 11.3 | 26.9 | 30.1 |
+| Also element sizes computed ahead, and one table section per field | 9.4 | 9.6 | 25.7 | 27.7 |
+| **The same, moving a second word only in segments that need it** | 8.5 | 7.1 (against 8.1) | 27.0 | 29.8 |
+| With a 16-byte move of the Vector API instead | 7.9 | 8.3 | 22.1 | 23.0 |
+
+The rows come from three runs, in which the first decoder varied by up to 20%. The Vector API was left out, because it is very slow
+until C2 has compiled it and small workers do not load it. Parsing a segment first and moving its bytes in a second loop was 10 to
+25% slower than the chosen loop. A second loop for pairs of a literal and a copy gained a tenth on numbers, but text lost a fifth,
+and `scans` as a whole 4%; the commit "Remove the Snappy loop over pairs" removed it.
+
+The roofline is the dependent load that finds the next tag: about 6 cycles per element, or an estimated 3 ns for a value of two
+elements. The loop is 2.5 times as slow, and Snappy remains over 40% of TPC-H.
+
 ## Writer
 
 Integers are bit-packed deltas, and strings use a dictionary until it fills. One run of `ConnectorBenchmark files` on
@@ -76,5 +98,4 @@ Fewer bytes per row was the other idea. pyarrow rewrote each column with every e
 In a scan of 14 `lineitem` columns, about 55% of the samples were Snappy, 20% dictionary decoding and 8% copying plain values. Unpacking, checking and
 gathering dictionary indexes in one pass took seven such columns from about 30 to 27 ns per row, which is within the noise.
 
-Late materialization, page indexes and dictionary filters were not built. TPC-H's filters select scattered rows, so no page could be skipped, and every
-page would still be decompressed; only a part of that 28% is avoidable. They would pay on large row groups that are sorted by the filtered column.
+Late materialization came later; see `scan-filters.md`. Page indexes are not read.
