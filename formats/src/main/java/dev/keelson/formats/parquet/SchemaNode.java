@@ -6,8 +6,10 @@ import com.google.common.collect.Lists;
 import dev.keelson.formats.parquet.encoding.PageInput;
 import dev.keelson.spi.TableColumns;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param definitionLevel the number of optional or repeated nodes on the path, including this one
  * @param repetitionLevel the number of repeated nodes on the path, including this one
  * @param leafIndex the index, in each row group, of the column chunk of this node's first leaf
+ * @param childrenByName the first of {@code children} with each exact name
  */
 record SchemaNode(
     SchemaElement element,
@@ -29,7 +32,8 @@ record SchemaNode(
     int definitionLevel,
     int repetitionLevel,
     int leafIndex,
-    List<SchemaNode> children) {
+    List<SchemaNode> children,
+    Map<String, SchemaNode> childrenByName) {
   private static final int MAX_DEPTH = 100;
 
   /** Returns the root of the tree that {@code elements} list in depth-first order. */
@@ -72,6 +76,10 @@ record SchemaNode(
 
   /** Returns the child with {@code name}, preferring an exact match to one that ignores case. */
   Optional<SchemaNode> findChild(String name) {
+    SchemaNode exactMatch = childrenByName.get(name);
+    if (exactMatch != null) {
+      return Optional.of(exactMatch);
+    }
     OptionalInt index = TableColumns.findName(Lists.transform(children, SchemaNode::getName), name);
     return index.isPresent() ? Optional.of(children.get(index.getAsInt())) : Optional.empty();
   }
@@ -84,11 +92,12 @@ record SchemaNode(
     SchemaElement element = elements.next();
     SchemaNode node =
         parent == null
-            ? new SchemaNode(element, List.of(), 0, 0, 0, new ArrayList<>())
+            ? new SchemaNode(element, List.of(), 0, 0, 0, new ArrayList<>(), new HashMap<>())
             : parent.createChild(element, leafIndex);
     for (int index = 0; index < element.getNum_children(); index++) {
       SchemaNode child = parseNode(elements, node, leafIndex);
       node.children.add(child);
+      node.childrenByName.putIfAbsent(child.getName(), child);
       leafIndex += child.getLeaves().size();
     }
     if (node.isLeaf()
@@ -112,6 +121,6 @@ record SchemaNode(
         definitionLevel + (repetition == FieldRepetitionType.REQUIRED ? 0 : 1),
         repetitionLevel + (repetition == FieldRepetitionType.REPEATED ? 1 : 0),
         childLeafIndex,
-        new ArrayList<>());
+        new ArrayList<>(), new HashMap<>());
   }
 }
