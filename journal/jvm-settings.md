@@ -34,6 +34,34 @@ scans showed no gain in wall time (17.5 s with the cache, 14.7 s without; worker
   are not archived. A classic CDS archive with class linking was no better (0.8 to 0.9 s). Not loading the trust
   store for `http` URLs and waiting for the HTTP client's selector thread, together, took off about 0.2 s.
 
+## The time of `run` outside the job
+
+`run` takes 0.8 s (warm cluster) to 1.7 s (cold) longer than the nightly job. These figures come from class initialization logs and a
+wall-clock profile of the leader, with 3 masters, 2 workers and the client on 4 shared cores, at 20M scans.
+
+| Phase | Milliseconds |
+|---|---|
+| The client, until it sends the submission | 350: JVM 95, picocli 195, JSON and HTTP 60 |
+| Submission, later jobs | 300 to 480: parsing, binding and schema inference 60%, optimization and split listing 15%, sink verification 7%, the log 5% |
+| Submission, first job | 690 one second after `cluster start`, about 150 of them on the worker that verifies the sinks; 1,000 to 1,900 without that pause |
+| From the job's end to the client's exit | 70 to 210, about 25 of them after the last output |
+
+The caches cover this code: the first job made the leader load about 100 classes from outside its cache, and the client loads 173 of
+picocli and one of Keelson. The planner's profile is flat. None of the following was adopted.
+
+| Client variant, `run` of `SELECT 1`, medians of 20 alternating runs | Wall time, ms | CPU time, ms |
+|---|---|---|
+| Unchanged | 466 | 1,071 |
+| Separate JSON and HTTP warm-up threads; picocli without its Groovy lookup and its `java.time` and `java.sql` converters | 459 | 1,067 |
+| The same with `-AOTReplayTraining` | 478 | 1,037 |
+| The same with `ArchiveRelocationMode=0` | 480 | 1,100 |
+| The same with `CICompilerCount=1` | 438 | 975 |
+| The same with `CompileThresholdScaling=5` | 472 | 968 |
+| The same with `+UseTransparentHugePages` | 505 | 1,166 |
+
+The fastest runs of all variants were between 385 and 412 ms. Repeating `PlannerWarmup` 40 times instead of 3 raised the first submission
+from 1.0 to 1.8 s to 2.8 to 4.0 s (four alternating pairs), probably because the three masters' warm-ups still occupied the 4 cores.
+
 ## Compiler options
 
 A compilation log of one cold worker had 871 C2 compilations with no dominant method (the largest took 4%); 31% of the time

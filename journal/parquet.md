@@ -99,3 +99,20 @@ In a scan of 14 `lineitem` columns, about 55% of the samples were Snappy, 20% di
 gathering dictionary indexes in one pass took seven such columns from about 30 to 27 ns per row, which is within the noise.
 
 Late materialization came later; see `scan-filters.md`. Page indexes are not read.
+
+Late materialization, page indexes and dictionary filters were not built. TPC-H's filters select scattered rows, so no page could be skipped, and every
+page would still be decompressed; only a part of that 28% is avoidable. They would pay on large row groups that are sorted by the filtered column.
+
+## Column lookup in wide files
+
+`SchemaNode.findChild` searched linearly, for each column of each row group. With 2,000 columns that was 12% of the task threads' CPU
+samples and 80% of the planner's. It now looks an exact name up in a map; a name in another letter case, or a missing one, is still a linear search.
+
+The job copies 100M cells in five row groups from Parquet to Delta. Medians of six alternating warm runs on 4 shared cores:
+
+| Columns | Submission before | Submission after | Job before | Job after |
+|---|---|---|---|---|
+| 100 | 28 ms | 35 ms | 0.9 s | 0.9 s |
+| 2,000 | 257 ms | 125 ms | 2.4 s | 2.3 s |
+
+The difference in the job is within the noise. Most of the tasks' other samples are in reading (37%) and writing (39%) column chunks.

@@ -121,6 +121,7 @@ record SchemaNode(
         definitionLevel + (repetition == FieldRepetitionType.REQUIRED ? 0 : 1),
         repetitionLevel + (repetition == FieldRepetitionType.REPEATED ? 1 : 0),
         childLeafIndex,
-        new ArrayList<>(), new HashMap<>());
+        new ArrayList<>(),
+        new HashMap<>());
   }
 }
