@@ -100,9 +100,6 @@ gathering dictionary indexes in one pass took seven such columns from about 30 t
 
 Late materialization came later; see `scan-filters.md`. Page indexes are not read.
 
-Late materialization, page indexes and dictionary filters were not built. TPC-H's filters select scattered rows, so no page could be skipped, and every
-page would still be decompressed; only a part of that 28% is avoidable. They would pay on large row groups that are sorted by the filtered column.
-
 ## Column lookup in wide files
 
 `SchemaNode.findChild` searched linearly, for each column of each row group. With 2,000 columns that was 12% of the task threads' CPU
