@@ -415,8 +415,7 @@ public final class KafkaCommitter implements SinkCommitter {
                     .partitionsToOffsetAndMetadata(group)
                     .get();
             // Null means that there is no offset. The client does not retry a partition's error,
-            // such as
-            // UNSTABLE_OFFSET_COMMIT, but leaves the partition out.
+            // such as UNSTABLE_OFFSET_COMMIT, but leaves the partition out.
             if (offsets.containsKey(statePartition)) {
               return Objects.requireNonNullElse(offsets.get(statePartition), NO_OFFSET);
             }
