@@ -38,6 +38,23 @@ At first a small job connected to its sink twice, for its submission and for its
 cut the difference from about 30 to 22 ms for Delta and from 65 to 48 ms for PostgreSQL. What remains is mostly in the submission: 21 and 30 ms. The share
 of the connectors' new checks in that, and the cause of the stream's 20 to 40 ms, were not isolated.
 
+## Removing the overhead
+
+PostgreSQL's statement log showed 56 ms of statements per job, mostly lock waits and catalog queries in new server processes. A profile
+of the Delta publisher showed nearly half of its time in the replay of the log. Medians of 30 jobs in ms, alternating, on a busy machine:
+
+| Version | Query | Into Delta | Into PostgreSQL |
+|---|---|---|---|
+| f316c2a; and before these changes, one run | 46; 39 | 60; 72 | 68; 107 |
+| f316c2a, three runs | 37, 50, 46 | 47, 48, 49 | 60, 68, 70 |
+| A pool of idle connections | 30, 29, 36 | 59, 55, 65 | 58, 78, 69 |
+| And replay from the listing (Delta); fewer catalog queries (PostgreSQL) | 27, 27, 33 | 46, 51, 64 | 51, 60, 76 |
+| Later: f316c2a | 45, 76 | 55, 65 | 97, 94 |
+| Later: all changes | 33, 42 | 69, 81 | 97, 78 |
+
+PostgreSQL is level with f316c2a, and so is the stream's median lag: 368 and 397 ms against 379 and 389. Delta is not: it took from 1 ms less
+to 16 ms more. Each job still loads the snapshot on a worker and makes three requests. A snapshot cache that outlives the publisher was not built.
+
 ## What went wrong
 
 - A closed publisher was first interrupted. That aborted a held S3 request, so a test could no longer show the table rejecting it.
