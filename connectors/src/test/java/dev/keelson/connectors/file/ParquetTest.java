@@ -5,11 +5,14 @@ import static dev.keelson.connectors.TestTables.createRow;
 import static dev.keelson.connectors.TestTables.defineFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.BytesColumn;
+import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.RandomRows;
 import dev.keelson.connectors.TestTables;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
@@ -82,6 +85,23 @@ class ParquetTest {
     copyWithDuckDb("FROM '%s/*.parquet'".formatted(written), copy, copyOptions);
 
     assertThat(tables.readRows(defineFiles(List.of(), copy, "parquet")).equals(rows)).isTrue();
+  }
+
+  @Test
+  void keepsUnsignedLongsWhenArraysAreReused() throws SQLException {
+    Path file = directory.resolve("file.parquet");
+    copyWithDuckDb("SELECT 18446744073709551615::UBIGINT AS id", file, "DICTIONARY_SIZE_LIMIT 0");
+    TableSource.Bounded source =
+        (TableSource.Bounded) tables.createSource(defineFiles(List.of(), file, "parquet"));
+    List<RowBatch> batches = new ArrayList<>();
+
+    source.readSplit(
+        source.listSplits(new int[] {0}, List.of()).getFirst().descriptor(),
+        new int[] {0},
+        BatchConsumer.createNonRetaining(batch -> batches.add(batch.copyReusableArrays())));
+
+    assertThat(ColumnValues.getRows(TestTables.getTypes(source.getColumns()), batches.getFirst()))
+        .containsExactly(createRow(new BigDecimal("18446744073709551615")));
   }
 
   @Test

@@ -188,7 +188,9 @@ record LeafType(DataType type, UnaryOperator<Column> converter) {
 
   private static Column convertUnsignedLongs(Column column) {
     int count = column.getRowCount();
-    return new Int128Column(count, new long[count], ((LongColumn) column).getValues(), null);
+    // Only a LongColumn may refer to an array of an ArrayArena.
+    long[] lowWords = Arrays.copyOf(((LongColumn) column).getValues(), count);
+    return new Int128Column(count, new long[count], lowWords, null);
   }
 
   private static Column convertInt96(Column column) {
