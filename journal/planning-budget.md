@@ -26,3 +26,17 @@ Medians of 300 small jobs after 100 for warm-up, in three alternating runs on fo
 | Pooled threads | 11.5, 11.6, 10.8 | 21.7, 22.2, 20.8 | 278, 285, 280 |
 
 A first comparison showed a loss of 1.4 ms per submission, and thread creation was the wrong guess: only the release had had its AOT cache. The pool gained nothing measurable and needed a lock around interrupts.
+
+## A leader that still ran out of heap
+
+`PlanningIsolationTest` failed once under load: a `CUBE` of 12 keys with 1,500 sums ended a 512 MB leader. Sixteen single-master
+clusters that repeated the test's scripts at the same time reproduced it.
+
+| Version | Masters that died |
+|---|---|
+| Before | 2 of 12 |
+| All allocation counts above seven eighths of the heap, on the guess that earlier garbage hid the growth | 8 of 48 |
+| The planner is interrupted before the error is created, and the client's connection is probed on another thread | 0 of 32 |
+
+The guess was wrong, although the gap that it closes is real. The supervising thread was late: it probed the connection and
+built its error while the planner filled the last quarter of the heap. The last two changes were not measured apart.

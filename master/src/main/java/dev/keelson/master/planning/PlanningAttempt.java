@@ -60,6 +60,10 @@ final class PlanningAttempt<T> {
     return result.resultNow();
   }
 
+  void interruptThread() {
+    thread.interrupt();
+  }
+
   /** Returns once the planner has ended. It repeats the interrupt, which a library may clear. */
   void stopThread() {
     while (thread.isAlive()) {

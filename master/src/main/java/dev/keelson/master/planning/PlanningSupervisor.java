@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -34,7 +35,7 @@ public final class PlanningSupervisor {
   private static final int START_PERMIT_COUNT = 4;
   private static final int EXPENSIVE_PERMIT_COUNT = 2;
 
-  /** The client on whose behalf a planner runs. Only the calling thread calls it. */
+  /** The client on whose behalf a planner runs. One thread at a time calls each method. */
   public interface Requester {
     /** The leader itself. */
     Requester LEADER = new Requester() {};
@@ -93,6 +94,8 @@ public final class PlanningSupervisor {
     private final Requester requester;
     private final PlanningAttempt<T> attempt;
     private final Set<Semaphore> heldPermits = new HashSet<>();
+    private CompletableFuture<Boolean> disconnectionProbe =
+        CompletableFuture.completedFuture(false);
     private boolean hasReportedHeapUse;
     private boolean hasExceededHeapLimit;
 
@@ -165,17 +168,28 @@ public final class PlanningSupervisor {
       return expensivePermits.tryAcquire(0, TimeUnit.SECONDS) && heldPermits.add(expensivePermits);
     }
 
+    /** The probe runs on another thread, because it can take longer than filling the heap does. */
     private void checkConnection() {
-      if (requester.isDisconnected()) {
+      if (!disconnectionProbe.isDone()) {
+        return;
+      }
+      if (disconnectionProbe.join()) {
         throw new KeelsonException(
             ErrorCode.CANCELLED, "Planning was cancelled because the client disconnected");
       }
+      disconnectionProbe =
+          CompletableFuture.supplyAsync(requester::isDisconnected, Thread::startVirtualThread);
     }
 
     /** When the heap is nearly full, the planners that have allocated most are refused. */
     private void checkHeap() {
       long usedBytes = heap.usedBytes().getAsLong();
-      long retainedBytes = attempt.estimateRetainedBytes(usedBytes);
+      // A planner that started beside garbage can replace it without making the heap grow. Close to
+      // exhaustion, all that it has allocated therefore counts.
+      long retainedBytes =
+          usedBytes > heap.maxBytes() / 8 * 7
+              ? Math.min(attempt.getAllocatedBytes(), usedBytes)
+              : attempt.estimateRetainedBytes(usedBytes);
       if (!hasReportedHeapUse && retainedBytes > heap.maxBytes() / 4) {
         hasReportedHeapUse = true;
         requester.handleLargeHeapUse();
@@ -187,6 +201,8 @@ public final class PlanningSupervisor {
                   other ->
                       other.getAllocatedBytes() / 4 <= attempt.getAllocatedBytes()
                           || usedBytes > heap.maxBytes() / 8 * 7)) {
+        // Creating the error takes long in a full heap, and the planner must not fill it meanwhile.
+        attempt.interruptThread();
         hasExceededHeapLimit = true;
         throw new KeelsonException(
             ErrorCode.LIMIT_EXCEEDED,

@@ -85,6 +85,24 @@ final class PlanningSupervisorTest {
   }
 
   @Test
+  void stopsPlannerThatReplacesGarbageInFullHeap() {
+    usedHeapBytes.set(HEAP_BYTES);
+    List<byte[]> retainedArrays = new ArrayList<>();
+    Runnable allocation =
+        () -> {
+          if (retainedArrays.size() < 32) {
+            retainedArrays.add(new byte[1 << 20]);
+          }
+        };
+
+    assertThatThrownBy(
+            () ->
+                createSupervisor(LONG_TIME, LONG_TIME)
+                    .runPlanner(() -> repeatStep(allocation), requester))
+        .hasMessageContaining("memory limit");
+  }
+
+  @Test
   void keepsSmallPlannerWhileOthersFillHeap() throws InterruptedException {
     Supplier<String> planner =
         () -> {
