@@ -55,3 +55,10 @@ Medians by quarter, in MiB or as counts:
 - The worker's heap, both kinds of native memory, and the storage's file count in the last run rise within the tolerance. The causes were not
   established. The bounded cache of Parquet footers and the JIT compiler are candidates for the memory.
 - PostgreSQL is not killed here, and storage is a local directory. The history check kills PostgreSQL.
+
+## After publication moved to workers
+
+A 32-minute run at 999c40f5, on an 8-core machine and through 67 epochs, kept 373 batch runs, both streams and all small jobs exact. Tables, expired
+Delta files, storage and local disks stayed within their tolerances, although storage rose from 60 to 68 MB in the last quarter. The run **failed** on the live heap
+of the master that is never killed: 33, 44, 48 and 53 MB by quarter. The cause is not known. The growth slows, which a bounded history would also do, so the next
+step is a class histogram from a run with `--no-faults` and one with faults.
