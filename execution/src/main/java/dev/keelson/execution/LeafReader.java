@@ -6,8 +6,8 @@ import dev.keelson.columnar.BatchConsumer;
 @FunctionalInterface
 public interface LeafReader {
   /**
-   * Pushes all the task's rows of node {@code nodeIndex} to {@code output}, on this thread. A
-   * broadcast can be read several times, and must have the same order each time within one attempt.
+   * Pushes all the task's rows of node {@code nodeIndex} to {@code output}, on this thread. An
+   * exchange can be read several times, and must have the same order each time within one attempt.
    */
   void readLeaf(int nodeIndex, BatchConsumer output);
 }

@@ -148,6 +148,17 @@ class FragmentRunnerTest {
   }
 
   @Test
+  void readsAnExchangeAgainForEachJoinWhoseTableDependsOnIt() {
+    PlanNode read =
+        createNode(TYPES).setExchangeRead(ExchangeReadNode.getDefaultInstance()).build();
+    Fragment fragment =
+        createFragment(read, createJoin(0, 0, false), createJoin(0, 1, false), createResult(2));
+
+    assertThat(runTask(fragment, leafReader)).hasSize(1 + 2 * 2 * 2);
+    assertThat(readLeaves).containsExactly(0, 0, 0);
+  }
+
+  @Test
   void buildsASharedTableOnceForConcurrentTasks() throws Exception {
     Callable<List<Object>> task = () -> runTask(SHARED_JOIN, leafReader);
     try (ExecutorService executor = Executors.newFixedThreadPool(4)) {

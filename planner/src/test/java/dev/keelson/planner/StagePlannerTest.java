@@ -15,6 +15,7 @@ import dev.keelson.protocol.planner.PlannerState;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -189,6 +190,85 @@ class StagePlannerTest {
     assertThat(job.stages()).hasSize(8);
     assertThat(job.stepCount()).isEqualTo(5);
     assertThat(job.getRows()).containsExactly(List.of(300_000L));
+  }
+
+  /** Returns five rounds that move weights along the edges of each day's graph. */
+  private static String createDailyRounds(int edgeCount, String day) {
+    StringBuilder script =
+        new StringBuilder(
+            """
+            CREATE TABLE ids (id BIGINT) WITH ('connector' = 'range', 'end' = '%d');
+            CREATE VIEW edges AS SELECT id %% 101 AS source, id * id %% 97 AS target, %s AS d, id %% 13 AS factor FROM ids;
+            CREATE VIEW weights0 AS SELECT target AS node, d, COUNT(*) AS weight FROM edges GROUP BY target, d;
+            """
+                .formatted(edgeCount, day));
+    for (int round = 1; round <= 5; round++) {
+      script.append(
+          """
+          CREATE VIEW weights%d AS SELECT target AS node, e.d, CAST(SUM(weight * factor %% 1009) AS BIGINT) AS weight
+          FROM weights%d w JOIN edges e ON node = source AND w.d = e.d GROUP BY target, e.d;
+          """
+              .formatted(round, round - 1));
+    }
+    return script + "SELECT CAST(SUM(weight * (node + d)) AS BIGINT) FROM weights5";
+  }
+
+  /** Computes the result of {@link #createDailyRounds}. A negative day stands for NULL. */
+  private static long computeDailyRounds(int edgeCount, IntUnaryOperator getDay) {
+    long[][] weights = new long[3][101];
+    for (int round = 0; round <= 5; round++) {
+      long[][] sums = new long[3][101];
+      for (int id = 0; id < edgeCount; id++) {
+        int day = getDay.applyAsInt(id);
+        if (day >= 0) {
+          sums[day][(int) ((long) id * id % 97)] +=
+              round == 0 ? 1 : weights[day][id % 101] * (id % 13) % 1009;
+        }
+      }
+      weights = sums;
+    }
+    long checksum = 0;
+    for (int day = 0; day < 3; day++) {
+      for (int node = 0; node < 101; node++) {
+        checksum += weights[day][node] * (node + day);
+      }
+    }
+    return checksum;
+  }
+
+  private static long countJoinStages(JobResult job) {
+    return job.stages().stream()
+        .filter(stage -> stage.getFragment().getNodesList().stream().anyMatch(PlanNode::hasJoin))
+        .count();
+  }
+
+  @Test
+  void runsRoundsThatShareAKeyInOneStage() {
+    JobResult job = runScript(createDailyRounds(300_000, "NULLIF(id % 4, 3)"));
+
+    assertThat(countJoinStages(job)).isOne();
+    assertThat(job.getRows())
+        .containsExactly(List.of(computeDailyRounds(300_000, id -> id % 4 == 3 ? -1 : id % 4)));
+  }
+
+  @Test
+  void shufflesEachRoundIfThePartitionOfTheSharedKeyIsTooLarge() {
+    JobResult job = runScript(createDailyRounds(2_000_000, "LEAST(id, 1)"));
+
+    assertThat(countJoinStages(job)).isEqualTo(5);
+    assertThat(job.getRows())
+        .containsExactly(List.of(computeDailyRounds(2_000_000, id -> Math.min(id, 1))));
+  }
+
+  @Test
+  void computesRoundsThatShareAKeyInEveryPlan() {
+    String script = createDailyRounds(3000, "id % 3");
+    for (PlanConfiguration configuration : PlanConfiguration.ALL) {
+      for (long seed = 0; seed < (configuration.distortsSizes() ? 12 : 1); seed++) {
+        assertThat(LocalJobRunner.runScript(script, directory, configuration, seed).getRows())
+            .containsExactly(List.of(computeDailyRounds(3000, id -> id % 3)));
+      }
+    }
   }
 
   @Test

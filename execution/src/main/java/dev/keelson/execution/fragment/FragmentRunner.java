@@ -21,6 +21,7 @@ import dev.keelson.spi.read.RowFilter;
 import dev.keelson.spi.read.ScanConsumer;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -110,14 +111,57 @@ public final class FragmentRunner implements AutoCloseable {
 
   /** Reads the leaves that the task needs, join builds first, and finishes every operator. */
   public void runToCompletion(LeafReader leafReader) {
+    List<DeferredRead> deferredReads = new ArrayList<>();
     for (int leafIndex : LeafOrder.sortLeaves(fragment, activeLeaves)) {
-      timer.switchTo(leafIndex);
-      if (!nodes.get(leafIndex).plan.hasValues()) {
-        readLeaf(leafReader, nodes.get(leafIndex));
+      RunningNode leaf = nodes.get(leafIndex);
+      if (leaf.plan.hasExchangeRead()) {
+        deferProbes(leaf, deferredReads);
       }
-      finishLeaf(leafIndex);
+      runLeaf(leafReader, leaf);
+      runDeferredReads(leafReader, deferredReads);
     }
     nodes.stream().filter(node -> node.plan.hasProfile()).forEach(this::emitProfile);
+  }
+
+  /**
+   * Moves the consumers of {@code leaf} that lead to a join without a table to {@code
+   * deferredReads}. Decoding an exchange again costs less than buffering its rows in each join.
+   */
+  private static void deferProbes(RunningNode leaf, List<DeferredRead> deferredReads) {
+    for (Edge edge : List.copyOf(leaf.consumers)) {
+      Edge last = edge;
+      while (last.consumer().plan.hasProject() && last.consumer().consumers.size() == 1) {
+        last = last.consumer().consumers.getFirst();
+      }
+      RunningNode join = last.consumer();
+      if (join.plan.hasJoin() && last.inputIndex() == 0 && join.openInputCount == 2) {
+        leaf.consumers.remove(edge);
+        deferredReads.add(new DeferredRead(leaf, edge, join));
+      }
+    }
+    // A join's table depends only on earlier nodes, so one pass in this order finishes them all.
+    deferredReads.sort(Comparator.comparingInt(read -> read.join().index));
+  }
+
+  /** Runs and removes the reads whose joins have their tables. */
+  private void runDeferredReads(LeafReader leafReader, List<DeferredRead> deferredReads) {
+    for (DeferredRead read : List.copyOf(deferredReads)) {
+      if (read.join().openInputCount == 1) {
+        deferredReads.remove(read);
+        read.leaf().outputRowCount = 0;
+        read.leaf().consumers.add(read.edge());
+        runLeaf(leafReader, read.leaf());
+      }
+    }
+  }
+
+  /** Passes all rows of {@code leaf} to its current consumers, and ends their inputs. */
+  private void runLeaf(LeafReader leafReader, RunningNode leaf) {
+    timer.switchTo(leaf.index);
+    if (!leaf.plan.hasValues() && !leaf.consumers.isEmpty()) {
+      readLeaf(leafReader, leaf);
+    }
+    finishLeaf(leaf.index);
   }
 
   private static void readLeaf(LeafReader leafReader, RunningNode leaf) {
@@ -217,6 +261,8 @@ public final class FragmentRunner implements AutoCloseable {
   }
 
   private record Edge(RunningNode consumer, Operator operator, int inputIndex) {}
+
+  private record DeferredRead(RunningNode leaf, Edge edge, RunningNode join) {}
 
   /** A plan node with its operator. As a consumer it receives that operator's output. */
   private final class RunningNode implements BatchConsumer {

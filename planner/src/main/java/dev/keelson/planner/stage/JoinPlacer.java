@@ -162,6 +162,7 @@ final class JoinPlacer {
       LogicalNode input = node.getInput(inputIndex);
       if (getPlacement(inputIndex).getGroup().isPartitioned()
           && plan.hasLayout(input, ExchangeLayout.Kind.HASH)
+          && !plan.getLayout(input).getIsUnsplittable()
           && canBroadcast(1 - inputIndex)) {
         List<Integer> hotPartitions = sizing.findHotJoinPartitions(plan.getPartitionRows(input));
         if (!hotPartitions.isEmpty()) {

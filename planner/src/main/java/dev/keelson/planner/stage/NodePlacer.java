@@ -96,8 +96,11 @@ final class NodePlacer {
   /** Returns where {@code node} can run, or nothing if it is blocked. May rewrite the node. */
   Optional<Placement> placeNode(LogicalNode node) {
     if (!placements.containsKey(node)) {
-      placements.put(
-          node, computePlacement(node).filter(found -> !restorePartitioning(node, found)));
+      Optional<Placement> placement =
+          computePlacement(node).filter(found -> !restorePartitioning(node, found));
+      placements.put(node, placement);
+      placement.ifPresent(
+          found -> new JoinChains(plan, sizing, consumers).partitionView(node, found, estimator));
     }
     return placements.getOrDefault(node, Optional.empty());
   }

@@ -170,6 +170,10 @@ public final class RemainingPlan {
     return Objects.requireNonNull(layouts.get(read));
   }
 
+  void setLayout(LogicalNode read, ExchangeLayout layout) {
+    layouts.put(read, layout);
+  }
+
   boolean hasLayout(LogicalNode node, ExchangeLayout.Kind kind) {
     return layouts.containsKey(node) && getLayout(node).getKind() == kind;
   }

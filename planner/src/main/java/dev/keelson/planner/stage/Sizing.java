@@ -78,6 +78,17 @@ final class Sizing {
   /** A table of this size is built in less time than another stage takes. */
   private static final double ALWAYS_BROADCAST_BYTES = 24 << 20;
 
+  /** With this many partitions, the few values of a chain's key rarely share one. */
+  private static final int MIN_CHAIN_PARTITION_COUNT = 256;
+
+  // The fixed cost of a stage, in the rows that one task joins and aggregates in the same time.
+  private static final double STAGE_COST_ROWS = 1_000_000;
+  private static final double STAGE_COST_ROWS_PER_WORKER = 32_000;
+  private static final double STAGE_COST_ROWS_PER_TASK = 2_000;
+
+  /** The cost of a chain's round that is shuffled, relative to one within a task. */
+  private static final double SHUFFLED_ROUND_COST = 3;
+
   private final ClusterShape cluster;
   private final StageOptions options;
 
@@ -149,6 +160,22 @@ final class Sizing {
    */
   double getSplitTaskRows(double rowCount, int rangeCount) {
     return rowCount / Math.min(rangeCount, SPLIT_TASKS_PER_SLOT * cluster.slotCount());
+  }
+
+  int chooseChainPartitionCount(double rowCount, double rowBytes) {
+    int count = choosePartitionCount(rowCount, rowBytes);
+    return hasFixedPartitionCount() ? count : Math.max(count, MIN_CHAIN_PARTITION_COUNT);
+  }
+
+  /** Returns the partition size at which a round of a chain takes as long as its own stage. */
+  double getMaxChainPartitionRows(double rowCount) {
+    return SHUFFLED_ROUND_COST * rowCount / cluster.slotCount() + getStageCostRows();
+  }
+
+  private double getStageCostRows() {
+    return STAGE_COST_ROWS
+        + STAGE_COST_ROWS_PER_WORKER * cluster.workerCount()
+        + STAGE_COST_ROWS_PER_TASK * options.getFixedPartitionCount();
   }
 
   double getLocalTaskRows() {

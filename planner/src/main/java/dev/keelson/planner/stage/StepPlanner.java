@@ -68,6 +68,8 @@ public final class StepPlanner {
 
   private static List<Stage> planStages(RemainingPlan plan, Sizing sizing) {
     plan.getPlan().listNodes().forEach(node -> advanceRecursion(plan, node));
+    JoinChains chains = new JoinChains(plan, sizing, plan.getPlan().findConsumers());
+    plan.getPlan().listNodes().forEach(chains::reviewPartitions);
     NodePlacer placer = new NodePlacer(plan, sizing);
     plan.getPlan().listNodes().forEach(placer::placeNode);
 
