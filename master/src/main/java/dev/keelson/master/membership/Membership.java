@@ -1,5 +1,6 @@
 package dev.keelson.master.membership;
 
+import java.util.Objects;
 import dev.keelson.protocol.control.WorkerDescriptor;
 import dev.keelson.protocol.control.WorkerState;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.Optional;
  * <pre>
  * registration           any      -> ALIVE
  * silence, disconnection ALIVE    -> SUSPECT
+ * correlated silence     ALIVE    -> SUSPECT, sooner
  * heartbeat              SUSPECT  -> ALIVE, if its control connection is still open
  * long silence           SUSPECT  -> LOST
  * refused connection     SUSPECT, exited -> LOST after the restart grace period
@@ -57,6 +59,8 @@ public final class Membership {
   private long lastCallMillis;
   // Elapsed time without the leader's own pauses, during which it could not have heard anybody.
   private long runningMillis;
+  // In running time: when the latest exit of a worker was detected.
+  private long lastExitMillis = Long.MIN_VALUE / 2;
 
   public Membership(MembershipSettings settings, long nowMillis) {
     this.settings = settings;
@@ -113,6 +117,7 @@ public final class Membership {
         .map(
             entry -> {
               entry.lastContactMillis = runningMillis;
+              lastExitMillis = runningMillis;
               return changeState(entry, WorkerState.SUSPECT, true, nowMillis);
             });
   }
@@ -133,6 +138,9 @@ public final class Membership {
       } else if (state == WorkerState.SUSPECT && silenceMillis > settings.lostTimeoutMillis()) {
         overdueEntries.add(entry);
       }
+    }
+    for (Entry entry : listCorrelatedSilences()) {
+      changes.add(changeState(entry, WorkerState.SUSPECT, false, nowMillis));
     }
     if (!overdueEntries.isEmpty()) {
       Map<String, Rack> racks = summarizeRacks();
@@ -166,6 +174,39 @@ public final class Membership {
     return Optional.ofNullable(entries.get(workerId)).map(entry -> entry.member);
   }
 
+  /**
+   * Returns the ALIVE workers that went silent together with half of their rack, or when another
+   * worker exited. If most workers are silent, the leader's own network is the likelier cause.
+   */
+  private List<Entry> listCorrelatedSilences() {
+    List<Entry> silentEntries = new ArrayList<>();
+    int aliveCount = 0;
+    for (Entry entry : entries.values()) {
+      if (entry.member.state() == WorkerState.ALIVE) {
+        aliveCount++;
+        if (isSilent(entry)) {
+          silentEntries.add(entry);
+        }
+      }
+    }
+    if (silentEntries.isEmpty() || 2 * silentEntries.size() > aliveCount) {
+      return List.of();
+    }
+    Map<String, Rack> racks = summarizeRacks();
+    silentEntries.removeIf(
+        entry -> {
+          Rack rack = Objects.requireNonNull(racks.get(entry.member.descriptor().getRack()));
+          return !rack.isSilenceCorrelated()
+              && Math.abs(lastExitMillis - entry.lastContactMillis) > settings.getCorrelatedTimeoutMillis();
+        });
+    return silentEntries;
+  }
+
+  private boolean isSilent(Entry entry) {
+    return entry.member.state() != WorkerState.ALIVE
+        || runningMillis - entry.lastContactMillis > settings.getCorrelatedTimeoutMillis();
+  }
+
   private boolean tryClaimRackLoss(Entry entry) {
     String rack = entry.member.descriptor().getRack();
     if (runningMillis - entry.lastContactMillis <= settings.rackLostTimeoutMillis()
@@ -183,7 +224,7 @@ public final class Membership {
       if (!entry.member.hasExited()) {
         Rack rack = racks.computeIfAbsent(entry.member.descriptor().getRack(), _ -> new Rack());
         rack.workerCount++;
-        rack.silentCount += entry.member.state() == WorkerState.ALIVE ? 0 : 1;
+        rack.silentCount += isSilent(entry) ? 1 : 0;
       }
     }
     return racks;

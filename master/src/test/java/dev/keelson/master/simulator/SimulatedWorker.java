@@ -35,7 +35,7 @@ import java.util.Set;
 
 /** A worker process that follows control.proto, with numbers in place of rows. */
 final class SimulatedWorker extends SimulatedProcess {
-  private static final long HEARTBEAT_INTERVAL_MILLIS = 1_000;
+  private static final long HEARTBEAT_INTERVAL_MILLIS = 500;
   private static final long RECONNECT_DELAY_MILLIS = 100;
   private static final long TASK_TIMEOUT_MILLIS = 60_000;
 
@@ -206,7 +206,7 @@ final class SimulatedWorker extends SimulatedProcess {
     }
     if (current.leader.epoch < cluster.leader.epoch
         && !current.leader.equals(host.deposedLeader)
-        && ++current.unansweredCount > 2) {
+        && ++current.unansweredCount > 5) {
       // A deposed leader stops replying, which the worker notices after some time.
       current.resetConnection();
       return;
