@@ -184,12 +184,12 @@ class ShuffleTest {
       for (int map = 1; map < mapCount - 2; map++) {
         workers.runMap(0, job, map);
       }
-      workers.sendSources(2, 0, 1);
       prefetchMaps(workers, 2, job);
       workers.runMap(0, job, mapCount - 2);
       prefetchMaps(workers, 2, job);
       workers.stopWorker(0);
       workers.runMap(1, job, mapCount - 1);
+      workers.sendSources(2, 0, 1);
 
       assertHasAllRows(workers, List.of(workers.assignReducer(2, job)), job);
       assertThat(workers.leader.getReports().getStatusesList()).isEmpty();
@@ -200,7 +200,7 @@ class ShuffleTest {
       throws Exception {
     String metric = "keelson_shuffle_fetched_bytes_total";
     double previousBytes = workers.getMetric(index, metric);
-    workers.sendPrefetch(index, job);
+    workers.sendPrefetch(index, job, 0);
     for (int pollCount = 0; workers.getMetric(index, metric) <= previousBytes; pollCount++) {
       assertThat(pollCount).as("polls without a prefetched byte").isLessThan(3000);
       Thread.sleep(10);

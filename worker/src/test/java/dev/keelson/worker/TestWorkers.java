@@ -41,6 +41,7 @@ final class TestWorkers implements AutoCloseable {
   private final Path directory;
   private final boolean sharesHost;
   private final Map<Integer, WorkerNode> workers = new TreeMap<>();
+  private final Map<Integer, Integer> mapCounts = new TreeMap<>();
   private long sequenceNumber;
 
   /** Starts workers that behave as if each had its own host. */
@@ -117,13 +118,16 @@ final class TestWorkers implements AutoCloseable {
   }
 
   void sendSources(int index, Integer... sourceIndexes) {
-    sendCommand(
-        index,
-        BatchCommand.newBuilder()
-            .addSources(
-                OutputSources.newBuilder()
-                    .setStage(TestStages.MAP_STAGE)
-                    .addAllWorkerIndexes(List.of(sourceIndexes))));
+    sendCommand(index, BatchCommand.newBuilder().addSources(createSources(sourceIndexes)));
+  }
+
+  /** Each source's version is the number of maps that it has run. */
+  OutputSources.Builder createSources(Integer... sourceIndexes) {
+    OutputSources.Builder sources = OutputSources.newBuilder().setStage(TestStages.MAP_STAGE);
+    for (int sourceIndex : sourceIndexes) {
+      sources.addWorkerIndexes(sourceIndex).addVersions(mapCounts.getOrDefault(sourceIndex, 0));
+    }
+    return sources;
   }
 
   AttemptId assignTask(int index, StageDefinition stage, int taskIndex, Task task) {
@@ -175,6 +179,7 @@ final class TestWorkers implements AutoCloseable {
   /** Runs a map to completion. */
   AttemptId runMap(int index, TestStages job, int mapIndex) {
     AttemptId id = assignTask(index, job.createMapStage(), mapIndex, job.createMapTask(mapIndex));
+    mapCounts.merge(index, 1, Integer::sum);
     return leader.waitForResult(id).getAttempt();
   }
 
@@ -185,12 +190,13 @@ final class TestWorkers implements AutoCloseable {
   }
 
   /** Announces the task of {@link #assignReducer}. */
-  void sendPrefetch(int index, TestStages job) {
+  void sendPrefetch(int index, TestStages job, Integer... sourceIndexes) {
     StageDefinition stage = job.createReduceStage();
     sendCommand(
         index,
         BatchCommand.newBuilder()
             .addStages(stage)
+            .addSources(createSources(sourceIndexes).setIsPartial(true))
             .addPrefetches(
                 Prefetch.newBuilder()
                     .setStage(stage.getStage())

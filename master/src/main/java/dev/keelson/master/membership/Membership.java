@@ -1,6 +1,5 @@
 package dev.keelson.master.membership;
 
-import java.util.Objects;
 import dev.keelson.protocol.control.WorkerDescriptor;
 import dev.keelson.protocol.control.WorkerState;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -197,7 +197,8 @@ public final class Membership {
         entry -> {
           Rack rack = Objects.requireNonNull(racks.get(entry.member.descriptor().getRack()));
           return !rack.isSilenceCorrelated()
-              && Math.abs(lastExitMillis - entry.lastContactMillis) > settings.getCorrelatedTimeoutMillis();
+              && Math.abs(lastExitMillis - entry.lastContactMillis)
+                  > settings.getCorrelatedTimeoutMillis();
         });
     return silentEntries;
   }

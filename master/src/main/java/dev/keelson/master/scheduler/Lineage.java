@@ -120,7 +120,9 @@ final class Lineage {
     for (ScheduledTask task : stage.tasks) {
       task.copies = ScheduledTask.removeElements(task.copies, copy -> !copy.isRegistered());
       for (OutputCopy copy : task.copies) {
-        sourceWorkers.set(copy.worker().index);
+        if (copy.isReachable()) {
+          sourceWorkers.set(copy.worker().index);
+        }
       }
       stage.unavailableOutputs.set(task.index, task.findReachableCopy() == null);
     }

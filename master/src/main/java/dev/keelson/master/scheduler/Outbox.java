@@ -7,6 +7,7 @@ import dev.keelson.protocol.control.OutputSources;
 import dev.keelson.protocol.control.StageDefinition;
 import dev.keelson.protocol.control.StageKey;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,16 +70,41 @@ final class Outbox {
 
   /** Tells {@code worker} where the inputs of {@code stage} are, unless it knows. */
   void sendInputSources(ScheduledStage stage, ScheduledWorker worker) {
-    for (int producerId : stage.producerIds) {
-      ScheduledStage producer = stage.job.stages.get(producerId);
-      if (!producer.sourceRecipients.get(worker.index)) {
-        producer.sourceRecipients.set(worker.index);
-        producer.involvedWorkers.set(worker.index);
-        OutputSources.Builder sources = OutputSources.newBuilder().setStage(producer.key);
-        producer.sourceWorkers.stream().forEach(sources::addWorkerIndexes);
-        getWorkerCommand(worker).addSources(sources);
-      }
+    stage.getProducers().forEach(producer -> sendUnknownSources(producer, worker));
+  }
+
+  private void sendUnknownSources(ScheduledStage producer, ScheduledWorker worker) {
+    if (!producer.sourceRecipients.get(worker.index)) {
+      producer.sourceRecipients.set(worker.index);
+      sendSources(producer, worker, createSources(producer).build());
     }
+  }
+
+  /** Tells {@code recipients} where the outputs of {@code producer} are so far. */
+  void sendPrefetchSources(ScheduledStage producer, Collection<ScheduledWorker> recipients) {
+    if (producer.outstandingTaskCount == 0) {
+      recipients.forEach(worker -> sendUnknownSources(producer, worker));
+      return;
+    }
+    OutputSources sources = createSources(producer).setIsPartial(true).build();
+    for (ScheduledWorker worker : recipients) {
+      producer.sourceRecipients.clear(worker.index);
+      sendSources(producer, worker, sources);
+    }
+  }
+
+  private void sendSources(ScheduledStage producer, ScheduledWorker worker, OutputSources sources) {
+    producer.involvedWorkers.set(worker.index);
+    getWorkerCommand(worker).addSources(sources);
+  }
+
+  private static OutputSources.Builder createSources(ScheduledStage producer) {
+    OutputSources.Builder sources = OutputSources.newBuilder().setStage(producer.key);
+    producer.sourceWorkers.stream()
+        .forEach(
+            index ->
+                sources.addWorkerIndexes(index).addVersions(producer.sourceVersions.count(index)));
+    return sources;
   }
 
   /** Sends the definition of {@code stage} to {@code worker}, unless it has it. */

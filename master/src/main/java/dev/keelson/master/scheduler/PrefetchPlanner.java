@@ -1,25 +1,40 @@
 package dev.keelson.master.scheduler;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.keelson.protocol.control.Prefetch;
 import dev.keelson.protocol.plan.ExchangeSlice;
-import java.util.ArrayList;
+import dev.keelson.protocol.plan.Task;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Has workers fetch the available part of a large shuffle for the tasks that wait for the rest of
- * it, during the maps' first run or their recomputation. A prefetch is only a hint: it is no
- * attempt, and the task merely prefers that worker later. See journal/stage-latency.md.
+ * Has workers fetch the available part of a shuffle for the tasks that wait for the rest of it,
+ * during the maps' first run or their recomputation. After a loss, all stages that must run again
+ * prefetch at once, so only their tasks remain serial. A prefetch is only a hint: it is no attempt,
+ * and the task merely prefers that worker later. See journal/recovery-latency.md.
  */
 final class PrefetchPlanner {
-  // The shares of available maps at which the workers ask the sources.
-  private static final double[] ROUND_SHARES = {0.6, 0.85};
-  // A round costs one request per source and reader, which only large answers justify.
+  // The first round starts when at most this share of each producer's maps is missing. A later one
+  // starts when a producer's missing maps have fallen to this share of those at the previous round.
+  private static final double MISSING_SHARE = 0.4;
+  // Early rounds cost one request per source and reader, which only large answers justify.
   private static final long MIN_REQUEST_BYTES = 128 << 10;
   private static final int MIN_SOURCE_COUNT = 16;
   private static final int MAX_TASKS_PER_SLOT = 64;
   // Each request of a later round lists the missing maps.
   private static final int MAX_MISSING_MAP_COUNT = 4096;
+  // Each prefetch for another stage makes a worker count as this much slower.
+  private static final double SLOWDOWN_PER_PREFETCH = 0.25;
 
   private final WorkerPool workers;
   private final Outbox outbox;
@@ -34,100 +49,164 @@ final class PrefetchPlanner {
     for (ScheduledStage stage : job.stages) {
       if (stage.outstandingTaskCount == 0) {
         endPrefetches(stage);
-        continue;
-      }
-      int dueRoundCount = countDueRounds(stage);
-      if (dueRoundCount > stage.prefetchRoundCount) {
+      } else if (isWorthPrefetching(stage) && isRoundDue(stage)) {
         startRound(stage);
-        stage.prefetchRoundCount = dueRoundCount;
       }
     }
   }
 
-  private int countDueRounds(ScheduledStage stage) {
-    double availableShare =
+  private boolean isWorthPrefetching(ScheduledStage stage) {
+    List<ScheduledStage> producers =
         stage.getProducers().stream()
-            .filter(producer -> !producer.unavailableOutputs.isEmpty())
-            .mapToDouble(
-                producer ->
-                    isWorthPrefetching(producer)
-                        ? 1
-                            - (double) producer.unavailableOutputs.cardinality()
-                                / producer.tasks.length
-                        : 0)
-            .min()
-            .orElse(0);
-    return (int) Arrays.stream(ROUND_SHARES).filter(share -> share <= availableShare).count();
+            .filter(producer -> producer.outstandingTaskCount > 0)
+            .toList();
+    // Such reruns leave slots idle, so their requests delay nothing.
+    boolean isSmallRerun =
+        stage.isFinished() && stage.outstandingTaskCount <= workers.getSlotCount();
+    return isSmallRerun
+        ? producers.stream().anyMatch(PrefetchPlanner::isMostlyAvailable)
+        : !producers.isEmpty()
+            && producers.stream()
+                .allMatch(producer -> isMostlyAvailable(producer) && hasLargeAnswers(producer));
   }
 
-  /** A producer that has not started would leave its readers' memory occupied for too long. */
-  private boolean isWorthPrefetching(ScheduledStage producer) {
-    long sourceCount = producer.sourceWorkers.cardinality();
-    return sourceCount >= MIN_SOURCE_COUNT
-        && producer.unavailableOutputs.cardinality() <= MAX_MISSING_MAP_COUNT
-        && producer.estimateOutputBytes(producer.tasks.length)
-            >= MIN_REQUEST_BYTES * sourceCount * workers.getUsableWorkers().size()
-        && producer.unavailableOutputs.stream()
+  private static boolean isMostlyAvailable(ScheduledStage producer) {
+    return producer.sourceWorkers.cardinality() >= MIN_SOURCE_COUNT
+        && producer.unavailableOutputs.cardinality()
+            <= Math.min(MAX_MISSING_MAP_COUNT, MISSING_SHARE * producer.tasks.length);
+  }
+
+  private boolean hasLargeAnswers(ScheduledStage producer) {
+    return producer.estimateOutputBytes(producer.tasks.length)
+        >= MIN_REQUEST_BYTES
+            * producer.sourceWorkers.cardinality()
+            * workers.getUsableWorkers().size();
+  }
+
+  private static boolean isRoundDue(ScheduledStage stage) {
+    int[] previousCounts = stage.prefetchMissingCounts;
+    int[] counts = countMissingMaps(stage);
+    // A count rises after a further loss, which may have added tasks to this stage too.
+    return previousCounts == null
+        || IntStream.range(0, counts.length)
             .anyMatch(
-                index -> producer.tasks[index].attempts.stream().anyMatch(Attempt::isReliable));
+                index ->
+                    counts[index] > previousCounts[index]
+                        || counts[index] < MISSING_SHARE * previousCounts[index]);
+  }
+
+  private static int[] countMissingMaps(ScheduledStage stage) {
+    return stage.getProducers().stream()
+        .mapToInt(producer -> producer.outstandingTaskCount)
+        .toArray();
   }
 
   private void startRound(ScheduledStage stage) {
+    stage.prefetchMissingCounts = countMissingMaps(stage);
     List<ScheduledTask> tasks =
         Arrays.stream(stage.tasks)
-            .filter(task -> task.needsAttempt() && readsOnlyShuffles(task))
+            .filter(
+                task ->
+                    task.needsAttempt()
+                        && !task.canDownload()
+                        && !listShuffleSlices(task).isEmpty())
             .toList();
-    if (stage.prefetchRoundCount == 0 && !stage.workerLimit.isLimited()) {
+    if (!stage.workerLimit.isLimited()) {
       chooseWorkers(stage, tasks);
     }
+    Set<ScheduledWorker> recipients = new LinkedHashSet<>();
     for (ScheduledTask task : tasks) {
       ScheduledWorker worker = task.prefetchWorker;
       if (worker != null && worker.canRunTasks()) {
+        recipients.add(worker);
         outbox.sendDefinition(stage, worker);
-        outbox.sendInputSources(stage, worker);
+      }
+    }
+    for (ScheduledStage producer : stage.getProducers()) {
+      outbox.sendPrefetchSources(producer, recipients);
+    }
+    for (ScheduledTask task : tasks) {
+      if (task.prefetchWorker != null && recipients.contains(task.prefetchWorker)) {
         outbox
-            .getWorkerCommand(worker)
+            .getWorkerCommand(task.prefetchWorker)
             .addPrefetches(
                 Prefetch.newBuilder()
                     .setStage(stage.key)
                     .setTaskIndex(task.index)
-                    .setTask(task.getDefinition()));
+                    .setTask(Task.newBuilder().addAllSlices(listShuffleSlices(task))));
       }
     }
   }
 
   /** Leaves the tasks beyond an even share to the workers that finish theirs first. */
   private void chooseWorkers(ScheduledStage stage, List<ScheduledTask> tasks) {
-    List<ScheduledWorker> candidates = new ArrayList<>(workers.getUsableWorkers());
-    candidates.removeIf(worker -> !worker.acceptsTasksOf(stage) || worker.disk.isUnderPressure());
-    candidates.sort(ScheduledWorker.PREFERENCE_ORDER);
-    List<ScheduledWorker> slots = new ArrayList<>();
-    for (int slotCount = 1; !candidates.isEmpty(); slotCount++) {
-      slots.addAll(candidates);
-      int usedCount = slotCount;
-      candidates.removeIf(worker -> worker.getSlotCount() <= usedCount);
-    }
+    Multiset<ScheduledWorker> ownCounts = countPrefetches(List.of(stage));
+    Multiset<ScheduledWorker> jobCounts = countPrefetches(stage.job.stages);
+    PriorityQueue<ScheduledWorker> candidates =
+        new PriorityQueue<>(
+            Comparator.<ScheduledWorker>comparingDouble(
+                    worker -> (double) ownCounts.count(worker) / worker.getSlotCount())
+                .thenComparingDouble(
+                    worker ->
+                        worker.speed.getSlowdown()
+                            + SLOWDOWN_PER_PREFETCH * jobCounts.count(worker))
+                .thenComparingInt(worker -> worker.index));
+    workers.getUsableWorkers().stream()
+        .filter(worker -> worker.acceptsTasksOf(stage) && !worker.disk.isUnderPressure())
+        .forEach(candidates::add);
     int tasksPerSlot =
         Math.clamp(tasks.size() / Math.max(1, workers.getSlotCount()), 1, MAX_TASKS_PER_SLOT);
-    for (int index = 0; index < Math.min(tasks.size(), tasksPerSlot * slots.size()); index++) {
-      tasks.get(index).prefetchWorker = slots.get(index % slots.size());
+    for (ScheduledTask task : tasks) {
+      if (task.prefetchWorker != null && task.prefetchWorker.canRunTasks()) {
+        continue;
+      }
+      ScheduledWorker worker = candidates.peek();
+      if (listShuffleSlices(task).size() < task.getDefinition().getSlicesCount()) {
+        task.prefetchWorker = stage.isFinished() ? predictInputHolder(task) : null;
+      } else if (worker != null && ownCounts.count(worker) < tasksPerSlot * worker.getSlotCount()) {
+        task.prefetchWorker = candidates.remove();
+        ownCounts.add(worker);
+        candidates.add(worker);
+      }
     }
   }
 
-  /** Other tasks run where their stored input is, or ask only a few sources. */
-  private static boolean readsOnlyShuffles(ScheduledTask task) {
-    List<ExchangeSlice> slices = task.getDefinition().getSlicesList();
-    return !slices.isEmpty()
-        && slices.stream()
-            .allMatch(
-                slice ->
-                    slice.getMapEnd() - slice.getMapStart() > AttemptTracker.MAX_HINTED_MAP_COUNT);
+  private static Multiset<ScheduledWorker> countPrefetches(List<ScheduledStage> stages) {
+    return stages.stream()
+        .filter(stage -> stage.prefetchMissingCounts != null)
+        .flatMap(stage -> Arrays.stream(stage.tasks))
+        .flatMap(task -> Stream.ofNullable(task.prefetchWorker))
+        .collect(Collectors.toCollection(HashMultiset::create));
+  }
+
+  /** Returns the worker that has, or will probably have, a stored output that the task reads. */
+  private static @Nullable ScheduledWorker predictInputHolder(ScheduledTask task) {
+    for (ScheduledTask input : task.listForwardedInputs()) {
+      OutputCopy copy = input.findReachableCopy();
+      if (copy != null) {
+        return copy.worker();
+      }
+      Optional<Attempt> attempt = input.attempts.stream().filter(Attempt::isReliable).findFirst();
+      ScheduledWorker worker = attempt.isPresent() ? attempt.get().worker : input.prefetchWorker;
+      if (worker != null) {
+        return worker;
+      }
+    }
+    return null;
+  }
+
+  /** For other slices, a task asks only a few sources. */
+  private static List<ExchangeSlice> listShuffleSlices(ScheduledTask task) {
+    return task.getDefinition().getSlicesList().stream()
+        .filter(
+            slice -> slice.getMapEnd() - slice.getMapStart() > AttemptTracker.MAX_HINTED_MAP_COUNT)
+        .toList();
   }
 
   /** Also covers reruns that have become unnecessary because a suspect worker is back. */
   private void endPrefetches(ScheduledStage stage) {
-    if (stage.prefetchRoundCount > 0) {
-      stage.prefetchRoundCount = 0;
+    if (stage.prefetchMissingCounts != null) {
+      stage.prefetchMissingCounts = null;
       Arrays.stream(stage.tasks).forEach(task -> task.prefetchWorker = null);
       outbox.sendCompletion(stage);
     }

@@ -1,6 +1,5 @@
 package dev.keelson.master.scheduler;
 
-import dev.keelson.protocol.plan.ExchangeSlice;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -97,21 +96,12 @@ final class ReadyTasks {
     if (task.prefetchWorker != null && task.prefetchWorker.canRunTasks()) {
       return task.prefetchWorker;
     }
-    ScheduledWorker holder = null;
-    long largestByteCount = -1;
-    for (ExchangeSlice slice : task.getDefinition().getSlicesList()) {
-      ScheduledStage producer = task.stage.getProducer(slice);
-      if (slice.getMapEnd() - slice.getMapStart() != 1
-          || task.stage.tasks.length > 2 * producer.tasks.length) {
-        continue;
-      }
-      OutputCopy copy = producer.tasks[slice.getMapStart()].findReachableCopy();
-      long byteCount = producer.statistics.getByteCount();
-      if (copy != null && copy.worker().canRunTasks() && byteCount > largestByteCount) {
-        holder = copy.worker();
-        largestByteCount = byteCount;
+    for (ScheduledTask input : task.listForwardedInputs()) {
+      OutputCopy copy = input.findReachableCopy();
+      if (copy != null && copy.worker().canRunTasks()) {
+        return copy.worker();
       }
     }
-    return holder;
+    return null;
   }
 }

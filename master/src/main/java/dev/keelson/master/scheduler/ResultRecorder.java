@@ -163,6 +163,8 @@ final class ResultRecorder {
       attempts.cancelProducers(task);
       if (--stage.outstandingTaskCount == 0) {
         stage.job.isLineageStale = true;
+        // The readers that have prefetched need the final versions of the sources.
+        stage.sourceRecipients.clear();
         outbox.sendCompletion(stage);
       }
     }
@@ -189,6 +191,7 @@ final class ResultRecorder {
     task.copies = ScheduledTask.appendElement(task.copies, copy);
     // A late result of a released stage must be released too.
     stage.job.isLineageStale |= !stage.mayBeNeeded;
+    stage.sourceVersions.add(copy.worker().index);
     if (!stage.sourceWorkers.get(copy.worker().index)) {
       stage.sourceWorkers.set(copy.worker().index);
       stage.sourceRecipients.clear();

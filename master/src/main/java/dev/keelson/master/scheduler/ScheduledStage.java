@@ -1,5 +1,7 @@
 package dev.keelson.master.scheduler;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.keelson.protocol.control.AttemptResult;
 import dev.keelson.protocol.control.StageKey;
 import dev.keelson.protocol.plan.ExchangeId;
@@ -33,8 +35,10 @@ final class ScheduledStage {
   final List<ScheduledStage> broadcastProducers = new ArrayList<>();
   // The tasks without a reachable copy of their output.
   final BitSet unavailableOutputs = new BitSet();
-  // The workers that hold a copy of some output.
+  // The workers that hold a reachable copy of some output.
   final BitSet sourceWorkers = new BitSet();
+  // How many outputs each worker has reported, by worker index; see OutputSources.versions.
+  final Multiset<Integer> sourceVersions = HashMultiset.create();
   // The workers that know the current value of `sourceWorkers`.
   final BitSet sourceRecipients = new BitSet();
   // The workers that know the stage's definition.
@@ -51,7 +55,8 @@ final class ScheduledStage {
   int outstandingTaskCount;
   int missingSinkResultCount;
   int attemptCount;
-  int prefetchRoundCount;
+  // The outstanding task count of each producer at the latest prefetch round; null without one.
+  int @Nullable [] prefetchMissingCounts;
   CheckpointState checkpointState = CheckpointState.NONE;
   boolean hasHadCheckpoint;
 

@@ -5,6 +5,8 @@ import dev.keelson.protocol.control.AttemptResult;
 import dev.keelson.protocol.control.StoredOutput;
 import dev.keelson.protocol.plan.ExchangeSlice;
 import dev.keelson.protocol.plan.Task;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -176,6 +178,20 @@ final class ScheduledTask {
       }
     }
     return null;
+  }
+
+  /** Returns the single outputs that this task and few others read, the largest first. */
+  List<ScheduledTask> listForwardedInputs() {
+    List<ScheduledTask> inputs = new ArrayList<>();
+    for (ExchangeSlice slice : getDefinition().getSlicesList()) {
+      ScheduledStage producer = stage.getProducer(slice);
+      if (slice.getMapEnd() - slice.getMapStart() == 1
+          && stage.tasks.length <= 2 * producer.tasks.length) {
+        inputs.add(producer.tasks[slice.getMapStart()]);
+      }
+    }
+    inputs.sort(Comparator.comparingLong(input -> -input.stage.statistics.getByteCount()));
+    return inputs;
   }
 
   String describeTask() {

@@ -21,7 +21,11 @@ class MembershipTest {
   void registerWorkers() {
     for (int index = 0; index < WORKER_COUNT; index++) {
       membership.registerWorker(
-          WorkerDescriptor.newBuilder().setWorkerId("worker-" + index).setRack("rack-" + index / 4).build(), 0);
+          WorkerDescriptor.newBuilder()
+              .setWorkerId("worker-" + index)
+              .setRack("rack-" + index / 4)
+              .build(),
+          0);
     }
   }
 

@@ -8,7 +8,6 @@ import dev.keelson.protocol.control.Assignment;
 import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.BatchCommand;
 import dev.keelson.protocol.control.BatchReport;
-import dev.keelson.protocol.control.OutputSources;
 import dev.keelson.protocol.control.Prefetch;
 import dev.keelson.protocol.control.SliceHint;
 import dev.keelson.protocol.control.StageDefinition;
@@ -180,10 +179,7 @@ public final class BatchRuntime implements AutoCloseable {
         fetcher.connectToAll();
       }
     }
-    for (OutputSources sources : command.getSourcesList()) {
-      fetcher.setSources(
-          sources.getStage(), services.workers().resolveIndexes(sources.getWorkerIndexesList()));
-    }
+    command.getSourcesList().forEach(fetcher::setSources);
     command.getCancellationsList().forEach(this::cancelAttempt);
     command.getApprovalsList().forEach(outputs::approveOutput);
     command.getRejectionsList().forEach(outputs::deleteOutput);

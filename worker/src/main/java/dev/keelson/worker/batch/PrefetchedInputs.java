@@ -30,18 +30,15 @@ final class PrefetchedInputs {
     this.fetcher = fetcher;
   }
 
-  /** Asks the sources for the task's missing maps, unless its complete input would not fit. */
+  /** Starts to fetch the task's available maps, unless its complete input would not fit. */
   void startPrefetch(StageRuntime stage, Prefetch prefetch) {
     stage
         .createSliceReads(prefetch.getTask())
         .forEach(
             (nodeIndex, read) -> {
               InputKey key = new InputKey(prefetch.getStage(), prefetch.getTaskIndex(), nodeIndex);
-              Entry entry = entries.get(key);
               long byteCount = fetcher.estimateRemoteBytes(read);
-              if (entry != null) {
-                fetcher.continuePrefetch(entry.input());
-              } else if (byteCount >= 0 && hasMemory(byteCount)) {
+              if (!entries.containsKey(key) && byteCount >= 0 && hasMemory(byteCount)) {
                 estimatedBytes += byteCount;
                 entries.put(
                     key,

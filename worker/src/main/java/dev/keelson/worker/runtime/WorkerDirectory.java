@@ -58,6 +58,10 @@ public final class WorkerDirectory {
     return entry != null && entry.getState() == WorkerState.ALIVE;
   }
 
+  public @Nullable String findWorkerId(int workerIndex) {
+    return idsByIndex.get(workerIndex);
+  }
+
   /** Returns the ids of the known workers among {@code workerIndexes}. */
   public List<String> resolveIndexes(List<Integer> workerIndexes) {
     return workerIndexes.stream().map(idsByIndex::get).filter(Objects::nonNull).toList();

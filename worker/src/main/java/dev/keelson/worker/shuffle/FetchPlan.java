@@ -2,14 +2,18 @@ package dev.keelson.worker.shuffle;
 
 import dev.keelson.protocol.shuffle.SliceRead;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Whom one input asks, and when. The first round asks the fewest workers that are likely to have
- * the slice. Each later round asks every source for the missing maps by index, with backoff.
+ * the slice. Each later round asks for the missing maps by index: at once the sources that have new
+ * outputs, and otherwise every source, with backoff.
  */
 final class FetchPlan {
   private static final int MAX_LISTED_MAP_COUNT = 4096;
@@ -33,16 +37,17 @@ final class FetchPlan {
 
   enum Mode {
     UNTIL_COMPLETE,
-    /** Some maps have not finished. After one more round, the mode is PAUSED. */
-    PREFETCH,
-    PAUSED
+    /** Some maps have not finished. After the first round, only changed sources are asked. */
+    PREFETCH
   }
 
   private final List<String> hintedSources;
   private Mode mode = Mode.UNTIL_COMPLETE;
   private @Nullable String relayParent;
   private boolean isRelaying;
-  private int roundCount;
+  // The sources that got outputs after the latest round had started.
+  private final Set<String> changedSources = new LinkedHashSet<>();
+  private boolean hasStarted;
   private boolean hasAskedAll;
   private int listedFromMissingCount;
   private long lastRoundNanos;
@@ -68,7 +73,13 @@ final class FetchPlan {
   }
 
   boolean isPaused() {
-    return mode == Mode.PAUSED;
+    return mode == Mode.PREFETCH && hasStarted && changedSources.isEmpty();
+  }
+
+  void addChangedSources(List<String> workerIds) {
+    if (hasStarted) {
+      changedSources.addAll(workerIds);
+    }
   }
 
   /** Returns whether the relay parent's answer is late. */
@@ -76,15 +87,25 @@ final class FetchPlan {
     return isRelaying && nowNanos - lastRoundNanos > RELAY_TIMEOUT_NANOS;
   }
 
-  /** Returns whether every source has been asked, in vain, for the first missing maps. */
-  boolean isExhausted(BitSet missingMaps) {
-    boolean hasUnlistedMaps = listedFromMissingCount > MAX_LISTED_MAP_COUNT;
-    return hasAskedAll && !(hasUnlistedMaps && missingMaps.cardinality() < listedFromMissingCount);
+  /**
+   * Returns whether another round must wait until a retry is due. It must if every source has been
+   * asked, in vain, for the first missing maps, or if {@code isLossLikely} explains their absence.
+   */
+  boolean isExhausted(BitSet missingMaps, BooleanSupplier isLossLikely) {
+    if (!hasStarted || !changedSources.isEmpty()) {
+      return false;
+    }
+    if (!hasAskedAll) {
+      return backoffNanos > 0 && isLossLikely.getAsBoolean();
+    }
+    return listedFromMissingCount <= MAX_LISTED_MAP_COUNT
+        || missingMaps.cardinality() >= listedFromMissingCount;
   }
 
   /** Records that a source has missing maps, but sent them merged with maps that the input has. */
   void requireNextRound() {
     hasAskedAll = false;
+    resetBackoff();
   }
 
   boolean isRetryDue(long nowNanos, int sourceCount) {
@@ -104,35 +125,30 @@ final class FetchPlan {
     if (parent != null && isRelaying) {
       return new Round(List.of(parent), slice.toBuilder().addAllRelaySourceIds(sources).build());
     }
-    if (mode == Mode.PREFETCH) {
-      mode = Mode.PAUSED;
-      return new Round(
-          sources, omitPrefetchedMaps(slice, missingMaps).setIsBackground(true).build());
+    if (!changedSources.isEmpty()) {
+      Round round = new Round(List.copyOf(changedSources), listMaps(slice, missingMaps));
+      changedSources.clear();
+      return round;
     }
-    if (roundCount++ == 0) {
+    double growth = ThreadLocalRandom.current().nextDouble(1.5, 2.5);
+    long baseNanos = Math.clamp(backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS / 2);
+    backoffNanos = (long) (growth * Math.max(baseNanos, sources.size() * BACKOFF_NANOS_PER_SOURCE));
+    if (!hasStarted) {
+      hasStarted = true;
       return hintedSources.isEmpty()
-          ? new Round(sources, omitPrefetchedMaps(slice, missingMaps).build())
+          ? new Round(
+              sources,
+              mode == Mode.PREFETCH ? slice.toBuilder().setIsBackground(true).build() : slice)
           : new Round(hintedSources, slice.toBuilder().setIncludesCopies(true).build());
     }
     hasAskedAll = true;
     listedFromMissingCount = missingMaps.cardinality();
-    double growth = ThreadLocalRandom.current().nextDouble(1.5, 2.5);
-    long baseNanos = Math.clamp(backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS / 2);
-    backoffNanos = (long) (growth * Math.max(baseNanos, sources.size() * BACKOFF_NANOS_PER_SOURCE));
-    return new Round(
-        sources,
-        listMaps(slice, missingMaps).setIncludesCopies(true).setIsBackground(true).build());
+    return new Round(sources, listMaps(slice, missingMaps));
   }
 
-  private static SliceRead.Builder omitPrefetchedMaps(SliceRead slice, BitSet missingMaps) {
-    return missingMaps.cardinality() == slice.getMapEnd() - slice.getMapStart()
-        ? slice.toBuilder()
-        : listMaps(slice, missingMaps);
-  }
-
-  private static SliceRead.Builder listMaps(SliceRead slice, BitSet maps) {
-    SliceRead.Builder read = slice.toBuilder();
+  private static SliceRead listMaps(SliceRead slice, BitSet maps) {
+    SliceRead.Builder read = slice.toBuilder().setIncludesCopies(true).setIsBackground(true);
     maps.stream().limit(MAX_LISTED_MAP_COUNT).forEach(read::addMapIndexes);
-    return read;
+    return read.build();
   }
 }

@@ -1,6 +1,7 @@
 package dev.keelson.worker.shuffle;
 
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.protocol.control.OutputSources;
 import dev.keelson.protocol.control.StageKey;
 import dev.keelson.protocol.shuffle.SliceRead;
 import dev.keelson.worker.runtime.WorkerServices;
@@ -37,7 +38,7 @@ public final class ShuffleFetcher {
   private final PeerPool peers;
   private final long memoryBudgetBytes;
   private final AtomicLong availableMemoryBytes;
-  private final Map<StageKey, List<String>> sourcesByStage = new HashMap<>();
+  private final Map<StageKey, SourceList> sourcesByStage = new HashMap<>();
   private final Set<ExchangeInput> incompleteInputs = new LinkedHashSet<>();
   private long inputCount;
   private long fetchedBytes;
@@ -95,21 +96,25 @@ public final class ShuffleFetcher {
     return fetchedBytes;
   }
 
-  /**
-   * Replaces the workers that hold outputs of {@code stage}, and makes waiting inputs ask again.
-   */
-  public void setSources(StageKey stage, List<String> workerIds) {
-    sourcesByStage.put(stage, workerIds);
+  /** Replaces the workers that hold outputs of a stage, and makes waiting inputs ask again. */
+  public void setSources(OutputSources message) {
+    StageKey stage = message.getStage();
+    SourceList sources = SourceList.resolveSources(message, services.workers());
+    List<String> changedSources = sources.listChangedSources(getSourceList(stage));
+    sourcesByStage.put(stage, sources);
     for (ExchangeInput input : List.copyOf(incompleteInputs)) {
       if (input.getStage().equals(stage)) {
-        input.plan.resetBackoff();
+        input.plan.addChangedSources(changedSources);
+        if (!sources.isPartial()) {
+          input.plan.resetBackoff();
+        }
         advanceInput(input);
       }
     }
   }
 
   void setSourcesIfUnknown(StageKey stage, List<String> workerIds) {
-    sourcesByStage.putIfAbsent(stage, workerIds);
+    sourcesByStage.putIfAbsent(stage, new SourceList(workerIds));
   }
 
   public void removeSources(Predicate<StageKey> condition) {
@@ -143,17 +148,14 @@ public final class ShuffleFetcher {
     return openInput(slice, new FetchPlan(hintedSources, null));
   }
 
-  /** As {@link #openInput}, but asks each source only once. The input does not become BLOCKED. */
+  /**
+   * As {@link #openInput}, but asks a source again only if it has changed. The input does not
+   * become BLOCKED.
+   */
   public ExchangeInput startPrefetch(SliceRead slice) {
     FetchPlan plan = new FetchPlan(List.of(), null);
     plan.setMode(FetchPlan.Mode.PREFETCH);
     return openInput(slice, plan);
-  }
-
-  /** Asks each source once more for the maps that a prefetched input lacks. */
-  public void continuePrefetch(ExchangeInput input) {
-    input.plan.setMode(FetchPlan.Mode.PREFETCH);
-    advanceInput(input);
   }
 
   /** Makes a prefetched input behave as one from {@link #openInput}. */
@@ -191,7 +193,7 @@ public final class ShuffleFetcher {
         && !input.plan.isPaused()
         && input.pendingReads.keySet().stream().noneMatch(peers::isResponsive)) {
       List<String> sources = getSources(input);
-      if (input.plan.isExhausted(input.missingMaps)) {
+      if (input.plan.isExhausted(input.missingMaps, () -> isLossLikely(input))) {
         markBlocked(input, sources);
         if (input.plan.isRetryDue(nowNanos, sources.size())) {
           startRound(input, sources, nowNanos);
@@ -205,7 +207,17 @@ public final class ShuffleFetcher {
   private List<String> getSources(ExchangeInput input) {
     return input.slice.getIsWholeFile()
         ? input.plan.getHintedSources()
-        : sourcesByStage.getOrDefault(input.getStage(), List.of());
+        : getSourceList(input.getStage()).workerIds();
+  }
+
+  private SourceList getSourceList(StageKey stage) {
+    return sourcesByStage.getOrDefault(stage, SourceList.EMPTY);
+  }
+
+  /** Returns whether the maps that {@code input} lacks are probably on no reachable worker. */
+  private boolean isLossLikely(ExchangeInput input) {
+    return getSourceList(input.getStage()).isPartial()
+        || getSources(input).stream().anyMatch(peers::isUnreachable);
   }
 
   private void startRound(ExchangeInput input, List<String> sources, long nowNanos) {
@@ -263,7 +275,9 @@ public final class ShuffleFetcher {
       finishInput(input, State.COMPLETE);
     } else if (input.state == State.BLOCKED && input.data.getMapCount() > previousMapCount) {
       input.state = State.FETCHING;
-      input.plan.resetBackoff();
+      if (!getSourceList(input.getStage()).isPartial()) {
+        input.plan.resetBackoff();
+      }
       stateListener.run();
     }
   }

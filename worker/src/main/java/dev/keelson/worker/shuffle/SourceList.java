@@ -1,0 +1,35 @@
+package dev.keelson.worker.shuffle;
+
+import dev.keelson.protocol.control.OutputSources;
+import dev.keelson.worker.runtime.WorkerDirectory;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** The workers that hold outputs of one stage; see {@link OutputSources}. */
+record SourceList(List<String> workerIds, Map<String, Integer> versions, boolean isPartial) {
+  static final SourceList EMPTY = new SourceList(List.of());
+
+  SourceList(List<String> workerIds) {
+    this(workerIds, Map.of(), false);
+  }
+
+  static SourceList resolveSources(OutputSources sources, WorkerDirectory workers) {
+    Map<String, Integer> versions = new LinkedHashMap<>();
+    for (int index = 0; index < sources.getWorkerIndexesCount(); index++) {
+      String workerId = workers.findWorkerId(sources.getWorkerIndexes(index));
+      if (workerId != null) {
+        versions.put(workerId, sources.getVersions(index));
+      }
+    }
+    return new SourceList(List.copyOf(versions.keySet()), versions, sources.getIsPartial());
+  }
+
+  /** Returns the workers that have outputs which they lacked in {@code previous}. */
+  List<String> listChangedSources(SourceList previous) {
+    return workerIds.stream()
+        .filter(id -> !Objects.equals(versions.get(id), previous.versions.get(id)))
+        .toList();
+  }
+}
