@@ -42,6 +42,10 @@ final class Attempt {
   boolean isTiny;
 
   @Nullable RunHandle run;
+
+  /** The chain that may run this attempt, until it is stopped. */
+  @Nullable TaskChain chain;
+
   AttemptStatus reportedStatus;
 
   Attempt(Assignment assignment, @Nullable StageRuntime stage) {

@@ -26,7 +26,6 @@ import java.util.stream.Collectors;
 
 /** Collects what the leader must learn, and sends it as one report. Belongs to the event loop. */
 final class BatchReporter {
-  private static final Duration MAX_REPORT_DELAY = Duration.ofMillis(5);
   private static final int MAX_RESULT_BYTES = Transport.MAX_FRAME_BYTES / 8;
 
   private final WorkerDirectory workers;
@@ -37,7 +36,6 @@ final class BatchReporter {
   // A new leader needs these even after the task's exchanges are deleted.
   private final Map<AttemptId, AttemptResult> sinkResults = new HashMap<>();
   private long pendingResultBytes;
-  private boolean isReportScheduled;
 
   BatchReporter(WorkerDirectory workers, EventLoop eventLoop, Consumer<BatchReport> sender) {
     this.workers = workers;
@@ -99,22 +97,6 @@ final class BatchReporter {
     if (!status.build().equals(attempt.reportedStatus)) {
       attempt.reportedStatus = status.build();
       pendingReport.addStatuses(attempt.reportedStatus);
-    }
-  }
-
-  int getPendingResultCount() {
-    return pendingReport.getResultsCount();
-  }
-
-  void sendReportSoon() {
-    if (!isReportScheduled) {
-      isReportScheduled = true;
-      eventLoop.scheduleOnce(
-          MAX_REPORT_DELAY,
-          () -> {
-            isReportScheduled = false;
-            sendReport();
-          });
     }
   }
 

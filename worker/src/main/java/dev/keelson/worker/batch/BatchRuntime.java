@@ -56,6 +56,7 @@ public final class BatchRuntime implements AutoCloseable {
   private final WorkerServices services;
   private final EventLoop deletionLoop = new EventLoop("worker-deletion");
   private final EventLoop localReadLoop = new EventLoop("worker-local-reads");
+  private final int slotCount;
   private final OutputStore outputs;
   private final OutputCopier copier;
   private final ShuffleFetcher fetcher;
@@ -83,6 +84,7 @@ public final class BatchRuntime implements AutoCloseable {
       Consumer<BatchReport> reportSender)
       throws IOException {
     this.services = services;
+    this.slotCount = slotCount;
     reporter = new BatchReporter(services.workers(), services.eventLoop(), reportSender);
     outputs =
         new OutputStore(
@@ -263,9 +265,9 @@ public final class BatchRuntime implements AutoCloseable {
             0, services.workers().resolveIndexes(assignment.getSourceWorkerIndexesList()));
       }
       prefetcher.estimateInputs(attempt);
-      attempts.putIfAbsent(id, attempt);
-      if (attempt.stage != null) {
+      if (attempts.putIfAbsent(id, attempt) == null && attempt.stage != null) {
         attempt.stage.assignedTaskCount++;
+        attempt.stage.unfinishedTaskCount++;
       }
     } catch (RuntimeException e) {
       reporter.reportFailure(id, FailureCodec.encodeFailure(e));
@@ -275,10 +277,14 @@ public final class BatchRuntime implements AutoCloseable {
   private void cancelAttempt(AttemptId id) {
     Attempt attempt = attempts.get(id);
     if (attempt != null) {
-      if (attempt.run != null) {
+      TaskChain chain = attempt.chain;
+      removeAttempt(attempt);
+      if (chain != null) {
+        stopChain(chain);
+      }
+      if (attempt.run != null && (chain == null || attempt.equals(chain.getCurrentAttempt()))) {
         attempt.run.cancelRun();
       }
-      removeAttempt(attempt);
     }
   }
 
@@ -286,7 +292,8 @@ public final class BatchRuntime implements AutoCloseable {
     attempts.remove(attempt.getId());
     prefetcher.closeInputs(attempt);
     StageRuntime stage = attempt.stage;
-    if (stage != null && attempts.values().stream().noneMatch(other -> stage.equals(other.stage))) {
+    if (stage != null && --stage.unfinishedTaskCount == 0) {
+      outputs.closePack(attempt.getId().getStage());
       reporter.reportHistograms(stage.takeHistograms());
     }
   }
@@ -333,13 +340,7 @@ public final class BatchRuntime implements AutoCloseable {
     prefetcher.startFetching(queue);
     startRuns(queue);
     queue.forEach(reporter::updateStatus);
-    // With a long queue of tiny tasks nothing waits for a result, so several share a report.
-    if (reporter.getPendingResultCount() * 2L
-        < queue.stream().filter(attempt -> attempt.isTiny && attempt.isReady()).count()) {
-      reporter.sendReportSoon();
-    } else {
-      reporter.sendReport();
-    }
+    reporter.sendReport();
   }
 
   private void checkInputs(Attempt attempt) {
@@ -367,9 +368,7 @@ public final class BatchRuntime implements AutoCloseable {
   private void startRuns(List<Attempt> queue) {
     for (Attempt attempt : queue) {
       if (attempt.run == null) {
-        attempt.isTiny =
-            attempt.assignment.getPriority() == 0
-                || (attempt.stage != null && attempt.stage.hasTinyTasks());
+        attempt.isTiny = attempt.assignment.getPriority() == 0;
       }
     }
     slots.assignSlots(queue, System.nanoTime());
@@ -386,15 +385,48 @@ public final class BatchRuntime implements AutoCloseable {
     }
   }
 
-  private RunHandle startRun(Attempt attempt) {
-    StageRuntime stage = attempt.stage;
-    AttemptBody body = stage == null ? createCopyBody(attempt) : createTaskBody(attempt, stage);
-    attempt.runCount++;
-    return threads.startRun(
-        body,
-        stage == null ? COPY_TIMEOUT : getTimeout(stage),
-        outcome -> finishRun(attempt, outcome),
-        this::discardOutcome);
+  /** Starts {@code first}, which has a slot if it needs one, and the tasks that are to follow it. */
+  private RunHandle startRun(Attempt first) {
+    TaskChain chain =
+        new TaskChain(
+            TaskChain.selectAttempts(first, attempts.values(), slotCount), this::createBody);
+    RunHandle run =
+        threads.startRun(
+            chain,
+            first.stage == null ? COPY_TIMEOUT : getTimeout(first.stage),
+            outcome -> finishRun(chain, outcome),
+            this::discardOutcome);
+    for (Attempt attempt : chain.getAttempts()) {
+      attempt.run = run;
+      attempt.chain = chain;
+    }
+    if (chain.getAttempts().size() > 1) {
+      services.eventLoop().scheduleOnce(TaskChain.MAX_DURATION, () -> stopChain(chain));
+    }
+    return run;
+  }
+
+  /** Finishes the attempts before the chain's current one, and queues those after it again. */
+  private void stopChain(TaskChain chain) {
+    List<AttemptOutcome.Succeeded> outcomes = chain.stopChain();
+    if (!chain.equals(chain.getCurrentAttempt().chain)) {
+      return;
+    }
+    for (int index = 0; index < chain.getAttempts().size(); index++) {
+      Attempt attempt = chain.getAttempts().get(index);
+      attempt.chain = null;
+      if (index < outcomes.size()) {
+        handleOutcome(attempt, outcomes.get(index));
+      } else if (index > outcomes.size()) {
+        attempt.run = null;
+        Objects.requireNonNull(attempt.stage).releaseSharedBuilds();
+      }
+    }
+    scheduleDispatch();
+  }
+
+  private AttemptBody createBody(Attempt attempt) {
+    return attempt.stage == null ? createCopyBody(attempt) : createTaskBody(attempt, attempt.stage);
   }
 
   private AttemptBody createTaskBody(Attempt attempt, StageRuntime stage) {
@@ -426,8 +458,17 @@ public final class BatchRuntime implements AutoCloseable {
     return Durations.parseDuration(option).orElse(DEFAULT_TIMEOUT);
   }
 
-  private void finishRun(Attempt attempt, AttemptOutcome outcome) {
-    slots.releaseSlot(attempt, System.nanoTime());
+  private void finishRun(TaskChain chain, AttemptOutcome outcome) {
+    slots.releaseSlot(chain.getAttempts().getFirst(), System.nanoTime());
+    stopChain(chain);
+    Attempt attempt = chain.getCurrentAttempt();
+    attempt.run = null;
+    handleOutcome(attempt, outcome);
+    scheduleDispatch();
+  }
+
+  private void handleOutcome(Attempt attempt, AttemptOutcome outcome) {
+    attempt.runCount++;
     if (attempt.stage != null) {
       attempt.stage.releaseSharedBuilds();
     }
@@ -443,7 +484,6 @@ public final class BatchRuntime implements AutoCloseable {
         failAttempt(attempt, failure);
       }
     }
-    dispatchAttempts();
   }
 
   private void recordSuccess(Attempt attempt, AttemptOutcome.Succeeded success) {

@@ -228,6 +228,10 @@ final class SlotPool {
     } else {
       getJob(task).startedTaskCount++;
       task.run = runStarter.apply(task);
+      // The run may include further tasks, which then need no slot of their own.
+      getJob(task)
+          .waitingTasks
+          .removeIf(other -> other.run != null && !suspendedTasks.containsKey(other));
     }
   }
 

@@ -18,9 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the tasks of one stage share on this worker. Belongs to the event loop. */
 final class StageRuntime {
-  /** Below this run time, the handover between two tasks leaves a slot idle for a large share. */
-  private static final long TINY_TASK_MICROS = 2_000;
-
+  private static final long INITIAL_RUN_MICROS = 4_000;
   private static final int MANY_TASKS_PER_WORKER = 8;
 
   private final StageDefinition definition;
@@ -34,9 +32,10 @@ final class StageRuntime {
   long lastInputBytes;
 
   int assignedTaskCount;
+  int unfinishedTaskCount;
 
-  /** A moving average of the run time of its tasks, which starts high. */
-  private long meanRunMicros = 2 * TINY_TASK_MICROS;
+  /** A moving average of the run time of its tasks. */
+  private long meanRunMicros = INITIAL_RUN_MICROS;
 
   StageRuntime(StageDefinition definition, MemoryManager memoryManager) {
     this.definition = definition;
@@ -61,8 +60,8 @@ final class StageRuntime {
         >= MANY_TASKS_PER_WORKER;
   }
 
-  boolean hasTinyTasks() {
-    return meanRunMicros < TINY_TASK_MICROS;
+  long getMeanRunMicros() {
+    return Math.max(1, meanRunMicros);
   }
 
   /** Returns the shared join tables, which the caller uses until {@link #releaseSharedBuilds}. */

@@ -50,7 +50,7 @@ final class TaskExecution implements AttemptBody {
   private final Assignment assignment;
   private final Map<Integer, ExchangeInput> inputs;
   private final boolean hasManyTasks;
-  private final String writerName;
+  private final int runIndex;
   private final AttemptResult.Builder result = AttemptResult.newBuilder();
   private final OutputDigest digest = new OutputDigest();
   private final Map<Integer, ExchangeWriter> exchangeWriters = new TreeMap<>();
@@ -77,15 +77,7 @@ final class TaskExecution implements AttemptBody {
     this.assignment = attempt.assignment;
     this.inputs = attempt.getInputs();
     this.hasManyTasks = hasManyTasks;
-    AttemptId id = assignment.getAttempt();
-    this.writerName =
-        "s%d-t%d-e%d-a%d-r%d"
-            .formatted(
-                id.getStage().getStageId(),
-                id.getTaskIndex(),
-                id.getEpoch(),
-                id.getSequenceNumber(),
-                attempt.runCount);
+    this.runIndex = attempt.runCount;
     result.setFetchTimeMicros(TimeUnit.NANOSECONDS.toMicros(attempt.fetchNanos));
   }
 
@@ -162,7 +154,16 @@ final class TaskExecution implements AttemptBody {
 
   private Operator createSinkOperator(OperatorSpecification specification) {
     PlanNode node = specification.node();
-    String name = writerName + "-n" + specification.nodeIndex();
+    AttemptId id = assignment.getAttempt();
+    String name =
+        "s%d-t%d-e%d-a%d-r%d-n%d"
+            .formatted(
+                id.getStage().getStageId(),
+                id.getTaskIndex(),
+                id.getEpoch(),
+                id.getSequenceNumber(),
+                runIndex,
+                specification.nodeIndex());
     return switch (node.getKindCase()) {
       case SINK -> {
         SinkWriter writer =

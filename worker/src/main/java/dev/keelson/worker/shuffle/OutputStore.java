@@ -111,6 +111,14 @@ public final class OutputStore implements AutoCloseable {
         indexCache);
   }
 
+  /** Closes the descriptor with which the tasks of {@code stage} append their small outputs. */
+  public void closePack(StageKey stage) {
+    PackFile pack = packs.get(stage);
+    if (pack != null) {
+      deletionExecutor.execute(pack::closeChannel);
+    }
+  }
+
   private Path createPath(String prefix, String suffix) {
     return directory.resolve(
         prefix + "-" + incarnation + "-" + fileCount.incrementAndGet() + suffix);
@@ -147,6 +155,7 @@ public final class OutputStore implements AutoCloseable {
       getStage(stage).streamOutputs().forEach(this::deleteStoredOutput);
       stages.remove(stage);
     }
+    packs.keySet().stream().filter(condition).forEach(this::closePack);
     packs.keySet().removeIf(condition);
     deletionExecutor.execute(merger::removeDeletedWindows);
   }
@@ -235,6 +244,7 @@ public final class OutputStore implements AutoCloseable {
   /** Closes the descriptors and leaves the files for the next incarnation. */
   @Override
   public void close() {
+    packs.values().forEach(PackFile::closeChannel);
     listOutputs().forEach(output -> output.getFile().closeFile());
   }
 }

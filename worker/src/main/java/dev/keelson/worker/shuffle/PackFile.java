@@ -1,5 +1,7 @@
 package dev.keelson.worker.shuffle;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import dev.keelson.worker.runtime.LocalDisk;
@@ -21,8 +23,12 @@ import org.jspecify.annotations.Nullable;
 final class PackFile {
   static final String SUFFIX = ".pack";
 
+  private static final Logger logger = LoggerFactory.getLogger(PackFile.class);
+
   private final Supplier<SharedFile> fileFactory;
   private @Nullable SharedFile file;
+  // Stays open between the records of consecutive tasks.
+  private @Nullable FileChannel channel;
   private long fileBytes;
 
   PackFile(Supplier<SharedFile> fileFactory) {
@@ -52,9 +58,13 @@ final class PackFile {
     Chunk.InFile record = new Chunk.InFile(target, fileBytes + Integer.BYTES, content.remaining());
     ByteBuffer header =
         ByteBuffer.allocate(Integer.BYTES).order(LITTLE_ENDIAN).putInt(0, content.remaining());
-    try (FileChannel channel =
-        LocalDisk.openFile(target.getPath(), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-      channel.position(fileBytes);
+    try {
+      // The interruption of an earlier task's thread closes the channel too.
+      if (channel == null || !channel.isOpen()) {
+        channel =
+            LocalDisk.openFile(target.getPath(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        channel.position(fileBytes);
+      }
       while (content.hasRemaining()) {
         channel.write(new ByteBuffer[] {header, content});
       }
@@ -70,9 +80,20 @@ final class PackFile {
   /** Makes the next record start a new file, since the current one may be damaged. */
   synchronized void abandonFile() {
     file = null;
+    closeChannel();
+  }
+
+  /** Closes the descriptor for writing. A further record opens it again. */
+  synchronized void closeChannel() {
+    try (FileChannel _ = channel) {
+      channel = null;
+    } catch (IOException e) {
+      logger.warn("Cannot close a pack file: {}", e.toString());
+    }
   }
 
   private SharedFile startFile() {
+    closeChannel();
     SharedFile newFile = fileFactory.get();
     file = newFile;
     fileBytes = 0;
