@@ -2,6 +2,9 @@ package dev.keelson.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.RowHasher;
 import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.AttemptResult;
 import dev.keelson.protocol.control.AttemptStatus;
@@ -13,7 +16,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -73,6 +78,85 @@ class ShuffleTest {
       assertHasAllRows(workers, reducers, job);
       assertThat(workers.leader.getReports().getStatusesList()).isEmpty();
       assertThat(workers.listFiles("worker-0/temporary")).isEmpty();
+    }
+  }
+
+  // With 24 maps, partitions are grouped. Some maps are on two workers.
+  @ParameterizedTest
+  @CsvSource({"6, 0, 50", "6, 5, 300", "6, 20000, 50", "24, 0, 50", "24, 7, 300", "24, 3000, 300"})
+  void givesEachTaskItsPartitionOfASharedInput(int mapCount, int rowsPerMap, int partitionCount)
+      throws Exception {
+    TestStages job = new TestStages(mapCount, rowsPerMap, partitionCount, false);
+    try (TestWorkers workers = new TestWorkers(directory, 4)) {
+      runMapsWithDuplicates(workers, job, 3);
+      List<AttemptId> reducers = new ArrayList<>();
+      for (int index = 0; index < 4; index++) {
+        workers.sendSources(index, 0, 1, 2);
+        reducers.addAll(
+            workers.assignPartitions(
+                index, job, index * partitionCount / 4, (index + 1) * partitionCount / 4));
+      }
+
+      assertHasPartitions(workers, reducers, job);
+      assertThat(workers.leader.getReports().getStatusesList()).isEmpty();
+    }
+  }
+
+  @Test
+  void keepsASharedInputThroughCancellationsAndCorruption() throws Exception {
+    TestStages job = new TestStages(2, 20_000, 40, false);
+    try (TestWorkers workers = new TestWorkers(directory, 2)) {
+      AttemptId damagedMap = workers.runMap(0, job, 0);
+      Damage.FLIPPED_BIT.applyDamage(workers.listFiles("worker-0/shuffle").getFirst());
+      workers.sendSources(1, 0);
+      List<AttemptId> reducers = new ArrayList<>(workers.assignPartitions(1, job, 0, 40));
+      workers.leader.waitUntilBlocked(reducers.getLast());
+
+      List<AttemptId> cancelledReducers = List.copyOf(reducers.subList(0, 3));
+      workers.sendCommand(1, BatchCommand.newBuilder().addAllCancellations(cancelledReducers));
+      Collections.copy(reducers, workers.assignPartitions(1, job, 0, 3));
+      workers.runMap(0, job, 1);
+      workers.leader.waitUntilLost(damagedMap);
+      workers.runMap(0, job, 0);
+
+      assertHasPartitions(workers, reducers, job);
+      assertThat(workers.leader.getReports().getResultsList())
+          .map(AttemptResult::getAttempt)
+          .doesNotHaveDuplicates()
+          .doesNotContainAnyElementsOf(cancelledReducers);
+    }
+  }
+
+  private static void runMapsWithDuplicates(TestWorkers workers, TestStages job, int workerCount) {
+    SplittableRandom random = new SplittableRandom(job.mapCount());
+    for (int map = 0; map < job.mapCount(); map++) {
+      workers.runMap(map % workerCount, job, map);
+      if (random.nextInt(3) == 0) {
+        workers.runMap(random.nextInt(workerCount), job, map);
+      }
+    }
+  }
+
+  /** Checks that reducer p has exactly the rows of partition p. */
+  private static void assertHasPartitions(
+      TestWorkers workers, List<AttemptId> reducers, TestStages job) {
+    long[] rows = LongStream.range(0, job.getRowCount()).toArray();
+    long[] hashes = new long[rows.length];
+    RowHasher.hashRows(
+        ColumnValues.createBatch(
+            List.of(DataType.BIGINT), Arrays.stream(rows).mapToObj(List::<Object>of).toList()),
+        new int[] {0},
+        hashes);
+    for (int index = 0; index < job.partitionCount(); index++) {
+      int partition = index;
+      assertThat(workers.waitForRows(List.of(reducers.get(partition))))
+          .isEqualTo(
+              Arrays.stream(rows)
+                  .filter(
+                      row ->
+                          RowHasher.getPartition(hashes[(int) row], job.partitionCount())
+                              == partition)
+                  .toArray());
     }
   }
 

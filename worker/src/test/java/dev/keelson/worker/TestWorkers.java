@@ -10,6 +10,7 @@ import dev.keelson.protocol.control.OutputSources;
 import dev.keelson.protocol.control.Prefetch;
 import dev.keelson.protocol.control.Registration;
 import dev.keelson.protocol.control.ResultOutput;
+import dev.keelson.protocol.control.SliceHint;
 import dev.keelson.protocol.control.StageDefinition;
 import dev.keelson.protocol.control.StageKey;
 import dev.keelson.protocol.control.StoredOutput;
@@ -134,6 +135,21 @@ final class TestWorkers implements AutoCloseable {
     Assignment.Builder assignment = createAssignment(stage.getStage(), taskIndex).setTask(task);
     sendCommand(index, BatchCommand.newBuilder().addStages(stage).addAssignments(assignment));
     return assignment.getAttempt();
+  }
+
+  /** Assigns one task for each of the partitions {@code [start, end)}, in one command. */
+  List<AttemptId> assignPartitions(
+      int index, TestStages job, int start, int end, SliceHint... hints) {
+    BatchCommand.Builder command = BatchCommand.newBuilder().addStages(job.createReduceStage());
+    for (int partition = start; partition < end; partition++) {
+      command.addAssignments(
+          createAssignment(TestStages.REDUCE_STAGE, partition)
+              .setTask(job.createReduceTask(partition, partition + 1))
+              .setEstimatedInputBytes(1)
+              .addAllSliceHints(List.of(hints)));
+    }
+    sendCommand(index, command);
+    return command.getAssignmentsList().stream().map(Assignment::getAttempt).toList();
   }
 
   AttemptId assignReplication(int index, int mapIndex, int sourceIndex) {

@@ -3,6 +3,8 @@ package dev.keelson.worker.batch;
 import dev.keelson.protocol.control.Assignment;
 import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.AttemptStatus;
+import dev.keelson.protocol.control.SliceHint;
+import dev.keelson.protocol.shuffle.SliceRead;
 import dev.keelson.worker.shuffle.ExchangeInput;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -19,6 +21,9 @@ final class Attempt {
 
   /** The ids of the workers to ask first, by input node. A REPLICATE has only node 0. */
   final Map<Integer, List<String>> hintedSources = new HashMap<>();
+
+  /** The reads of the task's slices, by input node. */
+  final Map<Integer, SliceRead> sliceReads;
 
   final Map<Integer, ExchangeInput> ownedInputs = new HashMap<>();
   final Map<Integer, ExchangeInput> broadcastInputs = new HashMap<>();
@@ -51,6 +56,7 @@ final class Attempt {
   Attempt(Assignment assignment, @Nullable StageRuntime stage) {
     this.assignment = assignment;
     this.stage = stage;
+    this.sliceReads = stage == null ? Map.of() : stage.createSliceReads(assignment.getTask());
     this.reportedStatus = createActiveStatus();
   }
 
@@ -60,6 +66,15 @@ final class Attempt {
 
   boolean isTask() {
     return assignment.getKind() == Assignment.Kind.COMPUTE;
+  }
+
+  @Nullable SliceHint findHint(int nodeIndex) {
+    for (SliceHint hint : assignment.getSliceHintsList()) {
+      if (hint.getNodeIndex() == nodeIndex) {
+        return hint;
+      }
+    }
+    return null;
   }
 
   AttemptStatus createActiveStatus() {

@@ -13,7 +13,6 @@ import dev.keelson.protocol.transport.Transport;
 import dev.keelson.worker.runtime.EventLoop;
 import dev.keelson.worker.runtime.WorkerDirectory;
 import dev.keelson.worker.shuffle.ExchangeInput;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Comparator;

@@ -350,7 +350,10 @@ public final class BatchRuntime implements AutoCloseable {
     attempt.updateInputStates();
     ExchangeInput failedInput = attempt.findInput(ExchangeInput.State.FAILED);
     if (failedInput != null) {
-      fetcher.closeInput(failedInput);
+      // The other attempts fetch a closed broadcast again, whereas they fail with a divided input.
+      if (!failedInput.isDivided()) {
+        fetcher.closeInput(failedInput);
+      }
       failAttempt(
           attempt, FailureCodec.encodeFailure(Objects.requireNonNull(failedInput.getFailure())));
     } else if (attempt.findInput(ExchangeInput.State.CLOSED) != null) {
@@ -385,7 +388,9 @@ public final class BatchRuntime implements AutoCloseable {
     }
   }
 
-  /** Starts {@code first}, which has a slot if it needs one, and the tasks that are to follow it. */
+  /**
+   * Starts {@code first}, which has a slot if it needs one, and the tasks that are to follow it.
+   */
   private RunHandle startRun(Attempt first) {
     TaskChain chain =
         new TaskChain(
@@ -431,7 +436,7 @@ public final class BatchRuntime implements AutoCloseable {
 
   private AttemptBody createTaskBody(Attempt attempt, StageRuntime stage) {
     stage.lastInputBytes =
-        attempt.ownedInputs.values().stream().mapToLong(ExchangeInput::getByteCount).sum();
+        attempt.ownedInputs.values().stream().mapToLong(ExchangeInput::getBytesPerTask).sum();
     return new TaskExecution(
         services,
         outputs,

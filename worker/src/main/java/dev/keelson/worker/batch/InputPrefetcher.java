@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Decides when queued attempts start to fetch. They start in waves, because one wave costs one
@@ -19,6 +20,9 @@ import java.util.Map;
  */
 final class InputPrefetcher {
   private static final int MAX_FETCHING_COPY_COUNT = 4;
+
+  /** No task starts before its whole input has arrived, and the last task frees it. */
+  private static final long MAX_SHARED_INPUT_BYTES = 8 << 20;
 
   private final ShuffleFetcher fetcher;
   private final BroadcastCache broadcasts;
@@ -38,13 +42,11 @@ final class InputPrefetcher {
 
   /** Sets the size estimate of a new attempt. */
   void estimateInputs(Attempt attempt) {
-    if (attempt.stage == null) {
-      return;
-    }
-    for (SliceRead read : attempt.stage.createSliceReads(attempt.assignment.getTask()).values()) {
+    for (SliceRead read : attempt.sliceReads.values()) {
       long remoteBytes = fetcher.estimateRemoteBytes(read);
       if (remoteBytes < 0) {
-        attempt.estimatedRemoteBytes = -1;
+        long leaderEstimate = attempt.assignment.getEstimatedInputBytes();
+        attempt.estimatedRemoteBytes = leaderEstimate > 0 ? leaderEstimate : -1;
         return;
       }
       attempt.estimatedRemoteBytes += remoteBytes;
@@ -104,8 +106,50 @@ final class InputPrefetcher {
     if (wave.size() < openCount && openCount >= slotCount) {
       return availableBytes;
     }
+    for (int index = 0; index < wave.size(); index++) {
+      for (int nodeIndex : wave.get(index).sliceReads.keySet()) {
+        openSharedInput(wave.subList(index, wave.size()), nodeIndex);
+      }
+    }
     wave.forEach(this::openInputs);
     return remainingBytes;
+  }
+
+  /**
+   * Opens one divided input for the leading {@code attempts} that read consecutive partitions, so
+   * that each source serves one read instead of one per task.
+   */
+  private void openSharedInput(List<Attempt> attempts, int nodeIndex) {
+    Attempt first = attempts.getFirst();
+    SliceRead firstRead = Objects.requireNonNull(first.sliceReads.get(nodeIndex));
+    long remainingBytes = Math.min(MAX_SHARED_INPUT_BYTES, fetcher.getMemoryBudgetBytes() / 4);
+    int count = 0;
+    for (Attempt attempt : attempts) {
+      SliceRead read = attempt.sliceReads.get(nodeIndex);
+      remainingBytes -= estimateBytes(attempt, Objects.requireNonNull(attempt.stage));
+      if (read == null
+          || remainingBytes < 0
+          || read.getPartitionStart() != firstRead.getPartitionStart() + count
+          || read.getPartitionEnd() != read.getPartitionStart() + 1
+          || read.getMapStart() != firstRead.getMapStart()
+          || read.getMapEnd() != firstRead.getMapEnd()
+          || attempt.ownedInputs.containsKey(nodeIndex)
+          || prefetchedInputs.containsInput(attempt.getId(), nodeIndex)
+          || !Objects.equals(attempt.findHint(nodeIndex), first.findHint(nodeIndex))) {
+        break;
+      }
+      count++;
+    }
+    if (count > 1) {
+      SliceRead.Builder read = firstRead.toBuilder().setIsDivided(true);
+      openOwnedInput(
+          first, nodeIndex, read.setPartitionEnd(read.getPartitionStart() + count).build());
+      ExchangeInput input = Objects.requireNonNull(first.ownedInputs.get(nodeIndex));
+      for (Attempt attempt : attempts.subList(1, count)) {
+        fetcher.retainInput(input);
+        attempt.ownedInputs.put(nodeIndex, input);
+      }
+    }
   }
 
   private long estimateBytes(Attempt attempt, StageRuntime stage) {
@@ -124,10 +168,7 @@ final class InputPrefetcher {
     attempt.hasOpenedInputs = true;
     attempt.fetchStartNanos = System.nanoTime();
     if (attempt.stage != null) {
-      attempt
-          .stage
-          .createSliceReads(attempt.assignment.getTask())
-          .forEach((nodeIndex, read) -> openOwnedInput(attempt, nodeIndex, read));
+      attempt.sliceReads.forEach((nodeIndex, read) -> openOwnedInput(attempt, nodeIndex, read));
       openBroadcasts(attempt);
     } else if (attempt.assignment.getKind() == Assignment.Kind.REPLICATE) {
       openOwnedInput(attempt, 0, OutputCopier.createFileRead(attempt.getId()));
@@ -136,6 +177,9 @@ final class InputPrefetcher {
   }
 
   private void openOwnedInput(Attempt attempt, int nodeIndex, SliceRead read) {
+    if (attempt.ownedInputs.containsKey(nodeIndex)) {
+      return;
+    }
     ExchangeInput prefetchedInput =
         attempt.isTask() ? prefetchedInputs.takeInput(attempt.getId(), nodeIndex) : null;
     if (prefetchedInput != null) {
@@ -178,7 +222,7 @@ final class InputPrefetcher {
 
   /** Frees what only this attempt uses. */
   void closeInputs(Attempt attempt) {
-    attempt.ownedInputs.values().forEach(fetcher::closeInput);
+    attempt.ownedInputs.values().forEach(fetcher::releaseInput);
     attempt.ownedInputs.clear();
     attempt.broadcastInputs.clear();
     attempt.hasOpenedInputs = false;

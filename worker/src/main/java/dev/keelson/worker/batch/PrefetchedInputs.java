@@ -49,6 +49,10 @@ final class PrefetchedInputs {
             });
   }
 
+  boolean containsInput(AttemptId attempt, int nodeIndex) {
+    return entries.containsKey(new InputKey(attempt.getStage(), attempt.getTaskIndex(), nodeIndex));
+  }
+
   /** Returns the prefetched input of an attempt, if any, which now fetches until it is complete. */
   @Nullable ExchangeInput takeInput(AttemptId attempt, int nodeIndex) {
     Entry entry =

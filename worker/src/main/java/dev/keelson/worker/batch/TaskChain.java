@@ -1,10 +1,10 @@
 package dev.keelson.worker.batch;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.function.Function;
 import java.util.List;
-import java.time.Duration;
+import java.util.function.Function;
 
 /**
  * Runs short tasks of one stage one after another in one slot, so that they share one handover

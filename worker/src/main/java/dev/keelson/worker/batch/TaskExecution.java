@@ -15,6 +15,7 @@ import dev.keelson.protocol.control.Assignment;
 import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.AttemptResult;
 import dev.keelson.protocol.control.StageDefinition;
+import dev.keelson.protocol.plan.ExchangeSlice;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ScanNode;
@@ -197,6 +198,12 @@ final class TaskExecution implements AttemptBody {
     ExchangeInput input = inputs.get(nodeIndex);
     if (node.hasScan()) {
       readSplits(nodeIndex, node.getScan(), runner.listScanConditions(nodeIndex), output);
+    } else if (input != null && input.isDivided()) {
+      for (ExchangeSlice slice : assignment.getTask().getSlicesList()) {
+        if (slice.getNodeIndex() == nodeIndex) {
+          input.readPartition(slice.getPartitionStart(), output);
+        }
+      }
     } else if (input != null) {
       input.readRows(output);
     }

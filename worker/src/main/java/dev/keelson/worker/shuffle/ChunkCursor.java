@@ -17,6 +17,13 @@ final class ChunkCursor {
     return chunkIndex < chunks.size();
   }
 
+  void skipBytes(long byteCount) {
+    chunkOffset += byteCount;
+    while (hasRemaining() && chunkOffset >= chunks.get(chunkIndex).length()) {
+      chunkOffset -= chunks.get(chunkIndex++).length();
+    }
+  }
+
   /**
    * Passes the next bytes, at most {@code maxBytes}, to {@code consumer} and returns their count.
    */

@@ -42,6 +42,9 @@ public final class ExchangeInput {
   final FetchPlan plan;
   State state = State.FETCHING;
 
+  /** The number of tasks that have yet to release the input. */
+  int userCount = 1;
+
   /** Whether the current round waits for the local outputs, before it asks other workers. */
   boolean isReadingLocally;
 
@@ -88,6 +91,21 @@ public final class ExchangeInput {
    */
   public void readRows(BatchConsumer output) {
     BlockReader.decodeRows(data, output);
+  }
+
+  /** Returns whether several tasks share the input, and each uses {@link #readPartition}. */
+  public boolean isDivided() {
+    return slice.getIsDivided();
+  }
+
+  /** Like {@link #readRows}, for one partition of a divided input. */
+  public void readPartition(int partition, BatchConsumer output) {
+    BlockReader.decodeRows(data.selectRows(partition - slice.getPartitionStart()), output);
+  }
+
+  /** Returns the mean size of what one task reads. */
+  public long getBytesPerTask() {
+    return getByteCount() / (isDivided() ? slice.getPartitionEnd() - slice.getPartitionStart() : 1);
   }
 
   boolean isIncomplete() {

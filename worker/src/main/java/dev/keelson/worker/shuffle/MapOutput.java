@@ -94,9 +94,13 @@ public final class MapOutput {
       target.addChunk(content);
       return;
     }
+    appendPartitions(read.getNodeIndex(), read.getPartitionStart(), read.getPartitionEnd(), target);
+  }
+
+  void appendPartitions(int nodeIndex, int start, int end, SliceData target) {
     for (Segment segment : segments) {
-      if (segment.getNodeIndex() == read.getNodeIndex()) {
-        segment.appendPartitions(read.getPartitionStart(), read.getPartitionEnd(), target);
+      if (segment.getNodeIndex() == nodeIndex) {
+        segment.appendPartitions(start, end, target);
       }
     }
   }

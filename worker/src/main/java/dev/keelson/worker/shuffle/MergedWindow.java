@@ -63,11 +63,14 @@ final class MergedWindow {
   }
 
   /** Appends this window's part of the partitions {@code [start, end)} to {@code target}. */
-  void appendPartitions(int start, int end, SliceData target) {
+  void appendPartitions(int start, int end, boolean isDivided, SliceData target) {
     int endIndex = Math.min(end - firstPartition, partitions.length);
     for (int index = Math.max(0, start - firstPartition); index < endIndex; index++) {
       partitions[index].getChunks().forEach(target::addChunk);
       target.addRows(partitions[index].getRowCount());
+      if (isDivided) {
+        target.finishPartition();
+      }
       unreadPartitionCount.decrementAndGet();
     }
   }

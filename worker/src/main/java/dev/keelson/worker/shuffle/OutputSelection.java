@@ -61,16 +61,35 @@ final class OutputSelection {
 
   /** Throws {@link InvalidInputException} if it has to merge an output that is not intact. */
   SliceData selectData(SliceRead read, PartitionMerger merger) {
+    if (read.getIsDivided()) {
+      return selectDividedData(read, merger);
+    }
     SliceData data = new SliceData();
     for (MapOutput output : read.getIsWholeFile() ? outputs : ungroupedOutputs) {
       output.appendSlice(read, data);
       data.finishGroup(output.getMapIndex());
     }
-    if (groupedSegments != null && !read.getIsWholeFile()) {
-      merger.appendPartitions(
-          groupedSegments, read.getPartitionStart(), read.getPartitionEnd(), data);
-      data.finishGroup(groupedMapIndexes, 0, groupedMapIndexes.length);
-    }
+    appendGroupedMaps(read, merger, data);
     return data;
+  }
+
+  private SliceData selectDividedData(SliceRead read, PartitionMerger merger) {
+    SliceData data = new SliceData();
+    for (MapOutput output : ungroupedOutputs) {
+      for (int index = read.getPartitionStart(); index < read.getPartitionEnd(); index++) {
+        output.appendPartitions(read.getNodeIndex(), index, index + 1, data);
+        data.finishPartition();
+      }
+      data.finishGroup(output.getMapIndex());
+    }
+    appendGroupedMaps(read, merger, data);
+    return data;
+  }
+
+  private void appendGroupedMaps(SliceRead read, PartitionMerger merger, SliceData target) {
+    if (groupedSegments != null && !read.getIsWholeFile()) {
+      merger.appendPartitions(groupedSegments, read, target);
+      target.finishGroup(groupedMapIndexes, 0, groupedMapIndexes.length);
+    }
   }
 }

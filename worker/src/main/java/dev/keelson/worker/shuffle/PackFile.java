@@ -1,7 +1,5 @@
 package dev.keelson.worker.shuffle;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import dev.keelson.worker.runtime.LocalDisk;
@@ -14,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Appends the small outputs of one stage to a common file, because creating and deleting a file
@@ -62,7 +62,8 @@ final class PackFile {
       // The interruption of an earlier task's thread closes the channel too.
       if (channel == null || !channel.isOpen()) {
         channel =
-            LocalDisk.openFile(target.getPath(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            LocalDisk.openFile(
+                target.getPath(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         channel.position(fileBytes);
       }
       while (content.hasRemaining()) {

@@ -5,6 +5,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.UncheckedExecutionException;
+import dev.keelson.protocol.shuffle.SliceRead;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 
@@ -70,17 +71,18 @@ final class PartitionMerger {
   }
 
   /**
-   * Appends the partitions {@code [start, end)} of all segments to {@code target}.
+   * Appends the partitions of {@code read} of all segments to {@code target}.
    *
    * @throws InvalidInputException if one of the segments is corrupt or deleted
    */
-  void appendPartitions(SegmentSet set, int start, int end, SliceData target) {
-    int boundedEnd = Math.min(end, set.partitionCount);
+  void appendPartitions(SegmentSet set, SliceRead read, SliceData target) {
+    int start = read.getPartitionStart();
+    int boundedEnd = Math.min(read.getPartitionEnd(), set.partitionCount);
     int width = set.computeWindowWidth(maxWindowBytes);
     for (int first = start & -width; first < boundedEnd; first += width) {
       WindowKey key = new WindowKey(set, first, Math.min(width, set.partitionCount - first));
       MergedWindow window = getWindow(key);
-      window.appendPartitions(start, boundedEnd, target);
+      window.appendPartitions(start, boundedEnd, read.getIsDivided(), target);
       if (window.isConsumed()) {
         // Otherwise the collector would copy a full cache of windows that nobody reads again.
         windows.invalidate(key);

@@ -174,6 +174,18 @@ public final class ShuffleFetcher {
     return input;
   }
 
+  /** Adds a task that reads {@code input}, and passes it to {@link #releaseInput} later. */
+  public void retainInput(ExchangeInput input) {
+    input.userCount++;
+  }
+
+  /** Closes {@code input} if no other task reads it. */
+  public void releaseInput(ExchangeInput input) {
+    if (--input.userCount == 0) {
+      closeInput(input);
+    }
+  }
+
   /** Stops fetching and frees the input's memory and disk space. */
   public void closeInput(ExchangeInput input) {
     if (input.state != State.CLOSED) {

@@ -5,22 +5,24 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntConsumer;
 
 /**
  * The bytes that some maps contribute to a slice, as consecutive groups. A group is one map, or
- * several whose rows are merged and cannot be told apart. Not thread-safe while it grows.
+ * several whose rows are merged and cannot be told apart. In <em>divided</em> data, each group also
+ * records where its partitions end, so that a reader can select some of them. Not thread-safe while
+ * it grows.
  */
 final class SliceData {
   private static final int[] NO_INTS = {};
-  private static final long[] NO_LONGS = {};
 
   private final List<Chunk> chunks = new ArrayList<>();
   private int[] mapIndexes = NO_INTS;
-  // Where each group ends in `mapIndexes`, in the bytes and in the rows.
+  private final RangeEnds groups = new RangeEnds();
+  // Where each group ends in `mapIndexes`.
   private int[] mapEnds = NO_INTS;
-  private long[] byteEnds = NO_LONGS;
-  private long[] rowEnds = NO_LONGS;
-  private int groupCount;
+  // One range per group and partition, or none if the data is not divided.
+  private final RangeEnds partitions = new RangeEnds();
   private int mapCount;
   private long byteCount;
   private long rowCount;
@@ -43,18 +45,32 @@ final class SliceData {
 
   /** Returns whether the chunks have all the bytes that {@link #readGroups} announced. */
   boolean isComplete() {
-    return byteCount == getStart(byteEnds, groupCount);
+    return byteCount == groups.getByteStart(groups.getRangeCount());
   }
 
   void addChunk(Chunk chunk) {
-    if (chunk.length() > 0) {
+    if (chunk.length() == 0) {
+      return;
+    }
+    byteCount += chunk.length();
+    if (chunk instanceof Chunk.InFile next
+        && !chunks.isEmpty()
+        && chunks.getLast() instanceof Chunk.InFile(SharedFile file, long position, long length)
+        && file.equals(next.file())
+        && position + length == next.position()) {
+      chunks.set(chunks.size() - 1, new Chunk.InFile(file, position, length + next.length()));
+    } else {
       chunks.add(chunk);
-      byteCount += chunk.length();
     }
   }
 
   void addRows(long count) {
     rowCount += count;
+  }
+
+  /** Assigns the chunks and rows since the previous partition to the group's next partition. */
+  void finishPartition() {
+    partitions.addEnd(byteCount, rowCount);
   }
 
   /** Assigns the chunks and rows since the previous group to one map. */
@@ -79,7 +95,10 @@ final class SliceData {
         mapIndexes[mapCount++] = part.getMapIndexes(listedIndex);
       }
       rowCount += part.getRowCounts(group);
-      addGroup(getStart(byteEnds, groupCount) + part.getByteCounts(group));
+      addGroup(groups.getByteStart(groups.getRangeCount()) + part.getByteCounts(group));
+    }
+    for (int index = 0; index < part.getPartitionByteCountsCount(); index++) {
+      partitions.addRange(part.getPartitionByteCounts(index), part.getPartitionRowCounts(index));
     }
   }
 
@@ -87,10 +106,14 @@ final class SliceData {
     for (int index = 0; index < mapCount; index++) {
       part.addMapIndexes(mapIndexes[index]);
     }
-    for (int group = 0; group < groupCount; group++) {
+    for (int group = 0; group < groups.getRangeCount(); group++) {
       part.addMapCounts(mapEnds[group] - getMapStart(group))
-          .addByteCounts(byteEnds[group] - getStart(byteEnds, group))
-          .addRowCounts(rowEnds[group] - getStart(rowEnds, group));
+          .addByteCounts(groups.getByteCount(group))
+          .addRowCounts(groups.getRowCount(group));
+    }
+    for (int index = 0; index < partitions.getRangeCount(); index++) {
+      part.addPartitionByteCounts(partitions.getByteCount(index))
+          .addPartitionRowCounts(partitions.getRowCount(index));
     }
   }
 
@@ -120,10 +143,11 @@ final class SliceData {
     ChunkCursor cursor = new ChunkCursor(source.chunks);
     boolean hasTakenAll = true;
     long pendingBytes = 0;
-    for (int group = 0; group < source.groupCount; group++) {
+    int width = source.getPartitionCount();
+    for (int group = 0; group < source.groups.getRangeCount(); group++) {
       int start = source.getMapStart(group);
       int end = source.mapEnds[group];
-      long groupBytes = source.byteEnds[group] - getStart(source.byteEnds, group);
+      long groupBytes = source.groups.getByteCount(group);
       int missingCount = 0;
       for (int index = start; index < end; index++) {
         missingCount += missingMaps.get(source.mapIndexes[index]) ? 1 : 0;
@@ -133,13 +157,14 @@ final class SliceData {
           missingMaps.clear(source.mapIndexes[index]);
         }
         pendingBytes += groupBytes;
-        rowCount += source.rowEnds[group] - getStart(source.rowEnds, group);
+        rowCount += source.groups.getRowCount(group);
         addMaps(source.mapIndexes, start, end);
         addGroup(byteCount + pendingBytes);
+        addPartitions(source, group * width, (group + 1) * width);
       } else {
         hasTakenAll &= missingCount == 0;
         cursor.takeBytes(pendingBytes, this::addChunk);
-        cursor.takeBytes(groupBytes, _ -> {});
+        cursor.skipBytes(groupBytes);
         pendingBytes = 0;
       }
     }
@@ -147,12 +172,62 @@ final class SliceData {
     return hasTakenAll;
   }
 
-  private int getMapStart(int group) {
-    return group == 0 ? 0 : mapEnds[group - 1];
+  /**
+   * Returns the partitions {@code [start, end)} of divided data, counted from its first partition,
+   * with the same groups.
+   */
+  SliceData selectPartitions(int start, int end, boolean isResultDivided) {
+    SliceData result = new SliceData();
+    result.reserveMaps(mapCount);
+    appendPartitions(
+        start,
+        end,
+        result,
+        group -> {
+          result.finishGroup(mapIndexes, getMapStart(group), mapEnds[group]);
+          if (isResultDivided) {
+            int offset = group * getPartitionCount();
+            result.addPartitions(this, offset + start, offset + end);
+          }
+        });
+    return result;
   }
 
-  private static long getStart(long[] ends, int group) {
-    return group == 0 ? 0 : ends[group - 1];
+  /** Returns the chunks and rows of one partition of divided data, without their groups. */
+  SliceData selectRows(int partition) {
+    SliceData result = new SliceData();
+    appendPartitions(partition, partition + 1, result, _ -> {});
+    return result;
+  }
+
+  private void appendPartitions(int start, int end, SliceData target, IntConsumer groupListener) {
+    ChunkCursor cursor = new ChunkCursor(chunks);
+    int width = getPartitionCount();
+    long position = 0;
+    for (int group = 0; group < groups.getRangeCount(); group++) {
+      int offset = group * width;
+      long startByte = partitions.getByteStart(offset + start);
+      cursor.skipBytes(startByte - position);
+      position = partitions.getByteStart(offset + end);
+      cursor.takeBytes(position - startByte, target::addChunk);
+      target.addRows(partitions.getRowStart(offset + end) - partitions.getRowStart(offset + start));
+      groupListener.accept(group);
+    }
+  }
+
+  private int getPartitionCount() {
+    return partitions.getRangeCount() / Math.max(1, groups.getRangeCount());
+  }
+
+  private void addPartitions(SliceData source, int start, int end) {
+    for (int index = start; index < end; index++) {
+      partitions.addRange(
+          source.partitions.getByteCount(index), source.partitions.getRowCount(index));
+    }
+  }
+
+  private int getMapStart(int group) {
+    return group == 0 ? 0 : mapEnds[group - 1];
   }
 
   private void reserveMaps(int count) {
@@ -168,14 +243,11 @@ final class SliceData {
   }
 
   private void addGroup(long byteEnd) {
-    if (groupCount == mapEnds.length) {
-      int capacity = 2 * groupCount + 2;
-      mapEnds = Arrays.copyOf(mapEnds, capacity);
-      byteEnds = Arrays.copyOf(byteEnds, capacity);
-      rowEnds = Arrays.copyOf(rowEnds, capacity);
+    int group = groups.getRangeCount();
+    if (group == mapEnds.length) {
+      mapEnds = Arrays.copyOf(mapEnds, 2 * group + 2);
     }
-    mapEnds[groupCount] = mapCount;
-    byteEnds[groupCount] = byteEnd;
-    rowEnds[groupCount++] = rowCount;
+    mapEnds[group] = mapCount;
+    groups.addEnd(byteEnd, rowCount);
   }
 }
