@@ -54,7 +54,7 @@ final class BuiltInOperators {
       case TOP_RANK ->
           new TopRankOperator(node.getTopRank(), inputTypes.getFirst(), context, output);
       case RANGE_INDEX ->
-          new RangeIndexOperator(node.getRangeIndex(), inputTypes.getFirst(), context, output);
+          RangeIndexOperator.create(node.getRangeIndex(), inputTypes.getFirst(), context, output);
       case HEAD -> new HeadOperator(node.getHead(), taskIndex, output);
       case UNION -> (_, batch) -> output.addBatch(batch);
 

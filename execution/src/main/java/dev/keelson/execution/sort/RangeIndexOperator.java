@@ -19,47 +19,44 @@ import org.jspecify.annotations.Nullable;
 
 /** Appends to each row the index of its key range. Rows with equal keys get the same index. */
 public final class RangeIndexOperator implements Operator {
-  private static final int SAMPLE_INPUT = 1;
-
-  private final int rangeCount;
-  private final int[] keyColumns;
-  private final SortOrder keyOrder;
   private final BatchConsumer output;
-  private final ExternalSorter sample;
+  private final RangeSample sample;
+  private final SortOrder keyOrder;
   private final SpillableBuffer earlyRows;
-  private final RowBatchBuilder boundaryBuilder;
 
   /** The first key of each range but the first, once the sample is complete. */
   private @Nullable RowBatch boundaries;
 
-  public RangeIndexOperator(
+  /** Creates the operator for {@code node}, with or without a window context. */
+  public static Operator create(
       RangeIndexNode node,
       List<DataType> inputTypes,
       OperatorContext context,
       BatchConsumer output) {
-    this.rangeCount = node.getRangeCount();
-    this.keyColumns = SortOrder.getColumnIndexes(node.getKeysList());
-    List<SortKey> sampleKeys = new ArrayList<>();
-    for (SortKey key : node.getKeysList()) {
-      sampleKeys.add(key.toBuilder().setColumnIndex(sampleKeys.size()).build());
-    }
-    List<DataType> keyTypes = Arrays.stream(keyColumns).mapToObj(inputTypes::get).toList();
-    this.keyOrder = new SortOrder(sampleKeys, keyTypes);
+    return node.hasWindowContext()
+        ? new WindowRangeOperator(node, inputTypes, context, output)
+        : new RangeIndexOperator(node, inputTypes, context, output);
+  }
+
+  RangeIndexOperator(
+      RangeIndexNode node,
+      List<DataType> inputTypes,
+      OperatorContext context,
+      BatchConsumer output) {
     this.output = output;
-    this.sample = new ExternalSorter("Range sample", keyTypes, keyOrder, context);
+    this.sample = new RangeSample(node, inputTypes, context);
+    this.keyOrder = sample.createKeyOrder(node.getKeysCount());
     this.earlyRows = new SpillableBuffer("Range input", inputTypes, context);
-    this.boundaryBuilder = RowBatchBuilder.forTypes(keyTypes, rangeCount);
   }
 
   @Override
   public void addBatch(int inputIndex, RowBatch batch) {
-    if (inputIndex == SAMPLE_INPUT) {
+    if (inputIndex == RangeSample.INPUT_INDEX) {
       sample.addBatch(batch);
     } else if (boundaries == null) {
       earlyRows.addBatch(batch);
     } else {
-      RowBatch keys = batch.selectColumns(keyColumns);
-      long[] rangeIndexes = keyOrder.findUpperBounds(boundaries, keys);
+      long[] rangeIndexes = keyOrder.findUpperBounds(boundaries, sample.selectKeys(batch));
       output.addBatch(
           RowBatches.appendColumns(batch, new LongColumn(rangeIndexes.length, rangeIndexes, null)));
     }
@@ -67,19 +64,9 @@ public final class RangeIndexOperator implements Operator {
 
   @Override
   public void finishInput(int inputIndex) {
-    if (inputIndex == SAMPLE_INPUT) {
-      sample.drainRows(this::chooseBoundaries);
-      sample.close();
-      boundaries = boundaryBuilder.build();
+    if (inputIndex == RangeSample.INPUT_INDEX) {
+      boundaries = sample.chooseBoundaries();
       earlyRows.drainBatches(batch -> addBatch(0, batch));
-    }
-  }
-
-  private void chooseBoundaries(SortedRows rows) {
-    int[] columnIndexes = IntStream.range(0, keyColumns.length).toArray();
-    for (long rangeIndex = 1; rangeIndex < rangeCount && rows.getRowCount() > 0; rangeIndex++) {
-      boundaryBuilder.appendBatch(
-          rows.readRange(columnIndexes, (int) (rangeIndex * rows.getRowCount() / rangeCount), 1));
     }
   }
 

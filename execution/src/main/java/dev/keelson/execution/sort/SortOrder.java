@@ -151,11 +151,17 @@ public final class SortOrder {
 
   /** Returns the index of the first row of {@code sorted}, from {@code start}, after the bound. */
   int findUpperBound(RowBatch sorted, int start, RowBatch bound, int boundRow) {
+    return findBound(sorted, start, bound, boundRow, true);
+  }
+
+  /** Like {@link #findUpperBound}, but stops at an equal row unless {@code skipsEqualRows}. */
+  int findBound(RowBatch sorted, int start, RowBatch bound, int boundRow, boolean skipsEqualRows) {
     int low = start;
     int high = sorted.getRowCount();
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (compareRows(sorted, middle, bound, boundRow) <= 0) {
+      int order = compareRows(sorted, middle, bound, boundRow);
+      if (order < 0 || (order == 0 && skipsEqualRows)) {
         low = middle + 1;
       } else {
         high = middle;

@@ -42,6 +42,7 @@ public final class Optimizer {
       SemiJoinPushdown.pushSemiJoins(plan, new JoinCardinality(statistics.get()));
       JoinOrdering.orderJoins(plan, new JoinCardinality(statistics.get()));
       LeftJoinBypass.bypassJoins(plan);
+      plan.listNodes().forEach(WindowDistances::annotateWindow);
       plan.listNodes().forEach(NestedLoopOperands::precomputeOperands);
       narrowPlan(plan);
       ColumnMasking.maskColumns(plan);

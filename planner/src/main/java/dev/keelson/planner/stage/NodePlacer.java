@@ -176,7 +176,8 @@ final class NodePlacer {
   /** Places an operator that needs all rows with equal {@code keyColumns} in one task. */
   private Optional<Placement> placeGrouped(LogicalNode node, List<Integer> keyColumns) {
     Optional<Placement> input = placeNode(node.getInput(0));
-    if (input.isPresent() && splitHotPartitions(node)) {
+    WindowSplitter windowSplitter = new WindowSplitter(this, plan, sizing);
+    if (input.isPresent() && windowSplitter.splitHotPartitions(node)) {
       return computePlacement(node);
     }
     if (input.isEmpty()
@@ -202,15 +203,12 @@ final class NodePlacer {
       node.setInput(0, RangePartitioning.addRangeExchange(indexed, rangeCount));
       return computePlacement(node);
     }
-    if (keyColumns.isEmpty()
-        && RankSplitting.canSplit(node)
-        && node.getOperator().getWindow().getOrderCount() > 0
-        && rowCount > sizing.getMinHotWindowRows()) {
-      node.replaceWith(splitRanks(node, originalInput));
+    if (keyColumns.isEmpty() && windowSplitter.splitOnlyPartition(node)) {
       return computePlacement(node);
     }
     Exchanges.distributeInput(node, keyColumns);
     placeLocalSteps(node.getInput(0).getInput(0), originalInput);
+    windowSplitter.addSample(node, originalInput);
     return Optional.empty();
   }
 
@@ -274,37 +272,6 @@ final class NodePlacer {
     }
     node.setInput(1, plan.createBroadcast(sample));
     return placeWithInput(node);
-  }
-
-  /** Rewrites a ranking window so that several tasks share each of its hot partitions. */
-  private boolean splitHotPartitions(LogicalNode node) {
-    LogicalNode input = node.getInput(0);
-    if (!RankSplitting.canSplit(node)
-        || !plan.hasLayout(input, ExchangeLayout.Kind.HASH)
-        || plan.isPartialRead(input)) {
-      return false;
-    }
-    List<Integer> hotPartitions = sizing.findHotWindowPartitions(plan.getPartitionRows(input));
-    if (hotPartitions.isEmpty()) {
-      return false;
-    }
-    ExchangeLayout.Builder layout =
-        plan.getLayout(input).toBuilder().addAllHotPartitions(hotPartitions);
-    LogicalNode coldRanks = node.copyNode();
-    coldRanks.setInput(0, plan.copyRead(input, layout.build()));
-    LogicalNode hotRows =
-        plan.copyRead(input, layout.setKind(ExchangeLayout.Kind.HOT).clearKeys().build());
-    node.replaceWith(
-        Nodes.createUnion(List.of(coldRanks, splitRanks(node, hotRows.setName(node.getName())))));
-    return true;
-  }
-
-  private LogicalNode splitRanks(LogicalNode window, LogicalNode input) {
-    return RankSplitting.splitWindow(
-        window.getOperator().getWindow(),
-        input,
-        estimateRows(input),
-        sizing.chooseWindowRangeCount(estimateRows(input), RowEstimator.estimateRowBytes(input)));
   }
 
   private int chooseRangeCount(LogicalNode input) {

@@ -84,7 +84,7 @@ final class PartitioningChooser {
         && sizing.isLongScanOnLargeCluster(placer.estimateRows(source))
         && !consumers.isShared(exchange)
         && (consumer.getOperator().hasTopRank()
-            || (consumer.getOperator().hasWindow() && !RankSplitting.canSplit(consumer)));
+            || (consumer.getOperator().hasWindow() && SplitWindow.analyzeWindow(consumer).isEmpty()));
   }
 
   private Optional<Preference> findPreference(LogicalNode node, HashKeys keys, int depth) {

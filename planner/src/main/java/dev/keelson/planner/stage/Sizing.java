@@ -39,6 +39,9 @@ final class Sizing {
   /** A reducer sends a request to each worker, which takes as long as processing these rows. */
   private static final double MIN_ROWS_PER_REQUEST = 4096;
 
+  /** Hashing this many rows for a sample takes less time than the shortest stage. */
+  private static final double MAX_EARLY_SAMPLE_ROWS_PER_SLOT = 2_000_000;
+
   private static final double MERGE_FACTOR = 4;
   private static final int TASKS_PER_SLOT = 2;
   private static final int SPLIT_TASKS_PER_SLOT = 6;
@@ -268,9 +271,15 @@ final class Sizing {
         : count;
   }
 
-  /** Splitting a window takes four more stages, so it needs far more rows than splitting a join. */
+  /** Splitting a window shuffles its rows again, so it needs more rows than splitting a join. */
   double getMinHotWindowRows() {
-    return 8.0 * options.getMinHotRowCount();
+    return 4.0 * options.getMinHotRowCount();
+  }
+
+  /** Returns whether to sample a window's input before it is known to have a hot partition. */
+  boolean isEarlySampleCheap(double rowCount) {
+    return rowCount > getMinHotWindowRows()
+        && rowCount <= MAX_EARLY_SAMPLE_ROWS_PER_SLOT * cluster.slotCount();
   }
 
   /** Returns the partitions with over {@code slotShares} times a slot's share of all rows. */
