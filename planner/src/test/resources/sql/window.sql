@@ -23,3 +23,5 @@ SELECT id, RANK() OVER (ORDER BY quantity) FROM orders;
 SELECT id, RANK() OVER (PARTITION BY is_urgent ORDER BY quantity DESC) FROM orders;
 SELECT is_urgent, SUM(n), COUNT(*) FROM (SELECT is_urgent, ROW_NUMBER() OVER (PARTITION BY is_urgent ORDER BY quantity) AS n FROM orders) t GROUP BY 1;
 SELECT id, status, order_time FROM (SELECT *, LAG(id) OVER (PARTITION BY customer_id ORDER BY id) AS previous FROM orders) t WHERE quantity = 2 AND previous > 9;
+SELECT o.id, t.n, LAG(o.price) OVER w, SUM(o.quantity) FILTER (WHERE o.is_urgent) OVER w FROM orders o LEFT JOIN (SELECT customer_id, COUNT(*) AS n FROM orders GROUP BY 1) t ON o.customer_id = t.customer_id AND t.n > o.quantity WINDOW w AS (PARTITION BY o.status ORDER BY o.id);
+SELECT o.id, RANK() OVER (PARTITION BY o.status ORDER BY t.n), t.customer_id FROM orders o LEFT JOIN (SELECT customer_id, COUNT(*) AS n FROM orders GROUP BY 1) t ON o.quantity = t.customer_id;

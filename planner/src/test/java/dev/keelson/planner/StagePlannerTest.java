@@ -370,6 +370,21 @@ class StagePlannerTest {
   }
 
   @Test
+  void shufflesWindowInputWithoutWaitingForLookupJoin() {
+    JobResult job =
+        runScript(
+            """
+            SELECT SUM(line_number + n) FROM (
+              SELECT n, ROW_NUMBER() OVER (PARTITION BY account ORDER BY id) AS line_number
+              FROM events LEFT JOIN (SELECT digit, COUNT(*) AS n FROM events GROUP BY digit) totals
+                ON events.digit = totals.digit)
+            """);
+
+    assertThat(findStage(job, KindCase.JOIN)).isEqualTo(findStage(job, KindCase.WINDOW));
+    assertThat(job.getRows()).containsExactly(List.of(900_000 + 600_000L * 60_000));
+  }
+
+  @Test
   void sortsLargeResultInSeveralTasks() {
     JobResult job = runScript("SELECT id FROM events ORDER BY digit DESC, id");
 

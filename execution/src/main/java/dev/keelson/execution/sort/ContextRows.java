@@ -1,19 +1,19 @@
 package dev.keelson.execution.sort;
 
-import dev.keelson.execution.aggregation.Accumulator;
-import dev.keelson.execution.aggregation.Accumulators;
-import java.util.ArrayList;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnBuilder;
 import dev.keelson.columnar.DataType;
-import dev.keelson.execution.hash.GroupTable;
-import java.util.List;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatchBuilder;
 import dev.keelson.columnar.RowBatches;
+import dev.keelson.execution.aggregation.Accumulator;
+import dev.keelson.execution.aggregation.Accumulators;
+import dev.keelson.execution.hash.GroupTable;
 import dev.keelson.protocol.plan.WindowContext;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Emits the rows of a {@link WindowContext} for the sorted input of one task. */
 final class ContextRows {
@@ -60,7 +60,8 @@ final class ContextRows {
         continue;
       }
       if (partitionEdges[boundary] != summaryEdge) {
-        accumulators = window.getSummariesList().stream().map(Accumulators::createAccumulator).toList();
+        accumulators =
+            window.getSummariesList().stream().map(Accumulators::createAccumulator).toList();
         accumulators.forEach(accumulator -> accumulator.ensureCapacity(1));
         summaryEdge = partitionEdges[boundary];
         summaryBoundary = summaryEdge;
@@ -81,12 +82,15 @@ final class ContextRows {
       int count = Math.min(groupIndexes.length, end - offset);
       for (int index = 0; index < accumulators.size(); index++) {
         int[] argumentColumn = {window.getSummaries(index).getArgumentColumns(0)};
-        accumulators.get(index).addRows(groupIndexes, rows.readRange(argumentColumn, offset, count));
+        accumulators
+            .get(index)
+            .addRows(groupIndexes, rows.readRange(argumentColumn, offset, count));
       }
     }
   }
 
-  private void appendRows(RowBatch copies, List<Accumulator> accumulators, int side, int rangeIndex) {
+  private void appendRows(
+      RowBatch copies, List<Accumulator> accumulators, int side, int rangeIndex) {
     int count = copies.getRowCount();
     List<Column> columns = new ArrayList<>(copies.getColumns());
     for (int index = 0; index < accumulators.size(); index++) {

@@ -4,17 +4,12 @@ import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
-import dev.keelson.columnar.RowBatchBuilder;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.memory.SpillableBuffer;
 import dev.keelson.protocol.plan.RangeIndexNode;
-import dev.keelson.protocol.plan.SortKey;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Appends to each row the index of its key range. Rows with equal keys get the same index. */

@@ -1,19 +1,19 @@
 package dev.keelson.execution.sort;
 
-import java.util.ArrayList;
 import dev.keelson.columnar.BatchConsumer;
-import java.util.BitSet;
-import dev.keelson.execution.ColumnIndexes;
 import dev.keelson.columnar.DataType;
-import dev.keelson.execution.hash.GroupTable;
-import java.util.List;
-import dev.keelson.execution.OperatorContext;
-import dev.keelson.protocol.plan.RangeIndexNode;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatchBuilder;
 import dev.keelson.columnar.RowHasher;
-import dev.keelson.protocol.plan.SortKey;
+import dev.keelson.execution.ColumnIndexes;
+import dev.keelson.execution.OperatorContext;
+import dev.keelson.execution.hash.GroupTable;
+import dev.keelson.protocol.plan.RangeIndexNode;
 import dev.keelson.protocol.plan.SampleFilter;
+import dev.keelson.protocol.plan.SortKey;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 
 /** Chooses the boundaries of a {@link RangeIndexNode}'s ranges from a sample of their keys. */
 final class RangeSample implements BatchConsumer, AutoCloseable {

@@ -1,17 +1,17 @@
 package dev.keelson.execution.sort;
 
-import java.util.Arrays;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.DataType;
-import dev.keelson.execution.hash.GroupTable;
-import java.util.List;
 import dev.keelson.columnar.LongColumn;
-import dev.keelson.execution.Operator;
-import dev.keelson.execution.OperatorContext;
-import dev.keelson.protocol.plan.RangeIndexNode;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
+import dev.keelson.execution.Operator;
+import dev.keelson.execution.OperatorContext;
+import dev.keelson.execution.hash.GroupTable;
+import dev.keelson.protocol.plan.RangeIndexNode;
 import dev.keelson.protocol.plan.WindowContext;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * Divides the rows of a window into key ranges, and adds the rows of a {@link WindowContext}, with
@@ -66,7 +66,8 @@ final class WindowRangeOperator implements Operator {
     SortOrder partitionOrder =
         sample.createKeyOrder(node.getWindowContext().getPartitionKeyCount());
     int rowCount = rows.getRowCount();
-    var rangeStarts = new BoundarySearch(sample.createKeyOrder(node.getKeysCount()), false, rowCount);
+    var rangeStarts =
+        new BoundarySearch(sample.createKeyOrder(node.getKeysCount()), false, rowCount);
     var partitionStarts = new BoundarySearch(partitionOrder, false, rowCount);
     var partitionEnds = new BoundarySearch(partitionOrder, true, rowCount);
     int[] allColumns = GroupTable.createSequence(0, types.size());
@@ -93,8 +94,10 @@ final class WindowRangeOperator implements Operator {
       offset += count;
     }
     ContextRows contextRows = new ContextRows(node.getWindowContext(), types, rows, output);
-    contextRows.emitSide(ContextRows.PRECEDING_SIDE, rangeStarts.rowIndexes, partitionStarts.rowIndexes);
-    contextRows.emitSide(ContextRows.FOLLOWING_SIDE, rangeStarts.rowIndexes, partitionEnds.rowIndexes);
+    contextRows.emitSide(
+        ContextRows.PRECEDING_SIDE, rangeStarts.rowIndexes, partitionStarts.rowIndexes);
+    contextRows.emitSide(
+        ContextRows.FOLLOWING_SIDE, rangeStarts.rowIndexes, partitionEnds.rowIndexes);
   }
 
   @Override

@@ -42,6 +42,7 @@ public final class Optimizer {
       SemiJoinPushdown.pushSemiJoins(plan, new JoinCardinality(statistics.get()));
       JoinOrdering.orderJoins(plan, new JoinCardinality(statistics.get()));
       LeftJoinBypass.bypassJoins(plan);
+      WindowPushdown.pushWindows(plan, new JoinCardinality(statistics.get()));
       plan.listNodes().forEach(WindowDistances::annotateWindow);
       plan.listNodes().forEach(NestedLoopOperands::precomputeOperands);
       narrowPlan(plan);

@@ -1,18 +1,19 @@
 package dev.keelson.planner.optimizer;
 
-import dev.keelson.spi.function.BuiltInScalar;
 import dev.keelson.planner.expression.Coercions;
 import dev.keelson.planner.logical.Expressions;
-import dev.keelson.spi.function.BuiltInAggregate;
-import dev.keelson.protocol.plan.Expression;
 import dev.keelson.planner.logical.LogicalNode;
-import java.util.OptionalLong;
+import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.WindowCall;
+import dev.keelson.spi.function.BuiltInAggregate;
+import dev.keelson.spi.function.BuiltInScalar;
+import java.util.OptionalLong;
 
 /**
- * Records the constant distances of LAG and LEAD, which are columns of the window's input. The stage
- * planner needs them after an exchange has separated the window from the projection of those columns.
+ * Records the constant distances of LAG and LEAD, which are columns of the window's input. The
+ * stage planner needs them after an exchange has separated the window from the projection of those
+ * columns.
  */
 final class WindowDistances {
   private WindowDistances() {}

@@ -84,7 +84,8 @@ final class PartitioningChooser {
         && sizing.isLongScanOnLargeCluster(placer.estimateRows(source))
         && !consumers.isShared(exchange)
         && (consumer.getOperator().hasTopRank()
-            || (consumer.getOperator().hasWindow() && SplitWindow.analyzeWindow(consumer).isEmpty()));
+            || (consumer.getOperator().hasWindow()
+                && SplitWindow.analyzeWindow(consumer).isEmpty()));
   }
 
   private Optional<Preference> findPreference(LogicalNode node, HashKeys keys, int depth) {

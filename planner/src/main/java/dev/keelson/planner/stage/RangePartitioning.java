@@ -1,6 +1,5 @@
 package dev.keelson.planner.stage;
 
-import java.util.Collections;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
@@ -10,6 +9,7 @@ import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.RangeIndexNode;
 import dev.keelson.protocol.plan.SortKey;
 import dev.keelson.spi.function.BuiltInScalar;
+import java.util.Collections;
 import java.util.List;
 
 /** Divides rows into ranges of a sort order, with boundaries from a sample. */
@@ -72,8 +72,8 @@ final class RangePartitioning {
             hash,
             Expressions.createLiteral(sampleInterval, Expressions.BIGINT));
     return input.addProject(
-            List.of(Expressions.compareWithInteger(BuiltInScalar.EQUAL, remainder, 0)),
-            keys.stream().map(key -> input.getColumn(key.getColumnIndex())).toList());
+        List.of(Expressions.compareWithInteger(BuiltInScalar.EQUAL, remainder, 0)),
+        keys.stream().map(key -> input.getColumn(key.getColumnIndex())).toList());
   }
 
   /** Returns an exchange that takes each row's partition from the last column, and drops it. */

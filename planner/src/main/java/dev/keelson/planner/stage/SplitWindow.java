@@ -1,23 +1,23 @@
 package dev.keelson.planner.stage;
 
-import dev.keelson.protocol.plan.AggregateCall;
-import java.util.ArrayList;
-import dev.keelson.spi.function.BuiltInAggregate;
-import dev.keelson.spi.function.BuiltInScalar;
 import dev.keelson.columnar.DataType;
-import dev.keelson.protocol.plan.Expression;
 import dev.keelson.planner.logical.Expressions;
-import dev.keelson.protocol.plan.FrameBound;
-import java.util.List;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
-import java.util.Optional;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.AggregateCall;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.FrameBound;
 import dev.keelson.protocol.plan.RangeIndexNode;
 import dev.keelson.protocol.plan.SortKey;
-import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.TypeDescriptor;
-import dev.keelson.protocol.plan.WindowNode;
 import dev.keelson.protocol.plan.WindowContext;
+import dev.keelson.protocol.plan.WindowNode;
+import dev.keelson.spi.function.BuiltInAggregate;
+import dev.keelson.spi.function.BuiltInScalar;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * Computes a window over partitions that are too large for one task. The rows are divided into
@@ -86,7 +86,8 @@ final class SplitWindow {
       WindowCallReach reach = reaches.get(index);
       context
           .setPrecedingRowCount(Math.max(context.getPrecedingRowCount(), reach.precedingRowCount()))
-          .setFollowingRowCount(Math.max(context.getFollowingRowCount(), reach.followingRowCount()));
+          .setFollowingRowCount(
+              Math.max(context.getFollowingRowCount(), reach.followingRowCount()));
       AggregateCall function = widenSum(window.getCalls(index).getFunction());
       if (reach.kind() == WindowCallReach.Kind.SUMMARY) {
         function = addSummaryColumn(function, columns);
@@ -97,9 +98,11 @@ final class SplitWindow {
     if (hasRanks()) {
       context.addSummaries(
           addSummaryColumn(
-              Nodes.createAggregateCall(BuiltInAggregate.COUNT, Expressions.BIGINT, List.of()), columns));
+              Nodes.createAggregateCall(BuiltInAggregate.COUNT, Expressions.BIGINT, List.of()),
+              columns));
     }
-    LogicalNode indexed = RangePartitioning.addRangeIndex(input.addProject(columns), sample, ranges);
+    LogicalNode indexed =
+        RangePartitioning.addRangeIndex(input.addProject(columns), sample, ranges);
     return computeRanges(indexed, ranges.getRangeCount(), rangeWindow, input.getColumns());
   }
 
@@ -123,8 +126,11 @@ final class SplitWindow {
       Expression argument = columns.get(function.getArgumentColumns(0));
       value =
           name == BuiltInAggregate.COUNT
-              ? createCall(BuiltInScalar.CASE,
-                  Expressions.createCall(BuiltInScalar.IS_NULL, Expressions.BOOLEAN, argument), ZERO, ONE)
+              ? createCall(
+                  BuiltInScalar.CASE,
+                  Expressions.createCall(BuiltInScalar.IS_NULL, Expressions.BOOLEAN, argument),
+                  ZERO,
+                  ONE)
               : Expressions.createCast(argument, type);
     }
     columns.add(value);
@@ -134,9 +140,14 @@ final class SplitWindow {
         List.of(Expressions.createColumn(columns.size() - 1, type)));
   }
 
-  /** The last columns of {@code indexed} are any row count for the ranks, the side and the range. */
+  /**
+   * The last columns of {@code indexed} are any row count for the ranks, the side and the range.
+   */
   private LogicalNode computeRanges(
-      LogicalNode indexed, int rangeCount, WindowNode.Builder rangeWindow, List<Expression> outputs) {
+      LogicalNode indexed,
+      int rangeCount,
+      WindowNode.Builder rangeWindow,
+      List<Expression> outputs) {
     List<Expression> columns = indexed.getColumns();
     Expression side = columns.get(columns.size() - 2);
     rangeWindow.addPartitionColumns(columns.size() - 1);
@@ -145,21 +156,29 @@ final class SplitWindow {
       columns.set(rowCount.getColumnIndex(), countOmittedRows(rowCount, side));
       rangeWindow
           .addCallsBuilder()
-          .setFunction(Nodes.createAggregateCall(BuiltInAggregate.SUM, Expressions.BIGINT, List.of(rowCount)))
+          .setFunction(
+              Nodes.createAggregateCall(
+                  BuiltInAggregate.SUM, Expressions.BIGINT, List.of(rowCount)))
           .setFrameEnd(FrameBound.newBuilder().setKind(FrameBound.Kind.UNBOUNDED_FOLLOWING));
     }
     // The exchange does not store its partition column, so the range index is passed twice.
     columns.add(columns.getLast());
     LogicalNode results =
         Nodes.createWindow(
-            RangePartitioning.addRangeExchange(indexed.addProject(columns), rangeCount), rangeWindow);
+            RangePartitioning.addRangeExchange(indexed.addProject(columns), rangeCount),
+            rangeWindow);
     for (int index = 0; index < reaches.size(); index++) {
       Expression result = results.getColumn(indexed.getColumnCount() + index);
       if (reaches.get(index).kind() == WindowCallReach.Kind.RANK) {
         Expression omittedRowCount = results.getColumns().getLast();
-        result = createCall(BuiltInScalar.ADD, result, createCall(BuiltInScalar.COALESCE, omittedRowCount, ZERO));
+        result =
+            createCall(
+                BuiltInScalar.ADD,
+                result,
+                createCall(BuiltInScalar.COALESCE, omittedRowCount, ZERO));
       }
-      outputs.add(Expressions.createCast(result, window.getCalls(index).getFunction().getResultType()));
+      outputs.add(
+          Expressions.createCast(result, window.getCalls(index).getFunction().getResultType()));
     }
     return results.addProject(
         List.of(Expressions.compareWithInteger(BuiltInScalar.EQUAL, side, 0)), outputs);

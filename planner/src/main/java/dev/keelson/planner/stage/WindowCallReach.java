@@ -1,15 +1,15 @@
 package dev.keelson.planner.stage;
 
-import dev.keelson.protocol.plan.AggregateCall;
-import dev.keelson.spi.function.BuiltInAggregate;
-import dev.keelson.planner.expression.Coercions;
 import dev.keelson.columnar.DataType;
-import dev.keelson.protocol.plan.FrameBound;
-import java.util.Optional;
-import dev.keelson.protocol.TypeCodec;
 import dev.keelson.columnar.TypeKind;
+import dev.keelson.planner.expression.Coercions;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.AggregateCall;
+import dev.keelson.protocol.plan.FrameBound;
 import dev.keelson.protocol.plan.WindowCall;
 import dev.keelson.protocol.plan.WindowNode;
+import dev.keelson.spi.function.BuiltInAggregate;
+import java.util.Optional;
 
 /**
  * The rows beyond its own range that a window call reads when its partition is divided.
@@ -17,7 +17,8 @@ import dev.keelson.protocol.plan.WindowNode;
  * @param precedingRowCount how many context rows it needs before the range
  * @param needsAllPeers whether a boundary must not divide the rows that tie in the window's order
  */
-record WindowCallReach(Kind kind, int precedingRowCount, int followingRowCount, boolean needsAllPeers) {
+record WindowCallReach(
+    Kind kind, int precedingRowCount, int followingRowCount, boolean needsAllPeers) {
   enum Kind {
     /** Reads the count of the preceding rows. */
     RANK,
@@ -98,7 +99,8 @@ record WindowCallReach(Kind kind, int precedingRowCount, int followingRowCount, 
     long maxDistance = Math.max(0, Math.max(startDistance, endDistance));
     return minDistance < -MAX_CONTEXT_ROW_COUNT || maxDistance > MAX_CONTEXT_ROW_COUNT
         ? Optional.empty()
-        : Optional.of(new WindowCallReach(Kind.NEIGHBORS, (int) -minDistance, (int) maxDistance, false));
+        : Optional.of(
+            new WindowCallReach(Kind.NEIGHBORS, (int) -minDistance, (int) maxDistance, false));
   }
 
   private static Optional<WindowCallReach> findSummaryReach(WindowNode window, WindowCall call) {

@@ -1,12 +1,12 @@
 package dev.keelson.planner.stage;
 
-import dev.keelson.protocol.planner.ExchangeLayout;
-import java.util.List;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
-import java.util.Optional;
-import dev.keelson.protocol.plan.RangeIndexNode;
 import dev.keelson.planner.logical.RowEstimator;
+import dev.keelson.protocol.plan.RangeIndexNode;
+import dev.keelson.protocol.planner.ExchangeLayout;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * Decides which partitions of a window several tasks share; see {@link SplitWindow}.
@@ -36,7 +36,9 @@ record WindowSplitter(NodePlacer placer, RemainingPlan plan, Sizing sizing) {
     return sample;
   }
 
-  /** Returns whether it rewrote {@code node}, whose input is placed, to split its hot partitions. */
+  /**
+   * Returns whether it rewrote {@code node}, whose input is placed, to split its hot partitions.
+   */
   boolean splitHotPartitions(LogicalNode node) {
     Optional<SplitWindow> window = SplitWindow.analyzeWindow(node);
     Optional<LogicalNode> sample = removeSample(node);
@@ -69,7 +71,10 @@ record WindowSplitter(NodePlacer placer, RemainingPlan plan, Sizing sizing) {
     LogicalNode hotWindow =
         sample
             .filter(plan::isMeasured)
-            .filter(rows -> RangePartitioning.isSampleUsable(plan.getLeafRowCount(rows), hotFraction, ranges.getRangeCount()))
+            .filter(
+                rows ->
+                    RangePartitioning.isSampleUsable(
+                        plan.getLeafRowCount(rows), hotFraction, ranges.getRangeCount()))
             .map(rows -> window.get().createPlan(hotRows, rows, ranges))
             .orElseGet(() -> sampleAndSplit(window.get(), hotRows));
     node.replaceWith(Nodes.createUnion(List.of(coldWindow, hotWindow)));
