@@ -9,6 +9,7 @@ import java.util.zip.CRC32C;
  * <pre>
  * block   = payloadLength:int32 payload crc32c(payload):int32
  * payload = rowCount:varint columnCount:varint columnHeader:byte* [bitCount:varint rows] column*
+ *           (columnIndex:varint referenceIndex:varint factor:varint column)*
  * column  = values | valueCount:varint [rowIndexes values] | [entryCount:varint strings] field+
  * values  = [nullBitmap] (integers | highWords lowWords | strings | entryCount:varint strings indexes)
  * rows    = the first 64 bits of every row, then the next 64, ..., then the bit-packed remainders
@@ -21,7 +22,7 @@ import java.util.zip.CRC32C;
  *
  * <p>Only {@link PackedBlockEncoder} writes the second and third form of a column. The second is
  * for a column that is mostly NULL. In the third, each field is the header of a {@link
- * PackedField}, whose codes are the next bits of each of the packed {@code rows}.
+ * PackedField}, whose codes are the next bits of each of the packed {@code rows}. It may also end a block with {@link ColumnPrediction}s, which count as columns and have their own column headers. The column of a prediction has the remainders of its outliers.
  */
 public final class BatchCodec {
   /** The size of a block's length and checksum. */
@@ -34,7 +35,8 @@ public final class BatchCodec {
   static final int INT128_ENCODING = 1;
   static final int PLAIN_BYTES_ENCODING = 2;
   static final int DICTIONARY_ENCODING = 3;
-  static final int ENCODING_MASK = 0x1F;
+  static final int ENCODING_MASK = 0x0F;
+  static final int IS_PREDICTION = 0x10;
   static final int IS_SPARSE = 0x20;
   static final int IS_INLINE = 0x40;
   static final int HAS_NULLS = 0x80;

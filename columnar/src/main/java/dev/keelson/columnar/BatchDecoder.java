@@ -121,9 +121,13 @@ public final class BatchDecoder {
   }
 
   private void readColumns(ByteReader input, int rowCount) {
-    int columnCount = input.readCount(input.getRemainingBytes());
-    int headersStart = input.skipBytes(columnCount);
+    int headerCount = input.readCount(input.getRemainingBytes());
+    int headersStart = input.skipBytes(headerCount);
     byte[] bytes = input.getArray();
+    int columnCount = headerCount;
+    while (columnCount > 0 && (bytes[headersStart + columnCount - 1] & BatchCodec.IS_PREDICTION) != 0) {
+      columnCount--;
+    }
     if (builder == null) {
       List<ColumnLayout> layouts = new ArrayList<>();
       for (int index = 0; index < columnCount; index++) {
@@ -150,7 +154,30 @@ public final class BatchDecoder {
       readColumn(
           input, bytes[headersStart + index] & 0xFF, rowCount, builder.getColumnBuilder(index));
     }
+    for (int index = columnCount; index < headerCount; index++) {
+      restorePredictedColumn(input, bytes[headersStart + index] & 0xFF, headersStart, rowCount, builder);
+    }
     builder.finishRows(rowCount);
+  }
+
+  /** Reads a prediction, and applies it to the last {@code count} rows of its column. */
+  private void restorePredictedColumn(
+      ByteReader input, int header, int headersStart, int count, RowBatchBuilder rows) {
+    ColumnPrediction prediction = ColumnPrediction.readHeader(input, rows.getColumnCount());
+    if (getLayout(header) != ColumnLayout.LONG
+        || !(rows.getColumnBuilder(prediction.columnIndex()) instanceof LongColumnBuilder column)
+        || !(rows.getColumnBuilder(prediction.referenceIndex()) instanceof LongColumnBuilder reference)) {
+      throw createCorruptionError(prediction + " needs columns of 64-bit values");
+    }
+    int start = column.rowCount - count;
+    int nullFlags = BatchCodec.HAS_NULLS | BatchCodec.IS_SPARSE;
+    boolean hasNulls = (input.getArray()[headersStart + prediction.columnIndex()] & nullFlags) != 0;
+    prediction.restoreValues(
+        column.values, hasNulls ? column.getWritableNulls() : null, reference.values, start, start + count);
+    PackedColumn.Sparse outliers = readSparseValues(input, header, count);
+    for (int index = 0; outliers != null && index < outliers.rowIndexes().length; index++) {
+      column.values[start + outliers.rowIndexes()[index]] += ((LongColumn) outliers.values()).getLong(index);
+    }
   }
 
   private void readPackedRows(ByteReader input, int offset, int count) {
@@ -234,10 +261,19 @@ public final class BatchDecoder {
   }
 
   private void readSparseColumn(ByteReader input, int header, int count, ColumnBuilder target) {
+    PackedColumn.Sparse sparse = readSparseValues(input, header, count);
+    if (sparse == null) {
+      target.appendNulls(count);
+    } else {
+      sparse.appendTo(target, count);
+    }
+  }
+
+  /** Returns null if all {@code count} rows are NULL. */
+  private PackedColumn.@Nullable Sparse readSparseValues(ByteReader input, int header, int count) {
     int valueCount = input.readCount(count);
     if (valueCount == 0) {
-      target.appendNulls(count);
-      return;
+      return null;
     }
     readIntegers(input, false, valueCount);
     int[] rowIndexes = new int[valueCount];
@@ -248,10 +284,10 @@ public final class BatchDecoder {
       }
       rowIndexes[index] = (int) integers[index];
     }
-    ColumnBuilder values = ColumnBuilder.create(target.getLayout(), 0);
+    ColumnBuilder values = ColumnBuilder.create(getLayout(header), 0);
     values.reserveCapacity(valueCount);
     readValues(input, header, valueCount, values);
-    new PackedColumn.Sparse(values.build(), rowIndexes).appendTo(target, count);
+    return new PackedColumn.Sparse(values.build(), rowIndexes);
   }
 
   private void readValues(ByteReader input, int header, int count, ColumnBuilder target) {

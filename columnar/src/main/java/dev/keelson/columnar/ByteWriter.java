@@ -75,6 +75,10 @@ public final class ByteWriter {
     size = position + 1;
   }
 
+  void writeSignedVarint(long value) {
+    writeVarint((value << 1) ^ (value >> 63));
+  }
+
   public void writeBytes(byte[] source, int offset, int length) {
     System.arraycopy(source, offset, reserve(length), size, length);
     size += length;

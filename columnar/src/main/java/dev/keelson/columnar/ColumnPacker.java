@@ -29,7 +29,11 @@ final class ColumnPacker {
     private int[] rowIndexes = {};
     private long[] values = {};
 
-    void reserveRows(int rowCount) {
+    int[] getRowIndexes() {
+ return rowIndexes;
+}
+
+void reserveRows(int rowCount) {
       if (Math.min(rowIndexes.length, values.length) < rowCount) {
         releaseArrays();
         rowIndexes = ArrayPool.INTS.acquireArray(rowCount);

@@ -90,7 +90,7 @@ final class IntegerCodec {
 
   static void writeHeader(long base, IntegerUnit unit, int width, ByteWriter output) {
     output.writeByte(unit.getCode() << WIDTH_BITS | Math.min(width, FULL_WIDTH));
-    output.writeVarint((base << 1) ^ (base >> 63));
+    output.writeSignedVarint(base);
   }
 
   static IntegerUnit decodeUnit(int header) {

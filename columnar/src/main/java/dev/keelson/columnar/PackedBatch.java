@@ -31,6 +31,15 @@ public final class PackedBatch {
     return columns.length;
   }
 
+  /** Returns the number of columns before the first {@link PackedColumn.Outliers}. */
+  int getValueColumnCount() {
+    int count = columns.length;
+    while (count > 0 && columns[count - 1] instanceof PackedColumn.Outliers) {
+      count--;
+    }
+    return count;
+  }
+
   int getRowBitCount() {
     return getBitOffset(columns.length);
   }

@@ -23,25 +23,29 @@ public final class PackedBlockEncoder {
     long byteCount = 0;
     PackedBatch rows = run.getRows();
     int columnCount = rows.getColumnCount();
-    boolean hasPartitionColumn = endPartition - startPartition > 1;
+    int valueColumnCount = rows.getValueColumnCount();
+boolean hasPartitionColumn = endPartition - startPartition > 1;
     int endRow = run.getStartRow(endPartition);
     for (int row = run.getStartRow(startPartition); row < endRow; ) {
       int count = run.countBatchRows(row, endRow);
       output.setSize(0);
-      int headersStart =
+      int headerPosition =
           BatchEncoder.startBlock(count, columnCount + (hasPartitionColumn ? 1 : 0), output);
       if (hasInlineColumn(rows)) {
         output.writeVarint(run.getRowBitCount());
         rows.getRows().writeRows(row, count, run.getRowBitCount(), output);
       }
-      for (int index = 0; index < columnCount; index++) {
+      for (int index = 0; index < valueColumnCount; index++) {
         int header = writeColumn(rows.getColumn(index), row, count);
-        output.getArray()[headersStart + index] = (byte) header;
+        output.getArray()[headerPosition++] = (byte) header;
       }
       if (hasPartitionColumn) {
         writePartitionColumn(run, startPartition, endPartition, row, count);
-        output.getArray()[headersStart + columnCount] = BatchCodec.LONG_ENCODING;
-      }
+        output.getArray()[headerPosition++] = BatchCodec.LONG_ENCODING; }
+for (int index = valueColumnCount; index < columnCount; index++) {
+        int header = writeColumn(rows.getColumn(index), row, count);
+        output.getArray()[headerPosition++] = (byte) header;
+}
       BatchEncoder.finishBlock(0, output);
       consumer.addBlock(output.getArray(), output.getSize());
       byteCount += output.getSize();
@@ -70,6 +74,10 @@ public final class PackedBlockEncoder {
       case PackedColumn.Dense dense -> encoder.writeColumn(dense.values(), offset, count, output);
       case PackedColumn.Sparse sparse ->
           BatchCodec.IS_SPARSE | writeSparseColumn(sparse, offset, count);
+case PackedColumn.Outliers outliers -> {
+ outliers.prediction().writeHeader(output);
+ yield BatchCodec.IS_PREDICTION | writeColumn(outliers.remainders(), offset, count);
+}
     };
   }
 

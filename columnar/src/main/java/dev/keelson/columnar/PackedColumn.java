@@ -91,6 +91,19 @@ sealed interface PackedColumn {
     }
   }
 
+  /** Follows the columns of a batch, one of which has the residuals of {@code prediction}. */
+  record Outliers(ColumnPrediction prediction, Sparse remainders) implements PackedColumn {
+    @Override
+    public long getRetainedBytes() {
+      return remainders.getRetainedBytes();
+    }
+
+    @Override
+    public Column unpackColumn(RowWords rows, int bitOffset, int rowCount, ArrayArena arena) {
+      throw new IllegalStateException("Only BatchDecoder restores predicted columns");
+    }
+  }
+
   /** A column whose values are kept beside the rows. */
   sealed interface Separate extends PackedColumn {
     Column values();

@@ -12,11 +12,19 @@ public final class RowPacker {
   /** The bits per row that NULLs may waste in blocks, where a bitmap would take one. */
   private static final int MAX_WASTED_BLOCK_BITS = 3;
 
+  /** A run keeps the previous run's predictions until those have been used for this many rows. */
+  private static final int PREDICTION_REVIEW_ROW_COUNT = 256 << 10;
+
   private final ColumnPacker.Scratch scratch = new ColumnPacker.Scratch();
   private final ColumnPacker[] packers;
   private final int unpackedRowBytes;
+  private final boolean predictsColumns;
+  private List<ResidualEncoder> residualEncoders = List.of();
+  private long rowCountSinceReview = PREDICTION_REVIEW_ROW_COUNT;
+  private boolean isRunEmpty = true;
 
-  private RowPacker(List<ColumnLayout> layouts, int maxWastedBitsPerRow) {
+  private RowPacker(List<ColumnLayout> layouts, int maxWastedBitsPerRow, boolean predictsColumns) {
+ this.predictsColumns = predictsColumns;
     unpackedRowBytes =
         Long.BYTES * (layouts.size() + Collections.frequency(layouts, ColumnLayout.INT128));
     packers = new ColumnPacker[layouts.size()];
@@ -25,14 +33,14 @@ public final class RowPacker {
     }
   }
 
-  /** Creates a packer for rows that are encoded, which keeps columns with many NULLs unpacked. */
+  /** Creates a packer for rows that only {@link PackedBlockEncoder} reads. It keeps columns with many NULLs unpacked, and applies {@link ColumnPrediction}s. */
   public static RowPacker forBlocks(List<ColumnLayout> layouts) {
-    return new RowPacker(layouts, MAX_WASTED_BLOCK_BITS);
+    return new RowPacker(layouts, MAX_WASTED_BLOCK_BITS, true);
   }
 
   /** Creates a packer for rows that stay in memory. */
   public static RowPacker forMemory(List<DataType> types) {
-    return new RowPacker(types.stream().map(DataType::getLayout).toList(), 2 * Long.SIZE);
+    return new RowPacker(types.stream().map(DataType::getLayout).toList(), 2 * Long.SIZE, false);
   }
 
   /** Returns the size of a row in columns, without the bytes of its strings. */
@@ -47,13 +55,38 @@ public final class RowPacker {
   public PackedBatch packBatch(RowBatch batch) {
     scratch.reserveRows(batch.getRowCount());
     RowWords rows = new RowWords(batch.getRowCount());
-    PackedColumn[] columns = new PackedColumn[packers.length];
+    reviewPredictions(batch);
+    PackedColumn[] columns = new PackedColumn[packers.length + residualEncoders.size()];
     int bitOffset = 0;
-    for (int index = 0; index < columns.length; index++) {
-      columns[index] = packers[index].addColumn(batch.getColumn(index), rows, bitOffset);
+    int encoderIndex = 0;
+    for (int index = 0; index < packers.length; index++) {
+      if (encoderIndex < residualEncoders.size()
+          && residualEncoders.get(encoderIndex).getPrediction().columnIndex() == index) {
+        long[] residuals = ArrayPool.LONGS.acquireArray(batch.getRowCount());
+        ResidualEncoder.Result result =
+            residualEncoders.get(encoderIndex).encodeColumn(batch, residuals, scratch.getRowIndexes());
+        columns[index] = packers[index].addColumn(result.residuals(), rows, bitOffset);
+        columns[packers.length + encoderIndex++] = result.outliers();
+        ArrayPool.LONGS.releaseArray(residuals);
+      } else {
+        columns[index] = packers[index].addColumn(batch.getColumn(index), rows, bitOffset);
+      }
       bitOffset += columns[index].getBitCount();
     }
     return new PackedBatch(batch.getRowCount(), rows, columns);
+  }
+
+  /** Invariant: all batches of a run have the same predictions. */
+  private void reviewPredictions(RowBatch batch) {
+    if (predictsColumns
+        && isRunEmpty
+        && rowCountSinceReview >= PREDICTION_REVIEW_ROW_COUNT
+        && batch.getRowCount() >= PredictionChooser.MIN_BATCH_ROW_COUNT) {
+      residualEncoders = PredictionChooser.chooseEncoders(batch, packers.length);
+      rowCountSinceReview = 0;
+    }
+    isRunEmpty = false;
+    rowCountSinceReview += batch.getRowCount();
   }
 
   /** Replaces each of the run's {@code batches} whose layout differs from that of the last. */
@@ -66,6 +99,7 @@ public final class RowPacker {
 
   /** Starts a run, whose layout need not suit the earlier batches. */
   public void startRun() {
+ isRunEmpty = true;
     scratch.releaseArrays();
     for (ColumnPacker packer : packers) {
       packer.startRun();
@@ -88,14 +122,15 @@ public final class RowPacker {
           right instanceof PackedColumn.Inline other && inline.fields().equals(other.fields());
       case PackedColumn.Dense _ -> right instanceof PackedColumn.Dense;
       case PackedColumn.Sparse _ -> right instanceof PackedColumn.Sparse;
+ case PackedColumn.Outliers _ -> true;
     };
   }
 
   private PackedBatch repackBatch(PackedBatch batch, PackedBatch last, ArrayArena arena) {
     int rowCount = batch.getRowCount();
     RowWords rows = new RowWords(rowCount);
-    PackedColumn[] columns = new PackedColumn[packers.length];
-    int sourceOffset = 0;
+    PackedColumn[] columns = new PackedColumn[batch.getColumnCount()];
+ int sourceOffset = 0;
     int targetOffset = 0;
     for (int index = 0; index < columns.length; index++) {
       PackedColumn source = batch.getColumn(index);

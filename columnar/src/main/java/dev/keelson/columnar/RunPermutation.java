@@ -29,6 +29,7 @@ final class RunPermutation {
                 haveSmallDictionaries(index) ? sortDenseColumn(index) : scatterStringColumn(index);
             case PackedColumn.Dense _ -> sortDenseColumn(index);
             case PackedColumn.Sparse _ -> sortSparseColumn(index);
+ case PackedColumn.Outliers outliers -> new PackedColumn.Outliers(outliers.prediction(), sortSparseColumn(index));
           };
     }
     return new PackedBatch(rowCount, scatterPackedRows(), columns);
@@ -159,7 +160,7 @@ final class RunPermutation {
     }
   }
 
-  private PackedColumn sortSparseColumn(int columnIndex) {
+  private PackedColumn.Sparse sortSparseColumn(int columnIndex) {
     Column values = concatenateValues(columnIndex);
     // Each has a row's position in its high half, and the index of its value in its low half.
     long[] sortKeys = new long[values.getRowCount()];
@@ -167,7 +168,7 @@ final class RunPermutation {
     for (int index = 0; index < batches.size(); index++) {
       int[] positions = destinations.get(index);
       for (int row :
-          ((PackedColumn.Sparse) batches.get(index).getColumn(columnIndex)).rowIndexes()) {
+          ((PackedColumn.Sparse) getSeparateColumn(batches.get(index), columnIndex)).rowIndexes()) {
         sortKeys[valueCount] = (long) positions[row] << Integer.SIZE | valueCount;
         valueCount++;
       }
@@ -192,6 +193,11 @@ final class RunPermutation {
   }
 
   private static Column getValues(PackedBatch batch, int columnIndex) {
-    return ((PackedColumn.Separate) batch.getColumn(columnIndex)).values();
+    return getSeparateColumn(batch, columnIndex).values();
+  }
+
+  private static PackedColumn.Separate getSeparateColumn(PackedBatch batch, int columnIndex) {
+    PackedColumn column = batch.getColumn(columnIndex);
+    return column instanceof PackedColumn.Outliers outliers ? outliers.remainders() : (PackedColumn.Separate) column;
   }
 }

@@ -62,8 +62,8 @@ final class RowScattererTest {
   void preservesRowsOfEachPartitionInOrder(int seed) {
     Random random = new Random(RowHasher.hashLong(seed));
     int partitionCount = drawElement(random, List.of(1, 2, 7, 100));
-    RowPacker packer =
-        random.nextBoolean() ? RowPacker.forBlocks(LAYOUTS) : RowPacker.forMemory(TYPES);
+    boolean isForBlocks = random.nextBoolean();
+RowPacker packer = isForBlocks ? RowPacker.forBlocks(LAYOUTS) : RowPacker.forMemory(TYPES);
     RowScatterer scatterer = new RowScatterer(packer, partitionCount);
     Distribution[] distributions = new Distribution[TYPES.size()];
     for (int run = 0; run < 4; run++) {
@@ -82,7 +82,7 @@ final class RowScattererTest {
         scatterer.addRows(batch.gather(allRows, 0, allRows.length, arena), partitions);
         arena.releaseArrays();
       }
-      assertPartitions(scatterer.sortRows(), expectedRows);
+      assertPartitions(scatterer.sortRows(), expectedRows, isForBlocks);
     }
   }
 
@@ -100,13 +100,13 @@ final class RowScattererTest {
   }
 
   private static void assertPartitions(
-      PartitionedRows rows, List<List<List<Object>>> expectedRows) {
+      PartitionedRows rows, List<List<List<Object>>> expectedRows, boolean isForBlocks) {
     List<Long> expectedPartitions = new ArrayList<>();
     for (int partition = 0; partition < expectedRows.size(); partition++) {
       assertThat(RandomBatches.getRows(decodePartitions(rows, partition, partition + 1)))
           .isEqualTo(expectedRows.get(partition));
       int rowCount = rows.getRowCount(partition);
-      if (rowCount > 0) {
+      if (rowCount > 0 && !isForBlocks) {
         RowBatch batch =
             rows.unpackRows(rows.getStartRow(partition), rowCount, ArrayArena.createReusing());
         assertThat(ColumnValues.getRows(TYPES, batch)).isEqualTo(expectedRows.get(partition));
