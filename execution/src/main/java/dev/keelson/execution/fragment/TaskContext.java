@@ -133,6 +133,11 @@ public final class TaskContext implements OperatorContext, AutoCloseable {
     LockSupport.unpark(suspendedThread);
   }
 
+  /** Lets other tasks have the share of memory that this one has not reserved yet. */
+  public void yieldMemoryShare() {
+    memory.yieldShare();
+  }
+
   public long getSuspendedNanos() {
     return suspendedNanos;
   }

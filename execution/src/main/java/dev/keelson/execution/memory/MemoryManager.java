@@ -55,7 +55,11 @@ public final class MemoryManager {
     return capacityBytes;
   }
 
-  public synchronized long getReservedBytes() {
+  public long getSlotShareBytes() {
+ return capacityBytes / slotCount;
+}
+
+public synchronized long getReservedBytes() {
     return reservedBytes;
   }
 
@@ -102,11 +106,12 @@ public final class MemoryManager {
       return spillLimitBytes / 2 / Math.max(1, streamTasks.size());
     }
     // Tiny and suspended tasks can make the tasks outnumber the slots.
-    long guaranteedBytes = spillLimitBytes / 2 / Math.max(slotCount, batchTasks.size());
+    int shareCount = countBatchShares();
+long guaranteedBytes = spillLimitBytes / 2 / Math.max(slotCount, shareCount);
     long freeBytes =
-        computeBatchPoolBytes() - Math.max(0, slotCount - batchTasks.size()) * guaranteedBytes;
+        computeBatchPoolBytes() - Math.max(0, slotCount - shareCount) * guaranteedBytes;
     for (TaskMemory other : batchTasks) {
-      freeBytes -= other.equals(task) ? 0 : Math.max(other.reservedBytes, guaranteedBytes);
+      freeBytes -= other.equals(task) ? 0 : Math.max(other.reservedBytes, other.hasYieldedShare ? 0 : guaranteedBytes);
     }
     return Math.max(guaranteedBytes, Math.min(computeEqualShareBytes(), freeBytes));
   }
@@ -158,7 +163,14 @@ public final class MemoryManager {
   }
 
   private long computeEqualShareBytes() {
-    return computeBatchPoolBytes() / Math.max(1, batchTasks.size());
+    return computeBatchPoolBytes() / Math.max(1, countBatchShares()); }
+
+  private int countBatchShares() {
+    int shareCount = 0;
+    for (TaskMemory task : batchTasks) {
+      shareCount += task.hasYieldedShare ? 0 : 1;
+    }
+    return shareCount;
   }
 
   private long computeBatchPoolBytes() {

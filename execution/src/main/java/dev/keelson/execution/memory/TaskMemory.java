@@ -20,6 +20,7 @@ public final class TaskMemory implements AutoCloseable {
   final List<ManagedReservation> reservations = new ArrayList<>();
   long reservedBytes;
   boolean isWaiting;
+ boolean hasYieldedShare;
   private long peakBytes;
 
   private final MemoryManager manager;
@@ -59,6 +60,13 @@ public final class TaskMemory implements AutoCloseable {
   public void revokeRequestedMemory() {
     if (revocationTargetBytes.get() != NO_REVOCATION) {
       revokeMemory(reservedBytes - revocationTargetBytes.getAndSet(NO_REVOCATION), 1);
+    }
+  }
+
+  /** Declares that the task is about to end, so that it no longer reduces the others' shares. */
+  public void yieldShare() {
+    synchronized (manager) {
+      hasYieldedShare = true;
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.worker.batch;
 
+import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.Operator;
 import dev.keelson.protocol.control.SinkOutput;
@@ -11,13 +12,7 @@ import dev.keelson.spi.write.SinkWriter;
 import java.util.function.Consumer;
 
 /** Stages a task's rows with a connector, and passes on the pending writes at the end. */
-record SinkOperator(
-    ConnectorContext context,
-    StageDefinition stage,
-    int sinkIndex,
-    SinkWriter writer,
-    Consumer<SinkOutput> outputConsumer)
-    implements Operator {
+final class SinkOperator implements Operator {
   /**
    * The pending writes that all tasks of a stage together send to the leader for one sink. A
    * manifest costs the publisher two storage requests, so the limit lets a few thousand tasks
@@ -27,25 +22,48 @@ record SinkOperator(
 
   private static final int MAX_INLINE_TASK_BYTES = 16 << 10;
 
-  @Override
-  public void addBatch(int inputIndex, RowBatch batch) {
-    writer.addBatch(batch);
+  /** A writer buffers at most a row group and a part of an upload without a reservation. */
+  private static final long MAX_UNRESERVED_BYTES = 16 << 20;
+
+  private final ConnectorContext context;
+  private final StageDefinition stage;
+  private final int sinkIndex;
+  private final SinkWriter writer;
+  private final MemoryReservation writerMemory;
+  private long inputBytes;
+
+  SinkOperator(ConnectorContext context, StageDefinition stage, int sinkIndex, SinkWriter writer, MemoryReservation writerMemory) {
+    this.context = context;
+    this.stage = stage;
+    this.sinkIndex = sinkIndex;
+    this.writer = writer;
+    this.writerMemory = writerMemory;
+    writer.setMemoryReservation(writerMemory);
   }
 
   @Override
-  public void finishInput(int inputIndex) {
+  public void addBatch(int inputIndex, RowBatch batch) {
+    inputBytes += batch.getRetainedBytes();
+writer.addBatch(batch);
+  }
+
+  long estimateBufferedBytes() {
+    return Math.min(inputBytes, MAX_UNRESERVED_BYTES) + writerMemory.getReservedBytes();
+  }
+
+  /** Makes the rows durable. The task calls it last, because it mostly waits for storage. */
+  SinkOutput completeWrites() {
     SinkWrites writes =
         WriteManifests.storeWrites(
             context,
             stage.getStage().getJobId(),
             writer.prepareCommit(),
             Math.min(MAX_INLINE_TASK_BYTES, MAX_INLINE_STAGE_BYTES / stage.getTaskCount()));
-    outputConsumer.accept(
-        SinkOutput.newBuilder()
+    return SinkOutput.newBuilder()
             .setSinkIndex(sinkIndex)
             .addAllPendingWrites(writes.getPendingWritesList())
             .addAllManifests(writes.getManifestsList())
-            .build());
+            .build();
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.keelson.worker.batch;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,6 +31,9 @@ final class SlotPool {
   /** Suspended tasks may outnumber the slots by this much. Each has a thread and buffers. */
   private static final int EXTRA_SUSPENDED_TASK_COUNT = 16;
 
+  /** Bounds the upload buffers of the tasks that have yielded their slots. */
+  private static final int MAX_YIELDED_TASKS_PER_SLOT = 3;
+
   private static final int MAX_COPY_COUNT = 2;
 
   private static final class JobShare {
@@ -51,7 +56,8 @@ final class SlotPool {
   // The started tasks, with the time at which each entered its state, the oldest first.
   private final Map<Attempt, Long> runningTasks = new LinkedHashMap<>();
   private final Map<Attempt, Long> suspendedTasks = new LinkedHashMap<>();
-  private int copyCount;
+  private final Set<Attempt> yieldedTasks = new HashSet<>();
+private int copyCount;
   private long nowNanos;
 
   SlotPool(int slotCount, Function<Attempt, RunHandle> runStarter) {
@@ -76,10 +82,22 @@ final class SlotPool {
   /** Starts, suspends and resumes attempts. {@code queue} has all attempts in order of priority. */
   void assignSlots(List<Attempt> queue, long timeNanos) {
     chargeJobs(timeNanos);
-    collectWaitingTasks(queue);
+    yieldSlots();
+collectWaitingTasks(queue);
     serveJobs(_ -> runningTasks.size() < slotCount);
     startTinyTasks(queue);
     serveJobs(this::trySuspendTaskFor);
+  }
+
+  private void yieldSlots() {
+    for (Attempt task : runningTasks.keySet()) {
+      if (task.awaitsStorage
+          && !task.assignment.getIsIsolated()
+          && yieldedTasks.size() < MAX_YIELDED_TASKS_PER_SLOT * slotCount) {
+        yieldedTasks.add(task);
+      }
+    }
+    yieldedTasks.forEach(runningTasks::remove);
   }
 
   /**
@@ -123,6 +141,8 @@ final class SlotPool {
     chargeJobs(timeNanos);
     runningTasks.remove(attempt);
     suspendedTasks.remove(attempt);
+ yieldedTasks.remove(attempt);
+ attempt.awaitsStorage = false;
     getJob(attempt).startedTaskCount--;
   }
 

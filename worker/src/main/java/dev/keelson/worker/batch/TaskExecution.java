@@ -1,5 +1,6 @@
 package dev.keelson.worker.batch;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -41,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 /** One run of a task's fragment, from its complete inputs to its output file and sinks. */
 final class TaskExecution implements AttemptBody {
 
+  /** A task yields its slot only if its sinks buffer at most this fraction of a slot's memory. */
+  private static final int UPLOAD_MEMORY_DIVISOR = 16;
+
   /** The rows {@code [firstRow, endRow)} of a split, counted from 0. */
   private record ScanPosition(String splitDescription, long firstRow, long endRow) {}
 
@@ -52,6 +56,8 @@ final class TaskExecution implements AttemptBody {
   private final Map<Integer, ExchangeInput> inputs;
   private final boolean hasManyTasks;
   private final int runIndex;
+ private final Runnable uploadListener;
+ private final List<SinkOperator> sinks = new ArrayList<>();
   private final AttemptResult.Builder result = AttemptResult.newBuilder();
   private final OutputDigest digest = new OutputDigest();
   private final Map<Integer, ExchangeWriter> exchangeWriters = new TreeMap<>();
@@ -63,14 +69,18 @@ final class TaskExecution implements AttemptBody {
   private boolean isCancelled;
   private boolean isSuspended;
 
-  /** Prepares the current run of {@code attempt}, on the event loop. */
+  /** Prepares the current run of {@code attempt}, on the event loop.
+ *
+ * @param uploadListener runs on the task's thread when only the sinks' last uploads remain
+ */
   TaskExecution(
       WorkerServices services,
       OutputStore outputs,
       StageDefinition stage,
       boolean hasManyTasks,
       SharedJoinBuilds sharedBuilds,
-      Attempt attempt) {
+      Attempt attempt, Runnable uploadListener) {
+ this.uploadListener = uploadListener;
     this.services = services;
     this.outputs = outputs;
     this.stage = stage;
@@ -110,6 +120,7 @@ final class TaskExecution implements AttemptBody {
     } finally {
       // After an OutOfMemoryError, the buffers must be collectable before the error is reported.
       exchangeWriters.clear();
+ sinks.clear();
     }
   }
 
@@ -125,10 +136,19 @@ final class TaskExecution implements AttemptBody {
               specification -> createOutputOperator(specification, file),
               sharedBuilds)) {
         runner.runToCompletion((nodeIndex, output) -> readLeaf(runner, nodeIndex, output));
+ completeSinks(taskContext);
       }
       result.setSpilledBytes(taskContext.getSpilledBytes());
       suspendedNanos = taskContext.getSuspendedNanos();
     }
+  }
+
+  private void completeSinks(TaskContext taskContext) {
+    if (!sinks.isEmpty() && sinks.stream().mapToLong(SinkOperator::estimateBufferedBytes).sum() <= services.memoryManager().getSlotShareBytes() / UPLOAD_MEMORY_DIVISOR) {
+      taskContext.yieldMemoryShare();
+      uploadListener.run();
+    }
+    sinks.forEach(sink -> result.addSinkOutputs(sink.completeWrites()));
   }
 
   private Operator createOutputOperator(
@@ -172,13 +192,14 @@ final class TaskExecution implements AttemptBody {
                 .connectors()
                 .createSink(node.getSink().getSink())
                 .createWriter(getJobId(), name);
-        writer.setMemoryReservation(specification.context().createReservation("Table writer"));
-        yield new SinkOperator(
+        
+        sinks.add(new SinkOperator(
             services.connectorContext(),
             stage,
             node.getSink().getSinkIndex(),
             writer,
-            result::addSinkOutputs);
+            specification.context().createReservation("Table writer")));
+ yield sinks.getLast();
       }
       case RESULT ->
           new ResultWriter(

@@ -107,6 +107,33 @@ class SlotPoolTest {
     assertThat(isolatedTask.run).isNotNull();
   }
 
+  @Test
+  void givesTheSlotsOfABoundedNumberOfUploadingTasksToTheNextTasks() {
+    addTasks("job", 1, 20);
+    for (int round = 0; round < 10; round++) {
+      advanceTicks(1);
+      runs.keySet().forEach(task -> task.awaitsStorage = true);
+    }
+    assertThat(runs).hasSize(4 * SLOT_COUNT);
+
+    finishTask(queue.getFirst());
+    advanceTicks(1);
+
+    assertThat(runs).hasSize(4 * SLOT_COUNT + 1);
+    assertThat(pool.getRunningTaskCount()).isEqualTo(SLOT_COUNT);
+  }
+
+  @Test
+  void startsNoTaskBesideAnUploadingIsolatedTask() {
+    Attempt isolatedTask = addTask(Assignment.newBuilder().setIsIsolated(true));
+    addTasks("job", 1, 2);
+    advanceTicks(1);
+    isolatedTask.awaitsStorage = true;
+    advanceTicks(10);
+
+    assertThat(runs.keySet()).containsExactly(isolatedTask);
+  }
+
   private RunHandle startRun(Attempt attempt) {
     assertThat(runs.put(attempt, new FakeRun())).as("previous run").isNull();
     return runs.get(attempt);
