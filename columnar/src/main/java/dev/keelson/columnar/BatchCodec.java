@@ -22,7 +22,9 @@ import java.util.zip.CRC32C;
  *
  * <p>Only {@link PackedBlockEncoder} writes the second and third form of a column. The second is
  * for a column that is mostly NULL. In the third, each field is the header of a {@link
- * PackedField}, whose codes are the next bits of each of the packed {@code rows}. It may also end a block with {@link ColumnPrediction}s, which count as columns and have their own column headers. The column of a prediction has the remainders of its outliers.
+ * PackedField}, whose codes are the next bits of each of the packed {@code rows}. It may also end a
+ * block with {@link ColumnPrediction}s, which count as columns and have their own column headers.
+ * The column of a prediction has the remainders of its outliers.
  */
 public final class BatchCodec {
   /** The size of a block's length and checksum. */

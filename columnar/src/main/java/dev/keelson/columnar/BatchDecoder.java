@@ -125,7 +125,8 @@ public final class BatchDecoder {
     int headersStart = input.skipBytes(headerCount);
     byte[] bytes = input.getArray();
     int columnCount = headerCount;
-    while (columnCount > 0 && (bytes[headersStart + columnCount - 1] & BatchCodec.IS_PREDICTION) != 0) {
+    while (columnCount > 0
+        && (bytes[headersStart + columnCount - 1] & BatchCodec.IS_PREDICTION) != 0) {
       columnCount--;
     }
     if (builder == null) {
@@ -155,7 +156,8 @@ public final class BatchDecoder {
           input, bytes[headersStart + index] & 0xFF, rowCount, builder.getColumnBuilder(index));
     }
     for (int index = columnCount; index < headerCount; index++) {
-      restorePredictedColumn(input, bytes[headersStart + index] & 0xFF, headersStart, rowCount, builder);
+      restorePredictedColumn(
+          input, bytes[headersStart + index] & 0xFF, headersStart, rowCount, builder);
     }
     builder.finishRows(rowCount);
   }
@@ -166,17 +168,23 @@ public final class BatchDecoder {
     ColumnPrediction prediction = ColumnPrediction.readHeader(input, rows.getColumnCount());
     if (getLayout(header) != ColumnLayout.LONG
         || !(rows.getColumnBuilder(prediction.columnIndex()) instanceof LongColumnBuilder column)
-        || !(rows.getColumnBuilder(prediction.referenceIndex()) instanceof LongColumnBuilder reference)) {
+        || !(rows.getColumnBuilder(prediction.referenceIndex())
+            instanceof LongColumnBuilder reference)) {
       throw createCorruptionError(prediction + " needs columns of 64-bit values");
     }
     int start = column.rowCount - count;
     int nullFlags = BatchCodec.HAS_NULLS | BatchCodec.IS_SPARSE;
     boolean hasNulls = (input.getArray()[headersStart + prediction.columnIndex()] & nullFlags) != 0;
     prediction.restoreValues(
-        column.values, hasNulls ? column.getWritableNulls() : null, reference.values, start, start + count);
+        column.values,
+        hasNulls ? column.getWritableNulls() : null,
+        reference.values,
+        start,
+        start + count);
     PackedColumn.Sparse outliers = readSparseValues(input, header, count);
     for (int index = 0; outliers != null && index < outliers.rowIndexes().length; index++) {
-      column.values[start + outliers.rowIndexes()[index]] += ((LongColumn) outliers.values()).getLong(index);
+      column.values[start + outliers.rowIndexes()[index]] +=
+          ((LongColumn) outliers.values()).getLong(index);
     }
   }
 

@@ -30,10 +30,10 @@ final class ColumnPacker {
     private long[] values = {};
 
     int[] getRowIndexes() {
- return rowIndexes;
-}
+      return rowIndexes;
+    }
 
-void reserveRows(int rowCount) {
+    void reserveRows(int rowCount) {
       if (Math.min(rowIndexes.length, values.length) < rowCount) {
         releaseArrays();
         rowIndexes = ArrayPool.INTS.acquireArray(rowCount);

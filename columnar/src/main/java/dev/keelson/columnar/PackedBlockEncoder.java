@@ -24,7 +24,7 @@ public final class PackedBlockEncoder {
     PackedBatch rows = run.getRows();
     int columnCount = rows.getColumnCount();
     int valueColumnCount = rows.getValueColumnCount();
-boolean hasPartitionColumn = endPartition - startPartition > 1;
+    boolean hasPartitionColumn = endPartition - startPartition > 1;
     int endRow = run.getStartRow(endPartition);
     for (int row = run.getStartRow(startPartition); row < endRow; ) {
       int count = run.countBatchRows(row, endRow);
@@ -41,11 +41,12 @@ boolean hasPartitionColumn = endPartition - startPartition > 1;
       }
       if (hasPartitionColumn) {
         writePartitionColumn(run, startPartition, endPartition, row, count);
-        output.getArray()[headerPosition++] = BatchCodec.LONG_ENCODING; }
-for (int index = valueColumnCount; index < columnCount; index++) {
+        output.getArray()[headerPosition++] = BatchCodec.LONG_ENCODING;
+      }
+      for (int index = valueColumnCount; index < columnCount; index++) {
         int header = writeColumn(rows.getColumn(index), row, count);
         output.getArray()[headerPosition++] = (byte) header;
-}
+      }
       BatchEncoder.finishBlock(0, output);
       consumer.addBlock(output.getArray(), output.getSize());
       byteCount += output.getSize();
@@ -74,10 +75,10 @@ for (int index = valueColumnCount; index < columnCount; index++) {
       case PackedColumn.Dense dense -> encoder.writeColumn(dense.values(), offset, count, output);
       case PackedColumn.Sparse sparse ->
           BatchCodec.IS_SPARSE | writeSparseColumn(sparse, offset, count);
-case PackedColumn.Outliers outliers -> {
- outliers.prediction().writeHeader(output);
- yield BatchCodec.IS_PREDICTION | writeColumn(outliers.remainders(), offset, count);
-}
+      case PackedColumn.Outliers outliers -> {
+        outliers.prediction().writeHeader(output);
+        yield BatchCodec.IS_PREDICTION | writeColumn(outliers.remainders(), offset, count);
+      }
     };
   }
 

@@ -79,7 +79,8 @@ final class ResidualEncoder {
 
   private static void clearNullRows(Column column, long[] values, int[] scratchRows) {
     boolean[] nulls = column.getNulls();
-    int nullCount = nulls == null ? 0 : FlagSearch.listRows(nulls, column.getRowCount(), true, scratchRows);
+    int nullCount =
+        nulls == null ? 0 : FlagSearch.listRows(nulls, column.getRowCount(), true, scratchRows);
     for (int index = 0; index < nullCount; index++) {
       values[scratchRows[index]] = 0;
     }

@@ -24,7 +24,7 @@ public final class RowPacker {
   private boolean isRunEmpty = true;
 
   private RowPacker(List<ColumnLayout> layouts, int maxWastedBitsPerRow, boolean predictsColumns) {
- this.predictsColumns = predictsColumns;
+    this.predictsColumns = predictsColumns;
     unpackedRowBytes =
         Long.BYTES * (layouts.size() + Collections.frequency(layouts, ColumnLayout.INT128));
     packers = new ColumnPacker[layouts.size()];
@@ -33,7 +33,10 @@ public final class RowPacker {
     }
   }
 
-  /** Creates a packer for rows that only {@link PackedBlockEncoder} reads. It keeps columns with many NULLs unpacked, and applies {@link ColumnPrediction}s. */
+  /**
+   * Creates a packer for rows that only {@link PackedBlockEncoder} reads. It keeps columns with
+   * many NULLs unpacked, and applies {@link ColumnPrediction}s.
+   */
   public static RowPacker forBlocks(List<ColumnLayout> layouts) {
     return new RowPacker(layouts, MAX_WASTED_BLOCK_BITS, true);
   }
@@ -64,7 +67,9 @@ public final class RowPacker {
           && residualEncoders.get(encoderIndex).getPrediction().columnIndex() == index) {
         long[] residuals = ArrayPool.LONGS.acquireArray(batch.getRowCount());
         ResidualEncoder.Result result =
-            residualEncoders.get(encoderIndex).encodeColumn(batch, residuals, scratch.getRowIndexes());
+            residualEncoders
+                .get(encoderIndex)
+                .encodeColumn(batch, residuals, scratch.getRowIndexes());
         columns[index] = packers[index].addColumn(result.residuals(), rows, bitOffset);
         columns[packers.length + encoderIndex++] = result.outliers();
         ArrayPool.LONGS.releaseArray(residuals);
@@ -99,7 +104,7 @@ public final class RowPacker {
 
   /** Starts a run, whose layout need not suit the earlier batches. */
   public void startRun() {
- isRunEmpty = true;
+    isRunEmpty = true;
     scratch.releaseArrays();
     for (ColumnPacker packer : packers) {
       packer.startRun();
@@ -122,7 +127,7 @@ public final class RowPacker {
           right instanceof PackedColumn.Inline other && inline.fields().equals(other.fields());
       case PackedColumn.Dense _ -> right instanceof PackedColumn.Dense;
       case PackedColumn.Sparse _ -> right instanceof PackedColumn.Sparse;
- case PackedColumn.Outliers _ -> true;
+      case PackedColumn.Outliers _ -> true;
     };
   }
 
@@ -130,7 +135,7 @@ public final class RowPacker {
     int rowCount = batch.getRowCount();
     RowWords rows = new RowWords(rowCount);
     PackedColumn[] columns = new PackedColumn[batch.getColumnCount()];
- int sourceOffset = 0;
+    int sourceOffset = 0;
     int targetOffset = 0;
     for (int index = 0; index < columns.length; index++) {
       PackedColumn source = batch.getColumn(index);

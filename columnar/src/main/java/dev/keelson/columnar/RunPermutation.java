@@ -29,7 +29,8 @@ final class RunPermutation {
                 haveSmallDictionaries(index) ? sortDenseColumn(index) : scatterStringColumn(index);
             case PackedColumn.Dense _ -> sortDenseColumn(index);
             case PackedColumn.Sparse _ -> sortSparseColumn(index);
- case PackedColumn.Outliers outliers -> new PackedColumn.Outliers(outliers.prediction(), sortSparseColumn(index));
+            case PackedColumn.Outliers outliers ->
+                new PackedColumn.Outliers(outliers.prediction(), sortSparseColumn(index));
           };
     }
     return new PackedBatch(rowCount, scatterPackedRows(), columns);
@@ -198,6 +199,8 @@ final class RunPermutation {
 
   private static PackedColumn.Separate getSeparateColumn(PackedBatch batch, int columnIndex) {
     PackedColumn column = batch.getColumn(columnIndex);
-    return column instanceof PackedColumn.Outliers outliers ? outliers.remainders() : (PackedColumn.Separate) column;
+    return column instanceof PackedColumn.Outliers outliers
+        ? outliers.remainders()
+        : (PackedColumn.Separate) column;
   }
 }

@@ -121,14 +121,19 @@ final class ColumnPredictionTest {
     long[] hiddenValues = random.longs(rowCount).map(value -> value >>> -hiddenBitCount).toArray();
     return new RowBatch(
         rowCount,
-        models.stream().map(model -> model.createColumn(random, hiddenValues)).toArray(Column[]::new));
+        models.stream()
+            .map(model -> model.createColumn(random, hiddenValues))
+            .toArray(Column[]::new));
   }
 
   private static byte[] encodeRows(PartitionedRows rows, int startPartition, int endPartition) {
     ByteWriter output = new ByteWriter(0);
     new PackedBlockEncoder()
         .writeBlocks(
-            rows, startPartition, endPartition, (bytes, length) -> output.writeBytes(bytes, 0, length));
+            rows,
+            startPartition,
+            endPartition,
+            (bytes, length) -> output.writeBytes(bytes, 0, length));
     return output.toByteArray();
   }
 

@@ -63,7 +63,7 @@ final class RowScattererTest {
     Random random = new Random(RowHasher.hashLong(seed));
     int partitionCount = drawElement(random, List.of(1, 2, 7, 100));
     boolean isForBlocks = random.nextBoolean();
-RowPacker packer = isForBlocks ? RowPacker.forBlocks(LAYOUTS) : RowPacker.forMemory(TYPES);
+    RowPacker packer = isForBlocks ? RowPacker.forBlocks(LAYOUTS) : RowPacker.forMemory(TYPES);
     RowScatterer scatterer = new RowScatterer(packer, partitionCount);
     Distribution[] distributions = new Distribution[TYPES.size()];
     for (int run = 0; run < 4; run++) {

@@ -56,10 +56,10 @@ public final class MemoryManager {
   }
 
   public long getSlotShareBytes() {
- return capacityBytes / slotCount;
-}
+    return capacityBytes / slotCount;
+  }
 
-public synchronized long getReservedBytes() {
+  public synchronized long getReservedBytes() {
     return reservedBytes;
   }
 
@@ -107,11 +107,14 @@ public synchronized long getReservedBytes() {
     }
     // Tiny and suspended tasks can make the tasks outnumber the slots.
     int shareCount = countBatchShares();
-long guaranteedBytes = spillLimitBytes / 2 / Math.max(slotCount, shareCount);
+    long guaranteedBytes = spillLimitBytes / 2 / Math.max(slotCount, shareCount);
     long freeBytes =
         computeBatchPoolBytes() - Math.max(0, slotCount - shareCount) * guaranteedBytes;
     for (TaskMemory other : batchTasks) {
-      freeBytes -= other.equals(task) ? 0 : Math.max(other.reservedBytes, other.hasYieldedShare ? 0 : guaranteedBytes);
+      freeBytes -=
+          other.equals(task)
+              ? 0
+              : Math.max(other.reservedBytes, other.hasYieldedShare ? 0 : guaranteedBytes);
     }
     return Math.max(guaranteedBytes, Math.min(computeEqualShareBytes(), freeBytes));
   }
@@ -163,7 +166,8 @@ long guaranteedBytes = spillLimitBytes / 2 / Math.max(slotCount, shareCount);
   }
 
   private long computeEqualShareBytes() {
-    return computeBatchPoolBytes() / Math.max(1, countBatchShares()); }
+    return computeBatchPoolBytes() / Math.max(1, countBatchShares());
+  }
 
   private int countBatchShares() {
     int shareCount = 0;

@@ -20,7 +20,7 @@ public final class TaskMemory implements AutoCloseable {
   final List<ManagedReservation> reservations = new ArrayList<>();
   long reservedBytes;
   boolean isWaiting;
- boolean hasYieldedShare;
+  boolean hasYieldedShare;
   private long peakBytes;
 
   private final MemoryManager manager;

@@ -46,8 +46,8 @@ final class Attempt {
   /** Whether its run may exceed the slot count; see {@link SlotPool}. */
   boolean isTiny;
 
- /** Whether its run only has to complete uploads, for which it needs no slot. */
- boolean awaitsStorage;
+  /** Whether its run only has to complete uploads, for which it needs no slot. */
+  boolean awaitsStorage;
 
   @Nullable RunHandle run;
 

@@ -442,7 +442,10 @@ public final class BatchRuntime implements AutoCloseable {
         outputs,
         stage.getDefinition(),
         stage.hasManyTasks(services.workers().getWorkerCount()),
-        stage.acquireSharedBuilds(), attempt, () -> services.eventLoop().execute(() -> yieldSlot(attempt))); }
+        stage.acquireSharedBuilds(),
+        attempt,
+        () -> services.eventLoop().execute(() -> yieldSlot(attempt)));
+  }
 
   private void yieldSlot(Attempt attempt) {
     attempt.awaitsStorage = attempt.run != null;

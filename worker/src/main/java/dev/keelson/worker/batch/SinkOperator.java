@@ -9,7 +9,6 @@ import dev.keelson.protocol.control.StageDefinition;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.WriteManifests;
 import dev.keelson.spi.write.SinkWriter;
-import java.util.function.Consumer;
 
 /** Stages a task's rows with a connector, and passes on the pending writes at the end. */
 final class SinkOperator implements Operator {
@@ -32,7 +31,12 @@ final class SinkOperator implements Operator {
   private final MemoryReservation writerMemory;
   private long inputBytes;
 
-  SinkOperator(ConnectorContext context, StageDefinition stage, int sinkIndex, SinkWriter writer, MemoryReservation writerMemory) {
+  SinkOperator(
+      ConnectorContext context,
+      StageDefinition stage,
+      int sinkIndex,
+      SinkWriter writer,
+      MemoryReservation writerMemory) {
     this.context = context;
     this.stage = stage;
     this.sinkIndex = sinkIndex;
@@ -44,7 +48,7 @@ final class SinkOperator implements Operator {
   @Override
   public void addBatch(int inputIndex, RowBatch batch) {
     inputBytes += batch.getRetainedBytes();
-writer.addBatch(batch);
+    writer.addBatch(batch);
   }
 
   long estimateBufferedBytes() {
@@ -60,10 +64,10 @@ writer.addBatch(batch);
             writer.prepareCommit(),
             Math.min(MAX_INLINE_TASK_BYTES, MAX_INLINE_STAGE_BYTES / stage.getTaskCount()));
     return SinkOutput.newBuilder()
-            .setSinkIndex(sinkIndex)
-            .addAllPendingWrites(writes.getPendingWritesList())
-            .addAllManifests(writes.getManifestsList())
-            .build();
+        .setSinkIndex(sinkIndex)
+        .addAllPendingWrites(writes.getPendingWritesList())
+        .addAllManifests(writes.getManifestsList())
+        .build();
   }
 
   @Override

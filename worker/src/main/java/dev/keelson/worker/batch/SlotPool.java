@@ -1,18 +1,18 @@
 package dev.keelson.worker.batch;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -57,7 +57,7 @@ final class SlotPool {
   private final Map<Attempt, Long> runningTasks = new LinkedHashMap<>();
   private final Map<Attempt, Long> suspendedTasks = new LinkedHashMap<>();
   private final Set<Attempt> yieldedTasks = new HashSet<>();
-private int copyCount;
+  private int copyCount;
   private long nowNanos;
 
   SlotPool(int slotCount, Function<Attempt, RunHandle> runStarter) {
@@ -83,7 +83,7 @@ private int copyCount;
   void assignSlots(List<Attempt> queue, long timeNanos) {
     chargeJobs(timeNanos);
     yieldSlots();
-collectWaitingTasks(queue);
+    collectWaitingTasks(queue);
     serveJobs(_ -> runningTasks.size() < slotCount);
     startTinyTasks(queue);
     serveJobs(this::trySuspendTaskFor);
@@ -141,8 +141,8 @@ collectWaitingTasks(queue);
     chargeJobs(timeNanos);
     runningTasks.remove(attempt);
     suspendedTasks.remove(attempt);
- yieldedTasks.remove(attempt);
- attempt.awaitsStorage = false;
+    yieldedTasks.remove(attempt);
+    attempt.awaitsStorage = false;
     getJob(attempt).startedTaskCount--;
   }
 

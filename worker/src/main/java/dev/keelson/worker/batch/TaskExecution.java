@@ -1,6 +1,5 @@
 package dev.keelson.worker.batch;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -31,6 +30,7 @@ import dev.keelson.worker.shuffle.ExchangeWriter;
 import dev.keelson.worker.shuffle.MapOutput;
 import dev.keelson.worker.shuffle.OutputFileWriter;
 import dev.keelson.worker.shuffle.OutputStore;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,8 +56,8 @@ final class TaskExecution implements AttemptBody {
   private final Map<Integer, ExchangeInput> inputs;
   private final boolean hasManyTasks;
   private final int runIndex;
- private final Runnable uploadListener;
- private final List<SinkOperator> sinks = new ArrayList<>();
+  private final Runnable uploadListener;
+  private final List<SinkOperator> sinks = new ArrayList<>();
   private final AttemptResult.Builder result = AttemptResult.newBuilder();
   private final OutputDigest digest = new OutputDigest();
   private final Map<Integer, ExchangeWriter> exchangeWriters = new TreeMap<>();
@@ -69,18 +69,20 @@ final class TaskExecution implements AttemptBody {
   private boolean isCancelled;
   private boolean isSuspended;
 
-  /** Prepares the current run of {@code attempt}, on the event loop.
- *
- * @param uploadListener runs on the task's thread when only the sinks' last uploads remain
- */
+  /**
+   * Prepares the current run of {@code attempt}, on the event loop.
+   *
+   * @param uploadListener runs on the task's thread when only the sinks' last uploads remain
+   */
   TaskExecution(
       WorkerServices services,
       OutputStore outputs,
       StageDefinition stage,
       boolean hasManyTasks,
       SharedJoinBuilds sharedBuilds,
-      Attempt attempt, Runnable uploadListener) {
- this.uploadListener = uploadListener;
+      Attempt attempt,
+      Runnable uploadListener) {
+    this.uploadListener = uploadListener;
     this.services = services;
     this.outputs = outputs;
     this.stage = stage;
@@ -120,7 +122,7 @@ final class TaskExecution implements AttemptBody {
     } finally {
       // After an OutOfMemoryError, the buffers must be collectable before the error is reported.
       exchangeWriters.clear();
- sinks.clear();
+      sinks.clear();
     }
   }
 
@@ -136,7 +138,7 @@ final class TaskExecution implements AttemptBody {
               specification -> createOutputOperator(specification, file),
               sharedBuilds)) {
         runner.runToCompletion((nodeIndex, output) -> readLeaf(runner, nodeIndex, output));
- completeSinks(taskContext);
+        completeSinks(taskContext);
       }
       result.setSpilledBytes(taskContext.getSpilledBytes());
       suspendedNanos = taskContext.getSuspendedNanos();
@@ -144,7 +146,9 @@ final class TaskExecution implements AttemptBody {
   }
 
   private void completeSinks(TaskContext taskContext) {
-    if (!sinks.isEmpty() && sinks.stream().mapToLong(SinkOperator::estimateBufferedBytes).sum() <= services.memoryManager().getSlotShareBytes() / UPLOAD_MEMORY_DIVISOR) {
+    if (!sinks.isEmpty()
+        && sinks.stream().mapToLong(SinkOperator::estimateBufferedBytes).sum()
+            <= services.memoryManager().getSlotShareBytes() / UPLOAD_MEMORY_DIVISOR) {
       taskContext.yieldMemoryShare();
       uploadListener.run();
     }
@@ -192,14 +196,15 @@ final class TaskExecution implements AttemptBody {
                 .connectors()
                 .createSink(node.getSink().getSink())
                 .createWriter(getJobId(), name);
-        
-        sinks.add(new SinkOperator(
-            services.connectorContext(),
-            stage,
-            node.getSink().getSinkIndex(),
-            writer,
-            specification.context().createReservation("Table writer")));
- yield sinks.getLast();
+
+        sinks.add(
+            new SinkOperator(
+                services.connectorContext(),
+                stage,
+                node.getSink().getSinkIndex(),
+                writer,
+                specification.context().createReservation("Table writer")));
+        yield sinks.getLast();
       }
       case RESULT ->
           new ResultWriter(

@@ -1,10 +1,12 @@
 package dev.keelson.worker.publish;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.ConnectorRegistry;
+import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.control.PublishRequest;
 import dev.keelson.protocol.control.PublishResponse;
@@ -19,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +29,9 @@ import org.slf4j.LoggerFactory;
 /** Executes the leader's requests for the sinks of one job. One thread uses an instance. */
 final class Publisher implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(Publisher.class);
+
+  /** Each verification holds up to a few megabytes of file descriptions. */
+  private static final int CONCURRENT_VERIFICATION_COUNT = 4;
 
   private final ObjectStore store;
   private final ReportedPins pins = new ReportedPins();
@@ -47,7 +53,7 @@ final class Publisher implements AutoCloseable {
     pins.setPins(request.getOldestPinMillisMap());
     try {
       switch (request.getOperation()) {
-        case VERIFY -> forEachSink(request, response, writes -> verifyCommit(request, writes));
+        case VERIFY -> verifyCommits(request, response);
         case PUBLISH -> publishCommits(request, response);
         case DELETE_STAGED_DATA -> deleteStagedData(request, response);
         case UNRECOGNIZED ->
@@ -94,17 +100,34 @@ final class Publisher implements AutoCloseable {
     }
   }
 
+  /** Verifications change nothing, so they overlap. The first sink that fails is reported. */
+  private void verifyCommits(PublishRequest request, PublishResponse.Builder response) {
+    for (List<SinkWrites> group :
+        Lists.partition(request.getWritesList(), CONCURRENT_VERIFICATION_COUNT)) {
+      List<FutureTask<SinkWrites>> verifications = new ArrayList<>();
+      for (SinkWrites writes : group) {
+        checkCancellation();
+        response.setSinkIndex(writes.getSinkIndex());
+        SinkCommitter committer = committers.getCommitter(request, writes.getSinkIndex());
+        verifications.add(new FutureTask<>(() -> verifyCommit(request, writes, committer), writes));
+      }
+      ParallelRequests.runInParallel(verifications, FutureTask::run);
+      for (int index = 0; index < group.size(); index++) {
+        response.setSinkIndex(group.get(index).getSinkIndex());
+        response.addCompletedSinkIndexes(
+            ParallelRequests.getResult(verifications.get(index)).getSinkIndex());
+      }
+    }
+  }
+
   /** With unpublished commits, a sink may continue from any of them. */
-  private void verifyCommit(PublishRequest request, SinkWrites writes) {
+  private void verifyCommit(PublishRequest request, SinkWrites writes, SinkCommitter committer) {
     long minSequenceNumber =
         Math.max(1, writes.getSequenceNumber() - request.getUnpublishedCommitCount());
     for (long sequenceNumber = writes.getSequenceNumber(); ; sequenceNumber--) {
       try {
-        committers
-            .getCommitter(request, writes.getSinkIndex())
-            .verifyCommit(
-                createCommit(
-                    request, writes.toBuilder().setSequenceNumber(sequenceNumber).build()));
+        committer.verifyCommit(
+            createCommit(request, writes.toBuilder().setSequenceNumber(sequenceNumber).build()));
         return;
       } catch (KeelsonException e) {
         if (e.getErrorCode() != ErrorCode.SINK_CONFLICT || sequenceNumber <= minSequenceNumber) {

@@ -34,6 +34,7 @@ final class CommitAttempt implements AutoCloseable {
   private final DeltaTarget target;
   private final DeltaSnapshot snapshot;
   private final SinkCommit commit;
+  private final StagedFileVerifier fileVerifier;
   private final Mode mode;
 
   /** The job's columns, followed by those that only the table has. */
@@ -43,7 +44,13 @@ final class CommitAttempt implements AutoCloseable {
   private final RowConstraints constraints;
 
   /** Throws if the table's schema or properties rule out {@code commit}. */
-  CommitAttempt(DeltaTarget target, DeltaLog log, SinkCommit commit, boolean omitsRejectedRows) {
+  CommitAttempt(
+      DeltaTarget target,
+      DeltaLog log,
+      StagedFileVerifier fileVerifier,
+      SinkCommit commit,
+      boolean omitsRejectedRows) {
+    this.fileVerifier = fileVerifier;
     this.target = target;
     this.commit = commit;
     snapshot = log.getSnapshot();
@@ -154,7 +161,7 @@ final class CommitAttempt implements AutoCloseable {
     replacedFiles.checkEmptiedPartitions();
     Iterable<StagedFile> files = StagedFiles.parseFiles(commit.pendingWrites());
     try {
-      StagedFiles.verifyFiles(target.getStore(), files, !commit.isStream());
+      fileVerifier.verifyFiles(commit);
       return files;
     } catch (KeelsonException e) {
       if (e.getErrorCode() != ErrorCode.PATH_NOT_FOUND || !commit.isStream()) {

@@ -1,6 +1,7 @@
 package dev.keelson.connectors.delta.publish;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -38,6 +39,7 @@ public final class DeltaCommitter implements SinkCommitter {
   private final RewrittenFiles rewrittenFiles;
   private final DeltaMaintenance maintenance;
   private final RollbackDetector rollbacks;
+  private final StagedFileVerifier fileVerifier;
   private final String tableName;
   private long nextRenewalCheckMillis;
 
@@ -49,6 +51,7 @@ public final class DeltaCommitter implements SinkCommitter {
     rewrittenFiles = new RewrittenFiles(target, token);
     maintenance = new DeltaMaintenance(target, log, logWriter, rewrittenFiles);
     rollbacks = new RollbackDetector(target, log);
+    fileVerifier = new StagedFileVerifier(target.getStore(), Ticker.systemTicker());
     tableName = target.getDisplayName();
   }
 
@@ -67,7 +70,8 @@ public final class DeltaCommitter implements SinkCommitter {
         snapshot -> {
           if (DeltaTransactions.getMarker(snapshot, commit).checkPending(commit, tableName)) {
             rollbacks.checkPredecessors(commit);
-            try (CommitAttempt attempt = new CommitAttempt(target, log, commit, false)) {
+            try (CommitAttempt attempt =
+                new CommitAttempt(target, log, fileVerifier, commit, false)) {
               attempt.verifyCommit();
             }
           }
@@ -146,7 +150,8 @@ public final class DeltaCommitter implements SinkCommitter {
   private boolean tryPublish(SinkCommit commit, Optional<RejectedRowHandler> handler) {
     rollbacks.checkPredecessors(commit);
     boolean isCommitted = false;
-    try (CommitAttempt attempt = new CommitAttempt(target, log, commit, handler.isPresent())) {
+    try (CommitAttempt attempt =
+        new CommitAttempt(target, log, fileVerifier, commit, handler.isPresent())) {
       isCommitted =
           tryCommit(
               attempt.getOperation(),
