@@ -1,6 +1,7 @@
 # shellcheck shell=bash
 # Reads a hosts file. Each line is "HOST ROLE", or "HOST worker RACK" for a worker. The roles are master, worker,
-# storage (one node of a MinIO cluster) and driver (Kafka, PostgreSQL and the benchmark).
+# storage (one node of a MinIO cluster), driver (Kafka's controller, PostgreSQL and the benchmark) and broker (a Kafka
+# broker; without any, the driver is the only one).
 # The caller sets hosts_file and host. Settings come from the environment:
 #   WORK_DIRECTORY  local scratch space on every host (default /var/tmp/keelson)
 #   CREDENTIALS     the output of 'keelson credentials', at the same path on every host
@@ -19,6 +20,7 @@ list_hosts() {
 read -r host_number role rack < <(awk -v host="$host" '$1 == host { print NR, $2, $3 }' "$hosts_file")
 mapfile -t master_hosts < <(list_hosts master)
 mapfile -t storage_hosts < <(list_hosts storage)
+mapfile -t broker_hosts < <(list_hosts broker)
 driver_host=$(list_hosts driver)
 
 # Prints FORMAT once per master, with each @ replaced by its host, separated by commas.

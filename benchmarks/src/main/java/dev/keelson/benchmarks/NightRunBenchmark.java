@@ -26,8 +26,6 @@ import dev.keelson.systemtests.harness.KafkaBillingEndpoints;
 import dev.keelson.systemtests.harness.ProcessCluster;
 import dev.keelson.systemtests.harness.ProxyNetwork;
 import dev.keelson.systemtests.harness.SampleOracle;
-import dev.keelson.testservices.KafkaServer;
-import dev.keelson.testservices.PostgresServer;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -137,28 +135,13 @@ public final class NightRunBenchmark implements Callable<Integer> {
           "Also recompute the invoices of a sample of customers with DuckDB. Works at any size; costs one more job.")
   private boolean useSampleOracle;
 
-  @Option(names = "--kafka", paramLabel = "HOST:PORT", description = "An existing Kafka cluster.")
-  private @Nullable String bootstrapServers;
-
   @Option(
       names = "--kafka-partitions",
       paramLabel = "N",
       description = "The partition count of the new topic.")
   private int partitionCount = 4;
 
-  @Option(
-      names = "--postgres",
-      paramLabel = "JDBC_URL",
-      description =
-          "An existing database. Its password is BILLING_PASSWORD, here and on the nodes.")
-  private @Nullable String jdbcUrl;
-
-  @Option(
-      names = "--postgres-user",
-      paramLabel = "NAME",
-      description = "The user of the existing database.")
-  private String databaseUser = PostgresServer.USERNAME;
-
+  @Mixin private ServiceOptions services = new ServiceOptions();
   @Mixin private ConnectionOptions connection = new ConnectionOptions();
 
   @Option(names = "--debug", description = "Print the stack trace of an error.")
@@ -182,7 +165,7 @@ public final class NightRunBenchmark implements Callable<Integer> {
     if (connection.hasCluster()
         && (data == null
             || (faultCommand == null && !skipFaults)
-            || (load.eventsPerSecond > 0 && jdbcUrl == null))) {
+            || (load.eventsPerSecond > 0 && !services.hasExistingDatabase()))) {
       throw CommandException.createUsageError(
           "An existing cluster needs --data; --fault-command or --no-faults; and --postgres or --events-per-second 0");
     }
@@ -202,12 +185,12 @@ public final class NightRunBenchmark implements Callable<Integer> {
 
   private int runBenchmark(Path temporaryDirectory) throws Exception {
     PrintWriter output = spec.commandLine().getOut();
-    String password =
-        jdbcUrl == null
-            ? PostgresServer.PASSWORD
-            : System.getenv().getOrDefault(KafkaBillingEndpoints.PASSWORD_VARIABLE, "");
+    String password = register(services).getDatabasePassword();
     BillingEndpoints endpoints =
-        load.eventsPerSecond == 0 ? null : createBillingEndpoints(password);
+        load.eventsPerSecond == 0
+            ? null
+            : register(services.createBillingEndpoints(services.createTopic(partitionCount, 1)));
+
     KeelsonClient client;
     FaultInjector injector;
     if (connection.hasCluster()) {
@@ -292,19 +275,6 @@ public final class NightRunBenchmark implements Callable<Integer> {
     } catch (ClientException _) {
       // There is no leader; a later sample shows the new one.
     }
-  }
-
-  private BillingEndpoints createBillingEndpoints(String password)
-      throws IOException, SQLException {
-    return register(
-        new KafkaBillingEndpoints(
-            bootstrapServers == null
-                ? register(KafkaServer.start()).getBootstrapServers()
-                : bootstrapServers,
-            partitionCount,
-            jdbcUrl == null ? register(PostgresServer.start()).getJdbcUrl() : jdbcUrl,
-            databaseUser,
-            password));
   }
 
   private void verifyBatch(

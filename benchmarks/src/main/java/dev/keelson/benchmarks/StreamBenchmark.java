@@ -4,24 +4,28 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.keelson.api.client.ClusterStatus;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.api.client.StreamStatus;
+import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.cli.client.ConnectionOptions;
 import dev.keelson.cli.error.CommandException;
 import dev.keelson.cli.output.JobReport;
 import dev.keelson.examples.galvor.ScanEvents;
+import dev.keelson.examples.nightrun.BillingEndpoints;
 import dev.keelson.examples.nightrun.BillingStream;
 import dev.keelson.examples.nightrun.Percentiles;
 import dev.keelson.systemtests.harness.KafkaBillingEndpoints;
+import dev.keelson.systemtests.harness.KafkaEventTopic;
 import dev.keelson.systemtests.harness.ProcessCluster;
 import dev.keelson.systemtests.harness.ProxyNetwork;
-import dev.keelson.testservices.KafkaServer;
-import dev.keelson.testservices.PostgresServer;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -39,14 +43,15 @@ import picocli.CommandLine.Option;
     mixinStandardHelpOptions = true,
     sortOptions = false,
     showDefaultValues = true,
-    description =
-        "Times the billing stream from Kafka to PostgreSQL on a local cluster, and verifies its totals.")
+    description = {
+      "Times the billing stream from Kafka to PostgreSQL, and verifies its totals.",
+      "Starts a local cluster, Kafka and PostgreSQL, except those that options name. In an existing cluster, the operator injects the faults."
+    })
 public final class StreamBenchmark implements Callable<Integer> {
-  private static final int PARTITION_COUNT = 16;
+
   private static final int APPEND_EVENT_COUNT = 100_000;
   private static final Duration WARMUP_TIME = Duration.ofSeconds(20);
   private static final Duration PAUSE_TIME = Duration.ofSeconds(20);
-  private static final Duration REPORT_INTERVAL = Duration.ofSeconds(60);
 
   private enum FaultKind {
     NONE,
@@ -60,6 +65,29 @@ public final class StreamBenchmark implements Callable<Integer> {
 
   @Option(names = "--deduplicate", description = "Run the view that ignores retransmissions.")
   private boolean isDeduplicated;
+
+  @Option(
+      names = "--kafka-sink",
+      description = "Write one row per event to Kafka, instead of totals to PostgreSQL.")
+  private boolean hasKafkaSink;
+
+  @Option(
+      names = "--kafka-partitions",
+      paramLabel = "N",
+      description = "The partition count of the new topics.")
+  private int partitionCount = 16;
+
+  @Option(
+      names = "--producers",
+      paramLabel = "N",
+      description = "Producer threads. Each reaches about 300,000 events/s.")
+  private int producerCount = 1;
+
+  @Option(
+      names = "-D",
+      paramLabel = "KEY=VALUE",
+      description = "An option of the job, such as parallelism.default=8.")
+  private Map<String, String> jobOptions = new LinkedHashMap<>();
 
   @Option(
       names = "--backlog",
@@ -87,6 +115,12 @@ public final class StreamBenchmark implements Callable<Integer> {
   private int measuredSeconds = 60;
 
   @Option(
+      names = "--report-seconds",
+      paramLabel = "N",
+      description = "The time that one line of figures covers.")
+  private int reportSeconds = 60;
+
+  @Option(
       names = "--faults",
       split = ",",
       paramLabel = "FAULT",
@@ -99,6 +133,15 @@ public final class StreamBenchmark implements Callable<Integer> {
       description = "A taskset list to pin the workers to.")
   private @Nullable String workerCpus;
 
+  @Mixin private ServiceOptions services = new ServiceOptions();
+  @Mixin private ConnectionOptions connection = new ConnectionOptions();
+
+  /** Null for an existing cluster. */
+  private @Nullable ProcessCluster cluster;
+
+  /** The end of the interval that the last line of figures covers. */
+  private long reportedNanos;
+
   private final PrintWriter output = new PrintWriter(System.out, true, UTF_8);
 
   public static void main(String[] arguments) {
@@ -107,32 +150,59 @@ public final class StreamBenchmark implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
+    if (connection.hasCluster()
+        && (backlogEventCount > 0 || !faults.equals(List.of(FaultKind.NONE)))) {
+      throw CommandException.createUsageError("--backlog and --faults need a local cluster");
+    }
+    if (hasKafkaSink && (backlogEventCount > 0 || isDeduplicated)) {
+      throw CommandException.createUsageError("--kafka-sink excludes --backlog and --deduplicate");
+    }
     Path temporaryDirectory = Files.createTempDirectory("keelson-stream-run-");
-    try (KafkaServer kafka = KafkaServer.start();
-        PostgresServer postgres = PostgresServer.start();
-        KafkaBillingEndpoints endpoints =
-            new KafkaBillingEndpoints(
-                kafka.getBootstrapServers(),
-                PARTITION_COUNT,
-                postgres.getJdbcUrl(),
-                PostgresServer.USERNAME,
-                PostgresServer.PASSWORD);
-        ProcessCluster cluster =
+    try (ServiceOptions _ = services) {
+      if (connection.hasCluster()) {
+        try (KeelsonClient client = connection.createClient()) {
+          runBenchmark(client);
+        }
+      } else {
+        try (ProcessCluster started =
             localCluster.startCluster(
                 temporaryDirectory,
                 ProxyNetwork.Scope.NO_LINKS,
-                Map.of(KafkaBillingEndpoints.PASSWORD_VARIABLE, PostgresServer.PASSWORD))) {
-      endpoints.setDeduplicated(isDeduplicated);
-      new WorkerProcesses(cluster).pinToCpus(workerCpus);
-      if (backlogEventCount > 0) {
-        measureBacklog(cluster, endpoints, kafka.getBootstrapServers());
-      } else {
-        measureSteadyRate(cluster, endpoints);
+                Map.of(KafkaBillingEndpoints.PASSWORD_VARIABLE, services.getDatabasePassword()))) {
+          cluster = started;
+          new WorkerProcesses(started).pinToCpus(workerCpus);
+          runBenchmark(started.getClient());
+        }
       }
     } finally {
       MoreFiles.deleteRecursively(temporaryDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
     return 0;
+  }
+
+  private void runBenchmark(KeelsonClient client) throws Exception {
+    KafkaEventTopic topic = services.createTopic(partitionCount, producerCount);
+    if (hasKafkaSink) {
+      try (KafkaSinkEndpoints endpoints = new KafkaSinkEndpoints(topic)) {
+        measureSteadyRate(client, endpoints);
+      }
+      return;
+    }
+    try (KafkaBillingEndpoints endpoints = services.createBillingEndpoints(topic)) {
+      endpoints.setDeduplicated(isDeduplicated);
+      if (backlogEventCount > 0) {
+        measureBacklog(Objects.requireNonNull(cluster), endpoints, topic.getBootstrapServers());
+      } else {
+        measureSteadyRate(client, endpoints);
+      }
+    }
+  }
+
+  private SubmitJobRequest createRequest(BillingEndpoints endpoints) {
+    SubmitJobRequest request = endpoints.createRequest(Duration.ofMillis(load.checkpointMillis));
+    Map<String, String> options = new HashMap<>(request.options());
+    options.putAll(jobOptions);
+    return request.withOptions(options);
   }
 
   /** Each run is timed from the submission until the sink holds all events. */
@@ -142,6 +212,7 @@ public final class StreamBenchmark implements Callable<Integer> {
     ScanEvents events = new ScanEvents(1, isDeduplicated);
     for (long count = 0; count < backlogEventCount; count += APPEND_EVENT_COUNT) {
       endpoints.appendEvents(
+          (int) (count / APPEND_EVENT_COUNT % producerCount),
           Stream.generate(events::generateEvent)
               .limit(Math.min(APPEND_EVENT_COUNT, backlogEventCount - count))
               .toList());
@@ -151,8 +222,7 @@ public final class StreamBenchmark implements Callable<Integer> {
       endpoints.replaceTable();
       long startNanos = System.nanoTime();
       double startCpuSeconds = new WorkerProcesses(cluster).measureCpuSeconds();
-      String jobId =
-          client.submitJob(endpoints.createRequest(Duration.ofMillis(load.checkpointMillis)));
+      String jobId = client.submitJob(createRequest(endpoints));
       while (endpoints.readVisibleEventCount() < events.getCountedEventCount()) {
         JobStatus job = client.pollJob(jobId, endpoints.getReadInterval());
         if (job.state().isTerminal()) {
@@ -183,69 +253,99 @@ public final class StreamBenchmark implements Callable<Integer> {
     }
   }
 
-  private void measureSteadyRate(ProcessCluster cluster, KafkaBillingEndpoints endpoints)
+  private void measureSteadyRate(KeelsonClient client, BillingEndpoints endpoints)
       throws Exception {
     try (BillingStream stream =
-        BillingStream.start(
-            cluster.getClient(),
-            endpoints,
-            Duration.ofMillis(load.checkpointMillis),
-            load.eventsPerSecond,
-            1)) {
+        BillingStream.start(client, endpoints, createRequest(endpoints), load.eventsPerSecond, 1)) {
       Thread.sleep(WARMUP_TIME);
+      long startNanos = System.nanoTime();
+      reportedNanos = startNanos;
       for (FaultKind fault : faults) {
-        Duration remainingTime = Duration.ofSeconds(measuredSeconds);
-        for (FaultKind next = fault; remainingTime.isPositive(); next = FaultKind.NONE) {
+        for (int seconds = 0; seconds < measuredSeconds; seconds += reportSeconds) {
           measureInterval(
-              cluster, stream, next, Collections.min(List.of(remainingTime, REPORT_INTERVAL)));
-          remainingTime = remainingTime.minus(REPORT_INTERVAL);
+              client,
+              stream,
+              seconds == 0 ? fault : FaultKind.NONE,
+              Duration.ofSeconds(Math.min(reportSeconds, measuredSeconds - seconds)));
         }
-        cluster.restoreAllNodes();
-        new WorkerProcesses(cluster).pinToCpus(workerCpus);
+        if (cluster != null) {
+          cluster.restoreAllNodes();
+          new WorkerProcesses(cluster).pinToCpus(workerCpus);
+        }
       }
+      output.println("Whole run: " + describeProgress(stream, startNanos, System.nanoTime()));
       stream.finishAndVerify();
       output.println("totals correct");
     }
   }
 
-  /** After a fault, the greatest lag is how long the committed view stood still, and caught up. */
   private void measureInterval(
-      ProcessCluster cluster, BillingStream stream, FaultKind fault, Duration time)
+      KeelsonClient client, BillingStream stream, FaultKind fault, Duration time) throws Exception {
+    ClusterStatus startStatus = client.getCluster();
+    double startCpuSeconds = measureWorkerCpuSeconds();
+    long startNanos = System.nanoTime();
+    if (fault != FaultKind.NONE) {
+      injectFault(Objects.requireNonNull(cluster), stream.getJobId(), fault);
+    }
+    Thread.sleep(time.minusNanos(System.nanoTime() - startNanos));
+    long endNanos = System.nanoTime();
+    double seconds = (endNanos - startNanos) / 1e9;
+    double workerCoreCount = (measureWorkerCpuSeconds() - startCpuSeconds) / seconds;
+    ClusterStatus endStatus = client.getCluster();
+    output.printf(
+        "%tT %s: %s, %s",
+        System.currentTimeMillis(),
+        fault,
+        describeProgress(stream, reportedNanos, endNanos),
+        describeState(client, stream.getJobId()));
+    reportedNanos = endNanos;
+    if (endStatus.epoch() == startStatus.epoch()) {
+      output.printf(
+          Locale.ROOT,
+          ", %.2f leader cores",
+          (endStatus.leaderCpuSeconds() - startStatus.leaderCpuSeconds()) / seconds);
+    }
+    if (cluster != null && fault == FaultKind.NONE) {
+      output.printf(Locale.ROOT, ", %.2f worker cores", workerCoreCount);
+    }
+    output.println();
+  }
+
+  private double measureWorkerCpuSeconds() {
+    return cluster == null ? 0 : new WorkerProcesses(cluster).measureCpuSeconds();
+  }
+
+  private static void injectFault(ProcessCluster cluster, String jobId, FaultKind fault)
       throws Exception {
     List<String> victim =
         List.of(
             fault == FaultKind.KILL_LEADER
                 ? cluster.getLeaderId()
-                : getStreamStatus(cluster.getClient(), stream.getJobId()).workerIds().getFirst());
-    double startCpuSeconds = new WorkerProcesses(cluster).measureCpuSeconds();
-    long startNanos = System.nanoTime();
+                : getStreamStatus(cluster.getClient(), jobId).workerIds().getFirst());
     if (fault == FaultKind.PAUSE_WORKER) {
       cluster.pauseNodes(victim);
       Thread.sleep(PAUSE_TIME);
       cluster.resumeNodes(victim);
-    } else if (fault != FaultKind.NONE) {
+    } else {
       cluster.killNodes(victim);
     }
-    Thread.sleep(time.minusNanos(System.nanoTime() - startNanos));
-    long endNanos = System.nanoTime();
-    double coreCount =
-        (new WorkerProcesses(cluster).measureCpuSeconds() - startCpuSeconds)
-            * 1e9
-            / (endNanos - startNanos);
+  }
+
+  /**
+   * Waits until the events of the interval are visible. After a fault, the greatest lag is how long
+   * the committed view stood still, and caught up.
+   */
+  private static String describeProgress(BillingStream stream, long startNanos, long endNanos) {
     stream.waitUntilVisible(stream.getAppendedEventCount());
     Percentiles lag = stream.measureLag(startNanos, endNanos);
-    output.printf(
+    return String.format(
         Locale.ROOT,
-        "%s: %,.0f events/s, lag p50 %.3f s, p99 %.3f s, max %.3f s, %s, %s%n",
-        fault,
+        "%,.0f events/s, lag p50 %.3f s, p99 %.3f s, max %.3f s, longest gap between commits %.3f s",
         stream.measureRate(startNanos, endNanos),
         lag.p50(),
         lag.p99(),
         lag.max(),
-        fault == FaultKind.NONE
-            ? String.format(Locale.ROOT, "%.2f worker cores", coreCount)
-            : "cores not measured",
-        describeState(cluster.getClient(), stream.getJobId()));
+        stream.measureLongestCommitGap(startNanos, endNanos));
   }
 
   private static String describeState(KeelsonClient client, String jobId) {

@@ -63,7 +63,7 @@ public class FileBillingEndpoints implements BillingEndpoints {
   }
 
   @Override
-  public void appendEvents(List<byte[]> events) throws IOException {
+  public void appendEvents(int producerIndex, List<byte[]> events) throws IOException {
     try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(temporaryFile))) {
       for (byte[] event : events) {
         output.write(event);

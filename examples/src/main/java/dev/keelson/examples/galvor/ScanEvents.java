@@ -32,7 +32,9 @@ public final class ScanEvents {
   private final long[] billedCents = new long[scanCounts.length];
   private final StringBuilder json = new StringBuilder();
   private final boolean isDeduplicated;
-  private long nextScanId;
+  private final int shardIndex;
+  private final int shardCount;
+  private long scanCount;
   private long countedEventCount;
 
   public ScanEvents(long seed) {
@@ -41,20 +43,28 @@ public final class ScanEvents {
 
   /** Creates a generator whose totals ignore retransmissions if {@code isDeduplicated}. */
   public ScanEvents(long seed, boolean isDeduplicated) {
+    this(seed, isDeduplicated, 0, 1);
+  }
+
+  /** Creates one of {@code shardCount} generators whose scan ids are disjoint. */
+  public ScanEvents(long seed, boolean isDeduplicated, int shardIndex, int shardCount) {
     this.isDeduplicated = isDeduplicated;
+    this.shardIndex = shardIndex;
+    this.shardCount = shardCount;
     retransmissions = new SplittableRandom(seed);
     scanSeed = retransmissions.nextLong();
   }
 
   /** Returns the next event: one JSON object of about 190 bytes, without a line break. */
   public byte[] generateEvent() {
-    boolean isRetransmission = nextScanId > 0 && retransmissions.nextInt(100) == 0;
-    long scanId =
+    boolean isRetransmission = scanCount > 0 && retransmissions.nextInt(100) == 0;
+    long scanIndex =
         isRetransmission
-            ? nextScanId
+            ? scanCount
                 - 1
-                - retransmissions.nextLong(Math.min(nextScanId, MAX_RETRANSMISSION_DISTANCE))
-            : nextScanId++;
+                - retransmissions.nextLong(Math.min(scanCount, MAX_RETRANSMISSION_DISTANCE))
+            : scanCount++;
+    long scanId = scanIndex * shardCount + shardIndex;
     SplittableRandom random = new SplittableRandom(scanSeed + scanId);
     int depotId = drawZipf(random, DEPOT_COUNT);
     int day = random.nextInt(DAY_COUNT);
@@ -83,7 +93,7 @@ public final class ScanEvents {
     appendTwoDigits(random.nextInt(60)).append('.');
     appendTwoDigits(random.nextInt(100)).append(random.nextInt(10));
     json.append("\",\"scan_type\":\"")
-        .append(SCAN_TYPES.get((int) (scanId % SCAN_TYPES.size())))
+        .append(SCAN_TYPES.get((int) (scanIndex % SCAN_TYPES.size())))
         .append("\",\"weight_grams\":")
         .append(99 + drawZipf(random, 40_000));
     json.append(",\"barcode\":\"GV").append(UPPER_CASE_HEX.toHexDigits(random.nextLong()));

@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 
-/** The source and the sink of a billing stream. One thread appends, and another one reads. */
+/** The source and the sink of a billing stream. Each producer and the reader has its own thread. */
 public interface BillingEndpoints {
   /** Returns the stream job that connects the source to the sink. */
   SubmitJobRequest createRequest(Duration checkpointInterval);
@@ -22,7 +22,11 @@ public interface BillingEndpoints {
     return false;
   }
 
-  void appendEvents(List<byte[]> events) throws Exception;
+  default int getProducerCount() {
+    return 1;
+  }
+
+  void appendEvents(int producerIndex, List<byte[]> events) throws Exception;
 
   /** Returns the sum of {@code scan_count} in the sink's committed view. */
   long readVisibleEventCount() throws Exception;

@@ -3,6 +3,7 @@ package dev.keelson.examples.nightrun;
 import com.google.common.collect.Sets;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.KeelsonClient;
+import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.error.CommandException;
 import dev.keelson.cli.output.JobReport;
 import dev.keelson.examples.galvor.DepotTotal;
@@ -16,10 +17,11 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A running billing stream job, with a producer at a fixed rate and a reader that watches the sink.
+ * A running billing stream job, with producers at a fixed rate and a reader that watches the sink.
  */
 public final class BillingStream implements AutoCloseable {
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(2);
@@ -30,19 +32,19 @@ public final class BillingStream implements AutoCloseable {
 
   private final KeelsonClient client;
   private final BillingEndpoints endpoints;
-  private final ScanEvents events;
+  private final List<Producer> producers;
   private final int eventsPerSecond;
   private final String jobId;
   private final long startTimeNanos;
   private final Collection<Sample> appendSamples = new ConcurrentLinkedQueue<>();
   private final NavigableMap<Long, Long> visibleTimesByEventCount = new ConcurrentSkipListMap<>();
-  private final PeriodicTask producer;
+  private final List<PeriodicTask> producerTasks;
   private final PeriodicTask reader;
   private final AtomicLong appendedEventCount = new AtomicLong();
   private volatile long visibleEventCount;
 
-  /** Includes the events that the job ignores. Only the producer accesses it. */
-  private long generatedEventCount;
+  /** The part of {@link #appendedEventCount} that the source has confirmed. Guarded by this. */
+  private long confirmedEventCount;
 
   /** Submits the job, and returns when its first checkpoint with events is visible. */
   public static BillingStream start(
@@ -51,13 +53,19 @@ public final class BillingStream implements AutoCloseable {
       Duration checkpointInterval,
       int eventsPerSecond,
       long seed) {
+    return start(
+        client, endpoints, endpoints.createRequest(checkpointInterval), eventsPerSecond, seed);
+  }
+
+  /** As above, with {@code request} in place of the one that {@code endpoints} creates. */
+  public static BillingStream start(
+      KeelsonClient client,
+      BillingEndpoints endpoints,
+      SubmitJobRequest request,
+      int eventsPerSecond,
+      long seed) {
     BillingStream stream =
-        new BillingStream(
-            client,
-            endpoints,
-            client.submitJob(endpoints.createRequest(checkpointInterval)),
-            eventsPerSecond,
-            seed);
+        new BillingStream(client, endpoints, client.submitJob(request), eventsPerSecond, seed);
     try {
       stream.waitUntilVisible(1);
     } catch (RuntimeException e) {
@@ -77,10 +85,18 @@ public final class BillingStream implements AutoCloseable {
     this.endpoints = endpoints;
     this.jobId = jobId;
     this.eventsPerSecond = eventsPerSecond;
-    events = new ScanEvents(seed, endpoints.isDeduplicated());
+    producers =
+        IntStream.range(0, endpoints.getProducerCount())
+            .mapToObj(index -> new Producer(index, seed))
+            .toList();
     startTimeNanos = System.nanoTime();
-    producer =
-        new PeriodicTask("event producer", endpoints.getAppendInterval(), this::appendDueEvents);
+    producerTasks =
+        producers.stream()
+            .map(
+                producer ->
+                    new PeriodicTask(
+                        "event producer", endpoints.getAppendInterval(), producer::appendDueEvents))
+            .toList();
     reader = new PeriodicTask("sink reader", endpoints.getReadInterval(), this::readSink);
   }
 
@@ -92,14 +108,14 @@ public final class BillingStream implements AutoCloseable {
     return appendedEventCount.get();
   }
 
-  /** Stops the producer, and throws unless the sink then reaches exactly the expected totals. */
+  /** Stops the producers, and throws unless the sink then reaches exactly the expected totals. */
   public void finishAndVerify() throws Exception {
-    producer.close();
+    producerTasks.forEach(PeriodicTask::close);
     waitUntilVisible(appendedEventCount.get());
     reader.close();
     reader.checkFailure();
     Set<DepotTotal> difference =
-        Sets.symmetricDifference(events.getExpectedTotals(), endpoints.readTotals());
+        Sets.symmetricDifference(computeExpectedTotals(), endpoints.readTotals());
     if (!difference.isEmpty()) {
       throw CommandException.createFailure(
           "The billing totals differ from the expected ones in %d rows, such as %s"
@@ -123,7 +139,20 @@ public final class BillingStream implements AutoCloseable {
                 }));
   }
 
-  /** Returns the events per second that the producer achieved in the given interval. */
+  /** Returns the seconds of the longest gap between two commits that ends in the given interval. */
+  public double measureLongestCommitGap(long fromNanos, long toNanos) {
+    long longestNanos = 0;
+    long previousNanos = startTimeNanos;
+    for (long timeNanos : visibleTimesByEventCount.values()) {
+      if (timeNanos >= fromNanos && timeNanos <= toNanos) {
+        longestNanos = Math.max(longestNanos, timeNanos - previousNanos);
+      }
+      previousNanos = timeNanos;
+    }
+    return longestNanos / 1e9;
+  }
+
+  /** Returns the events per second that the producers achieved in the given interval. */
   public double measureRate(long fromNanos, long toNanos) {
     List<Sample> appends = selectAppends(fromNanos, toNanos).toList();
     return appends.size() < 2
@@ -137,7 +166,7 @@ public final class BillingStream implements AutoCloseable {
   public void waitUntilVisible(long eventCount) {
     long deadlineNanos = System.nanoTime() + CATCH_UP_TIMEOUT.toNanos();
     while (visibleEventCount < eventCount) {
-      producer.checkFailure();
+      producerTasks.forEach(PeriodicTask::checkFailure);
       reader.checkFailure();
       JobStatus job = client.pollJob(jobId, Duration.ofMillis(100));
       if (job.state().isTerminal()) {
@@ -160,19 +189,47 @@ public final class BillingStream implements AutoCloseable {
         .filter(sample -> sample.timeNanos() >= fromNanos && sample.timeNanos() <= toNanos);
   }
 
-  private void appendDueEvents() throws Exception {
-    long dueEventCount =
-        (long) ((System.nanoTime() - startTimeNanos) / 1e9 * eventsPerSecond) - generatedEventCount;
-    if (dueEventCount > 0) {
+  private Set<DepotTotal> computeExpectedTotals() {
+    return DepotTotal.combineTotals(
+        producers.stream().flatMap(producer -> producer.events.getExpectedTotals().stream()));
+  }
+
+  private synchronized void recordAppend(long eventCount) {
+    confirmedEventCount += eventCount;
+    appendSamples.add(new Sample(System.nanoTime(), confirmedEventCount));
+  }
+
+  /** Appends an equal share of the rate. Only its task's thread uses it while that runs. */
+  private final class Producer {
+    private final int index;
+    private final ScanEvents events;
+
+    /** Includes the events that the job ignores. */
+    private long generatedEventCount;
+
+    Producer(int index, long seed) {
+      this.index = index;
+      events =
+          new ScanEvents(seed, endpoints.isDeduplicated(), index, endpoints.getProducerCount());
+    }
+
+    void appendDueEvents() throws Exception {
+      double elapsedSeconds = (System.nanoTime() - startTimeNanos) / 1e9;
+      long dueEventCount =
+          (long) (elapsedSeconds * eventsPerSecond / producers.size()) - generatedEventCount;
+      if (dueEventCount <= 0) {
+        return;
+      }
+      long previousCount = events.getCountedEventCount();
       List<byte[]> batch =
           Stream.generate(events::generateEvent)
               .limit(Math.min(dueEventCount, MAX_APPEND_EVENT_COUNT))
               .toList();
       generatedEventCount += batch.size();
-      long totalEventCount = events.getCountedEventCount();
-      appendedEventCount.set(totalEventCount);
-      endpoints.appendEvents(batch);
-      appendSamples.add(new Sample(System.nanoTime(), totalEventCount));
+      long countedEventCount = events.getCountedEventCount() - previousCount;
+      appendedEventCount.addAndGet(countedEventCount);
+      endpoints.appendEvents(index, batch);
+      recordAppend(countedEventCount);
     }
   }
 
@@ -187,10 +244,10 @@ public final class BillingStream implements AutoCloseable {
     visibleEventCount = eventCount;
   }
 
-  /** Stops the producer, the reader and the job. */
+  /** Stops the producers, the reader and the job. */
   @Override
   public void close() {
-    producer.close();
+    producerTasks.forEach(PeriodicTask::close);
     reader.close();
     if (!client.getJob(jobId).state().isTerminal()) {
       client.stopJob(jobId);

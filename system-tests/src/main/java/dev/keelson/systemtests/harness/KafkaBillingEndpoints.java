@@ -14,71 +14,39 @@ import java.time.LocalDate;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.producer.Callback;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
-import org.jspecify.annotations.Nullable;
 
 /** A billing stream from a new Kafka topic to a new PostgreSQL table. Closing it deletes both. */
 public final class KafkaBillingEndpoints implements BillingEndpoints, AutoCloseable {
   /** The variable from which the nodes read the database password. */
   public static final String PASSWORD_VARIABLE = "BILLING_PASSWORD";
 
-  private final String name = "billing_" + Long.toHexString(new Random().nextLong());
-  private final String bootstrapServers;
-  private final int partitionCount;
+  private final KafkaEventTopic topic;
+  private final String name;
   private final String jdbcUrl;
   private final String username;
   private final Connection connection;
-  private final Admin admin;
-  private final KafkaProducer<byte[], byte[]> producer;
-  private volatile @Nullable Exception sendFailure;
-  private String tableName = name;
+  private String tableName;
   private boolean isDeduplicated;
 
+  /** Creates endpoints with one producer. */
   public KafkaBillingEndpoints(
       String bootstrapServers, int partitionCount, String jdbcUrl, String username, String password)
       throws SQLException {
-    this.bootstrapServers = bootstrapServers;
-    this.partitionCount = partitionCount;
+    this(new KafkaEventTopic(bootstrapServers, partitionCount, 1), jdbcUrl, username, password);
+  }
+
+  /** Takes ownership of {@code topic}. */
+  public KafkaBillingEndpoints(
+      KafkaEventTopic topic, String jdbcUrl, String username, String password) throws SQLException {
+    this.topic = topic;
     this.jdbcUrl = jdbcUrl;
     this.username = username;
+    name = topic.getName();
+    tableName = name;
     connection = DriverManager.getConnection(jdbcUrl, username, password);
     createTable();
-    admin = Admin.create(Map.of("bootstrap.servers", bootstrapServers));
-    admin
-        .createTopics(List.of(new NewTopic(name, Optional.of(partitionCount), Optional.empty())))
-        .all()
-        .toCompletionStage()
-        .toCompletableFuture()
-        .join();
-    // One request in flight: with more, a new partition that rejects the first batch can stall the
-    // producer.
-    producer =
-        new KafkaProducer<>(
-            Map.of(
-                "bootstrap.servers",
-                bootstrapServers,
-                "compression.type",
-                "lz4",
-                "batch.size",
-                512 << 10,
-                "linger.ms",
-                5,
-                "buffer.memory",
-                64L << 20,
-                "max.request.size",
-                8 << 20,
-                "max.in.flight.requests.per.connection",
-                1),
-            new ByteArraySerializer(),
-            new ByteArraySerializer());
   }
 
   @Override
@@ -87,7 +55,7 @@ public final class KafkaBillingEndpoints implements BillingEndpoints, AutoClosea
         isDeduplicated ? "billing-kafka-deduplicated.sql" : "billing-kafka.sql",
         Map.of(
             "kafka",
-            bootstrapServers,
+            topic.getBootstrapServers(),
             "topic",
             name,
             "url",
@@ -110,26 +78,14 @@ public final class KafkaBillingEndpoints implements BillingEndpoints, AutoClosea
     return Duration.ofMillis(25);
   }
 
-  /** Spreads {@code events} evenly over the partitions, and returns when the broker has them. */
   @Override
-  public void appendEvents(List<byte[]> events) throws Exception {
-    Callback callback =
-        (_, exception) -> {
-          if (exception != null) {
-            sendFailure = exception;
-          }
-        };
-    for (int index = 0; index < events.size(); index++) {
-      var _ =
-          producer.send(
-              new ProducerRecord<>(name, index % partitionCount, null, events.get(index)),
-              callback);
-    }
-    producer.flush();
-    Exception failure = sendFailure;
-    if (failure != null) {
-      throw failure;
-    }
+  public int getProducerCount() {
+    return topic.getProducerCount();
+  }
+
+  @Override
+  public void appendEvents(int producerIndex, List<byte[]> events) throws Exception {
+    topic.appendEvents(producerIndex, events);
   }
 
   @Override
@@ -197,9 +153,7 @@ public final class KafkaBillingEndpoints implements BillingEndpoints, AutoClosea
   @Override
   public void close() throws SQLException {
     try (connection;
-        admin) {
-      producer.close();
-      admin.deleteTopics(List.of(name));
+        topic) {
       executeStatement("DROP TABLE " + tableName);
     }
   }
