@@ -10,7 +10,7 @@ import dev.keelson.columnar.FixedReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.examples.galvor.ScanEvents;
-import dev.keelson.formats.json.JsonDecoder;
+import dev.keelson.formats.json.JsonEventDecoder;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
@@ -176,13 +176,15 @@ public final class ConnectorBenchmark {
   }
 
   private static long decodeEvents(byte[] bytes, int[] lengths) {
-    JsonDecoder decoder = new JsonDecoder(EVENT_COLUMNS);
+    JsonEventDecoder.Chunk chunk =
+        new JsonEventDecoder(EVENT_COLUMNS, ConnectorBenchmark::rejectEvent)
+            .startChunk(bytes, "memory", _ -> {});
     int start = 0;
     for (int length : lengths) {
-      decoder.decodeEvent(
-          bytes, start, start + length, "memory", start, ConnectorBenchmark::rejectEvent, _ -> {});
+      chunk.addRecord(start, start + length, start);
       start += length;
     }
+    chunk.decodeRecords();
     return lengths.length;
   }
 

@@ -60,6 +60,37 @@ public final class FastValueParser {
     return isNegative ? -magnitude : magnitude; // FAILED is its own negation.
   }
 
+  /** Applies {@link #parseValue} to each text {@code bytes[starts[i]..ends[i])}. */
+  public static void parseValues(
+      DataType type, byte[] bytes, int[] starts, int[] ends, int count, long[] values) {
+    switch (type.kind()) {
+      case TINYINT, SMALLINT, INTEGER, BIGINT -> parseIntegers(bytes, starts, ends, count, values);
+      case TIMESTAMP, TIMESTAMP_TZ -> parseTimestamps(bytes, starts, ends, count, values);
+      default -> {
+        for (int index = 0; index < count; index++) {
+          values[index] = parseValue(type, bytes, starts[index], ends[index]);
+        }
+      }
+    }
+  }
+
+  private static void parseIntegers(
+      byte[] bytes, int[] starts, int[] ends, int count, long[] values) {
+    for (int index = 0; index < count; index++) {
+      int length = ends[index] - starts[index];
+      long value =
+          length > 0 && length <= Long.BYTES ? parseWord(bytes, starts[index], length) : FAILED;
+      values[index] = value == FAILED ? parseInteger(bytes, starts[index], ends[index]) : value;
+    }
+  }
+
+  private static void parseTimestamps(
+      byte[] bytes, int[] starts, int[] ends, int count, long[] values) {
+    for (int index = 0; index < count; index++) {
+      values[index] = parseTimestamp(bytes, starts[index], ends[index]);
+    }
+  }
+
   /** Returns the unscaled value, if the text has at most {@code scale} fractional digits. */
   public static long parseDecimal(byte[] bytes, int start, int end, int precision, int scale) {
     int point = ByteSearch.findByte(bytes, start, end, (byte) '.');

@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
@@ -16,15 +18,21 @@ import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.TestTables;
 import dev.keelson.formats.json.JsonDecoder;
+import dev.keelson.formats.json.JsonEventDecoder;
+import dev.keelson.spi.read.RecordLocation;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.StringJoiner;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JsonDecoderTest {
   private static final List<Field> COLUMNS =
@@ -148,6 +156,146 @@ class JsonDecoderTest {
           .containsExactly(
               createRow(expected.path(expected.has("namE") ? "namE" : "name").textValue()));
     }
+  }
+
+  /**
+   * The reference decodes each record by itself. The shape changes, and some records are mutated.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void decodesGroupsLikeSingleRecords(int seed) {
+    List<Field> columns =
+        List.of(
+            new Field("id", DataType.INTEGER),
+            new Field("name", DataType.VARCHAR),
+            new Field("time", DataType.TIMESTAMP),
+            new Field("price", DataType.ofDecimal(30, 2)),
+            new Field("ratio", DataType.DOUBLE),
+            new Field("flag", DataType.BOOLEAN),
+            new Field("count", DataType.BIGINT));
+    Random random = new Random(seed);
+    JsonDecoder reference = new JsonDecoder(columns);
+    List<String> expectedRows = new ArrayList<>();
+    List<String> expectedErrors = new ArrayList<>();
+    List<String> rows = new ArrayList<>();
+    List<String> errors = new ArrayList<>();
+    JsonEventDecoder decoder =
+        new JsonEventDecoder(columns, (_, offset, _, reason) -> errors.add(offset + reason));
+    BatchConsumer output =
+        batch -> {
+          List<List<Object>> values = ColumnValues.getRows(TestTables.getTypes(columns), batch);
+          for (int row = 0; row < values.size(); row++) {
+            rows.add(decoder.locateRow(row).toString() + values.get(row));
+          }
+        };
+    long offset = 0;
+    List<List<String>> shape = List.of();
+    for (int chunkIndex = 0; chunkIndex < 400; chunkIndex++) {
+      if (chunkIndex % 40 == 0) {
+        shape = generateShape(random);
+      }
+      ByteWriter text = new ByteWriter(0);
+      List<int[]> ranges = new ArrayList<>();
+      for (int count = random.nextInt(300); count > 0; count--) {
+        byte[] record = generateRecord(shape, random).getBytes(UTF_8);
+        int start = text.getSize();
+        text.writeBytes(record, 0, record.length);
+        // The two parts of a split record are valid only together.
+        int end =
+            random.nextInt(200) == 0 ? start + random.nextInt(record.length + 1) : text.getSize();
+        ranges.add(new int[] {start, end});
+        if (end < text.getSize()) {
+          ranges.add(new int[] {end, text.getSize()});
+        }
+      }
+      byte[] bytes = Arrays.copyOf(text.toByteArray(), text.getSize() + random.nextInt(100));
+      Arrays.fill(bytes, text.getSize(), bytes.length, (byte) '1');
+      String partition = "partition-" + chunkIndex;
+      JsonEventDecoder.Chunk chunk = decoder.startChunk(bytes, partition, output);
+      for (int[] range : ranges) {
+        chunk.addRecord(range[0], range[1], ++offset);
+        try {
+          reference.decodeRecord(bytes, range[0], range[1]);
+          expectedRows.add(
+              new RecordLocation(partition, offset).toString()
+                  + flushRows(reference, columns).getFirst());
+        } catch (KeelsonException e) {
+          expectedErrors.add(offset + e.getMessage());
+        }
+      }
+      chunk.decodeRecords();
+    }
+    decoder.flushRows(output);
+
+    assertThat(rows).isEqualTo(expectedRows).hasSizeGreaterThan(40_000);
+    assertThat(errors).isEqualTo(expectedErrors).isNotEmpty();
+  }
+
+  /** Returns members, each as its name followed by its usual values. */
+  private static List<List<String>> generateShape(Random random) {
+    List<List<String>> members =
+        new ArrayList<>(
+            List.of(
+                List.of("id", "0", "-7", "12345678", "2147483647", "\"5\""),
+                List.of("name", "\"\"", "\"a longer text, with }\"", "\"null\"", "12"),
+                List.of("time", "\"2027-01-04 15:19:33.123\"", "\"2027-01-04T15:19:33Z\""),
+                List.of("price", "1.25", "-3", "null"),
+                List.of("ratio", "0.5", "-0.0", "1e300", "0.12345678901234567890"),
+                List.of("flag", "true", "false"),
+                List.of("count", "1234567890123456", "123456789012345678", "9"),
+                List.of(
+                    "an_unused_member_with_a_long_name",
+                    "[1,{\"id\":2}]",
+                    "\"é\\n\"",
+                    "1.5e3",
+                    "null")));
+    members.removeIf(_ -> random.nextInt(5) == 0);
+    if (random.nextInt(8) == 0) {
+      members.add(List.of(random.nextBoolean() ? "id" : "ID", "3"));
+    }
+    Collections.shuffle(members, random);
+    return members;
+  }
+
+  private static String generateRecord(List<List<String>> shape, Random random) {
+    List<String> unusualValues =
+        List.of(
+            "null",
+            "nul",
+            "01",
+            "-",
+            "",
+            " 1",
+            "1 ",
+            "2147483648",
+            "-9223372036854775808",
+            "NaN",
+            "-Infinity",
+            "\"é\"",
+            "\"a\\\"b\"",
+            "\"",
+            "{}",
+            "[",
+            "true",
+            "1.0");
+    String space = " ".repeat(shape.size() % 2);
+    StringJoiner members = new StringJoiner("," + space, "{", "}");
+    for (List<String> member : shape) {
+      List<String> values =
+          random.nextInt(100) == 0 ? unusualValues : member.subList(1, member.size());
+      if (random.nextInt(200) > 0) {
+        members.add(
+            "\"%s\":%s%s"
+                .formatted(member.getFirst(), space, values.get(random.nextInt(values.size()))));
+      }
+    }
+    StringBuilder record = new StringBuilder(members.toString());
+    if (random.nextInt(30) == 0) {
+      String alphabet = "{}\",:\\ \0.0e";
+      record.setCharAt(
+          random.nextInt(record.length()), alphabet.charAt(random.nextInt(alphabet.length())));
+    }
+    return record.toString();
   }
 
   /** Puts the record between others, as it is in a fetch buffer. */

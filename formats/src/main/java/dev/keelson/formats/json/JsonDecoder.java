@@ -5,21 +5,17 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
-import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.BytesDictionary;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.text.JsonScanner;
 import dev.keelson.formats.io.BufferPool;
 import dev.keelson.formats.text.BatchParser;
 import dev.keelson.formats.text.ColumnParser;
 import dev.keelson.formats.text.TextValues;
 import dev.keelson.spi.TableColumns;
-import dev.keelson.spi.read.MalformedRecordHandler;
-import dev.keelson.spi.read.RecordLocation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -59,11 +55,8 @@ public final class JsonDecoder {
   /** Per column, the last of {@link #inexactPrefixes} that matches it. */
   private final @Nullable MemberPrefix[] lastInexactPrefixes;
 
-  // By row of the current batch. Only a stream allocates them.
-  private String[] eventPartitions = new String[0];
-  private long[] eventOffsets = new long[0];
-
   private long recordNumber;
+  private int lastMemberCount;
   private byte[] paddedCopy = BufferPool.EMPTY_BUFFER;
 
   public JsonDecoder(List<Field> columns) {
@@ -109,50 +102,25 @@ public final class JsonDecoder {
     batch.finishRow(end - start);
   }
 
-  /**
-   * Decodes a record of a stream, or passes it to {@code handler}, and emits a batch when it is
-   * full.
-   */
-  public void decodeEvent(
-      byte[] bytes,
-      int start,
-      int end,
-      String partition,
-      long offset,
-      MalformedRecordHandler handler,
-      BatchConsumer output) {
-    if (eventOffsets.length == 0) {
-      eventPartitions = new String[RowBatch.TARGET_ROW_COUNT];
-      eventOffsets = new long[RowBatch.TARGET_ROW_COUNT];
-    }
-    eventPartitions[batch.getRowIndex()] = partition;
-    eventOffsets[batch.getRowIndex()] = offset;
-    try {
-      decodeRecord(bytes, start, end);
-    } catch (KeelsonException e) {
-      handler.handleRecord(
-          partition, offset, Arrays.copyOfRange(bytes, start, end), e.getMessage());
-    }
-    batch.flushIfFull(output);
-  }
-
   /** Returns whether exactly one record was decoded, and it had none of the columns. */
   boolean hasOnlyOneUnmatchedRecord() {
     return recordNumber == 1 && Arrays.stream(lastRecordNumbers).allMatch(number -> number == 0);
   }
 
-  /** Returns the partition of {@link #locateEvent}, without an allocation. */
-  public String getEventPartition(int rowIndex) {
-    return eventPartitions[rowIndex];
-  }
-
-  /** Locates a row that {@link #decodeEvent} has added to the batch that is being emitted. */
-  public RecordLocation locateEvent(int rowIndex) {
-    return new RecordLocation(eventPartitions[rowIndex], eventOffsets[rowIndex]);
+  /** Returns the members that the next record is predicted to have. Any such list is valid JSON. */
+  List<MemberPrefix> predictMembers() {
+    List<MemberPrefix> members = new ArrayList<>();
+    for (MemberPrefix prefix = recordStart.successor;
+        prefix != null && members.size() < lastMemberCount;
+        prefix = prefix.successor) {
+      members.add(prefix);
+    }
+    return members;
   }
 
   private void decodeObject(byte[] bytes, int start, int end) {
     recordNumber++;
+    lastMemberCount = 0;
     inexactPrefixes.clear();
     int offset = start;
     MemberPrefix previous = recordStart;
@@ -178,6 +146,7 @@ public final class JsonDecoder {
               ? skipValue(bytes, offset)
               : decodeValue(bytes, offset, prefix.columnIndex);
       previous = prefix;
+      lastMemberCount++;
     }
   }
 

@@ -28,6 +28,7 @@ final class MemberPrefix {
   private final long firstMask;
   private final int lastWordOffset;
   private final long lastWord;
+  private final long secondWord;
 
   /**
    * Copies {@code bytes[start..end)}; {@code columnIndex} is {@link #UNUSED} for a skipped field.
@@ -39,15 +40,28 @@ final class MemberPrefix {
     text = Arrays.copyOfRange(bytes, start, end);
     firstMask = length >= Long.BYTES ? -1 : (1L << (Byte.SIZE * length)) - 1;
     firstWord = LittleEndian.getLong(bytes, start) & firstMask;
+    secondWord = LittleEndian.getLong(bytes, start + Long.BYTES);
     lastWordOffset = Math.max(0, length - Long.BYTES);
     lastWord = LittleEndian.getLong(bytes, start + lastWordOffset) & firstMask;
+  }
+
+  byte getFirstByte() {
+    return text[0];
   }
 
   boolean matches(byte[] bytes, int offset) {
     long difference =
         ((LittleEndian.getLong(bytes, offset) & firstMask) ^ firstWord)
             | ((LittleEndian.getLong(bytes, offset + lastWordOffset) & firstMask) ^ lastWord);
-    for (int index = Long.BYTES; index < lastWordOffset; index += Long.BYTES) {
+    return difference == 0
+        && (lastWordOffset <= Long.BYTES
+            || (LittleEndian.getLong(bytes, offset + Long.BYTES) == secondWord
+                && (lastWordOffset <= 2 * Long.BYTES || matchesInnerWords(bytes, offset))));
+  }
+
+  private boolean matchesInnerWords(byte[] bytes, int offset) {
+    long difference = 0;
+    for (int index = 2 * Long.BYTES; index < lastWordOffset; index += Long.BYTES) {
       difference |= LittleEndian.getLong(bytes, offset + index) ^ LittleEndian.getLong(text, index);
     }
     return difference == 0;

@@ -23,13 +23,22 @@ public final class BatchParser {
     return columns[columnIndex];
   }
 
+  public int getColumnCount() {
+    return columns.length;
+  }
+
   public int getRowIndex() {
     return rowCount;
   }
 
   /** Accepts the current row, which came from {@code byteCount} bytes of input. */
   public void finishRow(int byteCount) {
-    rowCount++;
+    finishRows(1, byteCount);
+  }
+
+  /** Accepts {@code count} rows, which came from {@code byteCount} bytes of input in total. */
+  public void finishRows(int count, int byteCount) {
+    rowCount += count;
     recordBytes += byteCount;
   }
 

@@ -96,6 +96,38 @@ public final class ColumnParser {
   }
 
   /**
+   * Stores the value of each text {@code bytes[starts[i]..ends[i])} in {@code values[i]}, or {@link
+   * FastValueParser#FAILED} unless it has the usual spelling.
+   */
+  public void parseCommonTexts(byte[] bytes, int[] starts, int[] ends, int count, long[] values) {
+    FastValueParser.parseValues(type, bytes, starts, ends, count, values);
+    if (integerBitWidth > 0 && integerBitWidth < Long.SIZE) {
+      for (int index = 0; index < count; index++) {
+        if (!IntegerTypes.fitsBitWidth(values[index], integerBitWidth)) {
+          values[index] = FastValueParser.FAILED;
+        }
+      }
+    } else if (type.kind() == TypeKind.DOUBLE) {
+      for (int index = 0; index < count; index++) {
+        if (values[index] == FastValueParser.FAILED && starts[index] < ends[index]) {
+          values[index] = parseLongDouble(bytes, starts[index], ends[index]);
+        }
+      }
+    }
+  }
+
+  /** Sets {@code count} rows from {@code rowIndex} on to results of {@link #parseCommonTexts}. */
+  public void setLongs(int rowIndex, long[] values, int offset, int count) {
+    System.arraycopy(values, offset, lowWords, rowIndex, count);
+    Arrays.fill(nulls, rowIndex, rowIndex + count, false);
+    if (layout == ColumnLayout.INT128) {
+      for (int row = rowIndex; row < rowIndex + count; row++) {
+        highWords[row] = lowWords[row] >> (Long.SIZE - 1);
+      }
+    }
+  }
+
+  /**
    * Sets a row to an object of {@link ColumnValues}. An error of {@code value} names the column.
    */
   public void setObject(int rowIndex, Supplier<Object> value) {

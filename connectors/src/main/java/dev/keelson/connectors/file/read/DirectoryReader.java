@@ -9,7 +9,7 @@ import dev.keelson.columnar.RowBatches;
 import dev.keelson.columnar.text.ByteSearch;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
 import dev.keelson.formats.io.BufferPool;
-import dev.keelson.formats.json.JsonDecoder;
+import dev.keelson.formats.json.JsonEventDecoder;
 import dev.keelson.protocol.connector.FilePosition;
 import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.spi.read.MalformedRecordHandler;
@@ -41,7 +41,7 @@ public final class DirectoryReader implements StreamReader {
   private final Map<String, ByteString> changedPositions = new HashMap<>();
   private final DirectoryScanner scanner;
   private final MalformedRecordHandler handler;
-  private final JsonDecoder decoder;
+  private final JsonEventDecoder decoder;
 
   /** Whether the emitted rows are all those of the last scan. */
   private boolean hasFinishedScan;
@@ -61,7 +61,7 @@ public final class DirectoryReader implements StreamReader {
 
     this.scanner = scanner;
     this.handler = handler;
-    this.decoder = new JsonDecoder(columns);
+    this.decoder = new JsonEventDecoder(columns, handler);
   }
 
   @Override
@@ -97,7 +97,7 @@ public final class DirectoryReader implements StreamReader {
 
   @Override
   public Optional<RecordLocation> locateRow(int rowIndex) {
-    return Optional.of(decoder.locateEvent(rowIndex));
+    return Optional.of(decoder.locateRow(rowIndex));
   }
 
   @Override
@@ -151,14 +151,16 @@ public final class DirectoryReader implements StreamReader {
     String uri = directoryUri + "/" + name;
     long chunkOffset = chunk.position().getOffset() - chunk.length();
     int recordCount = 0;
+    JsonEventDecoder.Chunk records = decoder.startChunk(chunk.bytes(), uri, rows);
     for (int start = 0, end; start < chunk.length(); start = end + 1) {
       end = ByteSearch.findByte(chunk.bytes(), start, chunk.length(), (byte) '\n');
       if (!ByteSearch.isBlank(chunk.bytes(), start, end)) {
-        decoder.decodeEvent(chunk.bytes(), start, end, uri, chunkOffset + start, handler, rows);
+        records.addRecord(start, end, chunkOffset + start);
         recordCount++;
       }
     }
-    decoder.getBatch().flushRows(rows);
+    records.decodeRecords();
+    decoder.flushRows(rows);
     decodedByteCount += chunk.length();
     decodedRecordCount += recordCount;
     changedPositions.put(chunk.key(), chunk.position().toByteString());

@@ -45,12 +45,15 @@ final class FetchedBatches {
   private @Nullable RecordBatch lastReadBatch;
   private boolean hasOffsetGap;
 
-  /**
-   * Receives a record's value, {@code bytes[start..start + length)}; {@code length} is -1 for none.
-   */
-  @FunctionalInterface
+  /** Receives the values of records. */
   interface ValueConsumer {
-    void acceptValue(long offset, byte[] bytes, int start, int length);
+    /** Names the array of the following values, which is valid until {@link #finishValues}. */
+    void startValues(byte[] bytes);
+
+    /** {@code length} is -1 for a record without a value. */
+    void acceptValue(long offset, int start, int length);
+
+    void finishValues();
   }
 
   FetchedBatches(TopicPartition partition, long fetchOffset, FetchResponseData.PartitionData data) {
@@ -155,6 +158,7 @@ final class FetchedBatches {
   /** A record is its length, attributes, timestamp delta, offset delta, key, value and headers. */
   private void readRecords(DefaultRecordBatch batch, ByteReader input, ValueConsumer output) {
     long baseOffset = batch.baseOffset();
+    output.startValues(input.getArray());
     for (int count = requireNonNull(batch.countOrNull()); count > 0; count--) {
       long length = readSignedVarint(input);
       long end = input.getPosition() + length;
@@ -167,20 +171,20 @@ final class FetchedBatches {
       input.skipBytes(end - input.getPosition());
       // The first batch of a response may start before the requested offset.
       if (offset >= nextOffset) {
-        output.acceptValue(offset, input.getArray(), valueStart, (int) valueLength);
+        output.acceptValue(offset, valueStart, (int) valueLength);
       }
     }
+    output.finishValues();
   }
 
   private void readLegacyRecords(RecordBatch batch, ValueConsumer output) {
     for (Record record : batch) {
       ByteBuffer value = record.hasValue() ? record.value() : ByteBuffer.allocate(0);
       if (record.offset() >= nextOffset) {
+        output.startValues(value.array());
         output.acceptValue(
-            record.offset(),
-            value.array(),
-            value.arrayOffset() + value.position(),
-            record.valueSize());
+            record.offset(), value.arrayOffset() + value.position(), record.valueSize());
+        output.finishValues();
       }
     }
   }

@@ -7,7 +7,8 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
-import dev.keelson.formats.json.JsonDecoder;
+import dev.keelson.formats.io.BufferPool;
+import dev.keelson.formats.json.JsonEventDecoder;
 import dev.keelson.protocol.connector.KafkaRange;
 import dev.keelson.spi.DataLossPolicy;
 import dev.keelson.spi.read.MalformedRecordHandler;
@@ -42,7 +43,7 @@ public final class TopicReader implements AutoCloseable {
   private final KafkaTable table;
   private final PartitionFetcher fetcher;
   private final BatchDecompressor decompressor = new BatchDecompressor();
-  private final JsonDecoder decoder;
+  private final JsonEventDecoder decoder;
   private final MalformedRecordHandler handler;
   private final Map<Integer, PartitionCursor> cursors = new TreeMap<>();
   private final List<PartitionCursor> obsoleteCursors = new ArrayList<>();
@@ -56,7 +57,7 @@ public final class TopicReader implements AutoCloseable {
       Duration discoveryInterval,
       DataLossPolicy dataLossPolicy) {
     this.table = table;
-    this.decoder = new JsonDecoder(columns);
+    this.decoder = new JsonEventDecoder(columns, handler);
     this.handler = handler;
     this.fetcher =
         new PartitionFetcher(
@@ -83,7 +84,7 @@ public final class TopicReader implements AutoCloseable {
   }
 
   String getPartitionName(int rowIndex) {
-    return decoder.getEventPartition(rowIndex);
+    return decoder.getRowPartition(rowIndex);
   }
 
   void requestMetadata() {
@@ -106,11 +107,10 @@ public final class TopicReader implements AutoCloseable {
     return cursor;
   }
 
-  public
   /**
    * Drops the partitions that only an earlier topic with this name had, and returns their names.
    */
-  List<String> removeObsoletePartitions() {
+  public List<String> removeObsoletePartitions() {
     List<String> names = new ArrayList<>();
     for (PartitionCursor cursor : obsoleteCursors) {
       int index = cursor.getPartition().partition();
@@ -123,7 +123,7 @@ public final class TopicReader implements AutoCloseable {
   }
 
   RecordLocation locateRow(int rowIndex) {
-    return decoder.locateEvent(rowIndex);
+    return decoder.locateRow(rowIndex);
   }
 
   public ReaderStatus getStatus() {
@@ -189,7 +189,7 @@ public final class TopicReader implements AutoCloseable {
         fetched.remove();
       }
     }
-    decoder.getBatch().flushRows(output);
+    decoder.flushRows(output);
     return polledRecordCount;
   }
 
@@ -201,26 +201,53 @@ public final class TopicReader implements AutoCloseable {
 
   private void readBatches(
       String partition, FetchedBatches batches, long endOffset, BatchConsumer output) {
-    FetchedBatches.ValueConsumer consumer =
-        (offset, bytes, start, length) -> {
-          if (offset >= endOffset) {
-            return;
-          }
-          polledRecordCount++;
-          if (length < 0) {
-            if (!ignoresTombstones) {
-              handler.handleRecord(partition, offset, new byte[0], "the record has no value");
-            }
-          } else {
-            decoder.decodeEvent(bytes, start, start + length, partition, offset, handler, output);
-          }
-        };
+    FetchedBatches.ValueConsumer consumer = new ValueDecoder(partition, endOffset, output);
     try {
       while (batches.getLastBatch() != null && polledRecordCount < MAX_POLL_RECORD_COUNT) {
         batches.readBatch(decompressor, consumer);
       }
     } catch (KafkaException e) {
       throw table.translateFailure(e);
+    }
+  }
+
+  /** Decodes the values of one partition whose offsets are below {@code endOffset}. */
+  private final class ValueDecoder implements FetchedBatches.ValueConsumer {
+    private final String partition;
+    private final long endOffset;
+    private final BatchConsumer output;
+    private JsonEventDecoder.Chunk chunk;
+
+    ValueDecoder(String partition, long endOffset, BatchConsumer output) {
+      this.partition = partition;
+      this.endOffset = endOffset;
+      this.output = output;
+      chunk = decoder.startChunk(BufferPool.EMPTY_BUFFER, partition, output);
+    }
+
+    @Override
+    public void startValues(byte[] bytes) {
+      chunk = decoder.startChunk(bytes, partition, output);
+    }
+
+    @Override
+    public void acceptValue(long offset, int start, int length) {
+      if (offset >= endOffset) {
+        return;
+      }
+      polledRecordCount++;
+      if (length >= 0) {
+        chunk.addRecord(start, start + length, offset);
+      } else if (!ignoresTombstones) {
+        // The handler gets the malformed records in the order of their offsets.
+        chunk.decodeRecords();
+        handler.handleRecord(partition, offset, new byte[0], "the record has no value");
+      }
+    }
+
+    @Override
+    public void finishValues() {
+      chunk.decodeRecords();
     }
   }
 }
