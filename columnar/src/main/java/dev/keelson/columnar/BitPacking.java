@@ -21,6 +21,9 @@ final class BitPacking {
   /** This many values take a whole number of bytes. */
   private static final int GROUP_VALUE_COUNT = 8;
 
+  private static final VectorWarmUp VECTOR_WARM_UP =
+      new VectorWarmUp(250_000_000, BitPacking::createVectorSampleCall);
+
   private BitPacking() {}
 
   static long getPackedBytes(int count, int width) {
@@ -148,7 +151,20 @@ final class BitPacking {
   }
 
   private static boolean usesVectors(int count) {
-    return count >= MIN_VECTOR_COUNT && VectorWarmUp.isReady(count);
+    return count >= MIN_VECTOR_COUNT && VECTOR_WARM_UP.isReady(count);
+  }
+
+  private static Runnable createVectorSampleCall() {
+    long[] values = new long[16];
+    byte[] bytes = new byte[4 * PADDING_BYTES];
+    boolean[] flags = new boolean[Long.SIZE];
+    return () -> {
+      VectorBitPacking.findRange(values, 0, values.length, values);
+      VectorBitPacking.packLongs(values, 0, values.length, 0, 3, bytes, 0);
+      VectorBitPacking.packLongs(values, 0, values.length, 0, 20, bytes, 0);
+      VectorBitPacking.unpackLongs(bytes, 0, 0, 20, values, 0, values.length);
+      VectorBitPacking.unpackFlags(VectorBitPacking.packFlags(flags, 0), flags, 0);
+    };
   }
 
   /** Joins four or two narrow values before it stores them, which shortens the dependency chain. */

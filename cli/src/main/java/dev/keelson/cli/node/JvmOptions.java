@@ -55,7 +55,11 @@ public final class JvmOptions {
           "-XX:Tier4InvocationThreshold=60000",
           "-XX:Tier4CompileThreshold=200000",
           "-XX:FreqInlineSize=120",
-          "-XX:InlineSmallCode=1000");
+          "-XX:InlineSmallCode=1000",
+          // Loops that use the Vector API are very slow until they are optimized; see VectorWarmUp.
+          "-XX:CompileCommand=quiet",
+          "-XX:CompileCommand=CompileThresholdScaling,dev.keelson.columnar.VectorBitPacking::*,0.02",
+          "-XX:CompileCommand=CompileThresholdScaling,dev.keelson.formats.parquet.VectorSnappyDecoder::*,0.02");
 
   /**
    * A master runs most of its code a few times per job, and would interpret it for hundreds of

@@ -1,8 +1,10 @@
 package dev.keelson.formats.parquet;
 
+import com.google.common.annotations.VisibleForTesting;
 import dev.keelson.columnar.ByteReader;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LittleEndian;
+import dev.keelson.columnar.VectorWarmUp;
 import dev.keelson.formats.io.BufferPool;
 
 /**
@@ -37,6 +39,10 @@ final class SnappyDecoder {
   private static final int COPY_SIGN_BITS = 768;
   private static final int[] TAG_TABLE = createTagTable();
 
+  // A method reference would load the vector class in a process that lacks its module.
+  private static final VectorWarmUp VECTOR_WARM_UP =
+      new VectorWarmUp(512 << 20, () -> VectorSnappyDecoder.createSampleCall());
+
   private final byte[] input;
   private final byte[] output;
   private final int inputEnd;
@@ -64,12 +70,21 @@ final class SnappyDecoder {
    * Writes a block of {@code length} uncompressed bytes to {@code output}, and returns the length.
    */
   static int decompressBlock(byte[] input, int start, int size, byte[] output, int length) {
+    return decompressBlock(input, start, size, output, length, VECTOR_WARM_UP.isReady(size));
+  }
+
+  @VisibleForTesting
+  static int decompressBlock(
+      byte[] input, int start, int size, byte[] output, int length, boolean usesVectors) {
     ByteReader header = new ByteReader(input, start, start + size);
     try {
       if (header.readVarint() == length) {
         SnappyDecoder decoder =
             new SnappyDecoder(
                 input, header.getPosition(), header.getRemainingBytes(), output, length);
+        if (usesVectors) {
+          decoder.decodeRuns(length);
+        }
         while (decoder.inputOffset < decoder.inputEnd && decoder.outputOffset < length) {
           decoder.decodeSegment();
         }
@@ -112,9 +127,37 @@ final class SnappyDecoder {
     return (operand & TAG_TABLE[OPERAND_MASKS + tag]) | TAG_TABLE[DISTANCE_BITS + tag];
   }
 
+  /** Decodes all but the last bytes of the input with vectors. */
+  private void decodeRuns(int length) {
+    VectorSnappyDecoder run =
+        new VectorSnappyDecoder(Math.min(SEGMENT_BYTES, inputEnd - inputOffset));
+    while (inputEnd - inputOffset >= VectorSnappyDecoder.WINDOW_BYTES && outputOffset < length) {
+      int end = inputOffset + Math.min(SEGMENT_BYTES, inputEnd - inputOffset);
+      if (tryDecodeAscendingWords(end)) {
+        continue;
+      }
+      int count = run.findElements(input, inputOffset, end);
+      if (count == 0) {
+        decodeElement();
+      } else {
+        decodeRun(run, count);
+      }
+    }
+  }
+
+  private void decodeRun(VectorSnappyDecoder run, int count) {
+    int size = run.computeOffsets(count, scratchOffset, outputOffset);
+    System.arraycopy(input, inputOffset, output, scratchOffset, size);
+    inputOffset += size;
+    outputOffset = run.moveElements(output, count);
+  }
+
   private void decodeSegment() {
     int start = inputOffset;
     int size = Math.min(SEGMENT_BYTES, inputEnd - start);
+    if (tryDecodeAscendingWords(start + size)) {
+      return;
+    }
     System.arraycopy(input, start, output, scratchOffset, size + MAX_SHORT_LENGTH);
     computeElementSizes(start, size);
     // Numbers rarely need a second word. In text the need is unpredictable, so it is always moved.
@@ -126,6 +169,49 @@ final class SnappyDecoder {
         decodeElement();
       }
     }
+  }
+
+  /**
+   * Decodes the input up to {@code end} if its start looks like ascending 64-bit values. Loading
+   * the previous value would stall until its two stores have completed, so it is kept in a
+   * register.
+   */
+  private boolean tryDecodeAscendingWords(int end) {
+    boolean isAscending = false;
+    for (int offset = inputOffset; offset < inputOffset + Integer.BYTES; offset++) {
+      isAscending |=
+          isLowByteChange(LittleEndian.getInt(input, offset))
+              && isLowByteChange(LittleEndian.getInt(input, offset + 4 * Integer.BYTES));
+    }
+    while (isAscending && inputOffset < end) {
+      if (outputOffset >= Long.BYTES) {
+        decodeLowByteChanges(end);
+      }
+      if (inputOffset < end) {
+        decodeElement();
+      }
+    }
+    return isAscending;
+  }
+
+  /** Returns whether {@code elements} are a literal of 1 byte and a copy of 7 at distance 8. */
+  private static boolean isLowByteChange(int elements) {
+    return (elements & 0xFFFF00FF) == 0x080D0000;
+  }
+
+  private void decodeLowByteChanges(int end) {
+    long highBytes = LittleEndian.getLong(output, outputOffset - Long.BYTES) & ~0xFFL;
+    int offset = inputOffset;
+    int written = outputOffset;
+    for (int elements = LittleEndian.getInt(input, offset);
+        offset < end && isLowByteChange(elements);
+        elements = LittleEndian.getInt(input, offset)) {
+      LittleEndian.setLong(output, written, highBytes | ((elements >>> Byte.SIZE) & 0xFF));
+      offset += Integer.BYTES;
+      written += Long.BYTES;
+    }
+    inputOffset = offset;
+    outputOffset = written;
   }
 
   /** Handles 8 bytes at a time, so that finding the next tag later takes a single load. */

@@ -10,10 +10,16 @@ import io.airlift.compress.v3.snappy.SnappyJavaDecompressor;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class SnappyDecoderTest {
+  @Parameter private boolean usesVectors;
+
   @Test
   void restoresRepetitiveAndRandomData() {
     Random random = new Random(1);
@@ -37,6 +43,21 @@ class SnappyDecoderTest {
     for (int bitCount = 1; bitCount <= Long.SIZE; bitCount++) {
       byte[] original = createIntegers(random, 5000, bitCount);
 
+      assertThat(decompress(compress(original), original.length)).isEqualTo(original);
+    }
+  }
+
+  @Test
+  void restoresSortedIntegersWithRepetitions() {
+    Random random = new Random(4);
+    for (int repetitionCount = 1; repetitionCount <= 20; repetitionCount++) {
+      byte[] original = new byte[20_000 * Long.BYTES];
+      long value = random.nextLong();
+      for (int offset = 0; offset < original.length; offset += Long.BYTES) {
+        value += random.nextInt(repetitionCount) == 0 ? 1 + random.nextInt(repetitionCount) : 0;
+        LittleEndian.setLong(
+            original, offset, random.nextInt(100) == 0 ? random.nextLong() : value);
+      }
       assertThat(decompress(compress(original), original.length)).isEqualTo(original);
     }
   }
@@ -107,16 +128,17 @@ class SnappyDecoderTest {
     return Arrays.copyOf(block, compressor.compress(data, 0, data.length, block, 0, block.length));
   }
 
-  private static byte[] decompress(byte[] block, int length) {
+  private byte[] decompress(byte[] block, int length) {
     return decompress(block, length, 0);
   }
 
-  private static byte[] decompress(byte[] block, int length, int staleValue) {
+  private byte[] decompress(byte[] block, int length, int staleValue) {
     byte[] input = Arrays.copyOf(block, block.length + BufferPool.PADDING_BYTES);
     byte[] output = new byte[length + SnappyDecoder.SCRATCH_BYTES + BufferPool.PADDING_BYTES];
     Arrays.fill(input, block.length, input.length, (byte) staleValue);
     Arrays.fill(output, (byte) staleValue);
-    if (SnappyDecoder.decompressBlock(input, 0, block.length, output, length) != length) {
+    if (SnappyDecoder.decompressBlock(input, 0, block.length, output, length, usesVectors)
+        != length) {
       throw new IllegalArgumentException("The length differs");
     }
     return Arrays.copyOf(output, length);
