@@ -19,6 +19,7 @@ import dev.keelson.execution.sort.RangeIndexOperator;
 import dev.keelson.execution.sort.SortOperator;
 import dev.keelson.execution.sort.TopRankOperator;
 import dev.keelson.execution.window.WindowOperator;
+import dev.keelson.execution.window.WindowRangeOperator;
 import dev.keelson.protocol.plan.PlanNode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +55,11 @@ final class BuiltInOperators {
       case TOP_RANK ->
           new TopRankOperator(node.getTopRank(), inputTypes.getFirst(), context, output);
       case RANGE_INDEX ->
-          RangeIndexOperator.create(node.getRangeIndex(), inputTypes.getFirst(), context, output);
+          node.getRangeIndex().hasWindowContext()
+              ? new WindowRangeOperator(
+                  node.getRangeIndex(), inputTypes.getFirst(), context, output)
+              : new RangeIndexOperator(
+                  node.getRangeIndex(), inputTypes.getFirst(), context, output);
       case HEAD -> new HeadOperator(node.getHead(), taskIndex, output);
       case UNION -> (_, batch) -> output.addBatch(batch);
 

@@ -22,18 +22,7 @@ public final class RangeIndexOperator implements Operator {
   /** The first key of each range but the first, once the sample is complete. */
   private @Nullable RowBatch boundaries;
 
-  /** Creates the operator for {@code node}, with or without a window context. */
-  public static Operator create(
-      RangeIndexNode node,
-      List<DataType> inputTypes,
-      OperatorContext context,
-      BatchConsumer output) {
-    return node.hasWindowContext()
-        ? new WindowRangeOperator(node, inputTypes, context, output)
-        : new RangeIndexOperator(node, inputTypes, context, output);
-  }
-
-  RangeIndexOperator(
+  public RangeIndexOperator(
       RangeIndexNode node,
       List<DataType> inputTypes,
       OperatorContext context,

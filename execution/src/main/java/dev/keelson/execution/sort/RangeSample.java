@@ -16,8 +16,8 @@ import java.util.BitSet;
 import java.util.List;
 
 /** Chooses the boundaries of a {@link RangeIndexNode}'s ranges from a sample of their keys. */
-final class RangeSample implements BatchConsumer, AutoCloseable {
-  static final int INPUT_INDEX = 1;
+public final class RangeSample implements BatchConsumer, AutoCloseable {
+  public static final int INPUT_INDEX = 1;
 
   private final RangeIndexNode node;
   private final int[] keyColumns;
@@ -25,7 +25,7 @@ final class RangeSample implements BatchConsumer, AutoCloseable {
   private final ExternalSorter sorter;
   private final BitSet selectedPartitions = new BitSet();
 
-  RangeSample(RangeIndexNode node, List<DataType> inputTypes, OperatorContext context) {
+  public RangeSample(RangeIndexNode node, List<DataType> inputTypes, OperatorContext context) {
     this.node = node;
     this.keyColumns = SortOrder.getColumnIndexes(node.getKeysList());
     this.keyTypes = ColumnIndexes.selectTypes(inputTypes, keyColumns);
@@ -35,12 +35,12 @@ final class RangeSample implements BatchConsumer, AutoCloseable {
   }
 
   /** Returns the columns of {@code rows} that the sample and the boundaries have. */
-  RowBatch selectKeys(RowBatch rows) {
+  public RowBatch selectKeys(RowBatch rows) {
     return rows.selectColumns(keyColumns);
   }
 
   /** Returns the order of the first {@code keyCount} columns of {@link #selectKeys}. */
-  SortOrder createKeyOrder(int keyCount) {
+  public SortOrder createKeyOrder(int keyCount) {
     List<SortKey> keys = new ArrayList<>();
     for (SortKey key : node.getKeysList().subList(0, keyCount)) {
       keys.add(key.toBuilder().setColumnIndex(keys.size()).build());
@@ -67,7 +67,7 @@ final class RangeSample implements BatchConsumer, AutoCloseable {
   }
 
   /** Returns the first key of each range but the first, or no rows if the sample is empty. */
-  RowBatch chooseBoundaries() {
+  public RowBatch chooseBoundaries() {
     int rangeCount = node.getRangeCount();
     RowBatchBuilder boundaries = RowBatchBuilder.forTypes(keyTypes, rangeCount);
     int[] columnIndexes = GroupTable.createSequence(0, keyColumns.length);

@@ -155,7 +155,8 @@ public final class SortOrder {
   }
 
   /** Like {@link #findUpperBound}, but stops at an equal row unless {@code skipsEqualRows}. */
-  int findBound(RowBatch sorted, int start, RowBatch bound, int boundRow, boolean skipsEqualRows) {
+  public int findBound(
+      RowBatch sorted, int start, RowBatch bound, int boundRow, boolean skipsEqualRows) {
     int low = start;
     int high = sorted.getRowCount();
     while (low < high) {

@@ -1,4 +1,4 @@
-package dev.keelson.execution.sort;
+package dev.keelson.execution.window;
 
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Column;
@@ -11,6 +11,7 @@ import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.aggregation.Accumulator;
 import dev.keelson.execution.aggregation.Accumulators;
 import dev.keelson.execution.hash.GroupTable;
+import dev.keelson.execution.sort.SortedRows;
 import dev.keelson.protocol.plan.WindowContext;
 import java.util.ArrayList;
 import java.util.List;

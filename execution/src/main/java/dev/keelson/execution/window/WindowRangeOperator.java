@@ -1,4 +1,4 @@
-package dev.keelson.execution.sort;
+package dev.keelson.execution.window;
 
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.DataType;
@@ -8,6 +8,10 @@ import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.hash.GroupTable;
+import dev.keelson.execution.sort.ExternalSorter;
+import dev.keelson.execution.sort.RangeSample;
+import dev.keelson.execution.sort.SortOrder;
+import dev.keelson.execution.sort.SortedRows;
 import dev.keelson.protocol.plan.RangeIndexNode;
 import dev.keelson.protocol.plan.WindowContext;
 import java.util.Arrays;
@@ -18,7 +22,7 @@ import java.util.List;
  * which each range can be computed by itself. It sorts its input, so a range, and the rows of a
  * partition beyond a boundary, are consecutive.
  */
-final class WindowRangeOperator implements Operator {
+public final class WindowRangeOperator implements Operator {
   private final RangeIndexNode node;
   private final List<DataType> types;
   private final OperatorContext context;
@@ -28,7 +32,7 @@ final class WindowRangeOperator implements Operator {
   private RowBatch boundaries = new RowBatch(0);
   private int openInputCount = 2;
 
-  WindowRangeOperator(
+  public WindowRangeOperator(
       RangeIndexNode node, List<DataType> types, OperatorContext context, BatchConsumer output) {
     this.node = node;
     this.types = types;
