@@ -25,6 +25,8 @@ final class Attempt {
   long stuckSinceMillis = NEVER;
   // Stays set, so that a reader that retries does not make the scheduler abandon its inputs.
   boolean hasBeenBlocked;
+  // Whether it has been blocked on a broadcast, which its worker therefore has not cached.
+  boolean hasMissedBroadcast;
   // Whether a loss that the scheduler knew of may explain `blockedStatus`.
   boolean isBlockExplained;
   // Whether the worker must be told to ask again once all inputs are available.

@@ -96,10 +96,16 @@ final class AttemptTracker {
       return;
     }
 
+    ScheduledStage stage = attempt.task.stage;
+    if (!attempt.hasMissedBroadcast
+        && stage.broadcastProducers.contains(stage.job.findStage(status.getMissingStage()))) {
+      attempt.hasMissedBroadcast = true;
+      stage.job.isLineageStale = true;
+    }
     attempt.needsAnnouncement |= !attempt.hasBeenBlocked;
     if (!attempt.hasBeenBlocked) {
       attempt.hasBeenBlocked = true;
-      attempt.task.stage.job.isLineageStale = true;
+      stage.job.isLineageStale = true;
     }
   }
 

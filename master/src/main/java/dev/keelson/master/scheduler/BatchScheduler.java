@@ -73,7 +73,7 @@ public final class BatchScheduler {
     this.nowMillis = nowMillis;
     registrationDeadlineMillis = nowMillis + REGISTRATION_TIMEOUT_MILLIS;
     attempts = new AttemptTracker(epoch, workers, outbox);
-    lineage = new Lineage(attempts, outbox);
+    lineage = new Lineage(workers, attempts, outbox);
     evictor = new OutputEvictor(workers, outbox);
     FailurePolicy failurePolicy = new FailurePolicy(jobs.values(), workers, evictor, epoch);
     results = new ResultRecorder(attempts, failurePolicy, lineage, requestCost, outbox);

@@ -15,10 +15,12 @@ import java.util.function.Predicate;
  * that has yet to fetch its inputs, reads it.
  */
 final class Lineage {
+  private final WorkerPool workers;
   private final AttemptTracker attempts;
   private final Outbox outbox;
 
-  Lineage(AttemptTracker attempts, Outbox outbox) {
+  Lineage(WorkerPool workers, AttemptTracker attempts, Outbox outbox) {
+    this.workers = workers;
     this.attempts = attempts;
     this.outbox = outbox;
   }
@@ -81,6 +83,8 @@ final class Lineage {
       return;
     }
     refreshCopies(stage);
+    stage.broadcastProducers.forEach(Lineage::refreshCopies);
+    stage.broadcastHolders.updateDecision(stage, workers);
     stage.outstandingTaskCount = 0;
     boolean coversAncestors = stage.checkpointState == ScheduledStage.CheckpointState.LOGGED;
     for (ScheduledTask task : stage.tasks) {
@@ -102,7 +106,7 @@ final class Lineage {
   }
 
   private static void demandInputs(ScheduledTask task, Demand[] demands) {
-    for (ScheduledStage producer : task.stage.broadcastProducers) {
+    for (ScheduledStage producer : task.stage.getRequiredBroadcastProducers()) {
       demands[producer.id].coversAllOutputs = true;
     }
     for (ExchangeSlice slice : task.getDefinition().getSlicesList()) {

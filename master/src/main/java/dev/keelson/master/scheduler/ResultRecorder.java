@@ -143,6 +143,10 @@ final class ResultRecorder {
       task.sinkResult = result;
       stage.missingSinkResultCount--;
     }
+    // A run without its sinks also waits for all its broadcasts.
+    if (result.getKind() == Assignment.Kind.COMPUTE) {
+      stage.broadcastHolders.addWorker(reported.copy().worker());
+    }
     boolean holdsOutput = result.getExchangesCount() > 0;
     if (task.exchangeRowCounts == null && (holdsOutput || !stage.hasExchanges())) {
       task.exchangeRowCounts = stage.statistics.recordFirstResult(result, nowMillis);

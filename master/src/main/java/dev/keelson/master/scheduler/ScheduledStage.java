@@ -33,6 +33,7 @@ final class ScheduledStage {
   final List<Integer> producerIds;
   private final long estimatedRowCount;
   final List<ScheduledStage> broadcastProducers = new ArrayList<>();
+  final BroadcastHolders broadcastHolders = new BroadcastHolders();
   // The tasks without a reachable copy of their output.
   final BitSet unavailableOutputs = new BitSet();
   // The workers that hold a reachable copy of some output.
@@ -141,6 +142,11 @@ final class ScheduledStage {
 
   List<ScheduledStage> getProducers() {
     return producerIds.stream().map(job.stages::get).toList();
+  }
+
+  /** Returns the stages whose whole output must be available for a task to start. */
+  List<ScheduledStage> getRequiredBroadcastProducers() {
+    return broadcastHolders.replacesProducers() ? List.of() : broadcastProducers;
   }
 
   ScheduledStage getProducer(ExchangeSlice slice) {

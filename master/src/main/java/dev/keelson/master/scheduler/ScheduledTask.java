@@ -164,7 +164,7 @@ final class ScheduledTask {
 
   /** Returns an input task whose output this task reads and that is unavailable, if any. */
   @Nullable ScheduledTask findUnavailableInput() {
-    for (ScheduledStage producer : stage.broadcastProducers) {
+    for (ScheduledStage producer : stage.getRequiredBroadcastProducers()) {
       ScheduledTask input = producer.findUnavailableOutput(0, producer.tasks.length);
       if (input != null) {
         return input;

@@ -86,6 +86,7 @@ final class ScheduledWorker {
     return acceptsTasks()
         && !(isAvoidedForDiskSpace && stage.hasExchanges())
         && stage.workerLimit.admitsWorker(index)
+        && stage.broadcastHolders.admitsWorker(index)
         && blockedCounts.getOrDefault(stage, 0) < getSlotCount();
   }
 

@@ -68,6 +68,7 @@ final class SimulatedWorker extends SimulatedProcess {
   private final Map<StageKey, StageDefinition> stages = new HashMap<>();
   private final Map<StageKey, List<Integer>> sources = new HashMap<>();
   private final Set<Prefetch> prefetches = new HashSet<>();
+  private final Map<StageKey, InputFetch> broadcasts = new HashMap<>();
   private Connection connection;
   private int knownWorkerCount;
 
@@ -115,6 +116,10 @@ final class SimulatedWorker extends SimulatedProcess {
     startRuns();
   }
 
+  void dropBroadcasts() {
+    broadcasts.clear();
+  }
+
   boolean hasPrefetches() {
     return !prefetches.isEmpty();
   }
@@ -156,6 +161,7 @@ final class SimulatedWorker extends SimulatedProcess {
       host.outputs.remove(stage);
       stages.remove(stage);
       sources.remove(stage);
+      broadcasts.remove(stage);
     }
     if (command.getSourcesCount() > 0) {
       runs.values().stream().filter(Run::isBlocked).toList().forEach(this::fetchInputs);
@@ -253,8 +259,10 @@ final class SimulatedWorker extends SimulatedProcess {
                   .findFirst()
                   .orElseThrow();
           assertThat(sources).containsKey(input.getStage());
-          run.inputs.add(
-              new InputFetch(input.getStage(), mapStart, Math.min(mapEnd, input.getTaskCount())));
+          InputFetch fetch =
+              new InputFetch(input.getStage(), mapStart, Math.min(mapEnd, input.getTaskCount()));
+          boolean isBroadcast = mapEnd == Integer.MAX_VALUE;
+          run.inputs.add(isBroadcast ? broadcasts.computeIfAbsent(fetch.stage, _ -> fetch) : fetch);
         });
     fetchInputs(run);
   }
@@ -285,7 +293,7 @@ final class SimulatedWorker extends SimulatedProcess {
             .addAllUnreachableWorkerIndexes(unreachableIndexes);
       }
     }
-    boolean hasChanged = status.getState() != run.status.getState();
+    boolean hasChanged = status.getState() != run.status.getState() || !status.getMissingStage().equals(run.status.getMissingStage());
     run.status = status.build();
     if (hasChanged) {
       sendReport(BatchReport.newBuilder().addStatuses(run.status));
