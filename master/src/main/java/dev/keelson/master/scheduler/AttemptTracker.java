@@ -156,6 +156,7 @@ final class AttemptTracker {
       int change = needsSlot ? 1 : -1;
       attempt.task.stage.job.slotAttemptCount += change;
       recoveryAttemptCount += attempt.reason == AttemptReason.FIRST_RUN ? 0 : change;
+      attempt.worker.recoveryAttemptCount += attempt.reason == AttemptReason.RECOVERY ? change : 0;
       workers.recordLoadChange(attempt.worker);
     }
   }

@@ -1,5 +1,6 @@
 package dev.keelson.master.scheduler;
 
+import java.util.function.Predicate;
 import dev.keelson.protocol.control.Assignment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -72,6 +73,7 @@ final class Dispatcher {
       fillIdleSlots(candidates, false);
       fillIdleSlots(candidates, true);
       for (ScheduledJob job : List.copyOf(readyJobs)) {
+        startRecoveries(job);
         overtakeQueues(job, totalWeight);
       }
       candidates.forEach(this::fillQueue);
@@ -224,6 +226,26 @@ final class Dispatcher {
         ScheduledWorker worker = queue.findInputHolder();
         if (worker == null || !worker.acceptsTasksOf(queue.stage)) {
           worker = workers.findNextWorker(other -> other.acceptsTasksOf(queue.stage));
+        }
+        if (worker == null || !tryAssignTask(queue, worker, true, FAIR_SHARE_PRIORITY)) {
+          break;
+        }
+      }
+    }
+  }
+
+  /**
+   * Puts one rerun per slot ahead of the queued tasks. The stages of a recovery are serial, so the
+   * job's other tasks can use the slots that those stages leave idle.
+   */
+  private void startRecoveries(ScheduledJob job) {
+    for (TaskQueue queue : job.readyTasks.listQueues()) {
+      Predicate<ScheduledWorker> isAvailable =
+          worker -> worker.acceptsTasksOf(queue.stage) && worker.recoveryAttemptCount < worker.getSlotCount();
+      while (queue.reason == AttemptReason.RECOVERY && queue.getSize() > 0) {
+        ScheduledWorker worker = queue.findInputHolder();
+        if (worker == null || !isAvailable.test(worker)) {
+          worker = workers.findNextWorker(isAvailable);
         }
         if (worker == null || !tryAssignTask(queue, worker, true, FAIR_SHARE_PRIORITY)) {
           break;

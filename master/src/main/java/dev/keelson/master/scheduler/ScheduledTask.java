@@ -145,7 +145,8 @@ final class ScheduledTask {
     if (isBackupUrgent && exchangeRowCounts == null) {
       return AttemptReason.FIRST_RUN;
     }
-    if (hasCopyOnSuspectWorker() || attempts.stream().anyMatch(Attempt::isProducer)) {
+    // Until the stage has finished, a suspect worker may return before anything waits for it.
+    if ((hasCopyOnSuspectWorker() && !stage.isFinished()) || attempts.stream().anyMatch(Attempt::isProducer)) {
       return AttemptReason.BACKUP;
     }
     return exchangeRowCounts == null && storedOutput == null

@@ -25,6 +25,8 @@ final class ScheduledWorker {
   final Map<AttemptId, Attempt> attempts = new LinkedHashMap<>();
   // The attempts that run or queue for a slot, in the order of their assignment.
   final LinkedHashSet<Attempt> slotAttempts = new LinkedHashSet<>();
+  // How many of them have the reason RECOVERY.
+  int recoveryAttemptCount;
   // The number of blocked attempts per stage; no entry is 0.
   final Map<ScheduledStage, Integer> blockedCounts = new HashMap<>();
   // A task that must run alone. The worker gets no other task until that attempt has ended.

@@ -39,6 +39,20 @@ class RecoverySimulationTest {
     assertThat(job.getDurationMillis()).isLessThan(38_000);
   }
 
+  @Test
+  void rerunsTheAncestorsOfASilentRackBeforeTheRemainingFirstRuns() {
+    JobShape shape = JobShape.createChain(3, 400, 200);
+    shape.addStage(400, 1_000, 0, JobShape.forward(2));
+    SimulatedJob job = cluster.submitJob(shape, NO_CHECKPOINTS);
+    cluster.waitForProgress(job, 0.4);
+    cluster.listRackHosts(0).forEach(host -> cluster.destroyWorker(host, true));
+
+    cluster.waitUntil(() -> listRerunStageIds(job).contains(2));
+
+    assertThat(job.getFinishedFraction()).isLessThan(0.75);
+    cluster.waitForSuccess(job);
+  }
+
   private SimulatedJob submitBroadcastJob() {
     JobShape shape = new JobShape();
     int build = shape.addStage(400, 1_000, 1_000);
