@@ -5,8 +5,8 @@ import java.util.BitSet;
 
 /**
  * The workers that have finished a task of one stage, and therefore have its broadcasts cached.
- * While outputs of a broadcast are unavailable, the stage's tasks run only on these workers, so they
- * do not wait for those outputs and do not cause their recomputation.
+ * While outputs of a broadcast are unavailable, the stage's tasks run only on these workers, so
+ * they do not wait for those outputs and do not cause their recomputation.
  *
  * <p>A holder may have restarted or dropped a corrupt broadcast. Its attempt then reports the
  * broadcast as missing, and the stage depends on the broadcast's producers again.
@@ -31,7 +31,8 @@ final class BroadcastHolders {
   /** Decides {@link #replacesProducers}. The producers' unavailable outputs must be up to date. */
   void updateDecision(ScheduledStage stage, WorkerPool workers) {
     replacesProducers =
-        stage.broadcastProducers.stream().anyMatch(producer -> !producer.unavailableOutputs.isEmpty())
+        stage.broadcastProducers.stream()
+                .anyMatch(producer -> !producer.unavailableOutputs.isEmpty())
             && hasEnoughHolders(stage, workers)
             && Arrays.stream(stage.tasks)
                 .flatMap(task -> task.attempts.stream())

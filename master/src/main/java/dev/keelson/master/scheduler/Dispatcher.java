@@ -1,6 +1,5 @@
 package dev.keelson.master.scheduler;
 
-import java.util.function.Predicate;
 import dev.keelson.protocol.control.Assignment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -241,7 +241,9 @@ final class Dispatcher {
   private void startRecoveries(ScheduledJob job) {
     for (TaskQueue queue : job.readyTasks.listQueues()) {
       Predicate<ScheduledWorker> isAvailable =
-          worker -> worker.acceptsTasksOf(queue.stage) && worker.recoveryAttemptCount < worker.getSlotCount();
+          worker ->
+              worker.acceptsTasksOf(queue.stage)
+                  && worker.recoveryAttemptCount < worker.getSlotCount();
       while (queue.reason == AttemptReason.RECOVERY && queue.getSize() > 0) {
         ScheduledWorker worker = queue.findInputHolder();
         if (worker == null || !isAvailable.test(worker)) {

@@ -7,6 +7,7 @@ import dev.keelson.protocol.control.ObsoleteCheckpoints;
 import dev.keelson.protocol.control.SchedulerDecision;
 import dev.keelson.protocol.control.SinkCheckpoint;
 import dev.keelson.protocol.control.StoredOutput;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -15,7 +16,9 @@ import java.util.Objects;
  * Decides which stages get a lineage checkpoint, and when a checkpoint is obsolete.
  *
  * <pre>
- * NONE -> COPYING -> LOGGING -> LOGGED    any of the last three -> OBSOLETE
+ * NONE -> COPYING -> LOGGING -> LOGGED
+ * COPYING -> PAUSED -> COPYING
+ * any but NONE -> OBSOLETE
  * </pre>
  */
 final class LineageCheckpointer {
@@ -24,8 +27,7 @@ final class LineageCheckpointer {
 
   // Without the evicted ancestors, the loss of one worker recomputes whole stages.
   private static final double MAX_COST_SHARE_AFTER_EVICTION = 0.5;
-  // The assumed cost of a copy, in task time. See journal/lineage-checkpoints.md.
-  private static final double COPY_BYTES_PER_SECOND = 30e6;
+  // The cost of a copy besides its bytes, in task time. See journal/lineage-checkpoints.md.
   private static final double COPY_SECONDS_PER_TASK = 0.001;
   // Recomputation is serial across stages, so each stage costs at least this much wall time.
   private static final double STAGE_LATENCY_SECONDS = 0.1;
@@ -47,10 +49,7 @@ final class LineageCheckpointer {
     if (!job.options.allowsCheckpoints() || workers.getSlotCount() == 0) {
       return;
     }
-    List<ScheduledStage> cut = findCut(job);
-    if (isWorthCheckpointing(job, cut)) {
-      cut.forEach(stage -> stage.checkpointState = CheckpointState.COPYING);
-    }
+    chooseCheckpoints(job, nowMillis);
     for (ScheduledStage stage : job.stages) {
       if (stage.hasSinks
           && stage.missingSinkResultCount == 0
@@ -71,6 +70,32 @@ final class LineageCheckpointer {
               .setObsoleteCheckpoints(
                   ObsoleteCheckpoints.newBuilder().addAllStages(job.obsoleteCheckpoints)));
       job.obsoleteCheckpoints.clear();
+    }
+  }
+
+  private void chooseCheckpoints(ScheduledJob job, long nowMillis) {
+    // Uploads would take the store's bandwidth from the scan for which the whole job waits.
+    boolean isRescanning =
+        job.stages.stream()
+            .anyMatch(
+                stage -> stage.hasScans && stage.isFinished() && stage.outstandingTaskCount > 0);
+    List<ScheduledStage> copyingStages =
+        job.stages.stream()
+            .filter(
+                stage ->
+                    stage.checkpointState == CheckpointState.COPYING && !stage.needsChosenOutputs())
+            .toList();
+    if (isRescanning || !isWorthCheckpointing(job, copyingStages, nowMillis)) {
+      for (ScheduledStage stage : copyingStages) {
+        stage.checkpointState = CheckpointState.PAUSED;
+        if (isRescanning) {
+          copier.cancelUploads(stage);
+        }
+      }
+    }
+    List<ScheduledStage> cut = findCut(job);
+    if (!isRescanning && isWorthCheckpointing(job, cut, nowMillis)) {
+      cut.forEach(stage -> stage.checkpointState = CheckpointState.COPYING);
     }
   }
 
@@ -190,29 +215,41 @@ final class LineageCheckpointer {
     }
     return job.stages.stream()
         .filter(stage -> job.isRetained(stage) || readStageIds.get(stage.id))
-        .filter(stage -> stage.checkpointState == CheckpointState.NONE)
+        .filter(
+            stage ->
+                stage.checkpointState == CheckpointState.NONE
+                    || stage.checkpointState == CheckpointState.PAUSED)
         .filter(stage -> stage.hasExchanges() && stage.unavailableOutputs.isEmpty())
         .toList();
   }
 
-  private boolean isWorthCheckpointing(ScheduledJob job, List<ScheduledStage> cut) {
+  /** Returns whether the stage has, or will soon have, a checkpoint that covers its ancestors. */
+  private static boolean endsLineage(ScheduledStage stage) {
+    return switch (stage.checkpointState) {
+      case NONE, PAUSED, OBSOLETE -> false;
+      case COPYING -> !stage.hasEvictedOutputs;
+      case LOGGING, LOGGED -> true;
+    };
+  }
+
+  private boolean isWorthCheckpointing(ScheduledJob job, List<ScheduledStage> cut, long nowMillis) {
+    double bytesPerSecond = workers.getUploadRate().getBytesPerSecond(nowMillis);
     double copySeconds = 0;
     int[] depths = new int[job.stages.size()];
     for (ScheduledStage stage : cut) {
       depths[stage.id] = 1;
+      long missingCount =
+          Arrays.stream(stage.tasks).filter(task -> task.storedOutput == null).count();
       copySeconds +=
-          stage.statistics.getByteCount() / COPY_BYTES_PER_SECOND
-              + stage.tasks.length * COPY_SECONDS_PER_TASK;
+          stage.estimateOutputBytes(missingCount) / bytesPerSecond
+              + missingCount * COPY_SECONDS_PER_TASK;
     }
     double lineageSeconds = 0;
     int maxDepth = 0;
     double maxCostShare = MAX_COST_SHARE;
     for (ScheduledStage stage : job.stages.reversed()) {
       int depth = depths[stage.id];
-      if (depth > 0
-          && (stage.checkpointState == CheckpointState.NONE
-              || stage.checkpointState == CheckpointState.OBSOLETE
-              || (stage.checkpointState == CheckpointState.COPYING && stage.hasEvictedOutputs))) {
+      if (depth > 0 && (cut.contains(stage) || !endsLineage(stage))) {
         if (stage.hasEvictedOutputs) {
           maxCostShare = MAX_COST_SHARE_AFTER_EVICTION;
         }

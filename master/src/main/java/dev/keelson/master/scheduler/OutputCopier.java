@@ -2,6 +2,7 @@ package dev.keelson.master.scheduler;
 
 import dev.keelson.protocol.control.Assignment;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +17,8 @@ final class OutputCopier {
   // Outputs share an object up to these limits, because an object costs milliseconds of CPU time.
   private static final long MAX_OBJECT_BYTES = 64 << 20;
   private static final int MAX_OBJECT_OUTPUT_COUNT = 1024;
+  // Smaller objects measure an unknown upload rate sooner.
+  private static final long MAX_FIRST_OBJECT_BYTES = 12 << 20;
   private static final int COPY_PRIORITY = 4;
 
   private final WorkerPool workers;
@@ -68,7 +71,10 @@ final class OutputCopier {
     }
   }
 
-  /** Starts the missing uploads of {@code stage}, and returns whether none is missing. */
+  /**
+   * Starts an upload of {@code stage} on each worker that has none, and returns whether the stage
+   * is complete.
+   */
   boolean uploadOutputs(ScheduledStage stage, long nowMillis) {
     Map<ScheduledWorker, List<Integer>> taskIndexesByWorker = new LinkedHashMap<>();
     boolean isComplete = true;
@@ -82,7 +88,7 @@ final class OutputCopier {
     taskIndexesByWorker.forEach(
         (worker, taskIndexes) -> {
           if (!isUploading(worker, stage)) {
-            startUploads(stage, worker, taskIndexes, nowMillis);
+            startUpload(stage, worker, taskIndexes, nowMillis);
           }
         });
     return isComplete;
@@ -94,20 +100,27 @@ final class OutputCopier {
             attempt -> attempt.kind == Assignment.Kind.UPLOAD && attempt.task.stage.equals(stage));
   }
 
-  private void startUploads(
+  private void startUpload(
       ScheduledStage stage, ScheduledWorker worker, List<Integer> taskIndexes, long nowMillis) {
     long meanBytes = stage.estimateOutputBytes(1);
-    int outputCount =
-        Math.clamp(MAX_OBJECT_BYTES / Math.max(1, meanBytes), 1, MAX_OBJECT_OUTPUT_COUNT);
-    for (int start = 0; start < taskIndexes.size(); start += outputCount) {
-      List<Integer> group =
-          taskIndexes.subList(start, Math.min(start + outputCount, taskIndexes.size()));
-      startCopy(
-          stage.tasks[group.getFirst()],
-          worker,
-          Assignment.newBuilder().setKind(Assignment.Kind.UPLOAD).addAllUploadTaskIndexes(group),
-          nowMillis);
-    }
+    long objectBytes =
+        workers.getUploadRate().isMeasured(nowMillis) || stage.needsChosenOutputs()
+            ? MAX_OBJECT_BYTES
+            : MAX_FIRST_OBJECT_BYTES;
+    int outputCount = Math.clamp(objectBytes / Math.max(1, meanBytes), 1, MAX_OBJECT_OUTPUT_COUNT);
+    List<Integer> group = taskIndexes.subList(0, Math.min(outputCount, taskIndexes.size()));
+    startCopy(
+        stage.tasks[group.getFirst()],
+        worker,
+        Assignment.newBuilder().setKind(Assignment.Kind.UPLOAD).addAllUploadTaskIndexes(group),
+        nowMillis);
+  }
+
+  void cancelUploads(ScheduledStage stage) {
+    Arrays.stream(stage.tasks)
+        .flatMap(task -> task.attempts.stream())
+        .filter(attempt -> attempt.kind == Assignment.Kind.UPLOAD)
+        .forEach(attempts::cancelAttempt);
   }
 
   private void startReplication(

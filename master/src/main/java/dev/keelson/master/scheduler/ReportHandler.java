@@ -1,6 +1,7 @@
 package dev.keelson.master.scheduler;
 
 import dev.keelson.master.membership.Member;
+import dev.keelson.protocol.control.Assignment;
 import dev.keelson.protocol.control.AttemptFailure;
 import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.AttemptResult;
@@ -121,6 +122,9 @@ final class ReportHandler {
       Attempt attempt = worker.attempts.get(result.getAttempt());
       if (attempt != null) {
         attempts.removeAttempt(attempt);
+      }
+      if (result.getKind() == Assignment.Kind.UPLOAD) {
+        workers.getUploadRate().recordUpload(result, nowMillis);
       }
       ScheduledTask task = findTask(worker, result.getAttempt());
       if (task != null) {

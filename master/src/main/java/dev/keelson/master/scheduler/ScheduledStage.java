@@ -74,6 +74,8 @@ final class ScheduledStage {
   enum CheckpointState {
     NONE,
     COPYING,
+    /** Some uploads may exist, but the others are not worth their cost at present. */
+    PAUSED,
     /** All uploads have finished, and the decision is not yet in the log. */
     LOGGING,
     LOGGED,

@@ -146,7 +146,8 @@ final class ScheduledTask {
       return AttemptReason.FIRST_RUN;
     }
     // Until the stage has finished, a suspect worker may return before anything waits for it.
-    if ((hasCopyOnSuspectWorker() && !stage.isFinished()) || attempts.stream().anyMatch(Attempt::isProducer)) {
+    if ((hasCopyOnSuspectWorker() && !stage.isFinished())
+        || attempts.stream().anyMatch(Attempt::isProducer)) {
       return AttemptReason.BACKUP;
     }
     return exchangeRowCounts == null && storedOutput == null

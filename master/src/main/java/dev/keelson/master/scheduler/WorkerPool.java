@@ -25,6 +25,7 @@ final class WorkerPool {
   private final Map<Integer, ScheduledWorker> workers = new LinkedHashMap<>();
   private final List<ScheduledWorker> usableWorkers = new ArrayList<>();
   private final Set<ScheduledWorker> shortQueueWorkers = new LinkedHashSet<>();
+  private final UploadRate uploadRate = new UploadRate();
   private Set<String> streamWorkerIds = Set.of();
   private int slotCount;
   private int cursor;
@@ -42,6 +43,10 @@ final class WorkerPool {
 
   Collection<ScheduledWorker> getWorkers() {
     return workers.values();
+  }
+
+  UploadRate getUploadRate() {
+    return uploadRate;
   }
 
   long getVersion() {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.protocol.control.SchedulerDecision;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * What lineage checkpoints let the cluster delete, and what happens to nondeterministic outputs.
@@ -87,6 +89,37 @@ class LineageCheckpointSimulationTest {
     cluster.waitForSuccess(job);
 
     assertThat(job.loggedDecisions).noneMatch(SchedulerDecision::hasNewGenerations);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"80000, 0", "10000, 1"})
+  void checkpointsTheFirstCutThatTheMeasuredUploadRateJustifies(
+      double bytesPerMilli, int expectedStageId) {
+    JobShape shape = new JobShape();
+    int large = shape.addStage(200, 10_000, 20_000_000);
+    int small = shape.addStage(20, 30_000, 5_000_000, JobShape.shuffle(large));
+    shape.addStage(20, 30_000, 0, JobShape.shuffle(small));
+    SimulatedJob job = cluster.submitJob(shape);
+    job.copyBytesPerMilli = bytesPerMilli;
+    cluster.waitForSuccess(job);
+
+    assertThat(job.loggedDecisions)
+        .filteredOn(SchedulerDecision::hasLineageCheckpoint)
+        .map(decision -> decision.getLineageCheckpoint().getStageId())
+        .startsWith(expectedStageId);
+  }
+
+  @Test
+  void resumesACheckpointThatARescanHasInterrupted() {
+    JobShape shape = new JobShape();
+    shape.addStage(200, 10_000, 0, JobShape.shuffle(shape.addStage(200, 10_000, 20_000_000)));
+    SimulatedJob job = cluster.submitJob(shape);
+    cluster.waitUntil(job::hasUploads);
+    cluster.destroyWorker(cluster.hosts.getFirst(), false);
+    cluster.waitForSuccess(job);
+
+    assertThat(job.rerunMillis).isPositive();
+    assertThat(job.loggedDecisions).anyMatch(SchedulerDecision::hasLineageCheckpoint);
   }
 
   private SimulatedJob submitCheckpointedChain() {

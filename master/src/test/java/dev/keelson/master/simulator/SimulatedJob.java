@@ -38,7 +38,6 @@ import java.util.stream.IntStream;
 
 /** A job's durable state, its planner, and the checks of what its tasks read and commit. */
 final class SimulatedJob {
-  private static final double COPY_BYTES_PER_MILLISECOND = 80_000;
 
   /** Receives one input of a task. A broadcast has an unbounded {@code mapEnd}. */
   interface InputVisitor {
@@ -62,6 +61,7 @@ final class SimulatedJob {
   // Whether a task that crashes its worker does so at its start, before any cancellation.
   boolean crashesAtStart;
   boolean writesSharedTable;
+  double copyBytesPerMilli = 80_000;
   int poisonedStartCount;
   long firstRunMillis;
   long rerunMillis;
@@ -102,8 +102,7 @@ final class SimulatedJob {
   }
 
   long getCopyMillis(StageKey stage, int outputCount) {
-    return 5
-        + (long) (outputCount * getOutputBytes(stage.getStageId()) / COPY_BYTES_PER_MILLISECOND);
+    return 5 + (long) (outputCount * getOutputBytes(stage.getStageId()) / copyBytesPerMilli);
   }
 
   /** Returns the share of the job's task time that has finished at least once. */
@@ -173,6 +172,7 @@ final class SimulatedJob {
             .setTaskIndex(output.result.getAttempt().getTaskIndex())
             .setEpoch(attempt.getEpoch())
             .setSequenceNumber(attempt.getSequenceNumber())
+            .setLength(getOutputBytes(attempt.getStage().getStageId()))
             .build();
     uploads.computeIfAbsent(attempt.getStage(), _ -> new HashMap<>()).put(stored, output);
     return stored;

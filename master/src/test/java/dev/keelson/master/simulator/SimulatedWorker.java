@@ -246,7 +246,8 @@ final class SimulatedWorker extends SimulatedProcess {
       long copyMillis =
           getJob(run)
               .getCopyMillis(stage.getStage(), Math.max(1, assignment.getUploadTaskIndexesCount()));
-      postAction(copyMillis, isUpload ? () -> finishUpload(run) : () -> finishCopy(run));
+      postAction(
+          copyMillis, isUpload ? () -> finishUpload(run, copyMillis) : () -> finishCopy(run));
       return;
     }
     SimulatedJob.visitInputs(
@@ -293,7 +294,9 @@ final class SimulatedWorker extends SimulatedProcess {
             .addAllUnreachableWorkerIndexes(unreachableIndexes);
       }
     }
-    boolean hasChanged = status.getState() != run.status.getState() || !status.getMissingStage().equals(run.status.getMissingStage());
+    boolean hasChanged =
+        status.getState() != run.status.getState()
+            || !status.getMissingStage().equals(run.status.getMissingStage());
     run.status = status.build();
     if (hasChanged) {
       sendReport(BatchReport.newBuilder().addStatuses(run.status));
@@ -385,13 +388,16 @@ final class SimulatedWorker extends SimulatedProcess {
     storeOutput(result.build(), value, !run.stage.getIsNondeterministic());
   }
 
-  private void finishUpload(Run run) {
+  private void finishUpload(Run run, long durationMillis) {
     AttemptId id = run.assignment.getAttempt();
     if (runs.remove(id) == null) {
       return;
     }
     AttemptResult.Builder result =
-        AttemptResult.newBuilder().setAttempt(id).setKind(Assignment.Kind.UPLOAD);
+        AttemptResult.newBuilder()
+            .setAttempt(id)
+            .setKind(Assignment.Kind.UPLOAD)
+            .setRunTimeMicros(durationMillis * 1000);
     for (int taskIndex : run.assignment.getUploadTaskIndexesList()) {
       host.findOutput(id.getStage(), taskIndex)
           .ifPresent(output -> result.addStoredOutputs(getJob(run).addUpload(id, output)));

@@ -14,6 +14,7 @@ import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectUpload;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
 
 /** Copies whole output files, for lineage checkpoints and for draining. Its methods block. */
 public final class OutputCopier {
@@ -53,6 +54,7 @@ public final class OutputCopier {
     AttemptId attempt = assignment.getAttempt();
     String uri = getObjectUri(attempt.getStage(), attempt.getEpoch(), attempt.getSequenceNumber());
     AttemptResult.Builder result = createResult(assignment);
+    long startNanos = System.nanoTime();
     try (ObjectUpload upload = storage.objectStore().createUpload(uri)) {
       long position = 0;
       for (int taskIndex : assignment.getUploadTaskIndexesList()) {
@@ -76,7 +78,9 @@ public final class OutputCopier {
       }
       upload.complete();
     }
-    return result.build();
+    return result
+        .setRunTimeMicros(TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos))
+        .build();
   }
 
   public MapOutput downloadOutput(Assignment assignment) {
