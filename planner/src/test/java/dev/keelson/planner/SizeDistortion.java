@@ -1,5 +1,6 @@
 package dev.keelson.planner;
 
+import dev.keelson.protocol.plan.ValueBounds;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.keelson.protocol.plan.ExchangeStatistics;
@@ -37,11 +38,23 @@ final class SizeDistortion {
     List<Long> partitionRows = divideRows(rowCount, statistics.getPartitionRowCountsCount());
     return statistics.toBuilder()
         .setRowCount(partitionRows.stream().mapToLong(Long::longValue).sum())
+        .setValueBounds(distortBounds(statistics.getValueBounds(), 4 * rowCount))
         .clearPartitionRowCounts()
         .addAllPartitionRowCounts(partitionRows)
         .clearMapRowCounts()
         .addAllMapRowCounts(divideRows(rowCount, statistics.getMapRowCountsCount()))
         .build();
+  }
+
+  /** Half of the exchanges seem to have the range {@code span} in each column, so keys are dense. */
+  private ValueBounds distortBounds(ValueBounds bounds, long span) {
+    ValueBounds.Builder result = bounds.toBuilder();
+    for (int index = 0; span % 8 == 0 && index < bounds.getMinimumsCount(); index++) {
+      if (bounds.getMinimums(index) < bounds.getMaximums(index)) {
+        result.setMinimums(index, 1).setMaximums(index, span);
+      }
+    }
+    return result.build();
   }
 
   private long drawRowCount() {

@@ -1,5 +1,7 @@
 package dev.keelson.planner;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -116,11 +118,36 @@ class StagePlannerTest {
       assertThat(job.listNodes(KindCase.JOIN))
           .extracting(node -> node.getJoin().getIsBuildShared())
           .containsExactly(keyFactor == 1);
-      assertThat(job.listNodes(KindCase.EXCHANGE_READ))
-          .extracting(node -> node.getExchangeRead())
-          .allMatch(read -> read.getSkipsRelay() == read.getIsBroadcast());
       assertThat(job.getRows()).containsExactly(List.of(1_200_000L));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"250000, true", "249000, false"})
+  void broadcastsPagesOfATableThatIsOtherwiseTooLargeUnlessAKeyRepeats(int keyCount, boolean isShared) {
+    String script =
+        """
+        CREATE TABLE probes (id BIGINT) WITH ('connector' = 'range', 'end' = '1000000');
+        CREATE VIEW totals AS SELECT id %% %1$d / 500 AS x, NULLIF(id %% %1$d %% 500, 7) AS y, n
+        FROM (SELECT id %% 250000 AS id, MAX(id * id) AS n FROM numbers GROUP BY 1);
+        SELECT CAST(SUM(COALESCE(n + y, -1)) AS BIGINT) FROM probes LEFT JOIN totals ON id %% 500 = y AND id / 1000 = x
+        """
+            .formatted(keyCount);
+    long expectedSum = -(1_000_000 - 2L * (keyCount - keyCount / 500));
+    for (long id = 0; id < 250_000; id++) {
+      long maxId = id + (id < 100_000 ? 500_000 : 250_000);
+      expectedSum += id % 500 == 7 ? 0 : 2 * (maxId * maxId + id % 500);
+    }
+
+    JobResult job =
+        LocalJobRunner.runScript(
+            TABLES + script, Map.of(), directory, new ClusterShape(2, 2, 4 << 20), 0);
+
+    assertThat(job.listNodes(KindCase.PAGE_ENCODE)).hasSize(1);
+    assertThat(job.listNodes(KindCase.JOIN))
+        .extracting(node -> node.getJoin().getIsBuildShared())
+        .containsExactly(isShared);
+    assertThat(job.getRows()).containsExactly(List.of(expectedSum));
   }
 
   @Test

@@ -1,5 +1,8 @@
 package dev.keelson.execution.fragment;
 
+import dev.keelson.execution.join.page.PageDecoder;
+import dev.keelson.execution.join.page.PageEncoder;
+import dev.keelson.execution.join.page.PageFormat;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
@@ -49,6 +52,10 @@ final class BuiltInOperators {
       case AGGREGATE ->
           AggregateOperator.create(node.getAggregate(), inputTypes.getFirst(), context, output);
       case JOIN -> new JoinOperator(specification, sharedBuilds);
+      case PAGE_ENCODE ->
+          new PageEncoder(new PageFormat(node.getPageEncode(), inputTypes.getFirst()), output);
+      case PAGE_DECODE ->
+          new PageDecoder(new PageFormat(node.getPageDecode(), specification.outputTypes()), output);
       case UNNEST -> new UnnestOperator(node.getUnnest(), inputTypes.getFirst(), context, output);
       case SORT -> new SortOperator(node.getSort(), inputTypes.getFirst(), context, output);
       case WINDOW -> new WindowOperator(node.getWindow(), inputTypes.getFirst(), context, output);

@@ -1,5 +1,8 @@
 package dev.keelson.execution.fragment;
 
+import dev.keelson.execution.BatchSource;
+import dev.keelson.execution.join.JoinOperator;
+import dev.keelson.execution.join.page.PageDecoder;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
@@ -166,16 +169,27 @@ public final class FragmentRunner implements AutoCloseable {
 
   private static void readLeaf(LeafReader leafReader, RunningNode leaf) {
     if (leaf.plan.getExchangeRead().getIsBroadcast()) {
-      for (Edge edge : leaf.consumers) {
-        edge.operator()
-            .offerInputSource(edge.inputIndex(), output -> leafReader.readLeaf(leaf.index, output));
+      BatchSource source = output -> leafReader.readLeaf(leaf.index, output);
+      if (tryLoadPages(leaf, source)) {
+        return;
       }
+      leaf.consumers.forEach(edge -> edge.operator().offerInputSource(edge.inputIndex(), source));
     }
     try {
       leafReader.readLeaf(leaf.index, leaf.plan.hasScan() ? leaf.createScanConsumer() : leaf);
     } catch (EndOfScanException _) {
       // The remaining rows cannot change the task's output.
     }
+  }
+
+  /** Returns whether {@code leaf} has join pages, and their join took them without decoding. */
+  private static boolean tryLoadPages(RunningNode leaf, BatchSource source) {
+    RunningNode consumer = leaf.consumers.getFirst().consumer();
+    return leaf.consumers.size() == 1
+        && consumer.operator instanceof PageDecoder decoder
+        && consumer.consumers.size() == 1
+        && consumer.consumers.getFirst().operator() instanceof JoinOperator join
+        && join.tryLoadPages(decoder.getFormat(), source);
   }
 
   private void emitProfile(RunningNode leaf) {

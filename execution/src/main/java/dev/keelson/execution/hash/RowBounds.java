@@ -1,5 +1,6 @@
 package dev.keelson.execution.hash;
 
+import java.util.stream.IntStream;
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnLayout;
@@ -19,6 +20,9 @@ import java.util.List;
 public final class RowBounds {
   /** Up to this row count, repacking is cheap enough to discover the count of distinct strings. */
   private static final int MAX_REPACKED_ROW_COUNT = 1 << 14;
+
+  /** The values of a 64-bit column, or of half of a 128-bit one. */
+  public record WordRange(long minimum, int bitCount) {}
 
   private final List<DataType> types;
   private final KeySchema schema;
@@ -140,6 +144,19 @@ public final class RowBounds {
   /** Returns the maximum minus the minimum of the 64-bit {@code column}, as an unsigned number. */
   public long getSpan(int column) {
     return maximums[schema.getFlagIndex(column) + 1] - getMinimum(column);
+  }
+
+  /** Returns the range of each word of the fixed-width {@code column}, the high word first. */
+  public List<WordRange> listWordRanges(int column) {
+    return IntStream.range(schema.getFlagIndex(column) + 1, schema.getEndIndex(column))
+        .mapToObj(
+            index ->
+                minimums[index] > maximums[index]
+                    ? new WordRange(0, 0)
+                    : new WordRange(
+                        minimums[index],
+                        Long.SIZE - Long.numberOfLeadingZeros(maximums[index] - minimums[index])))
+        .toList();
   }
 
   /** Returns the size of a {@link GroupTable} of these keys, without their dictionaries. */

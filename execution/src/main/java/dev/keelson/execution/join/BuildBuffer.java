@@ -129,6 +129,10 @@ final class BuildBuffer {
     return tryReserve();
   }
 
+  MemoryReservation getReservation() {
+    return reservation;
+  }
+
   /** Empties the buffer into a table. The reservation covers the table until the next batch. */
   JoinTable buildTable() {
     return buildTable(this::emitBatches);

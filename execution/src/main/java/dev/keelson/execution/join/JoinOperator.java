@@ -1,5 +1,7 @@
 package dev.keelson.execution.join;
 
+import dev.keelson.execution.join.page.PageFormat;
+import dev.keelson.execution.join.page.PageTable;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
@@ -38,6 +40,7 @@ public final class JoinOperator implements Operator {
   /** Emits the reduced build batches again. While it is set, they are measured and not buffered. */
   private @Nullable BatchSource buildSource;
 
+  private @Nullable PageTable pageTable;
   private @Nullable SpillableBuffer earlyProbeRows;
   private @Nullable JoinProber prober;
   private @Nullable SpilledJoin spilledJoin;
@@ -112,6 +115,30 @@ public final class JoinOperator implements Operator {
                   BatchConsumer.createNonRetaining(
                       batch -> consumer.addBatch(batch.selectColumns(schema.build.inputColumns))));
     }
+  }
+
+  /**
+   * Takes the whole build input as {@code pages}, unless a key repeats or memory is refused. The
+   * caller then ends that input without passing its rows.
+   */
+  public boolean tryLoadPages(PageFormat format, BatchSource pages) {
+    BatchSource source =
+        consumer ->
+            pages.emitBatches(
+                batch -> {
+                  context.checkCancellation();
+                  consumer.addBatch(batch);
+                });
+    // Loading cannot spill, so the reservation is no longer revocable.
+    isBuildFinished = true;
+    PageTable table =
+        spilledJoin == null ? PageTable.tryLoadTable(format, source, buildBuffer.getReservation()) : null;
+    isBuildFinished = table != null;
+    if (table != null) {
+      keySummaries.forEach(summary -> summary.addPages(table));
+    }
+    pageTable = table;
+    return table != null;
   }
 
   @Override
@@ -205,6 +232,9 @@ public final class JoinOperator implements Operator {
 
   /** Returns the table of all build rows, or null if the join has spilled them. */
   private @Nullable JoinTable buildTable() {
+    if (pageTable != null) {
+      return JoinTable.fromPages(schema, pageTable);
+    }
     BatchSource source = buildSource;
     buildSource = null;
     if (source != null) {
@@ -241,6 +271,7 @@ public final class JoinOperator implements Operator {
     releaseClaim(false);
     reservation.close();
     prober = null;
+    pageTable = null;
     buildBuffer.clear();
     if (earlyProbeRows != null) {
       earlyProbeRows.close();

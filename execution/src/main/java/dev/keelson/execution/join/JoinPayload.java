@@ -15,8 +15,14 @@ import java.util.stream.IntStream;
  * which is NULL in every column.
  */
 final class JoinPayload {
+  /** Has the contract of {@link PackedRows#gatherColumns}. */
+  @FunctionalInterface
+  interface FixedWidthRows {
+    Column[] gatherColumns(int[] columnIndexes, int[] rowIndexes, int count, ArrayArena arena);
+  }
+
   private final int rowCount;
-  private final PackedRows fixedWidthRows;
+  private final FixedWidthRows fixedWidthRows;
   private final RowBatch byteStrings;
 
   /** The same strings without the padding row, so most columns have no NULL flags to gather. */
@@ -25,7 +31,7 @@ final class JoinPayload {
   private final long maxRowBytes;
 
   /** Creates a payload whose {@code byteStrings} include the padding row. */
-  JoinPayload(int rowCount, PackedRows fixedWidthRows, RowBatch byteStrings) {
+  JoinPayload(int rowCount, FixedWidthRows fixedWidthRows, RowBatch byteStrings) {
     this.rowCount = rowCount;
     this.fixedWidthRows = fixedWidthRows;
     this.byteStrings = byteStrings;
@@ -83,7 +89,7 @@ final class JoinPayload {
     return maxRowBytes;
   }
 
-  long getRetainedBytes() {
-    return fixedWidthRows.getRetainedBytes() + byteStrings.getRetainedBytes();
+  long getStringBytes() {
+    return byteStrings.getRetainedBytes();
   }
 }

@@ -1,5 +1,9 @@
 package dev.keelson.execution.join;
 
+import java.util.Arrays;
+import dev.keelson.execution.join.page.PageTable;
+import dev.keelson.columnar.RowBatch;
+import java.util.function.Supplier;
 import dev.keelson.execution.hash.GroupFinder;
 import dev.keelson.execution.hash.KeyLookup;
 import org.jspecify.annotations.Nullable;
@@ -9,27 +13,53 @@ import org.jspecify.annotations.Nullable;
  * If the keys are unique, a key's group index is its row index.
  */
 final class JoinTable {
-  private final KeyLookup keys;
+  private final Supplier<GroupFinder> finderFactory;
   private final @Nullable KeyBitmap bitmap;
   private final int rowCount;
   private final int @Nullable [] groupStarts;
   private final JoinPayload payload;
+  private final long keyAndRowBytes;
 
+  /** {@code keyAndRowBytes} is the size of the key index and of the fixed-width payload. */
   JoinTable(
-      KeyLookup keys,
+      Supplier<GroupFinder> finderFactory,
       @Nullable KeyBitmap bitmap,
       int rowCount,
       int @Nullable [] groupStarts,
-      JoinPayload payload) {
-    this.keys = keys;
+      JoinPayload payload,
+ long keyAndRowBytes) {
+    this.finderFactory = finderFactory;
+ this.keyAndRowBytes = keyAndRowBytes;
     this.bitmap = bitmap;
     this.rowCount = rowCount;
     this.groupStarts = groupStarts;
     this.payload = payload;
   }
 
+  /**
+   * Returns a table that probes {@code pages} in place. The join's keys must be those of the pages,
+   * in order, and must reject NULLs. The join must not emit unmatched build rows.
+   */
+  static JoinTable fromPages(JoinSchema schema, PageTable pages) {
+    int[] inputColumns =
+        Arrays.stream(schema.fixedWidthBuildColumns)
+            .map(column -> schema.build.inputColumns[column])
+            .toArray();
+    JoinPayload.FixedWidthRows rows =
+        (columns, rowIndexes, count, arena) ->
+            pages.gatherColumns(
+                Arrays.stream(columns).map(column -> inputColumns[column]).toArray(),
+                rowIndexes,
+                count,
+                arena);
+    int rowCount = pages.getPossibleKeyCount();
+    JoinPayload payload = new JoinPayload(rowCount, rows, new RowBatch(1));
+    return new JoinTable(
+        () -> pages::findRows, null, rowCount, null, payload, pages.getRetainedBytes());
+  }
+
   GroupFinder createFinder() {
-    return keys.createFinder();
+    return finderFactory.get();
   }
 
   @Nullable KeyBitmap getBitmap() {
@@ -55,6 +85,6 @@ final class JoinTable {
   long getRetainedBytes() {
     long startBytes = groupStarts == null ? 0 : (long) Integer.BYTES * groupStarts.length;
     long bitmapBytes = bitmap == null ? 0 : bitmap.getRetainedBytes();
-    return keys.getRetainedBytes() + bitmapBytes + payload.getRetainedBytes() + startBytes;
+    return keyAndRowBytes + bitmapBytes + payload.getStringBytes() + startBytes;
   }
 }

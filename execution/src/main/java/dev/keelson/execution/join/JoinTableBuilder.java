@@ -69,7 +69,7 @@ final class JoinTableBuilder {
         keys.getGroupCount() < rowCount && schema.needsEveryBuildRow()
             ? createGroupCursors()
             : null;
-    return new JoinTable(keys, bitmap, rowCount, groupStarts, buildPayload(groupStarts));
+    return new JoinTable(keys::createFinder, bitmap, rowCount, groupStarts, buildPayload(groupStarts), keys.getRetainedBytes() + fixedWidthRows.getRetainedBytes());
   }
 
   private void forEachBatch(Consumer<RowBatch> action) {
@@ -172,10 +172,10 @@ final class JoinTableBuilder {
     }
     strings.appendBatch(schema.build.createNullRows(1).selectColumns(schema.bytesBuildColumns));
     if (!reordersStrings) {
-      return new JoinPayload(rowCount, fixedWidthRows, strings.build());
+      return new JoinPayload(rowCount, fixedWidthRows::gatherColumns, strings.build());
     }
     rowsByPosition[rowCount] = rowCount;
     return new JoinPayload(
-        rowCount, fixedWidthRows, strings.build().gather(rowsByPosition, 0, rowCount + 1));
+        rowCount, fixedWidthRows::gatherColumns, strings.build().gather(rowsByPosition, 0, rowCount + 1));
   }
 }

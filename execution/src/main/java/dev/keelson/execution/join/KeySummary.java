@@ -1,5 +1,6 @@
 package dev.keelson.execution.join;
 
+import dev.keelson.execution.join.page.PageTable;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
@@ -85,6 +86,12 @@ final class KeySummary {
         }
       }
     }
+  }
+
+  /** Summarizes the keys of {@code pages} by their range. */
+  void addPages(PageTable pages) {
+    hasAllValues = false;
+    LongRanges.extendRange(pages.getKeyBounds(buildColumn), 0, 2, range);
   }
 
   Optional<KeyFilter> createFilter() {

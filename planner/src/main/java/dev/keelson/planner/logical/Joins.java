@@ -53,6 +53,25 @@ public final class Joins {
     return createJoin(join, probe, build).setName(node.getName());
   }
 
+  /** Returns {@code join} for a build input in which {@code buildMapping} finds each column. */
+  public static JoinNode.Builder remapBuildColumns(
+      JoinNode join, int probeCount, IntUnaryOperator buildMapping) {
+    IntUnaryOperator mapping =
+        column ->
+            column < probeCount
+                ? column
+                : probeCount + buildMapping.applyAsInt(column - probeCount);
+    JoinNode.Builder result = join.toBuilder().clearBuildKeyColumns().clearOutputColumns();
+    join.getBuildKeyColumnsList()
+        .forEach(key -> result.addBuildKeyColumns(buildMapping.applyAsInt(key)));
+    join.getOutputColumnsList()
+        .forEach(column -> result.addOutputColumns(mapping.applyAsInt(column)));
+    if (join.hasResidualCondition()) {
+      result.setResidualCondition(Expressions.remapColumns(join.getResidualCondition(), mapping));
+    }
+    return result;
+  }
+
   /** Returns references to the columns of both inputs, as the join's condition sees them. */
   public static List<Expression> listInputColumns(LogicalNode probe, LogicalNode build) {
     List<Expression> columns = probe.getColumns();

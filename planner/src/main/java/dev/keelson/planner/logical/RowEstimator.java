@@ -116,6 +116,7 @@ public final class RowEstimator {
         yield aggregate.getKeyColumnsCount() == 0 ? 1 : inputRows * fraction;
       }
       case HEAD -> Math.min(inputRows, (double) operator.getHead().getLimit());
+      case PAGE_DECODE -> operator.getPageDecode().getEstimatedRowCount();
       case JOIN -> estimateJoinRows(node);
       case SORT -> {
         SortNode sort = operator.getSort();
@@ -168,6 +169,7 @@ public final class RowEstimator {
           switch (node.getKind()) {
             case SCAN, EXCHANGE_READ -> leafSourceRowCounts.applyAsDouble(node);
             case PROJECT, WINDOW, EXCHANGE_WRITE -> findSourceRows(node.getInput(0));
+            case PAGE_DECODE -> node.getOperator().getPageDecode().getSourceRowCount();
             case JOIN ->
                 findSourceRows(
                     node.getInput(

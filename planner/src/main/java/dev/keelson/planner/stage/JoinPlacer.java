@@ -1,5 +1,7 @@
 package dev.keelson.planner.stage;
 
+import java.util.OptionalDouble;
+import java.util.OptionalLong;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.execution.join.JoinTableSize;
 import dev.keelson.planner.logical.Expressions;
@@ -54,6 +56,12 @@ final class JoinPlacer {
     }
     if (isColocated()) {
       return placeColocatedJoin();
+    }
+    if (broadcastPages()) {
+      return Optional.of(placeWithInput(0));
+    }
+    if (encodePages()) {
+      return Optional.empty();
     }
     OptionalInt candidate = findBroadcastCandidate();
     if (candidate.isPresent() && isMeasured(candidate.getAsInt())) {
@@ -227,6 +235,17 @@ final class JoinPlacer {
       double byteCount = plan.getLeafByteCount(skipColumnSelection(input));
       rowBytes = Math.max(rowBytes, VALUE_BYTES_FACTOR * byteCount / Math.max(1, rowCount));
     }
+    double shuffledRowCount = countShuffledRows(inputIndex, rowCount);
+    return rowCount <= Math.max(1, estimateRows(1 - inputIndex)) * ESTIMATE_ERROR
+        && !(isKeyFilterUseful(inputIndex) && !sizing.fitsSingleTask(rowCount, 0))
+        && (isMeasured(inputIndex) && hasFixedWidthRows(input)
+            ? sizing.isMeasuredBroadcastBetter(
+                rowCount, rowBytes, estimateTableSize(inputIndex), shuffledRowCount)
+            : sizing.isBroadcastBetter(rowCount, rowBytes, shuffledRowCount));
+  }
+
+  /** Returns the rows that are shuffled unless an input of {@code rowCount} rows is broadcast. */
+  private double countShuffledRows(int inputIndex, double rowCount) {
     int otherIndex = 1 - inputIndex;
     double shuffledRowCount = isPartitionedOnKeys(inputIndex) ? 0 : rowCount;
     if (!isPartitionedOnKeys(otherIndex)) {
@@ -236,12 +255,7 @@ final class JoinPlacer {
               * (getPlacement(otherIndex).keys().isKnown() ? 2 : 1)
               / countJoinsSharingShuffle(otherIndex);
     }
-    return rowCount <= Math.max(1, estimateRows(otherIndex)) * ESTIMATE_ERROR
-        && !(isKeyFilterUseful(inputIndex) && !sizing.fitsSingleTask(rowCount, 0))
-        && (isMeasured(inputIndex) && hasFixedWidthRows(input)
-            ? sizing.isMeasuredBroadcastBetter(
-                rowCount, rowBytes, estimateTableSize(inputIndex), shuffledRowCount)
-            : sizing.isBroadcastBetter(rowCount, rowBytes, shuffledRowCount));
+    return shuffledRowCount;
   }
 
   private static boolean hasFixedWidthRows(LogicalNode input) {
@@ -253,7 +267,7 @@ final class JoinPlacer {
     LogicalNode join = orientJoin(inputIndex);
     LogicalNode read = skipColumnSelection(join.getInput(1));
     return JoinTableSize.estimateSize(
-        createSharedJoin(join.getOperator().getJoin(), join.getInput(0), join.getInput(1)).build(),
+        absorbSelection(join.getOperator().getJoin(), join.getInput(0), join.getInput(1)).build(),
         TypeCodec.decodeTypes(join.getInput(0).getTypes()),
         TypeCodec.decodeTypes(read.getTypes()),
         plan.getStatistics(read));
@@ -266,7 +280,7 @@ final class JoinPlacer {
 
   private static boolean hasKnownSize(LogicalNode input) {
     PlanNode operator = input.getOperator();
-    return input.getInputs().isEmpty()
+    return input.getInputs().isEmpty() || operator.hasPageDecode()
         || (operator.hasProject()
             && !operator.getProject().hasCondition()
             && hasKnownSize(input.getInput(0)));
@@ -296,47 +310,72 @@ final class JoinPlacer {
 
   private LogicalNode createBroadcastJoin(JoinNode original, LogicalNode probe, LogicalNode build) {
     return Joins.createJoin(
-        createSharedJoin(original, probe, build),
-        probe,
-        createBroadcast(skipColumnSelection(build)));
+        absorbSelection(original, probe, build).setIsBuildShared(true), probe, plan.createBroadcast(skipColumnSelection(build)));
   }
 
-  private static JoinNode.Builder createSharedJoin(
-      JoinNode original, LogicalNode probe, LogicalNode build) {
-    // A shared hash table is built from the exchange itself, so the join takes over the selection.
-    IntUnaryOperator buildMapping =
+  /** A shared table is built from the exchange itself, so the join takes over any selection. */
+  private static JoinNode.Builder absorbSelection(
+      JoinNode join, LogicalNode probe, LogicalNode build) {
+    return Joins.remapBuildColumns(
+        join,
+        probe.getColumnCount(),
         build.getOperator().hasProject()
             ? column -> build.getOperator().getProject().getProjections(column).getColumnIndex()
-            : column -> column;
-    int probeCount = probe.getColumnCount();
-    IntUnaryOperator mapping =
-        column ->
-            column < probeCount
-                ? column
-                : probeCount + buildMapping.applyAsInt(column - probeCount);
-    JoinNode.Builder join =
-        original.toBuilder().setIsBuildShared(true).clearBuildKeyColumns().clearOutputColumns();
-    original
-        .getBuildKeyColumnsList()
-        .forEach(key -> join.addBuildKeyColumns(buildMapping.applyAsInt(key)));
-    original
-        .getOutputColumnsList()
-        .forEach(column -> join.addOutputColumns(mapping.applyAsInt(column)));
-    if (original.hasResidualCondition()) {
-      join.setResidualCondition(Expressions.remapColumns(original.getResidualCondition(), mapping));
-    }
-    return join;
+            : column -> column);
   }
 
-  private LogicalNode createBroadcast(LogicalNode read) {
-    LogicalNode broadcast = plan.createBroadcast(read);
-    PlanNode.Builder operator = broadcast.getOperator().toBuilder();
-    operator
-        .getExchangeReadBuilder()
-        .setSkipsRelay(
-            sizing.isDirectFetchFaster(plan.getLeafByteCount(read), plan.getMapRows(read)));
-    broadcast.setOperator(operator);
-    return broadcast;
+  /** Has the smaller input encoded as pages if that may pay, and returns whether it did. */
+  private boolean encodePages() {
+    int inputIndex = getSmallerInput();
+    if (getJoin().getHasPagedInput()
+        || !canBroadcast(inputIndex)
+        || !isMeasured(inputIndex)
+        || isKeyFilterUseful(1 - inputIndex)) {
+      return false;
+    }
+    LogicalNode join = orientJoin(inputIndex);
+    LogicalNode read = skipColumnSelection(join.getInput(1));
+    JoinPages pages =
+        new JoinPages(
+            absorbSelection(join.getOperator().getJoin(), join.getInput(0), join.getInput(1)).build(),
+            join.getInput(0),
+            read,
+            plan.getStatistics(read));
+    double rowCount = estimateRows(inputIndex);
+    OptionalDouble tableBytes = pages.estimateTableBytes();
+    if (tableBytes.isEmpty()
+        || !sizing.isPageEncodingBetter(
+            rowCount,
+            tableBytes.getAsDouble(),
+            countShuffledRows(inputIndex, rowCount),
+            mayBroadcastPay(inputIndex))) {
+      return false;
+    }
+    LogicalNode exchange = pages.createExchange(sizing.choosePageTaskCount(rowCount, RowEstimator.estimateRowBytes(read)));
+    placer.assumeSize(exchange);
+    node.replaceWith(pages.createJoin(exchange, plan.getLayout(read).getSourceRowCount()));
+    return true;
+  }
+
+  /** Broadcasts the build input if it is pages whose table pays, and returns whether it did. */
+  private boolean broadcastPages() {
+    LogicalNode decoder = node.getInput(1);
+    if (!decoder.getOperator().hasPageDecode()) {
+      return false;
+    }
+    OptionalLong tableBytes =
+        JoinPages.computeTableBytes(decoder, plan.getStatistics(decoder.getInput(0)));
+    if (tableBytes.isEmpty()
+        || !sizing.isPageBroadcastBetter(
+            (double) tableBytes.getAsLong(), countShuffledRows(1, estimateRows(1)))) {
+      return false;
+    }
+    LogicalNode sharedDecoder = decoder.copyNode();
+    sharedDecoder.setInput(0, plan.createBroadcast(decoder.getInput(0)));
+    node.replaceWith(
+        Joins.createJoin(
+            getJoin().toBuilder().setIsBuildShared(true), node.getInput(0), sharedDecoder));
+    return true;
   }
 
   private void shuffleInputs() {

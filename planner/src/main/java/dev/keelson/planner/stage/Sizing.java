@@ -72,11 +72,18 @@ final class Sizing {
   /** The cost of inserting a row with a dense key, relative to inserting one into a hash table. */
   private static final double DENSE_INSERT_COST = 0.6;
 
-  /** Serving a request costs a worker as much as sending this many bytes. */
-  private static final double REQUEST_COST_BYTES = 64 << 10;
+  /** The cost of encoding a row as part of a join page, relative to shuffling it. */
+  private static final double PAGE_ENCODING_COST = 2.5;
 
-  /** The number of copies of a broadcast that a relaying worker sends. */
-  private static final double RELAYED_COPY_COUNT = 12;
+  /** A worker fetches and loads this many bytes of pages in the time that shuffling a row takes. */
+  private static final double PAGE_BYTES_PER_SHUFFLED_ROW = 25;
+
+  // Building a table of fewer rows on each worker takes less time than two more stages.
+  private static final double MIN_PAGED_ROWS = 1_500_000;
+  private static final double MIN_PAGED_ROWS_PER_WORKER = 12_000;
+
+  /** Each task that encodes pages sends a request to every worker. */
+  private static final int MAX_PAGE_TASK_COUNT = 64;
 
   /** A table of this size is built in less time than another stage takes. */
   private static final double ALWAYS_BROADCAST_BYTES = 24 << 20;
@@ -235,15 +242,33 @@ final class Sizing {
   }
 
   /**
-   * Returns whether the busiest source of a broadcast serves all workers sooner than a relaying
-   * worker would serve its children. That holds for large broadcasts from many sources.
+   * Returns whether a build input should be encoded as pages, whose table has at least {@code
+   * tableBytes}.
+   *
+   * @param canBroadcastRows whether each worker could instead build a table of the rows
    */
-  boolean isDirectFetchFaster(double byteCount, double[] mapRows) {
-    double maxMapShare =
-        Arrays.stream(mapRows).max().orElse(0) / Math.max(1, Arrays.stream(mapRows).sum());
-    double sourceBytes = byteCount * Math.max(maxMapShare, 1.0 / cluster.workerCount());
-    return cluster.workerCount() * (sourceBytes + REQUEST_COST_BYTES)
-        < RELAYED_COPY_COUNT * byteCount;
+  boolean isPageEncodingBetter(
+      double rowCount, double tableBytes, double shuffledRowCount, boolean canBroadcastRows) {
+    double minRows =
+        canBroadcastRows
+            ? MIN_PAGED_ROWS + MIN_PAGED_ROWS_PER_WORKER * cluster.workerCount()
+            : MAX_SINGLE_TASK_ROWS;
+    return rowCount >= minRows
+        && rowCount <= options.getMaxBroadcastRowCount()
+        && shuffledRowCount > PAGE_ENCODING_COST * rowCount
+        && isPageBroadcastBetter(tableBytes, shuffledRowCount - PAGE_ENCODING_COST * rowCount);
+  }
+
+  /** Decides like {@link #isBroadcastBetter} for a build input that is encoded as pages. */
+  boolean isPageBroadcastBetter(double tableBytes, double shuffledRowCount) {
+    double requestRows = MIN_ROWS_PER_REQUEST * cluster.workerCount();
+    return tableBytes <= cluster.getTaskMemoryBytesPerWorker() * MEASURED_BROADCAST_MEMORY_FRACTION
+        && tableBytes / PAGE_BYTES_PER_SHUFFLED_ROW <= shuffledRowCount / cluster.slotCount() + requestRows;
+  }
+
+  int choosePageTaskCount(double rowCount, double rowBytes) {
+    double taskRows = getTaskRows(rowCount, Math.min(CACHED_TASK_ROWS, getMemoryRows(rowBytes)));
+    return Math.clamp(Math.round(rowCount / taskRows), 2, MAX_PAGE_TASK_COUNT);
   }
 
   boolean isLikelyBroadcast(double buildRowCount, LogicalNode build, double probeRowCount) {
