@@ -1,9 +1,9 @@
 package dev.keelson.planner;
 
-import dev.keelson.protocol.plan.ValueBounds;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.keelson.protocol.plan.ExchangeStatistics;
+import dev.keelson.protocol.plan.ValueBounds;
 import dev.keelson.protocol.planner.NodeState;
 import dev.keelson.protocol.planner.PlannerState;
 import java.util.List;
@@ -46,7 +46,9 @@ final class SizeDistortion {
         .build();
   }
 
-  /** Half of the exchanges seem to have the range {@code span} in each column, so keys are dense. */
+  /**
+   * Half of the exchanges seem to have the range {@code span} in each column, so keys are dense.
+   */
   private ValueBounds distortBounds(ValueBounds bounds, long span) {
     ValueBounds.Builder result = bounds.toBuilder();
     for (int index = 0; span % 8 == 0 && index < bounds.getMinimumsCount(); index++) {

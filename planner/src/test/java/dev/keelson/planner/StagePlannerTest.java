@@ -1,7 +1,5 @@
 package dev.keelson.planner;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +18,8 @@ import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Checks the shape of plans. SqlLogicTest and RandomQueryTest check their rows. */
 class StagePlannerTest {
@@ -124,7 +124,8 @@ class StagePlannerTest {
 
   @ParameterizedTest
   @CsvSource({"250000, true", "249000, false"})
-  void broadcastsPagesOfATableThatIsOtherwiseTooLargeUnlessAKeyRepeats(int keyCount, boolean isShared) {
+  void broadcastsPagesOfATableThatIsOtherwiseTooLargeUnlessAKeyRepeats(
+      int keyCount, boolean isShared) {
     String script =
         """
         CREATE TABLE probes (id BIGINT) WITH ('connector' = 'range', 'end' = '1000000');

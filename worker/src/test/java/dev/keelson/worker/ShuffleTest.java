@@ -419,7 +419,34 @@ class ShuffleTest {
   }
 
   @Test
-  void keepsLargeBroadcastUntilItsReadersComplete() throws Exception {
+  void relaysPiecesAlongTheirOwnTreesAlsoAfterALostMapIsRecomputed() throws Exception {
+    int workerCount = 26;
+    TestStages job = new TestStages(12, 40_000, 1, true);
+    try (TestWorkers workers = new TestWorkers(directory, workerCount)) {
+      List<Integer> lostMaps = List.of(2, 3, 4, 5, 6, 7, 8, 11);
+      IntStream.of(0, 1, 9, 10).forEach(map -> workers.runMap(map % 2, job, map));
+      List<AttemptId> reducers = new ArrayList<>();
+      for (int index = 0; index < workerCount; index++) {
+        workers.sendSources(index, 0, 1);
+        reducers.add(workers.assignReducer(index, job));
+      }
+      for (AttemptId reducer : reducers) {
+        assertThat(workers.leader.waitUntilBlocked(reducer).getMissingMapIndexesList())
+            .isNotEmpty()
+            .isSubsetOf(lostMaps);
+      }
+
+      lostMaps.forEach(map -> workers.runMap(2, job, map));
+      IntStream.range(0, workerCount).forEach(index -> workers.sendSources(index, 0, 1, 2));
+
+      reducers.forEach(reducer -> assertHasAllRows(workers, List.of(reducer), job));
+      assertThat(workers.getMetric(2, "keelson_shuffle_served_bytes_total"))
+          .isLessThan(workers.getMetric(2, "keelson_shuffle_stored_bytes") * (workerCount - 1));
+    }
+  }
+
+  @Test
+  void keepsLargeBroadcastOnDiskForRerunsOfItsReaders() throws Exception {
     TestStages job = new TestStages(1, 500_000, 1, true);
     try (TestWorkers workers = new TestWorkers(directory, 2)) {
       workers.runMap(0, job, 0);
@@ -432,15 +459,32 @@ class ShuffleTest {
       assertHasAllRows(workers, List.of(workers.assignReducer(1, job)), job);
 
       assertThat(workers.getMetric(1, "keelson_shuffle_fetched_bytes_total"))
-          .isEqualTo(2 * broadcastBytes);
+          .isEqualTo(broadcastBytes);
+      assertThat(workers.listFiles("worker-1/temporary")).hasSize(1);
     }
   }
 
   @Test
-  void fetchesBroadcastFromSourcesWhenRelaysAreDown() throws Exception {
-    TestStages job = new TestStages(1, 1000, 1, true);
+  void fetchesAllPiecesAgainIfOneIsDamaged() throws Exception {
+    TestStages job = new TestStages(3, 100_000, 1, true);
+    try (TestWorkers workers = new TestWorkers(directory, 2)) {
+      IntStream.range(0, job.mapCount()).forEach(map -> workers.runMap(0, job, map));
+      workers.sendSources(1, 0);
+      assertHasAllRows(workers, List.of(workers.assignReducer(1, job)), job);
+      assertThat(workers.listFiles("worker-1/temporary")).hasSize(3);
+
+      Damage.FLIPPED_BIT.applyDamage(workers.listFiles("worker-1/temporary").getLast());
+
+      assertHasAllRows(workers, List.of(workers.assignReducer(1, job)), job);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1000", "4, 70000"})
+  void fetchesBroadcastFromSourcesWhenRelaysAreDown(int mapCount, int rowsPerMap) throws Exception {
+    TestStages job = new TestStages(mapCount, rowsPerMap, 1, true);
     try (TestWorkers workers = new TestWorkers(directory, 26)) {
-      workers.runMap(0, job, 0);
+      IntStream.range(0, mapCount).forEach(map -> workers.runMap(0, job, map));
       for (int index = 3; index < 26; index++) {
         workers.stopWorker(index);
       }

@@ -48,6 +48,7 @@ record TestStages(int mapCount, int rowsPerMap, int partitionCount, boolean isBr
         ExchangeReadNode.newBuilder()
             .setExchange(ExchangeId.newBuilder().setNodeIndex(1))
             .setIsBroadcast(isBroadcast)
+            .setBroadcastByteCount(Long.BYTES * getRowCount())
             .build();
     return StageDefinition.newBuilder()
         .setStage(REDUCE_STAGE)

@@ -1,8 +1,5 @@
 package dev.keelson.execution.fragment;
 
-import dev.keelson.execution.join.page.PageDecoder;
-import dev.keelson.execution.join.page.PageEncoder;
-import dev.keelson.execution.join.page.PageFormat;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
@@ -17,6 +14,9 @@ import dev.keelson.execution.expression.UnnestOperator;
 import dev.keelson.execution.expression.ValuesOperator;
 import dev.keelson.execution.join.JoinOperator;
 import dev.keelson.execution.join.SharedJoinBuilds;
+import dev.keelson.execution.join.page.PageDecoder;
+import dev.keelson.execution.join.page.PageEncoder;
+import dev.keelson.execution.join.page.PageFormat;
 import dev.keelson.execution.sort.HeadOperator;
 import dev.keelson.execution.sort.RangeIndexOperator;
 import dev.keelson.execution.sort.SortOperator;
@@ -55,7 +55,8 @@ final class BuiltInOperators {
       case PAGE_ENCODE ->
           new PageEncoder(new PageFormat(node.getPageEncode(), inputTypes.getFirst()), output);
       case PAGE_DECODE ->
-          new PageDecoder(new PageFormat(node.getPageDecode(), specification.outputTypes()), output);
+          new PageDecoder(
+              new PageFormat(node.getPageDecode(), specification.outputTypes()), output);
       case UNNEST -> new UnnestOperator(node.getUnnest(), inputTypes.getFirst(), context, output);
       case SORT -> new SortOperator(node.getSort(), inputTypes.getFirst(), context, output);
       case WINDOW -> new WindowOperator(node.getWindow(), inputTypes.getFirst(), context, output);

@@ -1,20 +1,20 @@
 package dev.keelson.execution.fragment;
 
-import dev.keelson.execution.BatchSource;
-import dev.keelson.execution.join.JoinOperator;
-import dev.keelson.execution.join.page.PageDecoder;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
+import dev.keelson.execution.BatchSource;
 import dev.keelson.execution.KeyFilter;
 import dev.keelson.execution.LeafReader;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.OperatorFactory;
 import dev.keelson.execution.OperatorSpecification;
+import dev.keelson.execution.join.JoinOperator;
 import dev.keelson.execution.join.SharedJoinBuilds;
+import dev.keelson.execution.join.page.PageDecoder;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.Fragment;

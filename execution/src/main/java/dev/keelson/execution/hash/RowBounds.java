@@ -1,6 +1,5 @@
 package dev.keelson.execution.hash;
 
-import java.util.stream.IntStream;
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnLayout;
@@ -12,6 +11,7 @@ import dev.keelson.execution.ColumnIndexes;
 import dev.keelson.protocol.plan.ValueBounds;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The row count and value ranges of a set of rows, from which a {@link GroupTable} or {@link

@@ -1,7 +1,5 @@
 package dev.keelson.execution.join;
 
-import dev.keelson.execution.join.page.PageFormat;
-import dev.keelson.execution.join.page.PageTable;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
@@ -12,6 +10,8 @@ import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.OperatorSpecification;
 import dev.keelson.execution.expression.ExpressionCompiler;
 import dev.keelson.execution.expression.Filter;
+import dev.keelson.execution.join.page.PageFormat;
+import dev.keelson.execution.join.page.PageTable;
 import dev.keelson.execution.memory.SpillableBuffer;
 import dev.keelson.protocol.plan.JoinNode;
 import java.util.List;
@@ -132,7 +132,9 @@ public final class JoinOperator implements Operator {
     // Loading cannot spill, so the reservation is no longer revocable.
     isBuildFinished = true;
     PageTable table =
-        spilledJoin == null ? PageTable.tryLoadTable(format, source, buildBuffer.getReservation()) : null;
+        spilledJoin == null
+            ? PageTable.tryLoadTable(format, source, buildBuffer.getReservation())
+            : null;
     isBuildFinished = table != null;
     if (table != null) {
       keySummaries.forEach(summary -> summary.addPages(table));

@@ -1,11 +1,10 @@
 package dev.keelson.execution.join;
 
-import java.util.Arrays;
-import dev.keelson.execution.join.page.PageTable;
 import dev.keelson.columnar.RowBatch;
-import java.util.function.Supplier;
 import dev.keelson.execution.hash.GroupFinder;
-import dev.keelson.execution.hash.KeyLookup;
+import dev.keelson.execution.join.page.PageTable;
+import java.util.Arrays;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,9 +26,9 @@ final class JoinTable {
       int rowCount,
       int @Nullable [] groupStarts,
       JoinPayload payload,
- long keyAndRowBytes) {
+      long keyAndRowBytes) {
     this.finderFactory = finderFactory;
- this.keyAndRowBytes = keyAndRowBytes;
+    this.keyAndRowBytes = keyAndRowBytes;
     this.bitmap = bitmap;
     this.rowCount = rowCount;
     this.groupStarts = groupStarts;

@@ -69,7 +69,13 @@ final class JoinTableBuilder {
         keys.getGroupCount() < rowCount && schema.needsEveryBuildRow()
             ? createGroupCursors()
             : null;
-    return new JoinTable(keys::createFinder, bitmap, rowCount, groupStarts, buildPayload(groupStarts), keys.getRetainedBytes() + fixedWidthRows.getRetainedBytes());
+    return new JoinTable(
+        keys::createFinder,
+        bitmap,
+        rowCount,
+        groupStarts,
+        buildPayload(groupStarts),
+        keys.getRetainedBytes() + fixedWidthRows.getRetainedBytes());
   }
 
   private void forEachBatch(Consumer<RowBatch> action) {
@@ -176,6 +182,8 @@ final class JoinTableBuilder {
     }
     rowsByPosition[rowCount] = rowCount;
     return new JoinPayload(
-        rowCount, fixedWidthRows::gatherColumns, strings.build().gather(rowsByPosition, 0, rowCount + 1));
+        rowCount,
+        fixedWidthRows::gatherColumns,
+        strings.build().gather(rowsByPosition, 0, rowCount + 1));
   }
 }

@@ -1,6 +1,5 @@
 package dev.keelson.execution.join;
 
-import dev.keelson.execution.join.page.PageTable;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
@@ -9,6 +8,7 @@ import dev.keelson.columnar.LongRanges;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.KeyFilter;
 import dev.keelson.execution.expression.Literals;
+import dev.keelson.execution.join.page.PageTable;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;

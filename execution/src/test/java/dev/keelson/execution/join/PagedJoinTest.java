@@ -1,36 +1,5 @@
 package dev.keelson.execution.join;
 
-import java.util.ArrayList;
-import dev.keelson.columnar.BatchConsumer;
-import java.util.Collections;
-import dev.keelson.columnar.ColumnValues;
-import java.util.Comparator;
-import dev.keelson.columnar.DataType;
-import dev.keelson.protocol.plan.ExchangeReadNode;
-import net.jqwik.api.ForAll;
-import dev.keelson.protocol.plan.Fragment;
-import dev.keelson.execution.fragment.FragmentRunner;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import dev.keelson.protocol.plan.JoinNode;
-import java.util.Objects;
-import dev.keelson.execution.Operator;
-import dev.keelson.execution.join.page.PageEncoder;
-import dev.keelson.execution.join.page.PageFormat;
-import dev.keelson.protocol.plan.PlanNode;
-import net.jqwik.api.Property;
-import java.util.Random;
-import dev.keelson.execution.RandomTable;
-import dev.keelson.protocol.plan.ResultNode;
-import dev.keelson.columnar.RowBatch;
-import dev.keelson.protocol.plan.ScanNode;
-import java.util.Set;
-import net.jqwik.api.ShrinkingMode;
-import java.util.function.Supplier;
-import dev.keelson.execution.fragment.TaskContext;
-import dev.keelson.execution.TestOperators;
-import dev.keelson.execution.TestPlans;
-import dev.keelson.protocol.TypeCodec;
 import static dev.keelson.execution.RandomTable.chooseElement;
 import static dev.keelson.execution.RandomTable.countRows;
 import static dev.keelson.execution.TestPlans.UNLIMITED_BYTES;
@@ -38,8 +7,39 @@ import static dev.keelson.execution.TestPlans.createContext;
 import static dev.keelson.execution.TestPlans.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.Operator;
+import dev.keelson.execution.RandomTable;
+import dev.keelson.execution.TestOperators;
+import dev.keelson.execution.TestPlans;
+import dev.keelson.execution.fragment.FragmentRunner;
+import dev.keelson.execution.fragment.TaskContext;
+import dev.keelson.execution.join.page.PageEncoder;
+import dev.keelson.execution.join.page.PageFormat;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.ExchangeReadNode;
+import dev.keelson.protocol.plan.Fragment;
+import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.JoinPagesNode;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.ResultNode;
+import dev.keelson.protocol.plan.ScanNode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
 
 /** Compares the join with encoded pages to the join with the rows themselves. */
 class PagedJoinTest {
@@ -69,17 +69,25 @@ class PagedJoinTest {
       }
     }
     RandomTable build =
-        RandomTable.generate(types, buildGenerators, chooseElement(random, List.of(0, 3, 300, 9000)));
+        RandomTable.generate(
+            types, buildGenerators, chooseElement(random, List.of(0, 3, 300, 9000)));
     Set<List<Object>> seenKeys = new HashSet<>();
     boolean hasUniqueKeys = random.nextInt(4) > 0;
     build
         .rows()
         .removeIf(
-            row -> !seenKeys.add(row.subList(0, keyCount)) && (hasUniqueKeys || random.nextInt(200) > 0));
+            row ->
+                !seenKeys.add(row.subList(0, keyCount))
+                    && (hasUniqueKeys || random.nextInt(200) > 0));
     List<Supplier<Object>> probeGenerators = new ArrayList<>(buildGenerators);
     probeGenerators
         .subList(0, keyCount)
-        .replaceAll(keys -> () -> random.nextInt(20) == 0 ? (Object) (random.nextLong() >> random.nextInt(64)) : keys.get());
+        .replaceAll(
+            keys ->
+                () ->
+                    random.nextInt(20) == 0
+                        ? (Object) (random.nextLong() >> random.nextInt(64))
+                        : keys.get());
     List<RowBatch> probe = RandomTable.generate(types, probeGenerators, 600).createBatches(random);
     PlanNode.Builder join = createJoin(random, types, keyCount);
     PlanNode probeLeaf = createNode(types).setScan(ScanNode.getDefaultInstance()).build();
@@ -93,10 +101,12 @@ class PagedJoinTest {
             join.setInputNodes(1, 2).build());
     List<PlanNode> plainPlan = List.of(probeLeaf, probeLeaf, join.setInputNodes(1, 1).build());
     List<RowBatch> pages = encodePages(random, format.build(), build);
-    long memoryBytes = chooseElement(random, List.of(1L, 20_000L, UNLIMITED_BYTES, UNLIMITED_BYTES));
+    long memoryBytes =
+        chooseElement(random, List.of(1L, 20_000L, UNLIMITED_BYTES, UNLIMITED_BYTES));
 
     assertThat(countRows(runJoin(pagedPlan, probe, pages, memoryBytes)))
-        .isEqualTo(countRows(runJoin(plainPlan, probe, build.createBatches(random), UNLIMITED_BYTES)));
+        .isEqualTo(
+            countRows(runJoin(plainPlan, probe, build.createBatches(random), UNLIMITED_BYTES)));
   }
 
   private static Supplier<Object> createKeyGenerator(Random random, int valueCount) {
@@ -124,20 +134,25 @@ class PagedJoinTest {
     JoinNode.Type type =
         chooseElement(
             random,
-            List.of(JoinNode.Type.INNER, JoinNode.Type.LEFT, JoinNode.Type.SEMI, JoinNode.Type.ANTI));
+            List.of(
+                JoinNode.Type.INNER, JoinNode.Type.LEFT, JoinNode.Type.SEMI, JoinNode.Type.ANTI));
     JoinNode.Builder join = JoinNode.newBuilder().setType(type).setIsBuildShared(true);
-    IntStream.range(0, keyCount).forEach(key -> join.addProbeKeyColumns(key).addBuildKeyColumns(key));
+    IntStream.range(0, keyCount)
+        .forEach(key -> join.addProbeKeyColumns(key).addBuildKeyColumns(key));
     if (random.nextInt(3) == 0) {
       join.setResidualCondition(TestPlans.createLessThan(keyCount, types.size() + keyCount));
     }
     boolean isFilter = type == JoinNode.Type.SEMI || type == JoinNode.Type.ANTI;
     random.ints(8, 0, types.size() * (isFilter ? 1 : 2)).forEach(join::addOutputColumns);
     List<DataType> outputTypes =
-        join.getOutputColumnsList().stream().map(column -> types.get(column % types.size())).toList();
+        join.getOutputColumnsList().stream()
+            .map(column -> types.get(column % types.size()))
+            .toList();
     return createNode(outputTypes, PROBE_LEAF, 1).setJoin(join);
   }
 
-  private static List<RowBatch> encodePages(Random random, JoinPagesNode format, RandomTable build) {
+  private static List<RowBatch> encodePages(
+      Random random, JoinPagesNode format, RandomTable build) {
     Comparator<List<Object>> order = (_, _) -> 0;
     for (int column : IntStream.range(0, format.getKeyCount()).toArray()) {
       order = order.thenComparing(row -> (Long) row.get(column));
@@ -165,7 +180,8 @@ class PagedJoinTest {
     Fragment fragment =
         Fragment.newBuilder()
             .addAllNodes(nodes)
-            .addNodes(createNode(List.of(), nodes.size() - 1).setResult(ResultNode.getDefaultInstance()))
+            .addNodes(
+                createNode(List.of(), nodes.size() - 1).setResult(ResultNode.getDefaultInstance()))
             .build();
     List<List<Object>> rows = new ArrayList<>();
     BatchConsumer collector =
@@ -173,7 +189,8 @@ class PagedJoinTest {
             TypeCodec.decodeTypes(nodes.getLast().getOutputTypesList()), rows);
     try (TaskContext context = createContext(memoryBytes);
         FragmentRunner runner =
-            new FragmentRunner(fragment, 0, context, _ -> (_, batch) -> collector.addBatch(batch), null)) {
+            new FragmentRunner(
+                fragment, 0, context, _ -> (_, batch) -> collector.addBatch(batch), null)) {
       runner.runToCompletion(
           (leaf, output) -> (leaf == PROBE_LEAF ? probe : build).forEach(output::addBatch));
     }

@@ -1,29 +1,29 @@
 package dev.keelson.planner.stage;
 
-import java.util.ArrayList;
-import java.util.BitSet;
-import dev.keelson.spi.function.BuiltInScalar;
-import dev.keelson.planner.expression.Coercions;
 import dev.keelson.columnar.ColumnLayout;
-import java.util.Comparator;
 import dev.keelson.columnar.DataType;
-import dev.keelson.protocol.plan.ExchangeStatistics;
-import dev.keelson.protocol.plan.Expression;
+import dev.keelson.execution.hash.RowBounds;
+import dev.keelson.execution.join.page.PageFormat;
+import dev.keelson.execution.join.page.PageTable;
+import dev.keelson.planner.expression.Coercions;
 import dev.keelson.planner.logical.Expressions;
-import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.ExchangeStatistics;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.JoinNode;
+import dev.keelson.protocol.plan.JoinPagesNode;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.SortNode;
+import dev.keelson.spi.function.BuiltInScalar;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
-import dev.keelson.execution.join.page.PageFormat;
-import dev.keelson.execution.join.page.PageTable;
-import dev.keelson.protocol.plan.PlanNode;
-import dev.keelson.execution.hash.RowBounds;
-import dev.keelson.protocol.plan.SortNode;
-import dev.keelson.protocol.TypeCodec;
-import dev.keelson.protocol.plan.JoinPagesNode;
-import java.util.List;
 
 /**
  * Plans the encoding of a join's measured build input as the pages of {@link PageFormat}. A few
@@ -67,7 +67,8 @@ final class JoinPages {
     this.rowCount = (double) statistics.getRowCount();
     this.keyOrder =
         Nodes.listRange(0, join.getBuildKeyColumnsCount()).stream()
-            .sorted(Comparator.comparingLong(index -> bounds.getSpan(join.getBuildKeyColumns(index))))
+            .sorted(
+                Comparator.comparingLong(index -> bounds.getSpan(join.getBuildKeyColumns(index))))
             .toList();
     keyOrder.forEach(index -> columns.add(join.getBuildKeyColumns(index)));
     BitSet usedColumns = Expressions.findColumns(join.getResidualCondition());
@@ -130,15 +131,21 @@ final class JoinPages {
     Expression hash = Expressions.createCall(BuiltInScalar.HASH64, Expressions.BIGINT, pageKey);
     Expression partition =
         applyFunction(
-            BuiltInScalar.MOD, applyFunction(BuiltInScalar.BITAND, hash, Integer.MAX_VALUE), taskCount);
+            BuiltInScalar.MOD,
+            applyFunction(BuiltInScalar.BITAND, hash, Integer.MAX_VALUE),
+            taskCount);
     return RangePartitioning.addRangeExchange(
-        read.addProject(conditions, Nodes.concatenate(values, List.of(partition))).setName("join pages"),
+        read.addProject(conditions, Nodes.concatenate(values, List.of(partition)))
+            .setName("join pages"),
         taskCount);
   }
 
   private static Expression applyFunction(BuiltInScalar function, Expression value, long operand) {
     return Expressions.createCall(
-        function, Expressions.BIGINT, value, Expressions.createLiteral(operand, Expressions.BIGINT));
+        function,
+        Expressions.BIGINT,
+        value,
+        Expressions.createLiteral(operand, Expressions.BIGINT));
   }
 
   /** Returns the join of the probe input with the stored pages of {@code exchange}. */
@@ -150,12 +157,16 @@ final class JoinPages {
             .setSourceRowCount(sourceRowCount);
     listPayloadWords().forEach(range -> format.addBases(range.minimum()));
     SortNode.Builder sort = SortNode.newBuilder();
-    Nodes.listRange(0, keyOrder.size()).forEach(column -> sort.addKeys(Nodes.createSortKey(column)));
+    Nodes.listRange(0, keyOrder.size())
+        .forEach(column -> sort.addKeys(Nodes.createSortKey(column)));
     LogicalNode pages =
         LogicalNode.create(
                 PlanNode.newBuilder().setPageEncode(format),
-                PageFormat.listPageTypes(keyOrder.size()).stream().map(TypeCodec::encodeType).toList(),
-                LogicalNode.create(PlanNode.newBuilder().setSort(sort), exchange.getTypes(), exchange))
+                PageFormat.listPageTypes(keyOrder.size()).stream()
+                    .map(TypeCodec::encodeType)
+                    .toList(),
+                LogicalNode.create(
+                    PlanNode.newBuilder().setSort(sort), exchange.getTypes(), exchange))
             .setName(exchange.getName());
     LogicalNode decoder =
         LogicalNode.create(

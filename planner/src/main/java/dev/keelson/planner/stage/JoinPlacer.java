@@ -1,10 +1,7 @@
 package dev.keelson.planner.stage;
 
-import java.util.OptionalDouble;
-import java.util.OptionalLong;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.execution.join.JoinTableSize;
-import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
@@ -15,8 +12,9 @@ import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.planner.ExchangeLayout;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.OptionalInt;
-import java.util.function.IntUnaryOperator;
+import java.util.OptionalLong;
 
 /**
  * Chooses how one join runs. In order of preference: in the tasks that already hold matching rows,
@@ -280,7 +278,8 @@ final class JoinPlacer {
 
   private static boolean hasKnownSize(LogicalNode input) {
     PlanNode operator = input.getOperator();
-    return input.getInputs().isEmpty() || operator.hasPageDecode()
+    return input.getInputs().isEmpty()
+        || operator.hasPageDecode()
         || (operator.hasProject()
             && !operator.getProject().hasCondition()
             && hasKnownSize(input.getInput(0)));
@@ -310,7 +309,9 @@ final class JoinPlacer {
 
   private LogicalNode createBroadcastJoin(JoinNode original, LogicalNode probe, LogicalNode build) {
     return Joins.createJoin(
-        absorbSelection(original, probe, build).setIsBuildShared(true), probe, plan.createBroadcast(skipColumnSelection(build)));
+        absorbSelection(original, probe, build).setIsBuildShared(true),
+        probe,
+        plan.createBroadcast(skipColumnSelection(build)));
   }
 
   /** A shared table is built from the exchange itself, so the join takes over any selection. */
@@ -337,7 +338,8 @@ final class JoinPlacer {
     LogicalNode read = skipColumnSelection(join.getInput(1));
     JoinPages pages =
         new JoinPages(
-            absorbSelection(join.getOperator().getJoin(), join.getInput(0), join.getInput(1)).build(),
+            absorbSelection(join.getOperator().getJoin(), join.getInput(0), join.getInput(1))
+                .build(),
             join.getInput(0),
             read,
             plan.getStatistics(read));
@@ -351,7 +353,9 @@ final class JoinPlacer {
             mayBroadcastPay(inputIndex))) {
       return false;
     }
-    LogicalNode exchange = pages.createExchange(sizing.choosePageTaskCount(rowCount, RowEstimator.estimateRowBytes(read)));
+    LogicalNode exchange =
+        pages.createExchange(
+            sizing.choosePageTaskCount(rowCount, RowEstimator.estimateRowBytes(read)));
     placer.assumeSize(exchange);
     node.replaceWith(pages.createJoin(exchange, plan.getLayout(read).getSourceRowCount()));
     return true;

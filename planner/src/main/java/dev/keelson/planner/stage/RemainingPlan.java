@@ -192,7 +192,10 @@ public final class RemainingPlan {
   LogicalNode createBroadcast(LogicalNode read) {
     LogicalNode broadcast = copyRead(read, getLayout(read));
     PlanNode.Builder operator = broadcast.getOperator().toBuilder();
-    operator.getExchangeReadBuilder().setIsBroadcast(true).setBroadcastByteCount(getStatistics(read).getByteCount());
+    operator
+        .getExchangeReadBuilder()
+        .setIsBroadcast(true)
+        .setBroadcastByteCount(getStatistics(read).getByteCount());
     broadcast.setOperator(operator);
     return broadcast;
   }

@@ -263,7 +263,8 @@ final class Sizing {
   boolean isPageBroadcastBetter(double tableBytes, double shuffledRowCount) {
     double requestRows = MIN_ROWS_PER_REQUEST * cluster.workerCount();
     return tableBytes <= cluster.getTaskMemoryBytesPerWorker() * MEASURED_BROADCAST_MEMORY_FRACTION
-        && tableBytes / PAGE_BYTES_PER_SHUFFLED_ROW <= shuffledRowCount / cluster.slotCount() + requestRows;
+        && tableBytes / PAGE_BYTES_PER_SHUFFLED_ROW
+            <= shuffledRowCount / cluster.slotCount() + requestRows;
   }
 
   int choosePageTaskCount(double rowCount, double rowBytes) {

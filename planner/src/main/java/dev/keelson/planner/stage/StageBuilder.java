@@ -214,7 +214,10 @@ final class StageBuilder {
           .addAllKeys(HashKeys.ofColumns(write.getHashColumnsList()).encodeKeys());
     }
     if (write.getHasPartitionColumn()) {
-      return layout.setIsSizeAssumed(placer.isSizeAssumed(output.write())).setKind(ExchangeLayout.Kind.RANGE).setPartitionCount(write.getPartitionCount());
+      return layout
+          .setIsSizeAssumed(placer.isSizeAssumed(output.write()))
+          .setKind(ExchangeLayout.Kind.RANGE)
+          .setPartitionCount(write.getPartitionCount());
     }
     if (!Exchanges.isUnpartitioned(write)) {
       return layout.setKind(ExchangeLayout.Kind.GATHERED);

@@ -14,7 +14,6 @@ import dev.keelson.protocol.control.StageDefinition;
 import dev.keelson.protocol.control.StageKey;
 import dev.keelson.protocol.http.MetricsPage;
 import dev.keelson.protocol.plan.Failure;
-import dev.keelson.protocol.shuffle.SliceRead;
 import dev.keelson.protocol.transport.ConnectionAcceptor;
 import dev.keelson.worker.runtime.DiskMonitor;
 import dev.keelson.worker.runtime.EventLoop;
@@ -30,7 +29,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -220,13 +218,6 @@ public final class BatchRuntime implements AutoCloseable {
   private void finishStage(StageRuntime stage) {
     prefetchedInputs.removeStages(stage.getDefinition().getStage()::equals);
     stage.markFinished();
-    Set<SliceRead> unusedReads = new HashSet<>(stage.createBroadcastReads().values());
-    attempts.values().stream()
-        .map(attempt -> attempt.stage)
-        .filter(Objects::nonNull)
-        .distinct()
-        .forEach(other -> other.createBroadcastReads().values().forEach(unusedReads::remove));
-    broadcasts.removeLargeBroadcasts(unusedReads);
   }
 
   private void deleteStageData(Predicate<StageKey> condition) {

@@ -210,7 +210,7 @@ final class InputPrefetcher {
                       broadcasts.getInput(
                           requestVerification(attempt, read),
                           readerCount,
-                          fragment.getNodes(nodeIndex).getExchangeRead().getSkipsRelay())));
+                          fragment.getNodes(nodeIndex).getExchangeRead().getBroadcastByteCount())));
       attempt.updateInputStates();
     }
   }

@@ -1,42 +1,51 @@
 package dev.keelson.worker.shuffle;
 
 import dev.keelson.protocol.control.StageKey;
+import dev.keelson.protocol.shuffle.BroadcastPiece;
 import dev.keelson.protocol.shuffle.SliceRead;
 import dev.keelson.worker.runtime.WorkerServices;
 import dev.keelson.worker.shuffle.ExchangeInput.State;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches each broadcast once per worker. On a large cluster the workers form a tree for it: the
- * root asks the sources, and every other worker asks its parent. A large broadcast from many
- * sources would overload the parents, so the plan makes it skip the tree. Belongs to the event
- * loop.
+ * Fetches each broadcast once per worker, and keeps it until the stage that wrote it is released. A
+ * broadcast is divided into <em>pieces</em>, which are ranges of its maps. On a large cluster only
+ * the root of a piece's {@link RelayTree} asks the sources, and every other worker asks its parent.
+ * Belongs to the event loop.
  */
 public final class BroadcastCache {
   /** Below this many readers, one request to each source is faster than the tree's hops. */
   private static final int MIN_RELAY_READER_COUNT = 24;
 
-  private static final int RELAY_FAN_OUT = 12;
+  private static final long MIN_PIECE_BYTES = 512 << 10;
 
+  /** Each piece costs a worker one request. */
+  private static final int MAX_PIECE_COUNT = 64;
+
+  /** A broadcast that would take this fraction of the memory for fetched input is kept on disk. */
   private static final int LARGE_BROADCAST_DIVISOR = 8;
 
-  private record Key(StageKey stage, int nodeIndex) {
+  /** How long a child waits for a blocked piece, whose maps may just have been recomputed. */
+  private static final long BLOCKED_PIECE_TIMEOUT_MILLIS = 2000;
+
+  private record Key(StageKey stage, int nodeIndex, int mapStart, int mapEnd) {
     Key(SliceRead read) {
-      this(read.getStage(), read.getNodeIndex());
+      this(read.getStage(), read.getNodeIndex(), read.getMapStart(), read.getMapEnd());
     }
   }
 
   private final WorkerServices services;
   private final ShuffleFetcher fetcher;
-  private final Map<Key, ExchangeInput> inputs = new HashMap<>();
+  private final Map<Key, ExchangeInput> broadcasts = new HashMap<>();
+  private final Map<Key, ExchangeInput> pieces = new HashMap<>();
+  private @Nullable RelayTree currentTree;
 
   public BroadcastCache(WorkerServices services, ShuffleFetcher fetcher) {
     this.services = services;
@@ -47,68 +56,101 @@ public final class BroadcastCache {
    * Returns the input of {@code slice}, which covers a whole exchange. The cache owns the input.
    *
    * @param readerCount the number of tasks, on all workers, that read it
-   * @param skipsRelay whether to ask the sources however many readers there are
+   * @param byteCount its approximate size, on which all workers agree
    */
-  public ExchangeInput getInput(SliceRead slice, int readerCount, boolean skipsRelay) {
-    Key key = new Key(slice);
-    ExchangeInput input = inputs.get(key);
+  public ExchangeInput getInput(SliceRead slice, int readerCount, long byteCount) {
+    ExchangeInput input = broadcasts.get(new Key(slice));
     if (input == null || input.getState() == State.CLOSED) {
-      boolean usesRelay =
-          !skipsRelay && readerCount >= MIN_RELAY_READER_COUNT && !slice.getVerifiesChecksums();
+      boolean usesRelay = readerCount >= MIN_RELAY_READER_COUNT && !slice.getVerifiesChecksums();
       input =
-          fetcher.openInput(slice, new FetchPlan(List.of(), usesRelay ? findParent(key) : null));
-      inputs.put(key, input);
+          ExchangeInput.combinePieces(
+              slice,
+              listPieces(slice, byteCount).stream()
+                  .map(read -> getPiece(read, usesRelay))
+                  .toList());
+      broadcasts.put(new Key(slice), input);
     }
     return input;
   }
 
-  public void removeStages(Predicate<StageKey> condition) {
-    removeInputs(input -> condition.test(input.getStage()));
+  private static List<SliceRead> listPieces(SliceRead slice, long byteCount) {
+    long mapCount = slice.getMapEnd();
+    int pieceCount =
+        Math.clamp(Math.min(byteCount / MIN_PIECE_BYTES, mapCount), 1, MAX_PIECE_COUNT);
+    BroadcastPiece.Builder piece =
+        BroadcastPiece.newBuilder().setCount(pieceCount).setTotalByteCount(byteCount);
+    return IntStream.range(0, pieceCount)
+        .mapToObj(
+            index ->
+                slice.toBuilder()
+                    .setMapStart((int) (mapCount * index / pieceCount))
+                    .setMapEnd((int) (mapCount * (index + 1) / pieceCount))
+                    .setBroadcastPiece(piece.setIndex(index))
+                    .build())
+        .toList();
   }
 
-  /** Frees the memory of the broadcasts among {@code reads} that take a notable share of it. */
-  public void removeLargeBroadcasts(Collection<SliceRead> reads) {
-    long minBytes = fetcher.getMemoryBudgetBytes() / LARGE_BROADCAST_DIVISOR;
-    Set<Key> keys = reads.stream().map(Key::new).collect(Collectors.toSet());
-    removeInputs(input -> input.getByteCount() >= minBytes && keys.contains(new Key(input.slice)));
-  }
-
-  private void removeInputs(Predicate<ExchangeInput> condition) {
-    inputs.values().stream().filter(condition).toList().forEach(fetcher::closeInput);
-    inputs.values().removeIf(input -> input.getState() == State.CLOSED);
-  }
-
-  /** Answers a child's read with the whole broadcast, or with no maps. Any thread may call it. */
-  CompletableFuture<SliceData> relayBroadcast(SliceRead read) {
-    return CompletableFuture.supplyAsync(() -> getRelayedInput(read), services.eventLoop())
-        .thenCompose(
-            input ->
-                input.firstOutcome.thenApplyAsync(
-                    _ -> input.getState() == State.COMPLETE ? input.data : new SliceData(),
-                    services.eventLoop()));
-  }
-
-  private ExchangeInput getRelayedInput(SliceRead read) {
-    fetcher.setSourcesIfUnknown(read.getStage(), read.getRelaySourceIdsList());
-    return getInput(read.toBuilder().clearRelaySourceIds().build(), Integer.MAX_VALUE, false);
-  }
-
-  /** Each broadcast rotates the workers differently, so that they share the relaying. */
-  private @Nullable String findParent(Key key) {
-    List<String> workers = services.workers().listAliveWorkers();
-    int ownIndex = workers.indexOf(services.workerId());
-    if (workers.size() < MIN_RELAY_READER_COUNT || ownIndex < 0) {
-      return null;
+  private ExchangeInput getPiece(SliceRead read, boolean usesRelay) {
+    ExchangeInput piece = pieces.get(new Key(read));
+    if (piece == null || piece.getState() == State.CLOSED) {
+      boolean isLarge =
+          read.getBroadcastPiece().getTotalByteCount()
+              >= fetcher.getMemoryBudgetBytes() / LARGE_BROADCAST_DIVISOR;
+      FetchPlan plan = new FetchPlan(List.of(), usesRelay ? () -> listAncestors(read) : null);
+      piece = isLarge ? fetcher.openInputOnDisk(read, plan) : fetcher.openInput(read, plan);
+      pieces.put(new Key(read), piece);
     }
-    int rootIndex =
-        Math.floorMod(
-            key.stage().getJobId().hashCode()
-                + 61L * key.stage().getStageId()
-                + 17L * key.nodeIndex(),
-            workers.size());
-    int position = Math.floorMod(ownIndex - rootIndex, workers.size());
-    return position == 0
-        ? null
-        : workers.get((rootIndex + (position - 1) / RELAY_FAN_OUT) % workers.size());
+    return piece;
+  }
+
+  private List<String> listAncestors(SliceRead read) {
+    RelayTree tree = currentTree;
+    if (tree == null) {
+      // The pieces that one event opens share the sorted workers.
+      tree = new RelayTree(services.workers().listAliveWorkers());
+      currentTree = tree;
+      services.eventLoop().execute(() -> currentTree = null);
+    }
+    return tree.getWorkerCount() < MIN_RELAY_READER_COUNT
+        ? List.of()
+        : tree.listAncestors(services.workerId(), read);
+  }
+
+  public void removeStages(Predicate<StageKey> condition) {
+    for (Map<Key, ExchangeInput> inputs : List.of(broadcasts, pieces)) {
+      inputs.values().stream()
+          .filter(input -> condition.test(input.getStage()))
+          .toList()
+          .forEach(fetcher::closeInput);
+      inputs.values().removeIf(input -> input.getState() == State.CLOSED);
+    }
+  }
+
+  /** Answers a child's read with the whole piece, or with no maps. Any thread may call it. */
+  CompletableFuture<SliceData> relayBroadcast(SliceRead read) {
+    return CompletableFuture.completedFuture(read)
+        .thenComposeAsync(this::awaitPiece, services.eventLoop());
+  }
+
+  private CompletableFuture<SliceData> awaitPiece(SliceRead read) {
+    fetcher.addSources(read.getStage(), read.getRelaySourceIdsList());
+    ExchangeInput piece = getPiece(read.toBuilder().clearRelaySourceIds().build(), true);
+    CompletableFuture<SliceData> answer = new CompletableFuture<>();
+    Runnable sendAnswer =
+        () -> answer.complete(piece.getState() == State.COMPLETE ? piece.data : new SliceData());
+    if (!piece.isIncomplete()) {
+      sendAnswer.run();
+      return answer;
+    }
+    piece.addStateListener(
+        () -> {
+          if (piece.getState() != State.FETCHING) {
+            sendAnswer.run();
+          }
+        });
+    return piece.getState() == State.BLOCKED
+        ? answer.completeOnTimeout(
+            new SliceData(), BLOCKED_PIECE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+        : answer;
   }
 }

@@ -3,11 +3,12 @@ package dev.keelson.worker.shuffle;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.protocol.control.StageKey;
 import dev.keelson.protocol.shuffle.SliceRead;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +37,10 @@ public final class ExchangeInput {
   /** The id of the unanswered read on each peer that has one. */
   final Map<Peer, Long> pendingReads = new HashMap<>();
 
-  /** Completes when the input is first complete, blocked, failed or closed. */
-  final CompletableFuture<@Nullable Void> firstOutcome = new CompletableFuture<>();
+  /** If not empty, this input fetches nothing itself, and is the union of these. */
+  final List<ExchangeInput> pieces = new ArrayList<>();
+
+  private final List<Runnable> stateListeners = new ArrayList<>();
 
   final FetchPlan plan;
   State state = State.FETCHING;
@@ -58,6 +61,55 @@ public final class ExchangeInput {
     missingMaps.set(slice.getMapStart(), slice.getMapEnd());
   }
 
+  /** Returns the union of {@code pieces}, which divide the maps of {@code slice}. */
+  static ExchangeInput combinePieces(SliceRead slice, List<ExchangeInput> pieces) {
+    ExchangeInput first = pieces.getFirst();
+    if (pieces.size() == 1) {
+      return first;
+    }
+    ExchangeInput union = new ExchangeInput(slice, first.plan, first.chunkStore);
+    union.pieces.addAll(pieces);
+    pieces.forEach(piece -> piece.addStateListener(union::updateFromPieces));
+    union.updateFromPieces();
+    return union;
+  }
+
+  private void updateFromPieces() {
+    if (!isIncomplete()) {
+      return;
+    }
+    List<ExchangeInput> failedPieces = listPieces(State.FAILED);
+    if (!failedPieces.isEmpty()) {
+      failure = failedPieces.getFirst().failure;
+      setState(State.FAILED);
+    } else if (listPieces(State.COMPLETE).size() == pieces.size()) {
+      pieces.forEach(piece -> data.takeMissingMaps(piece.data, missingMaps));
+      setState(State.COMPLETE);
+    } else {
+      setState(listPieces(State.BLOCKED).isEmpty() ? State.FETCHING : State.BLOCKED);
+    }
+  }
+
+  private List<ExchangeInput> listPieces(State pieceState) {
+    return pieces.stream().filter(piece -> piece.state == pieceState).toList();
+  }
+
+  private Stream<ExchangeInput> streamBlockedInputs() {
+    return pieces.isEmpty() ? Stream.of(this) : listPieces(State.BLOCKED).stream();
+  }
+
+  /** Runs {@code listener} after each change of the state. */
+  void addStateListener(Runnable listener) {
+    stateListeners.add(listener);
+  }
+
+  void setState(State newState) {
+    if (state != newState) {
+      state = newState;
+      stateListeners.forEach(Runnable::run);
+    }
+  }
+
   public State getState() {
     return state;
   }
@@ -76,12 +128,20 @@ public final class ExchangeInput {
   }
 
   public List<Integer> getFirstMissingMaps() {
-    return missingMaps.stream().limit(MAX_REPORTED_MAP_COUNT).boxed().toList();
+    return streamBlockedInputs()
+        .flatMapToInt(input -> input.missingMaps.stream())
+        .limit(MAX_REPORTED_MAP_COUNT)
+        .boxed()
+        .toList();
   }
 
   /** Returns the ids of the sources that did not answer when the input was last found BLOCKED. */
   public List<String> getUnreachableSources() {
-    return unreachableSources;
+    return streamBlockedInputs()
+        .flatMap(input -> input.unreachableSources.stream())
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /**

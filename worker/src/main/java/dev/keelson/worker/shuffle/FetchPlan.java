@@ -1,13 +1,16 @@
 package dev.keelson.worker.shuffle;
 
 import dev.keelson.protocol.shuffle.SliceRead;
+import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +32,6 @@ final class FetchPlan {
    */
   private static final long BACKOFF_NANOS_PER_SOURCE = TimeUnit.MILLISECONDS.toNanos(8);
 
-  /** Bounds the wait for a relay, which also ends a cycle among workers whose trees differ. */
-  private static final long RELAY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-
   /** The workers to ask and what to ask them. */
   record Round(List<String> workerIds, SliceRead read) {}
 
@@ -42,8 +42,9 @@ final class FetchPlan {
   }
 
   private final List<String> hintedSources;
+  private final @Nullable Supplier<List<String>> ancestorFinder;
+  private final Deque<String> unaskedAncestors = new ArrayDeque<>(0);
   private Mode mode = Mode.UNTIL_COMPLETE;
-  private @Nullable String relayParent;
   private boolean isRelaying;
   // The sources that got outputs after the latest round had started.
   private final Set<String> changedSources = new LinkedHashSet<>();
@@ -57,11 +58,13 @@ final class FetchPlan {
    * Creates a plan that has had no round.
    *
    * @param hintedSources the workers to ask first, or empty for all sources
-   * @param relayParent the worker that relays a broadcast to this one, if any
+   * @param ancestorFinder lists the workers that can relay a broadcast to this one, if it is
+   *     relayed
    */
-  FetchPlan(List<String> hintedSources, @Nullable String relayParent) {
+  FetchPlan(List<String> hintedSources, @Nullable Supplier<List<String>> ancestorFinder) {
     this.hintedSources = hintedSources;
-    this.relayParent = relayParent;
+    this.ancestorFinder = ancestorFinder;
+    startRelay();
   }
 
   List<String> getHintedSources() {
@@ -82,9 +85,24 @@ final class FetchPlan {
     }
   }
 
-  /** Returns whether the relay parent's answer is late. */
-  boolean isRelayOverdue(long nowNanos) {
-    return isRelaying && nowNanos - lastRoundNanos > RELAY_TIMEOUT_NANOS;
+  /** Returns whether the current round asks an ancestor in the relay tree. */
+  boolean isRelaying() {
+    return isRelaying;
+  }
+
+  /** Makes the next rounds ask the ancestors in the relay tree, one at a time. */
+  void startRelay() {
+    unaskedAncestors.clear();
+    if (ancestorFinder != null) {
+      unaskedAncestors.addAll(ancestorFinder.get());
+    }
+  }
+
+  /** An ancestor that answers has already tried its own ancestors. */
+  void recordAnswer() {
+    if (isRelaying) {
+      unaskedAncestors.clear();
+    }
   }
 
   /**
@@ -119,8 +137,7 @@ final class FetchPlan {
 
   Round startRound(SliceRead slice, BitSet missingMaps, List<String> sources, long nowNanos) {
     lastRoundNanos = nowNanos;
-    String parent = relayParent;
-    relayParent = null;
+    String parent = unaskedAncestors.pollFirst();
     isRelaying = parent != null && !sources.isEmpty();
     if (parent != null && isRelaying) {
       return new Round(List.of(parent), slice.toBuilder().addAllRelaySourceIds(sources).build());

@@ -119,7 +119,8 @@ final class PeerPool {
         && services.workers().isAlive(peer.getWorker().getWorkerId());
   }
 
-  private void sendRequest(Peer peer) {
+  /** Sends the request of {@code peer} at once, outside the window of active transfers. */
+  void sendRequest(Peer peer) {
     askedPeers.add(peer);
     int senderCount = Math.min(peers.size(), 2 * MAX_ACTIVE_TRANSFER_COUNT);
     peer.sendRequest(

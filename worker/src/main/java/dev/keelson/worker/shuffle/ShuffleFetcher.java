@@ -98,12 +98,18 @@ public final class ShuffleFetcher {
 
   /** Replaces the workers that hold outputs of a stage, and makes waiting inputs ask again. */
   public void setSources(OutputSources message) {
-    StageKey stage = message.getStage();
-    SourceList sources = SourceList.resolveSources(message, services.workers());
+    setSources(message.getStage(), SourceList.resolveSources(message, services.workers()));
+  }
+
+  private void setSources(StageKey stage, SourceList sources) {
     List<String> changedSources = sources.listChangedSources(getSourceList(stage));
     sourcesByStage.put(stage, sources);
     for (ExchangeInput input : List.copyOf(incompleteInputs)) {
       if (input.getStage().equals(stage)) {
+        if (!changedSources.isEmpty()) {
+          // Otherwise every worker would fetch a recomputed map of a broadcast from its one source.
+          input.plan.startRelay();
+        }
         input.plan.addChangedSources(changedSources);
         if (!sources.isPartial()) {
           input.plan.resetBackoff();
@@ -113,8 +119,12 @@ public final class ShuffleFetcher {
     }
   }
 
-  void setSourcesIfUnknown(StageKey stage, List<String> workerIds) {
-    sourcesByStage.putIfAbsent(stage, new SourceList(workerIds));
+  /** Adds sources that another worker knows. The leader tells only workers that run readers. */
+  void addSources(StageKey stage, List<String> workerIds) {
+    SourceList known = getSourceList(stage);
+    if (!known.versions().keySet().containsAll(workerIds)) {
+      setSources(stage, known.addWorkers(workerIds));
+    }
   }
 
   public void removeSources(Predicate<StageKey> condition) {
@@ -165,9 +175,16 @@ public final class ShuffleFetcher {
   }
 
   ExchangeInput openInput(SliceRead slice, FetchPlan plan) {
+    return openInput(slice, plan, availableMemoryBytes);
+  }
+
+  ExchangeInput openInputOnDisk(SliceRead slice, FetchPlan plan) {
+    return openInput(slice, plan, new AtomicLong());
+  }
+
+  private ExchangeInput openInput(SliceRead slice, FetchPlan plan, AtomicLong memoryBytes) {
     ChunkStore chunkStore =
-        new ChunkStore(
-            availableMemoryBytes, services.temporaryDirectory().resolve("fetch-" + inputCount++));
+        new ChunkStore(memoryBytes, services.temporaryDirectory().resolve("fetch-" + inputCount++));
     ExchangeInput input = new ExchangeInput(slice, plan, chunkStore);
     incompleteInputs.add(input);
     advanceInput(input);
@@ -190,20 +207,23 @@ public final class ShuffleFetcher {
   public void closeInput(ExchangeInput input) {
     if (input.state != State.CLOSED) {
       finishInput(input, State.CLOSED);
-      input.chunkStore.closeStore(deletionExecutor);
+      if (input.pieces.isEmpty()) {
+        input.chunkStore.closeStore(deletionExecutor);
+      }
+      input.pieces.forEach(this::closeInput);
     }
   }
 
   /** Starts the next round, once no answer of the current one is worth waiting for. */
   private void advanceInput(ExchangeInput input) {
     long nowNanos = System.nanoTime();
-    if (input.isIncomplete() && input.plan.isRelayOverdue(nowNanos)) {
-      cancelReads(input);
-    }
     while (input.isIncomplete()
         && !input.isReadingLocally
         && !input.plan.isPaused()
         && input.pendingReads.keySet().stream().noneMatch(peers::isResponsive)) {
+      if (input.plan.isRelaying()) {
+        cancelReads(input);
+      }
       List<String> sources = getSources(input);
       if (input.plan.isExhausted(input.missingMaps, () -> isLossLikely(input))) {
         markBlocked(input, sources);
@@ -273,7 +293,12 @@ public final class ShuffleFetcher {
       Peer peer = peers.getPeer(workerId);
       if (peer != null && !input.pendingReads.containsKey(peer)) {
         input.pendingReads.put(peer, peer.addRead(input, round.read()));
-        peers.scheduleRequest(peer);
+        if (round.read().getRelaySourceIdsCount() > 0) {
+          // A parent may still wait for its piece, and would block the window until it has it.
+          peers.sendRequest(peer);
+        } else {
+          peers.scheduleRequest(peer);
+        }
       }
     }
   }
@@ -286,7 +311,7 @@ public final class ShuffleFetcher {
     if (input.missingMaps.isEmpty()) {
       finishInput(input, State.COMPLETE);
     } else if (input.state == State.BLOCKED && input.data.getMapCount() > previousMapCount) {
-      input.state = State.FETCHING;
+      input.setState(State.FETCHING);
       if (!getSourceList(input.getStage()).isPartial()) {
         input.plan.resetBackoff();
       }
@@ -302,16 +327,14 @@ public final class ShuffleFetcher {
         .keySet()
         .forEach(peer -> unreachableSources.add(peer.getWorker().getWorkerId()));
     input.unreachableSources = unreachableSources.stream().sorted().toList();
-    input.state = State.BLOCKED;
-    input.firstOutcome.complete(null);
+    input.setState(State.BLOCKED);
     stateListener.run();
   }
 
   private void finishInput(ExchangeInput input, State state) {
-    input.state = state;
     incompleteInputs.remove(input);
     cancelReads(input);
-    input.firstOutcome.complete(null);
+    input.setState(state);
     stateListener.run();
   }
 
@@ -334,6 +357,7 @@ public final class ShuffleFetcher {
         return;
       }
       if (answer != null) {
+        input.plan.recordAnswer();
         fetchedBytes += answer.getByteCount();
         addAnswer(input, answer);
       }

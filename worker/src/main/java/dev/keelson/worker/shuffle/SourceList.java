@@ -9,11 +9,9 @@ import java.util.Objects;
 
 /** The workers that hold outputs of one stage; see {@link OutputSources}. */
 record SourceList(List<String> workerIds, Map<String, Integer> versions, boolean isPartial) {
-  static final SourceList EMPTY = new SourceList(List.of());
+  static final SourceList EMPTY = new SourceList(List.of(), Map.of(), false);
 
-  SourceList(List<String> workerIds) {
-    this(workerIds, Map.of(), false);
-  }
+  private static final int UNKNOWN_VERSION = -1;
 
   static SourceList resolveSources(OutputSources sources, WorkerDirectory workers) {
     Map<String, Integer> versions = new LinkedHashMap<>();
@@ -24,6 +22,12 @@ record SourceList(List<String> workerIds, Map<String, Integer> versions, boolean
       }
     }
     return new SourceList(List.copyOf(versions.keySet()), versions, sources.getIsPartial());
+  }
+
+  SourceList addWorkers(List<String> addedIds) {
+    Map<String, Integer> allVersions = new LinkedHashMap<>(versions);
+    addedIds.forEach(workerId -> allVersions.putIfAbsent(workerId, UNKNOWN_VERSION));
+    return new SourceList(List.copyOf(allVersions.keySet()), allVersions, isPartial);
   }
 
   /** Returns the workers that have outputs which they lacked in {@code previous}. */

@@ -2,15 +2,15 @@ package dev.keelson.execution.join.page;
 
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BatchConsumer;
-import java.util.Collections;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnLayout;
-import java.util.stream.IntStream;
 import dev.keelson.columnar.LongColumnBuilder;
-import dev.keelson.execution.Operator;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatchBuilder;
+import dev.keelson.execution.Operator;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.stream.IntStream;
 
 /** Turns the pages of {@link PageFormat} into rows, where a join cannot probe them in place. */
 public final class PageDecoder implements Operator {
@@ -42,7 +42,8 @@ public final class PageDecoder implements Operator {
     byte[] bytes = new byte[Math.toIntExact(byteCount)];
     int offset = 0;
     for (int page = 0; page < pages.getRowCount(); page++) {
-      offset = format.copyBlocks(pages, page, bytes, offset, createBlockDecoder(pages, page, bytes));
+      offset =
+          format.copyBlocks(pages, page, bytes, offset, createBlockDecoder(pages, page, bytes));
     }
     emitRows(bytes);
   }

@@ -1,5 +1,9 @@
 package dev.keelson.execution.join.page;
 
+import static dev.keelson.execution.join.page.PageFormat.BLOCK_KEY_COUNT;
+import static dev.keelson.execution.join.page.PageFormat.BLOCK_SHIFT;
+import static dev.keelson.execution.join.page.PageFormat.PAGE_SHIFT;
+
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.BytesColumnBuilder;
@@ -8,15 +12,11 @@ import dev.keelson.columnar.Int128Column;
 import dev.keelson.columnar.LittleEndian;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.LongColumnBuilder;
-import org.jspecify.annotations.Nullable;
-import dev.keelson.execution.Operator;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatchBuilder;
-import static dev.keelson.execution.join.page.PageFormat.BLOCK_KEY_COUNT;
-import static dev.keelson.execution.join.page.PageFormat.BLOCK_SHIFT;
-import static dev.keelson.execution.join.page.PageFormat.PAGE_SHIFT;
-
+import dev.keelson.execution.Operator;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns rows that are sorted by their keys into the pages of {@link PageFormat}. If a key repeats,

@@ -1,27 +1,27 @@
 package dev.keelson.execution.join.page;
 
 import dev.keelson.columnar.ArrayArena;
-import java.util.ArrayList;
-import java.util.Arrays;
 import dev.keelson.columnar.BytesColumn;
-import java.util.Collections;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Int128Column;
 import dev.keelson.columnar.LittleEndian;
 import dev.keelson.columnar.LongColumn;
-import org.jspecify.annotations.Nullable;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.hash.RowBounds;
 import dev.keelson.protocol.plan.JoinPagesNode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The format of <em>join pages</em>, which hold fixed-width rows whose keys are 64-bit integers and
  * not NULL. The keys are the leading columns; the last of them is the <em>minor key</em>. A page
- * has rows that differ only in the low {@link #PAGE_SHIFT} bits of their minor keys, and is itself a
- * row:
+ * has rows that differ only in the low {@link #PAGE_SHIFT} bits of their minor keys, and is itself
+ * a row:
  *
  * <pre>
  * page    = otherKey* firstMinorKey lastMinorKey repeatsKey content
@@ -156,7 +156,8 @@ public final class PageFormat {
     skipFields(headers, wordCount, count, rowPositions);
     long allHeaders = locateRows(locations, headers, count, wordCount, rowPositions);
     WordReader reader =
-        new WordReader(bytes, headers, allHeaders, rowPositions, count, scratch.allocateLongs(count));
+        new WordReader(
+            bytes, headers, allHeaders, rowPositions, count, scratch.allocateLongs(count));
     for (int index = 0; index < columns.length; index++) {
       int column = columnIndexes[index];
       if (column >= keyCount) {

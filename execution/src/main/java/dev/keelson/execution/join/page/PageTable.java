@@ -1,20 +1,20 @@
 package dev.keelson.execution.join.page;
 
-import dev.keelson.columnar.ArrayArena;
-import java.util.ArrayList;
-import dev.keelson.execution.BatchSource;
-import dev.keelson.columnar.Column;
-import java.util.List;
-import dev.keelson.columnar.LongColumn;
-import dev.keelson.columnar.MemoryReservation;
-import org.jspecify.annotations.Nullable;
-import java.util.OptionalLong;
-import dev.keelson.columnar.RowBatch;
-import dev.keelson.execution.hash.RowBounds;
 import static dev.keelson.execution.join.page.PageFormat.BLOCK_KEY_COUNT;
 import static dev.keelson.execution.join.page.PageFormat.BLOCK_SHIFT;
 
+import dev.keelson.columnar.ArrayArena;
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.BatchSource;
+import dev.keelson.execution.hash.RowBounds;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The pages of {@link PageFormat}, concatenated and probed in place. A row's index is the position
@@ -150,7 +150,8 @@ public final class PageTable {
     Arrays.fill(indexes, 0, count, 0);
     for (int column = 0; column < ranges.size(); column++) {
       KeyRange range = ranges.get(column);
-      appendDigits(keys.getLongColumn(column).getValues(), count, range.minimum, range.span, indexes);
+      appendDigits(
+          keys.getLongColumn(column).getValues(), count, range.minimum, range.span, indexes);
     }
     replaceNegativeIndexes(indexes, count, getPossibleKeyCount(), rowIndexes);
     loadEntries(directory, rowIndexes, count, indexes);
@@ -159,7 +160,8 @@ public final class PageTable {
   }
 
   /** An index is negative once one of its digits is out of range. */
-  private static void appendDigits(long[] values, int count, long minimum, long span, long[] indexes) {
+  private static void appendDigits(
+      long[] values, int count, long minimum, long span, long[] indexes) {
     for (int row = 0; row < count; row++) {
       long digit = values[row] - minimum;
       indexes[row] = (indexes[row] * (span + 1) + digit) | ((digit | (span - digit)) >> 63);
