@@ -26,12 +26,14 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ParquetFilterTest {
@@ -93,6 +95,55 @@ class ParquetFilterTest {
         selectedRows.clear(rowNumber);
       }
       assertThat(selectedRows.stream().filter(rowNumber -> rowNumber % 3 == 0)).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "1, 9", "12, 0", "12, 9", "200, 2", "20000, 2", "7, 1"})
+  void evaluatesFilterOnDictionaryEntries(int runLength, int nullPeriod) throws SQLException {
+    Path path = directory.resolve("runs.parquet");
+    ParquetTest.copyWithDuckDb(
+        """
+        SELECT range AS row_number, code, 'code ' || code AS name
+        FROM (SELECT range, CASE WHEN hash(range // %1$d, 1) %% %2$d = 0 THEN NULL
+          ELSE (hash(range // %1$d) %% 300)::BIGINT END AS code FROM range(%3$d))
+        """
+            .formatted(runLength, nullPeriod, ROW_COUNT),
+        path,
+        "ROW_GROUP_SIZE 30000");
+    TableDefinition table = defineFiles(List.of(), path, "parquet");
+    List<List<Object>> rows = readRows(table, true);
+    for (int variant = 0; variant < 8; variant++) {
+      int columnIndex = 1 + variant % 2;
+      boolean passesNull = variant >= 4;
+      AtomicInteger evaluationCount = new AtomicInteger();
+      Predicate<Object> condition =
+          value -> value == null ? passesNull : value.toString().endsWith("7");
+      List<DataType> types = List.of(columnIndex == 1 ? DataType.BIGINT : DataType.VARCHAR);
+      RowFilter.Selector selector =
+          (batch, selectedRowIndexes) -> {
+            List<List<Object>> values = ColumnValues.getRows(types, batch);
+            evaluationCount.addAndGet(values.size());
+            int selectedCount = 0;
+            for (int row = 0; row < values.size(); row++) {
+              if (condition.test(values.get(row).getFirst())) {
+                selectedRowIndexes[selectedCount++] = row;
+              }
+            }
+            return selectedCount;
+          };
+
+      List<List<Object>> actualRows =
+          readRows(table, variant % 4 < 2, new RowFilter(List.of(columnIndex), selector));
+
+      Predicate<List<Object>> passes = row -> condition.test(row.get(columnIndex));
+      assertThat(actualRows.stream().filter(passes).toList())
+          .isEqualTo(rows.stream().filter(passes).toList());
+      assertThat(actualRows)
+          .allMatch(row -> row.equals(rows.get(((Long) row.getFirst()).intValue())));
+      if (!passesNull && runLength <= 12 && nullPeriod != 1) {
+        assertThat(evaluationCount.get()).isLessThan(1000);
+      }
     }
   }
 

@@ -23,6 +23,8 @@ final class BatchFilter {
   private static final double MAX_CONDITIONAL_PASS_RATIO = 0.8;
 
   private static final int SUSPENDED_BATCH_COUNT = 32;
+  private static final double DICTIONARY_FILTER_COST = 0.3;
+  private static final double SELECTED_ROW_COST = 3;
 
   private final List<FilterState> states = new ArrayList<>();
   private final ArrayArena filterArena = ArrayArena.createReusing();
@@ -31,9 +33,12 @@ final class BatchFilter {
   private long batchIndex;
 
   /** Decodes the columns of the current batch, each at most once. */
-  @FunctionalInterface
   interface ColumnSource {
     Column readColumn(int columnIndex, Selection rows, ArrayArena arena);
+
+    /** Calls {@link ColumnReader#tryReadPassingRows} for all rows of the batch. */
+    @Nullable Column tryReadPassingRows(
+        int columnIndex, RowFilter.Selector selector, int[] rowIndexes, ArrayArena arena);
   }
 
   private static final class FilterState {
@@ -41,8 +46,16 @@ final class BatchFilter {
     double passRatio;
     long resumeBatchIndex;
 
+    /** Assumed until the filter has run first once. */
+    boolean usesDictionary = true;
+
     FilterState(RowFilter filter) {
       this.filter = filter;
+    }
+
+    /** Returns the work per row if this filter runs first, where decoding a value costs 1. */
+    double estimateCost() {
+      return (usesDictionary ? DICTIONARY_FILTER_COST : 1) + SELECTED_ROW_COST * passRatio;
     }
   }
 
@@ -81,7 +94,7 @@ final class BatchFilter {
   private void startBatch(int rowCount) {
     batchIndex++;
     filterArena.releaseArrays();
-    states.sort((left, right) -> Double.compare(left.passRatio, right.passRatio));
+    states.sort((left, right) -> Double.compare(left.estimateCost(), right.estimateCost()));
     if (!states.isEmpty() && rowIndexes.length < rowCount) {
       rowIndexes = new int[rowCount];
       passedIndexes = new int[rowCount];
@@ -90,16 +103,19 @@ final class BatchFilter {
 
   private Selection applyFilter(
       FilterState state, ColumnSource source, Column[] columns, Selection rows) {
-    Column[] arguments = new Column[state.filter.columnIndexes().size()];
-    for (int index = 0; index < arguments.length; index++) {
-      int columnIndex = state.filter.columnIndexes().get(index);
-      if (columns[columnIndex] == null) {
-        columns[columnIndex] = source.readColumn(columnIndex, rows, filterArena);
-      }
-      arguments[index] = columns[columnIndex];
-    }
+    List<Integer> columnIndexes = state.filter.columnIndexes();
+    Column passedValues =
+        rows.isAll() && columnIndexes.size() == 1 && columns[columnIndexes.getFirst()] == null
+            ? source.tryReadPassingRows(
+                columnIndexes.getFirst(), state.filter.selector(), passedIndexes, filterArena)
+            : null;
     int passedCount =
-        state.filter.selector().selectRows(new RowBatch(rows.count(), arguments), passedIndexes);
+        passedValues != null
+            ? passedValues.getRowCount()
+            : evaluateFilter(state.filter, source, columns, rows);
+    if (rows.isAll()) {
+      state.usesDictionary = passedValues != null;
+    }
     state.passRatio = (double) passedCount / rows.count();
     if (passedCount > MAX_USEFUL_PASS_RATIO * rows.totalCount()
         || state.passRatio > MAX_CONDITIONAL_PASS_RATIO) {
@@ -111,9 +127,25 @@ final class BatchFilter {
         columns[index] = passed.gatherRows(columns[index], filterArena);
       }
     }
+    if (passedValues != null) {
+      columns[columnIndexes.getFirst()] = passedValues;
+    }
     for (int position = 0; position < passedCount; position++) {
       rowIndexes[position] = rows.getIndex(passedIndexes[position]);
     }
     return new Selection(rows.totalCount(), rowIndexes, passedCount);
+  }
+
+  private int evaluateFilter(
+      RowFilter filter, ColumnSource source, Column[] columns, Selection rows) {
+    Column[] arguments = new Column[filter.columnIndexes().size()];
+    for (int index = 0; index < arguments.length; index++) {
+      int columnIndex = filter.columnIndexes().get(index);
+      if (columns[columnIndex] == null) {
+        columns[columnIndex] = source.readColumn(columnIndex, rows, filterArena);
+      }
+      arguments[index] = columns[columnIndex];
+    }
+    return filter.selector().selectRows(new RowBatch(rows.count(), arguments), passedIndexes);
   }
 }

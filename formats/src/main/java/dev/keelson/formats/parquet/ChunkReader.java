@@ -72,6 +72,10 @@ final class ChunkReader implements AutoCloseable {
     return remainingEntryCount > 0 || unopenedEntryCount > 0;
   }
 
+  long countRemainingEntries() {
+    return remainingEntryCount + unopenedEntryCount;
+  }
+
   /** Issues the first storage request. */
   void prefetchBytes() {
     input.prefetchBytes((int) Math.min(1, input.getRemainingBytes()));
@@ -79,9 +83,7 @@ final class ChunkReader implements AutoCloseable {
 
   /** Starts a run of 1 to {@code maxCount} entries of {@link #getPage} and returns its length. */
   int startEntries(int maxCount) {
-    while (remainingEntryCount == 0) {
-      readPage(readHeader());
-    }
+    openNonEmptyPage();
     int count = Math.min(maxCount, remainingEntryCount);
     remainingEntryCount -= count;
     return count;
@@ -130,10 +132,36 @@ final class ChunkReader implements AutoCloseable {
       // A page that holds only NULLs may lack even the header of its encoding.
       return decodePlain(getPage().values(), 0);
     }
+    return getValueDecoder().decodeValues(selection, arena);
+  }
+
+  /** Returns the page's decoder if it has a dictionary and at least {@code entryCount} entries. */
+  @Nullable DictionaryDecoder findDictionaryDecoder(int entryCount) {
+    openNonEmptyPage();
+    boolean hasValues = valueDecoder != null || getPage().values().getRemainingBytes() > 0;
+    return entryCount <= remainingEntryCount
+            && hasValues
+            && dictionary != null
+            && isDictionaryEncoding(getPage().encoding())
+        ? (DictionaryDecoder) getValueDecoder()
+        : null;
+  }
+
+  private void openNonEmptyPage() {
+    while (remainingEntryCount == 0) {
+      readPage(readHeader());
+    }
+  }
+
+  private ValueDecoder getValueDecoder() {
     if (valueDecoder == null) {
       valueDecoder = createValueDecoder(getPage());
     }
-    return valueDecoder.decodeValues(selection, arena);
+    return valueDecoder;
+  }
+
+  private static boolean isDictionaryEncoding(Encoding encoding) {
+    return encoding == Encoding.PLAIN_DICTIONARY || encoding == Encoding.RLE_DICTIONARY;
   }
 
   @Override
@@ -145,7 +173,7 @@ final class ChunkReader implements AutoCloseable {
 
   private ValueDecoder createValueDecoder(Page dataPage) {
     Encoding encoding = dataPage.encoding();
-    if (encoding == Encoding.PLAIN_DICTIONARY || encoding == Encoding.RLE_DICTIONARY) {
+    if (isDictionaryEncoding(encoding)) {
       if (dictionary == null) {
         throw PageInput.createFormatError("a page refers to a dictionary that is missing");
       }

@@ -3,13 +3,17 @@ package dev.keelson.formats.parquet;
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnBuilder;
+import dev.keelson.formats.parquet.encoding.DictionaryDecoder;
 import dev.keelson.formats.parquet.encoding.HybridDecoder;
 import dev.keelson.formats.parquet.encoding.Selection;
+import dev.keelson.spi.read.RowFilter;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a column that has at most one value per row. */
 final class FlatColumnReader implements ColumnReader {
   private final ChunkReader chunk;
   private final boolean isOptional;
+  private final DictionaryFilter dictionaryFilter = new DictionaryFilter();
 
   /** One bit per row of the current run, set unless the row is NULL. */
   private long[] presenceWords = {};
@@ -43,6 +47,50 @@ final class FlatColumnReader implements ColumnReader {
   }
 
   @Override
+  public @Nullable Column tryReadPassingRows(
+      RowFilter.Selector selector, int rowCount, int[] rowIndexes, ArrayArena arena) {
+    DictionaryDecoder decoder = chunk.findDictionaryDecoder(rowCount);
+    if (decoder == null) {
+      return null;
+    }
+    byte[] entryFlags =
+        dictionaryFilter.findEntryFlags(
+            selector, decoder.getDictionary(), chunk.countRemainingEntries());
+    if (entryFlags == null) {
+      return null;
+    }
+    chunk.startEntries(rowCount);
+    int valueCount = countValues(rowCount);
+    Column values = decoder.decodeFlaggedValues(entryFlags, valueCount, rowIndexes, arena);
+    if (valueCount < rowCount) {
+      mapValuesToRows(rowIndexes, values.getRowCount());
+    }
+    return values;
+  }
+
+  /** Replaces {@code count} ascending indexes of values by the indexes of their rows. */
+  private void mapValuesToRows(int[] indexes, int count) {
+    int position = 0;
+    for (int wordIndex = 0; position < count; wordIndex++) {
+      long word = presenceWords[wordIndex];
+      int rank = wordRanks[wordIndex];
+      int endRank = rank + Long.bitCount(word);
+      for (; position < count && indexes[position] < endRank; position++) {
+        long rowBit = Long.expand(1L << (indexes[position] - rank), word);
+        indexes[position] = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(rowBit);
+      }
+    }
+  }
+
+  /** Consumes the levels of {@code rowCount} rows. If any is NULL, fills {@code presenceWords}. */
+  private int countValues(int rowCount) {
+    HybridDecoder definitionLevels = chunk.getPage().definitionLevels();
+    return !isOptional || definitionLevels.trySkipRun(1, rowCount)
+        ? rowCount
+        : decodePresence(definitionLevels, rowCount);
+  }
+
+  @Override
   public void skipRows(long rowCount, int batchRowCount) {
     if (rowCount > 0) {
       ColumnReader.super.skipRows(chunk.skipPages(rowCount), batchRowCount);
@@ -50,11 +98,7 @@ final class FlatColumnReader implements ColumnReader {
   }
 
   private Column readFromPage(Selection rows, ArrayArena arena) {
-    HybridDecoder definitionLevels = chunk.getPage().definitionLevels();
-    if (!isOptional || definitionLevels.trySkipRun(1, rows.totalCount())) {
-      return chunk.decodeValues(rows, arena);
-    }
-    int valueCount = decodePresence(definitionLevels, rows.totalCount());
+    int valueCount = countValues(rows.totalCount());
     if (valueCount == rows.totalCount()) {
       return chunk.decodeValues(rows, arena);
     }

@@ -135,8 +135,7 @@ final class ParquetScan implements SplitReader {
           deleted == null
               ? Selection.selectAll(rowCount)
               : deleted.selectRemainingRows(firstFileRow + reader.getBatchStartRow(), rowCount);
-      RowBatch batch =
-          batchFilter.readBatch(reader::readColumn, entry.columns().size(), rows, arena);
+      RowBatch batch = batchFilter.readBatch(reader, entry.columns().size(), rows, arena);
       reservePages(reader.getRetainedBytes());
       output.droppedRowListener().accept(rows.count() - (batch == null ? 0 : batch.getRowCount()));
       if (batch != null) {

@@ -10,6 +10,7 @@ import dev.keelson.columnar.RowBatches;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.formats.io.RangeInput;
 import dev.keelson.formats.parquet.encoding.Selection;
+import dev.keelson.spi.read.RowFilter;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUris;
 import java.util.ArrayList;
@@ -20,10 +21,11 @@ import org.apache.parquet.format.ColumnMetaData;
 import org.jspecify.annotations.Nullable;
 
 /** Reads some columns of one row group, holding one page of each in memory. */
-final class RowGroupReader implements AutoCloseable {
+final class RowGroupReader implements BatchFilter.ColumnSource, AutoCloseable {
   private static final long TARGET_BATCH_BYTES = 2 << 20;
-  private static final int LOCAL_READ_AHEAD_BYTES = 64 * 1024;
-  private static final long REMOTE_READ_AHEAD_BYTES =
+  private static final int MIN_READ_AHEAD_BYTES = 64 * 1024;
+  private static final int MAX_LOCAL_READ_AHEAD_BYTES = 1 << 20;
+  private static final long TOTAL_READ_AHEAD_BYTES =
       Math.min(MemoryBudget.getProcessBudget().getMaxFileBufferBytes(), 16 << 20);
 
   private final ObjectStore store;
@@ -84,8 +86,27 @@ final class RowGroupReader implements AutoCloseable {
     return batchStartRow;
   }
 
-  /** Returns the {@code rows} of the current batch in one column. */
-  Column readColumn(int columnIndex, Selection rows, ArrayArena arena) {
+  @Override
+  public @Nullable Column tryReadPassingRows(
+      int columnIndex, RowFilter.Selector selector, int[] rowIndexes, ArrayArena arena) {
+    ColumnReader reader = readers.get(columnIndex);
+    long firstRow = consumedRowCounts[columnIndex];
+    Optional<Column> column =
+        runForColumn(
+            columns.get(columnIndex),
+            firstRow,
+            () -> {
+              reader.skipRows(batchStartRow - firstRow, batchRowCount);
+              int rowCount = (int) (batchEndRow - batchStartRow);
+              return Optional.ofNullable(
+                  reader.tryReadPassingRows(selector, rowCount, rowIndexes, arena));
+            });
+    consumedRowCounts[columnIndex] = column.isPresent() ? batchEndRow : batchStartRow;
+    return column.orElse(null);
+  }
+
+  @Override
+  public Column readColumn(int columnIndex, Selection rows, ArrayArena arena) {
     ColumnReader reader = readers.get(columnIndex);
     long firstRow = consumedRowCounts[columnIndex];
     consumedRowCounts[columnIndex] = batchEndRow;
@@ -128,10 +149,13 @@ final class RowGroupReader implements AutoCloseable {
 
   private ChunkReader openChunk(ColumnShape leaf, boolean isRemote, long totalBytes) {
     ColumnMetaData metadata = footer.getChunk(rowGroupIndex, leaf.node());
-    // A remote request is expensive, so the chunks share a budget in proportion to their sizes.
+    // Each request has a fixed cost, so the chunks share a budget in proportion to their sizes.
     double share = Math.min(1, (double) metadata.getTotal_uncompressed_size() / totalBytes);
     int readAheadBytes =
-        Math.max(LOCAL_READ_AHEAD_BYTES, isRemote ? (int) (share * REMOTE_READ_AHEAD_BYTES) : 0);
+        Math.clamp(
+            (long) (share * TOTAL_READ_AHEAD_BYTES),
+            MIN_READ_AHEAD_BYTES,
+            isRemote ? Integer.MAX_VALUE : MAX_LOCAL_READ_AHEAD_BYTES);
     ByteRange range = ParquetFooter.getRange(metadata);
     RangeInput input =
         fetchedChunks != null

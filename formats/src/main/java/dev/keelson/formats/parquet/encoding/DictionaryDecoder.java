@@ -11,6 +11,7 @@ import java.util.Arrays;
 public final class DictionaryDecoder implements ValueDecoder {
   private final Column dictionary;
   private final HybridDecoder indexDecoder;
+  private int[] flaggedIndexes = {};
 
   /** Decodes {@code input} with a {@code dictionary} from {@link #prepareDictionary}. */
   public DictionaryDecoder(Column dictionary, PageInput input) {
@@ -27,6 +28,10 @@ public final class DictionaryDecoder implements ValueDecoder {
     int[] offsets = Arrays.copyOf(bytes.getOffsets(), count + 2);
     offsets[count + 1] = offsets[count];
     return new BytesColumn(count, bytes.getData(), offsets, count + 1, null, null);
+  }
+
+  public Column getDictionary() {
+    return dictionary;
   }
 
   @Override
@@ -51,11 +56,39 @@ public final class DictionaryDecoder implements ValueDecoder {
     if (signBits < 0) {
       throw createIndexError();
     }
-    if (dictionary instanceof BytesColumn bytes) {
-      return new BytesColumn(
-          count, bytes.getData(), bytes.getOffsets(), bytes.getEntryCount(), indexes, null);
+    return dictionary instanceof BytesColumn bytes
+        ? referToEntries(bytes, indexes)
+        : dictionary.gather(indexes, 0, count, arena);
+  }
+
+  /**
+   * Returns those of the next {@code count} values whose entries have a 1 in {@code entryFlags},
+   * and writes their positions to {@code positions}.
+   */
+  public Column decodeFlaggedValues(
+      byte[] entryFlags, int count, int[] positions, ArrayArena arena) {
+    if (flaggedIndexes.length < count) {
+      flaggedIndexes = new int[count];
     }
-    return dictionary.gather(indexes, 0, count, arena);
+    int flaggedCount;
+    try {
+      flaggedCount = indexDecoder.selectFlaggedInts(entryFlags, count, positions, flaggedIndexes);
+    } catch (IndexOutOfBoundsException e) {
+      throw createIndexError();
+    }
+    return dictionary instanceof BytesColumn bytes
+        ? referToEntries(bytes, Arrays.copyOf(flaggedIndexes, flaggedCount))
+        : dictionary.gather(flaggedIndexes, 0, flaggedCount, arena);
+  }
+
+  private static Column referToEntries(BytesColumn entries, int[] indexes) {
+    return new BytesColumn(
+        indexes.length,
+        entries.getData(),
+        entries.getOffsets(),
+        entries.getEntryCount(),
+        indexes,
+        null);
   }
 
   /** Unpacks, checks and looks up the indexes in one pass. */

@@ -62,6 +62,11 @@ public final class HybridDecoder {
     long mask = (1L << bitWidth) - 1;
     int position = 0;
     for (int offset = 0; offset < selection.totalCount(); ) {
+      if (runRemainingCount == 0) {
+        int nextIndex =
+            position < selection.count() ? indexes[position] : selection.totalCount() - 1;
+        offset += skipShortRuns(nextIndex - offset);
+      }
       startRunIfNeeded();
       int length = Math.min(selection.totalCount() - offset, runRemainingCount);
       int end = offset + length;
@@ -88,20 +93,109 @@ public final class HybridDecoder {
    */
   public void decodeBits(long[] words, int count) {
     Arrays.fill(words, 0);
+    byte[] bytes = input.getArray();
     for (int offset = 0; offset < count; ) {
       startRunIfNeeded();
-      // A step stays within half a word, which one unaligned read covers.
-      int length =
-          Math.min(Math.min(count - offset, runRemainingCount), Integer.SIZE - (offset & 31));
-      long bits = -(long) (runValue & 1);
-      if (isPackedRun) {
-        bits = LittleEndian.getLong(input.getArray(), (int) (bitOffset >>> 3)) >>> (bitOffset & 7);
-        bitOffset += length;
+      int end = offset + Math.min(count - offset, runRemainingCount);
+      runRemainingCount -= end - offset;
+      long origin = bitOffset - offset;
+      while (offset < end) {
+        int length = Math.min(end - offset, Long.SIZE - (offset & 63));
+        long bits = isPackedRun ? readWord(bytes, origin + offset) : -(long) (runValue & 1);
+        words[offset >>> 6] |= (bits & (-1L >>> -length)) << offset;
+        offset += length;
       }
-      words[offset >>> 6] |= (bits & ((1L << length) - 1)) << offset;
+      bitOffset = origin + end;
+    }
+  }
+
+  private static long readWord(byte[] bytes, long bitIndex) {
+    int byteIndex = (int) (bitIndex >>> 3);
+    int shift = (int) bitIndex & 7;
+    return (LittleEndian.getLong(bytes, byteIndex) >>> shift)
+        | (((long) bytes[byteIndex + Long.BYTES] << 1) << (Long.SIZE - 1 - shift));
+  }
+
+  /**
+   * Selects those of the next {@code count} values whose element of {@code flags} is 1 and not 0.
+   * Writes their positions to {@code positions} and the values themselves to {@code output}.
+   *
+   * @return the number of selected values
+   * @throws IndexOutOfBoundsException if a value is not an index of {@code flags}
+   */
+  int selectFlaggedInts(byte[] flags, int count, int[] positions, int[] output) {
+    int selectedCount = 0;
+    for (int offset = 0; offset < count; ) {
+      if (runRemainingCount == 0) {
+        offset += skipUnflaggedShortRuns(flags, count - offset - 1);
+      }
+      startRunIfNeeded();
+      int length = Math.min(count - offset, runRemainingCount);
+      if (isPackedRun) {
+        BitPacking.unpackInts(input.getArray(), bitOffset, bitWidth, output, offset, length);
+        bitOffset += (long) length * bitWidth;
+        selectedCount = compactFlaggedInts(flags, offset, length, positions, output, selectedCount);
+      } else if (flags[runValue] != 0) {
+        for (int index = offset; index < offset + length; index++) {
+          positions[selectedCount] = index;
+          output[selectedCount++] = runValue;
+        }
+      }
       runRemainingCount -= length;
       offset += length;
     }
+    return selectedCount;
+  }
+
+  private static int compactFlaggedInts(
+      byte[] flags, int offset, int length, int[] positions, int[] values, int previousCount) {
+    int count = previousCount;
+    for (int index = offset; index < offset + length; index++) {
+      int value = values[index];
+      positions[count] = index;
+      values[count] = value;
+      count += flags[value];
+    }
+    return count;
+  }
+
+  /** Like {@link #skipShortRuns}, and stops at a run whose value has a flag. */
+  private int skipUnflaggedShortRuns(byte[] flags, int maxCount) {
+    byte[] bytes = input.getArray();
+    int start = input.consumeBytes(0);
+    int end = start + input.getRemainingBytes();
+    int position = start;
+    int count = 0;
+    for (; position < end; position += 1 + runValueBytes) {
+      long word = LittleEndian.getLong(bytes, position);
+      int length = ((int) word & 0x7E) >>> 1;
+      if ((word & 0x81) != 0
+          || length > maxCount - count
+          || flags[(int) ((word >>> Byte.SIZE) & runValueMask)] != 0) {
+        break;
+      }
+      count += length;
+    }
+    input.consumeBytes(position - start);
+    return count;
+  }
+
+  /** Between runs, skips whole short runs of up to {@code maxCount} values, and counts these. */
+  private int skipShortRuns(int maxCount) {
+    byte[] bytes = input.getArray();
+    int start = input.consumeBytes(0);
+    int end = start + input.getRemainingBytes();
+    int position = start;
+    int count = 0;
+    for (; position < end; position += 1 + runValueBytes) {
+      int header = bytes[position];
+      if ((header & 0x81) != 0 || (header >>> 1) > maxCount - count) {
+        break;
+      }
+      count += header >>> 1;
+    }
+    input.consumeBytes(position - start);
+    return count;
   }
 
   /**
