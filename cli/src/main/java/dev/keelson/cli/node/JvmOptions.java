@@ -58,7 +58,6 @@ public final class JvmOptions {
           "-XX:InlineSmallCode=1000",
           // Loops that use the Vector API are very slow until they are optimized; see VectorWarmUp.
           "-XX:CompileCommand=quiet",
-          "-XX:CompileCommand=CompileThresholdScaling,dev.keelson.columnar.VectorBitPacking::*,0.02",
           "-XX:CompileCommand=CompileThresholdScaling,dev.keelson.formats.parquet.VectorSnappyDecoder::*,0.02");
 
   /**
