@@ -41,14 +41,18 @@ public final class AggregateOperator implements Operator {
       List<DataType> inputTypes,
       OperatorContext context,
       BatchConsumer output) {
-    return node.getStep() == AggregateNode.Step.PARTIAL
-        ? new PartialAggregateOperator(node, inputTypes, context, output)
-        : new AggregateOperator(node, inputTypes, context, output);
+    if (node.getStep() == AggregateNode.Step.PARTIAL) {
+      return new PartialAggregateOperator(node, inputTypes, context, output);
+    }
+    return node.getKeyColumnsCount() == 0
+        ? new AggregateOperator(node, inputTypes, 0, context, output)
+        : new PartitionedAggregateOperator(node, inputTypes, context, output);
   }
 
-  private AggregateOperator(
+  AggregateOperator(
       AggregateNode node,
       List<DataType> inputTypes,
+      int expectedGroupCount,
       OperatorContext context,
       BatchConsumer output) {
     this.mergesStates = node.getStep() != AggregateNode.Step.SINGLE;
@@ -68,6 +72,7 @@ public final class AggregateOperator implements Operator {
             accumulatedCalls,
             context,
             table -> stages.values().forEach(calls -> calls.stage().detachTable(table)));
+    aggregation.expectGroups(expectedGroupCount);
     if (keyColumns.length == 0) {
       aggregation.prepareTable().selectGroups(new RowBatch(1));
     }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AggregationTable {
   private final int keyCount;
+  private final int expectedGroupCount;
   private final List<DataType> keyTypes;
   private final Accumulator[] accumulators;
   private final int[] stateColumnCounts;
@@ -30,6 +31,11 @@ final class AggregationTable {
   private int[] groupIndexes = new int[0];
 
   AggregationTable(List<DataType> keyTypes, List<AggregateCall> calls) {
+    this(keyTypes, calls, 0);
+  }
+
+  AggregationTable(List<DataType> keyTypes, List<AggregateCall> calls, int expectedGroupCount) {
+    this.expectedGroupCount = expectedGroupCount;
     keyCount = keyTypes.size();
     this.keyTypes = keyTypes;
     groups = new GroupTable(List.of());
@@ -50,7 +56,7 @@ final class AggregationTable {
     groupIndexes = ArrayGrowth.ensureLength(groupIndexes, keys.getRowCount());
     if (concatenatedKeys == null) {
       concatenatedKeys = new ConcatenatedKeys(keyTypes, keys);
-      groups = new GroupTable(concatenatedKeys.getTypes());
+      groups = new GroupTable(concatenatedKeys.getTypes(), expectedGroupCount);
     }
     if (keyCount > 0 || getGroupCount() == 0) {
       groups.findOrAddGroups(concatenatedKeys.concatenateKeys(keys), groupIndexes);

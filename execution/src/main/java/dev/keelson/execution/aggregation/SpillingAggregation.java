@@ -58,6 +58,15 @@ final class SpillingAggregation implements AutoCloseable {
         });
   }
 
+  /** Sizes the empty table, if memory allows, so that it does not grow by copying. */
+  void expectGroups(int groupCount) {
+    // A group has up to four hash slots, and about two words per key and call.
+    long byteCount = (long) groupCount * Long.BYTES * (4 + 2L * (keyTypes.size() + calls.size()));
+    if (reservation.tryResize(2 * byteCount)) {
+      table = new AggregationTable(keyTypes, calls, groupCount);
+    }
+  }
+
   private boolean canSpill() {
     return table.getGroupCount() > 1 && level < PartitionedSpill.LEVEL_COUNT;
   }

@@ -1,5 +1,6 @@
 package dev.keelson.execution.sort;
 
+import dev.keelson.execution.hash.ArrayGrowth;
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.DataType;
@@ -21,29 +22,22 @@ final class BucketedRows {
   /** Bits that neither exchanges (the highest) nor spilling operators (the lowest) have used. */
   private static final int HASH_SHIFT = 24;
 
-  private final int[] keyColumns;
   private final RowScatterer scatterer;
   private final int unpackedRowBytes;
   private final List<PartitionedRows> runs = new ArrayList<>();
   private final ArrayArena arena = ArrayArena.createReusing();
   private long finishedRunBytes;
-  private long[] hashes = {};
   private int[] buckets = {};
 
-  BucketedRows(List<DataType> types, int[] keyColumns) {
+  BucketedRows(List<DataType> types) {
     RowPacker packer = RowPacker.forMemory(types);
-    this.keyColumns = keyColumns;
     this.scatterer = new RowScatterer(packer, BUCKET_COUNT);
     this.unpackedRowBytes = packer.getUnpackedRowBytes();
   }
 
-  void addBatch(RowBatch batch) {
+  void addBatch(RowBatch batch, long[] hashes) {
     int count = batch.getRowCount();
-    if (hashes.length < count) {
-      hashes = new long[count + count / 8];
-      buckets = new int[hashes.length];
-    }
-    RowHasher.hashRows(batch, keyColumns, hashes);
+    buckets = ArrayGrowth.ensureLength(buckets, count);
     findBuckets(hashes, count, buckets);
     scatterer.addRows(batch, buckets);
   }

@@ -1,5 +1,8 @@
 package dev.keelson.execution.sort;
 
+import dev.keelson.execution.hash.ArrayGrowth;
+import java.util.Optional;
+import dev.keelson.columnar.RowHasher;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.MemoryReservation;
@@ -17,14 +20,10 @@ import org.jspecify.annotations.Nullable;
  * input that exceeds memory needs no merge unless one bucket does.
  */
 public final class PartitionSorter implements BatchConsumer, AutoCloseable {
-  /** An open run of this size is finished, which frees most of its memory. */
   private static final long MAX_OPEN_RUN_BYTES = 256L << 20;
 
-  private final List<DataType> types;
   private final int[] partitionColumns;
   private final SortOrder order;
-  private final OperatorContext context;
-  private final MemoryReservation reservation;
 
   /**
    * Sorts the buckets that are spilled, large or in several runs, or all rows if there are no
@@ -32,8 +31,8 @@ public final class PartitionSorter implements BatchConsumer, AutoCloseable {
    */
   private final ExternalSorter externalSorter;
 
-  private final BucketedRows buckets;
-  private @Nullable SpilledBuckets spilledBuckets;
+  private final BucketBuffer buckets;
+  private long[] hashes = {};
 
   public PartitionSorter(
       String ownerName,
@@ -41,14 +40,10 @@ public final class PartitionSorter implements BatchConsumer, AutoCloseable {
       int[] partitionColumns,
       SortOrder order,
       OperatorContext context) {
-    this.types = types;
     this.partitionColumns = partitionColumns;
     this.order = order;
-    this.context = context;
-    this.reservation = context.createReservation(ownerName);
+    this.buckets = new BucketBuffer(ownerName, types, MAX_OPEN_RUN_BYTES, context);
     this.externalSorter = new ExternalSorter(ownerName, types, order, context);
-    this.buckets = new BucketedRows(types, partitionColumns);
-    reservation.setRevocationHandler(this::spillBuckets);
   }
 
   @Override
@@ -57,15 +52,9 @@ public final class PartitionSorter implements BatchConsumer, AutoCloseable {
       externalSorter.addBatch(batch);
       return;
     }
-    buckets.addBatch(batch);
-    if (buckets.getOpenRunBytes() > MAX_OPEN_RUN_BYTES
-        || !reservation.tryResize(buckets.getRetainedBytes())) {
-      buckets.finishRun();
-      // With less room than this for the next run, the runs would become ever smaller.
-      if (!reservation.tryResize(2 * buckets.getRetainedBytes())) {
-        spillBuckets();
-      }
-    }
+    hashes = ArrayGrowth.ensureLength(hashes, batch.getRowCount());
+    RowHasher.hashRows(batch, partitionColumns, hashes);
+    buckets.addBatch(batch, hashes);
   }
 
   @Override
@@ -75,74 +64,28 @@ public final class PartitionSorter implements BatchConsumer, AutoCloseable {
 
   /** Passes each sorted bucket to {@code reader}, which must not keep it. */
   public void drainBuckets(Consumer<SortedRows> reader) {
-    if (spilledBuckets != null) {
-      spillBuckets();
-      for (int bucket = 0; bucket < SpilledBuckets.BUCKET_COUNT; bucket++) {
-        externalSorter.expectRows(spilledBuckets.getRowCount(bucket));
-        spilledBuckets.readBucket(bucket, externalSorter);
-        externalSorter.drainRows(reader);
-      }
-    } else if (buckets.isEmpty()) {
+    if (partitionColumns.length == 0) {
       externalSorter.drainRows(reader);
-    } else {
-      drainBufferedBuckets(reader);
-    }
-  }
-
-  private void drainBufferedBuckets(Consumer<SortedRows> reader) {
-    buckets.finishRun();
-    long bufferedBytes = buckets.getRetainedBytes();
-    reservation.resize(Math.min(bufferedBytes, reservation.getReservedBytes()));
-    RowSorter sorter = new RowSorter(order);
-    for (int start = 0, end; start < BucketedRows.BUCKET_COUNT; start = end) {
-      context.checkCancellation();
-      // Small buckets are combined into one batch.
-      end = start + 1;
-      while (end < BucketedRows.BUCKET_COUNT
-          && buckets.countRows(start, end + 1) <= RowBatch.TARGET_ROW_COUNT) {
-        end++;
-      }
-      long rowCount = buckets.countRows(start, end);
-      if (buckets.getRunCount() == 1 && tryReserveSort(bufferedBytes, rowCount)) {
-        reader.accept(sorter.sortRows(buckets.unpackBuckets(start, end)));
-      } else {
-        externalSorter.expectRows(rowCount);
-        buckets.readBuckets(start, end, externalSorter);
-        externalSorter.drainRows(reader);
-      }
-    }
-  }
-
-  /** Reserves the memory to unpack and sort {@code rowCount} rows, unless they are one batch. */
-  private boolean tryReserveSort(long bufferedBytes, long rowCount) {
-    // The packed words of a row are at most as large as its columns.
-    long byteCount =
-        bufferedBytes + rowCount * (2L * buckets.getUnpackedRowBytes() + RowSorter.BYTES_PER_ROW);
-    return rowCount <= RowBatch.TARGET_ROW_COUNT
-        || byteCount <= reservation.getReservedBytes()
-        || reservation.tryResize(byteCount);
-  }
-
-  private void spillBuckets() {
-    if (buckets.isEmpty()) {
       return;
     }
-    if (spilledBuckets == null) {
-      spilledBuckets = new SpilledBuckets(types, context);
-    }
-    buckets.finishRun();
-    spilledBuckets.addBuckets(buckets);
-    buckets.removeRows();
-    reservation.resize(0);
+    RowSorter sorter = new RowSorter(order);
+    buckets.drainBuckets(
+        RowBatch.TARGET_ROW_COUNT,
+        bucket -> {
+          Optional<RowBatch> rows = bucket.tryUnpackRows(RowSorter.BYTES_PER_ROW);
+          if (rows.isPresent()) {
+            reader.accept(sorter.sortRows(rows.get()));
+          } else {
+            externalSorter.expectRows(bucket.getRowCount());
+            bucket.readRows(externalSorter);
+            externalSorter.drainRows(reader);
+          }
+        });
   }
 
   @Override
   public void close() {
-    buckets.removeRows();
-    if (spilledBuckets != null) {
-      spilledBuckets.close();
-    }
+    buckets.close();
     externalSorter.close();
-    reservation.close();
   }
 }

@@ -47,7 +47,11 @@ class AggregateOperatorTest {
   /** A table that starts with {@code keyCount} keys, and calls over its other columns. */
   private record Scenario(RandomTable table, int keyCount, List<AggregateCall> calls) {
     static Scenario generate(Random random, boolean allowsDistinct) {
-      int keyCount = random.nextInt(3);
+      return generate(random, allowsDistinct, false);
+    }
+
+    static Scenario generate(Random random, boolean allowsDistinct, boolean hasManyGroups) {
+      int keyCount = hasManyGroups ? 2 : random.nextInt(3);
       List<DataType> types = new ArrayList<>();
       List<Supplier<Object>> generators = new ArrayList<>();
       for (int index = 0; index < keyCount + VALUE_TYPES.size(); index++) {
@@ -55,7 +59,9 @@ class AggregateOperatorTest {
             index < keyCount
                 ? chooseElement(random, RandomTable.KEY_TYPES)
                 : VALUE_TYPES.get(index - keyCount));
-        int distinctCount = chooseElement(random, List.of(1, 30, 2000));
+        int distinctCount =
+            chooseElement(
+                random, hasManyGroups && index == 0 ? List.of(40_000, 1_000_000) : List.of(1, 30, 2000));
         generators.add(RandomTable.createGenerator(random, types.getLast(), distinctCount));
       }
       List<AggregateCall> calls = new ArrayList<>();
@@ -65,7 +71,7 @@ class AggregateOperatorTest {
             allowsDistinct && call.getArgumentColumnsCount() > 0 && random.nextInt(3) == 0);
         calls.add((random.nextInt(4) == 0 ? call.setFilterColumn(keyCount) : call).build());
       }
-      int rowCount = chooseElement(random, List.of(0, 10, 4000, 4000));
+      int rowCount = hasManyGroups ? 90_000 : chooseElement(random, List.of(0, 10, 4000, 4000));
       RandomTable table = RandomTable.generate(types, generators, rowCount);
       return new Scenario(
           random.nextBoolean() ? table : table.clusterRows(keyCount, random), keyCount, calls);
@@ -150,6 +156,38 @@ class AggregateOperatorTest {
     try (TaskContext context = createContext(chooseElement(random, MEMORY_LIMITS))) {
       scenario.verifyResults(
           scenario.runStep(Step.SINGLE, scenario.table().createBatches(random), context));
+    }
+  }
+
+  @Property(tries = 16, seed = "7", shrinking = ShrinkingMode.OFF)
+  void manyGroupsMatchNaiveAggregation(@ForAll long seed) {
+    Random random = new Random(seed);
+    boolean hasPartialStep = random.nextInt(3) == 0;
+    Scenario scenario = Scenario.generate(random, !hasPartialStep, true);
+    List<RowBatch> batches = scenario.table().createBatches(random);
+    try (TaskContext context = createContext(chooseElement(random, List.of(4L << 20, UNLIMITED_BYTES)))) {
+      scenario.verifyResults(
+          hasPartialStep
+              ? scenario.runStep(Step.FINAL, scenario.runStep(Step.PARTIAL, batches, context), context)
+              : scenario.runStep(Step.SINGLE, batches, context));
+    }
+  }
+
+  @Example
+  void keepsBufferedRowsWhenKeysStartToRepeat() {
+    List<DataType> types = List.of(DataType.BIGINT);
+    List<List<Object>> rows =
+        LongStream.range(0, 150_000).mapToObj(row -> List.<Object>of(row % 50_000)).toList();
+    Scenario scenario =
+        new Scenario(
+            new RandomTable(types, rows),
+            1,
+            List.of(createAggregateCall("count", DataType.BIGINT, types).build()));
+    for (long memoryLimit : MEMORY_LIMITS) {
+      try (TaskContext context = createContext(memoryLimit)) {
+        scenario.verifyResults(
+            scenario.runStep(Step.SINGLE, scenario.table().createBatches(new Random(8)), context));
+      }
     }
   }
 

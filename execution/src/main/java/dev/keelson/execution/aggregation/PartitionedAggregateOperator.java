@@ -1,0 +1,192 @@
+package dev.keelson.execution.aggregation;
+
+import dev.keelson.protocol.plan.AggregateNode;
+import java.util.ArrayDeque;
+import dev.keelson.execution.hash.ArrayGrowth;
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.execution.sort.BucketBuffer;
+import dev.keelson.execution.ColumnIndexes;
+import dev.keelson.columnar.ColumnLayout;
+import dev.keelson.columnar.DataType;
+import java.util.Deque;
+import dev.keelson.execution.hash.DistinctCounter;
+import java.util.List;
+import dev.keelson.columnar.MemoryReservation;
+import org.jspecify.annotations.Nullable;
+import dev.keelson.execution.Operator;
+import dev.keelson.execution.OperatorContext;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.RowHasher;
+
+/**
+ * Aggregates many groups in tables that fit the CPU cache. It buffers its input in hash buckets,
+ * and runs an {@link AggregateOperator} on each of them.
+ *
+ * <p>Buffering does not pay for few rows, few groups, or rows that arrive clustered by their keys.
+ * Once a sketch of the keys shows that, one operator receives all rows directly.
+ */
+final class PartitionedAggregateOperator implements Operator {
+  private static final int MIN_PARTITIONED_ROW_COUNT = 1 << 16;
+  private static final int BUCKET_ROW_COUNT = 1 << 14;
+  private static final long MAX_OPEN_RUN_BYTES = 32L << 20;
+
+  /**
+   * When one table is faster than buffering.
+   *
+   * @param cachedGroupCount a table of this size pays at two rows per group
+   * @param rowsPerGroup any table pays at this many
+   */
+  private record DirectLimits(int cachedGroupCount, int rowsPerGroup) {
+    static final DirectLimits FIXED_WIDTH = new DirectLimits(1 << 16, 16);
+    static final DirectLimits STRINGS = new DirectLimits(1 << 14, 16);
+
+    /** For DISTINCT and ordered calls, whose state grows with the rows of a group. */
+    static final DirectLimits GROWING_STATE = new DirectLimits(1 << 12, 64);
+  }
+
+  private final AggregateNode node;
+  private final List<DataType> inputTypes;
+  private final int[] keyColumns;
+  private final OperatorContext context;
+  private final BatchConsumer output;
+  private final DirectLimits limits;
+  private final DistinctCounter groupCounter = new DistinctCounter();
+  private final MemoryReservation reservation;
+  private long[] hashes = {};
+  private long rowCount;
+
+  // The rows are in one of these three, and only move to a later one.
+  private final Deque<RowBatch> firstBatches = new ArrayDeque<>();
+  private @Nullable BucketBuffer buckets;
+  private @Nullable Operator directOperator;
+
+  PartitionedAggregateOperator(
+      AggregateNode node, List<DataType> inputTypes, OperatorContext context, BatchConsumer output) {
+    this.node = node;
+    this.inputTypes = inputTypes;
+    this.keyColumns = ColumnIndexes.toArray(node.getKeyColumnsList());
+    this.context = context;
+    this.output = output;
+    this.limits = chooseLimits(node, inputTypes);
+    this.reservation = context.createReservation("Aggregation");
+    reservation.setRevocationHandler(
+        () -> {
+          if (!firstBatches.isEmpty()) {
+            startDirectOperator();
+          }
+        });
+  }
+
+  private static DirectLimits chooseLimits(AggregateNode node, List<DataType> inputTypes) {
+    if (!node.getCallsList().stream().allMatch(AggregateFunctions::isDecomposable)) {
+      return DirectLimits.GROWING_STATE;
+    }
+    return inputTypes.stream().anyMatch(type -> type.getLayout() == ColumnLayout.BYTES)
+        ? DirectLimits.STRINGS
+        : DirectLimits.FIXED_WIDTH;
+  }
+
+  @Override
+  public boolean retainsInput(int inputIndex) {
+    return false;
+  }
+
+  @Override
+  public void addBatch(int inputIndex, RowBatch batch) {
+    if (directOperator != null) {
+      passBatch(batch, directOperator);
+      return;
+    }
+    rowCount += batch.getRowCount();
+    groupCounter.addHashes(hashKeys(batch), batch.getRowCount());
+    if (isOneTableFaster()) {
+      passBatch(batch, startDirectOperator());
+    } else if (buckets != null) {
+      buckets.addBatch(batch, hashes);
+    } else {
+      firstBatches.add(batch.copyReusableArrays());
+      if (rowCount >= MIN_PARTITIONED_ROW_COUNT
+          || !reservation.tryResize(
+              reservation.getReservedBytes() + firstBatches.getLast().getRetainedBytes())) {
+        startBuckets();
+      }
+    }
+  }
+
+  private long[] hashKeys(RowBatch batch) {
+    hashes = ArrayGrowth.ensureLength(hashes, batch.getRowCount());
+    RowHasher.hashRows(batch, keyColumns, hashes);
+    return hashes;
+  }
+
+  private boolean isOneTableFaster() {
+    double groupCount = groupCounter.estimateCount();
+    return rowCount > groupCount * (groupCount <= limits.cachedGroupCount() ? 2 : limits.rowsPerGroup());
+  }
+
+  private static void passBatch(RowBatch batch, Operator operator) {
+    operator.addBatch(0, operator.retainsInput(0) ? batch.copyReusableArrays() : batch);
+  }
+
+  private void startBuckets() {
+    BucketBuffer buffer = new BucketBuffer("Aggregation", inputTypes, MAX_OPEN_RUN_BYTES, context);
+    buckets = buffer;
+    drainFirstBatches(batch -> buffer.addBatch(batch, hashKeys(batch)));
+  }
+
+  private Operator startDirectOperator() {
+    Operator operator = createOperator(rowCount);
+    directOperator = operator;
+    drainFirstBatches(batch -> operator.addBatch(0, batch));
+    if (buckets != null) {
+      buckets.drainBuckets(
+          Integer.MAX_VALUE, bucket -> bucket.readRows(batch -> passBatch(batch, operator)));
+      buckets.close();
+      buckets = null;
+    }
+    return operator;
+  }
+
+  private void drainFirstBatches(BatchConsumer consumer) {
+    reservation.resize(0);
+    while (!firstBatches.isEmpty()) {
+      consumer.addBatch(firstBatches.remove());
+    }
+  }
+
+  /** Creates an operator whose table has room for the groups of {@code operatorRowCount} rows. */
+  private Operator createOperator(long operatorRowCount) {
+    double groupsPerRow = Math.min(1, 1.2 * groupCounter.estimateCount() / Math.max(1, rowCount));
+    int groupCount = (int) Math.min(2 * BUCKET_ROW_COUNT, groupsPerRow * operatorRowCount);
+    return new AggregateOperator(node, inputTypes, groupCount, context, output);
+  }
+
+  @Override
+  public void finishInput(int inputIndex) {
+    if (buckets != null) {
+      buckets.drainBuckets(BUCKET_ROW_COUNT, this::aggregateBucket);
+    } else {
+      (directOperator == null ? startDirectOperator() : directOperator).finishInput(0);
+    }
+    close();
+  }
+
+  private void aggregateBucket(BucketBuffer.Bucket bucket) {
+    try (Operator operator = createOperator(bucket.getRowCount())) {
+      bucket.readRows(batch -> passBatch(batch, operator));
+      operator.finishInput(0);
+    }
+  }
+
+  @Override
+  public void close() {
+    firstBatches.clear();
+    reservation.close();
+    if (buckets != null) {
+      buckets.close();
+    }
+    if (directOperator != null) {
+      directOperator.close();
+    }
+  }
+}
