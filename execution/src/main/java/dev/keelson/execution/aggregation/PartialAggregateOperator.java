@@ -14,19 +14,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The PARTIAL step of an aggregation. It emits its states whenever its table is full. If the table
- * removed few rows, it passes the next rows through as one state each, and then tries again.
+ * The PARTIAL step of an aggregation. It emits its states whenever its table is full, or passes
+ * rows through as one state each, as its {@link PartialAggregationPolicy} decides.
  */
 public final class PartialAggregateOperator implements Operator {
-  /** Bounds the table at about the size of a last-level cache. */
-  private static final long MAX_TABLE_BYTES = 48 << 20;
-
-  /** With fewer groups than this, the ratio of groups to rows says little about later rows. */
-  private static final int SAMPLE_GROUP_COUNT = 1 << 16;
-
-  private static final double MAX_GROUPS_PER_ROW = 0.9;
-  private static final int PASS_THROUGH_FACTOR = 16;
-
+  private final PartialAggregationPolicy policy = new PartialAggregationPolicy();
   private final int[] keyColumns;
   private final List<DataType> keyTypes;
   private final List<AggregateCall> calls;
@@ -35,7 +27,6 @@ public final class PartialAggregateOperator implements Operator {
   private final BatchConsumer output;
   private AggregationTable table;
   private long tableRowCount;
-  private long remainingPassThroughRowCount;
 
   public PartialAggregateOperator(
       AggregateNode node,
@@ -61,8 +52,7 @@ public final class PartialAggregateOperator implements Operator {
   @Override
   public void addBatch(int inputIndex, RowBatch batch) {
     RowBatch keys = batch.selectColumns(keyColumns);
-    if (remainingPassThroughRowCount > 0) {
-      remainingPassThroughRowCount -= batch.getRowCount();
+    if (policy.passesThrough(batch.getRowCount())) {
       passThrough(keys, batch);
       return;
     }
@@ -72,10 +62,8 @@ public final class PartialAggregateOperator implements Operator {
     }
     tableRowCount += batch.getRowCount();
     long byteCount = table.getRetainedBytes();
-    boolean isFull = byteCount > MAX_TABLE_BYTES || !reservation.tryResize(byteCount);
-    boolean reducesRows = table.getGroupCount() <= MAX_GROUPS_PER_ROW * tableRowCount;
-    if (isFull || (!reducesRows && table.getGroupCount() >= SAMPLE_GROUP_COUNT)) {
-      remainingPassThroughRowCount = reducesRows ? 0 : PASS_THROUGH_FACTOR * tableRowCount;
+    boolean exceedsMemory = !reservation.tryResize(byteCount);
+    if (policy.shouldEmitTable(tableRowCount, table.getGroupCount(), byteCount, exceedsMemory)) {
       flushOutput();
     }
   }
@@ -97,7 +85,7 @@ public final class PartialAggregateOperator implements Operator {
   public void flushOutput() {
     if (tableRowCount > 0) {
       table.emitGroups(false, RowBatch.TARGET_ROW_COUNT, output);
-      table = new AggregationTable(keyTypes, calls);
+      table = new AggregationTable(keyTypes, calls, policy.getExpectedGroupCount());
       tableRowCount = 0;
       reservation.resize(0);
     }

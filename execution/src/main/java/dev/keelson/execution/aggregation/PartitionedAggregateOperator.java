@@ -1,22 +1,22 @@
 package dev.keelson.execution.aggregation;
 
-import dev.keelson.protocol.plan.AggregateNode;
-import java.util.ArrayDeque;
-import dev.keelson.execution.hash.ArrayGrowth;
 import dev.keelson.columnar.BatchConsumer;
-import dev.keelson.execution.sort.BucketBuffer;
-import dev.keelson.execution.ColumnIndexes;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
-import java.util.Deque;
-import dev.keelson.execution.hash.DistinctCounter;
-import java.util.List;
 import dev.keelson.columnar.MemoryReservation;
-import org.jspecify.annotations.Nullable;
-import dev.keelson.execution.Operator;
-import dev.keelson.execution.OperatorContext;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowHasher;
+import dev.keelson.execution.ColumnIndexes;
+import dev.keelson.execution.Operator;
+import dev.keelson.execution.OperatorContext;
+import dev.keelson.execution.hash.ArrayGrowth;
+import dev.keelson.execution.hash.DistinctCounter;
+import dev.keelson.execution.sort.BucketBuffer;
+import dev.keelson.protocol.plan.AggregateNode;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Aggregates many groups in tables that fit the CPU cache. It buffers its input in hash buckets,
@@ -61,7 +61,10 @@ final class PartitionedAggregateOperator implements Operator {
   private @Nullable Operator directOperator;
 
   PartitionedAggregateOperator(
-      AggregateNode node, List<DataType> inputTypes, OperatorContext context, BatchConsumer output) {
+      AggregateNode node,
+      List<DataType> inputTypes,
+      OperatorContext context,
+      BatchConsumer output) {
     this.node = node;
     this.inputTypes = inputTypes;
     this.keyColumns = ColumnIndexes.toArray(node.getKeyColumnsList());
@@ -121,7 +124,8 @@ final class PartitionedAggregateOperator implements Operator {
 
   private boolean isOneTableFaster() {
     double groupCount = groupCounter.estimateCount();
-    return rowCount > groupCount * (groupCount <= limits.cachedGroupCount() ? 2 : limits.rowsPerGroup());
+    return rowCount
+        > groupCount * (groupCount <= limits.cachedGroupCount() ? 2 : limits.rowsPerGroup());
   }
 
   private static void passBatch(RowBatch batch, Operator operator) {

@@ -1,6 +1,5 @@
 package dev.keelson.execution.hash;
 
-
 /** A HyperLogLog sketch of well-mixed hashes. Its standard error is about 7%. */
 public final class DistinctCounter {
   private static final int REGISTER_COUNT = 256;

@@ -1,15 +1,15 @@
 package dev.keelson.execution.sort;
 
 import dev.keelson.columnar.BatchConsumer;
-import java.util.function.Consumer;
 import dev.keelson.columnar.DataType;
-import java.util.List;
 import dev.keelson.columnar.MemoryReservation;
-import org.jspecify.annotations.Nullable;
-import dev.keelson.execution.OperatorContext;
-import java.util.Optional;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowHasher;
+import dev.keelson.execution.OperatorContext;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Buffers any number of rows, and returns them in buckets that have all rows of their keys. An
@@ -50,7 +50,9 @@ public final class BucketBuffer implements AutoCloseable {
     reservation.setRevocationHandler(this::spillBuckets);
   }
 
-  /** Copies {@code batch}, the keys of whose rows have the {@link RowHasher} values {@code hashes}. */
+  /**
+   * Copies {@code batch}, the keys of whose rows have the {@link RowHasher} values {@code hashes}.
+   */
   public void addBatch(RowBatch batch, long[] hashes) {
     buckets.addBatch(batch, hashes);
     if (buckets.getOpenRunBytes() > maxOpenRunBytes

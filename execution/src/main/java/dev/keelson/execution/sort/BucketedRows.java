@@ -1,14 +1,13 @@
 package dev.keelson.execution.sort;
 
-import dev.keelson.execution.hash.ArrayGrowth;
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.PartitionedRows;
 import dev.keelson.columnar.RowBatch;
-import dev.keelson.columnar.RowHasher;
 import dev.keelson.columnar.RowPacker;
 import dev.keelson.columnar.RowScatterer;
+import dev.keelson.execution.hash.ArrayGrowth;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,16 +1,14 @@
 package dev.keelson.execution.sort;
 
-import dev.keelson.execution.hash.ArrayGrowth;
-import java.util.Optional;
-import dev.keelson.columnar.RowHasher;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.DataType;
-import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.RowHasher;
 import dev.keelson.execution.OperatorContext;
+import dev.keelson.execution.hash.ArrayGrowth;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sorts rows within their partitions, leaving the order of the partitions unspecified.

@@ -61,7 +61,8 @@ class AggregateOperatorTest {
                 : VALUE_TYPES.get(index - keyCount));
         int distinctCount =
             chooseElement(
-                random, hasManyGroups && index == 0 ? List.of(40_000, 1_000_000) : List.of(1, 30, 2000));
+                random,
+                hasManyGroups && index == 0 ? List.of(40_000, 1_000_000) : List.of(1, 30, 2000));
         generators.add(RandomTable.createGenerator(random, types.getLast(), distinctCount));
       }
       List<AggregateCall> calls = new ArrayList<>();
@@ -165,10 +166,12 @@ class AggregateOperatorTest {
     boolean hasPartialStep = random.nextInt(3) == 0;
     Scenario scenario = Scenario.generate(random, !hasPartialStep, true);
     List<RowBatch> batches = scenario.table().createBatches(random);
-    try (TaskContext context = createContext(chooseElement(random, List.of(4L << 20, UNLIMITED_BYTES)))) {
+    try (TaskContext context =
+        createContext(chooseElement(random, List.of(4L << 20, UNLIMITED_BYTES)))) {
       scenario.verifyResults(
           hasPartialStep
-              ? scenario.runStep(Step.FINAL, scenario.runStep(Step.PARTIAL, batches, context), context)
+              ? scenario.runStep(
+                  Step.FINAL, scenario.runStep(Step.PARTIAL, batches, context), context)
               : scenario.runStep(Step.SINGLE, batches, context));
     }
   }

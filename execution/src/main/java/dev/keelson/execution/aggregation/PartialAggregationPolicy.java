@@ -1,0 +1,88 @@
+package dev.keelson.execution.aggregation;
+
+import dev.keelson.columnar.RowBatch;
+
+/**
+ * Decides when a partial aggregation emits its table, from how many rows the table removes.
+ *
+ * <p>A table that removes almost none is replaced by passing rows through. One that removes few,
+ * which are those of hot keys, is replaced by tables that fit the CPU cache. Either lasts for a
+ * multiple of the rows that were tried, and then a large table is tried again.
+ */
+final class PartialAggregationPolicy {
+  private enum Mode {
+    LARGE_TABLE,
+    SMALL_TABLES,
+    PASS_THROUGH
+  }
+
+  /** Bounds the table at about the size of a last-level cache. */
+  private static final long MAX_TABLE_BYTES = 48 << 20;
+
+  /** With fewer groups than this, the ratio of groups to rows says little about later rows. */
+  private static final int FIRST_SAMPLE_GROUP_COUNT = 1 << 16;
+
+  /** Finds the keys that repeat in cycles, as those of daily snapshots do. */
+  private static final int SECOND_SAMPLE_GROUP_COUNT = 1 << 18;
+
+  private static final double MAX_GROUPS_PER_ROW = 0.9;
+
+  /** From this size, a new group costs about as much as shuffling a row and merging it. */
+  private static final long UNCACHED_TABLE_BYTES = 12 << 20;
+
+  private static final double MAX_UNCACHED_GROUPS_PER_ROW = 0.65;
+  private static final int SMALL_TABLE_GROUP_COUNT = 3 << 12;
+  private static final int RETRY_FACTOR = 12;
+
+  private Mode mode = Mode.LARGE_TABLE;
+  private long rowCountUntilRetry;
+  private int failedSampleCount;
+
+  /** Returns whether to pass the next {@code rowCount} rows through, and counts them. */
+  boolean passesThrough(int rowCount) {
+    if (rowCountUntilRetry <= 0) {
+      mode = Mode.LARGE_TABLE;
+    }
+    rowCountUntilRetry -= rowCount;
+    return mode == Mode.PASS_THROUGH;
+  }
+
+  /** Returns the group count for which to size the next table. */
+  int getExpectedGroupCount() {
+    return mode == Mode.SMALL_TABLES ? SMALL_TABLE_GROUP_COUNT + RowBatch.TARGET_ROW_COUNT : 0;
+  }
+
+  /**
+   * Returns whether to emit the table, which has {@code groupCount} groups of {@code rowCount}
+   * rows.
+   */
+  boolean shouldEmitTable(long rowCount, int groupCount, long byteCount, boolean exceedsMemory) {
+    double groupsPerRow = (double) groupCount / rowCount;
+    int sampleGroupCount =
+        failedSampleCount == 1 ? SECOND_SAMPLE_GROUP_COUNT : FIRST_SAMPLE_GROUP_COUNT;
+    boolean isFull =
+        exceedsMemory
+            || byteCount > MAX_TABLE_BYTES
+            || (mode == Mode.SMALL_TABLES && groupCount >= SMALL_TABLE_GROUP_COUNT);
+    if (!isFull && groupCount < sampleGroupCount) {
+      return false;
+    }
+    if (groupsPerRow > MAX_GROUPS_PER_ROW) {
+      switchMode(Mode.PASS_THROUGH, rowCount);
+      return true;
+    }
+    if (groupsPerRow > MAX_UNCACHED_GROUPS_PER_ROW && byteCount > UNCACHED_TABLE_BYTES) {
+      switchMode(Mode.SMALL_TABLES, rowCount);
+      return true;
+    }
+    return isFull;
+  }
+
+  private void switchMode(Mode newMode, long triedRowCount) {
+    if (mode == Mode.LARGE_TABLE) {
+      failedSampleCount++;
+      rowCountUntilRetry = RETRY_FACTOR * triedRowCount;
+    }
+    mode = newMode;
+  }
+}
