@@ -258,6 +258,8 @@ final class LineageCheckpointer {
         stage.producerIds.forEach(id -> depths[id] = Math.max(depths[id], depth + 1));
       }
     }
+    // A copy that takes longer than the rest of the job would only compete with its sinks.
+    maxCostShare = Math.min(maxCostShare, 1 - job.estimateFinishedFraction());
     double wallSeconds = lineageSeconds / workers.getSlotCount() + maxDepth * STAGE_LATENCY_SECONDS;
     double minSeconds = job.options.minRecomputationSeconds();
     return minSeconds == 0

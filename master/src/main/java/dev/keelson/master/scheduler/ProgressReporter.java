@@ -34,20 +34,7 @@ final class ProgressReporter {
   }
 
   private static double updateFraction(ScheduledJob job) {
-    double finishedCost = 0;
-    double totalCost = job.remainingCost;
-    for (ScheduledStage stage : job.stages) {
-      double cost = stage.definition.getEstimatedCost();
-      // After a failover, the tasks of a released stage are not known to have finished.
-      boolean isReleased = !stage.mayBeNeeded && stage.missingSinkResultCount == 0;
-      totalCost += cost;
-      finishedCost +=
-          isReleased
-              ? cost
-              : cost * stage.statistics.getFinishedTaskCount() / Math.max(1, stage.tasks.length);
-    }
-    double fraction = job.isComplete() ? 1 : totalCost == 0 ? 0 : finishedCost / totalCost;
-    job.reportedFraction = Math.max(job.reportedFraction, fraction);
+    job.reportedFraction = Math.max(job.reportedFraction, job.estimateFinishedFraction());
     return job.reportedFraction;
   }
 

@@ -90,6 +90,21 @@ final class ScheduledJob {
         + stages.stream().mapToDouble(stage -> stage.definition.getEstimatedCost()).sum();
   }
 
+  /** Returns the finished share of {@link #getEstimatedSeconds}. */
+  double estimateFinishedFraction() {
+    double finishedCost = 0;
+    for (ScheduledStage stage : stages) {
+      double cost = stage.definition.getEstimatedCost();
+      // After a failover, the tasks of a released stage are not known to have finished.
+      boolean isReleased = !stage.mayBeNeeded && stage.missingSinkResultCount == 0;
+      finishedCost +=
+          isReleased
+              ? cost
+              : cost * stage.statistics.getFinishedTaskCount() / Math.max(1, stage.tasks.length);
+    }
+    return isComplete() ? 1 : finishedCost == 0 ? 0 : finishedCost / getEstimatedSeconds();
+  }
+
   /** Estimates the size of the job's outputs on the workers' disks. */
   long estimateStoredBytes() {
     return stages.stream()
