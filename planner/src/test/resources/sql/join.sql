@@ -44,3 +44,11 @@ SELECT o.id, r.name FROM orders o, customers c, regions r
 WHERE o.customer_id = c.id AND c.region_id = r.id AND o.id IN (SELECT id * 3 FROM customers);
 SELECT o.id, c.id FROM orders o FULL JOIN customers c ON o.price + 1 >= c.credit * 2 AND o.price < c.credit * 2 + 3 AND o.id + c.id > 9;
 SELECT id FROM customers c WHERE NOT EXISTS (SELECT * FROM regions r WHERE r.id * 2 > c.id - 1 AND LENGTH(r.name) <> c.id);
+SELECT a.id, b.id FROM orders a JOIN orders b ON a.order_time BETWEEN b.order_time AND b.order_time + INTERVAL '5' HOUR;
+SELECT a.id, b.id FROM orders a FULL JOIN orders b ON a.quantity = b.quantity AND a.weight > b.weight - 0.25 AND a.weight <= b.weight + b.id % 3 * 0.125;
+SELECT a.id, COUNT(b.id) FROM orders a LEFT JOIN orders b ON a.is_urgent = b.is_urgent AND b.order_date >= a.order_date GROUP BY 1;
+SELECT a.id, SUM(b.id) FROM orders a JOIN orders b ON a.id <= b.id + b.quantity AND b.id <= a.id + a.quantity GROUP BY 1;
+SELECT id FROM orders a WHERE NOT EXISTS (SELECT * FROM orders b WHERE b.status = a.status AND b.price < a.price);
+SELECT COUNT(*) FROM orders a FULL JOIN orders b ON a.quantity <> 0 AND b.quantity <> 0 AND a.id % a.quantity < b.id % b.quantity;
+WITH e AS (SELECT e.* FROM extremes e, regions) SELECT a.id, b.id FROM e a JOIN e b ON a.exact <= b.exact AND a.approximate >= b.approximate;
+WITH e AS (SELECT e.* FROM extremes e, regions) SELECT a.id, b.id FROM e a JOIN e b ON a.large <= b.large AND a.exact >= b.exact;

@@ -66,7 +66,7 @@ public final class ExpressionCompiler {
     return new Filter(compileExpressions(conjuncts), memory);
   }
 
-  static List<Expression> listConjuncts(Expression condition) {
+  public static List<Expression> listConjuncts(Expression condition) {
     List<Expression> conjuncts = new ArrayList<>();
     addConjuncts(condition, conjuncts);
     return conjuncts;

@@ -142,6 +142,11 @@ final class BuildBuffer {
     JoinTable table =
         new JoinTableBuilder(schema, keyBounds, fixedWidthBounds, source, context).buildTable();
     clear();
+    long intervalBytes = (long) IntervalIndex.BUILD_BYTES_PER_ROW * table.getRowCount();
+    if (IntervalIndex.isUseful(schema, table)
+        && reservation.tryResize(table.getRetainedBytes() + intervalBytes)) {
+      table.setIntervals(IntervalIndex.tryBuildIndex(schema, table));
+    }
     reservation.resize(Math.min(reservation.getReservedBytes(), table.getRetainedBytes()));
     return table;
   }

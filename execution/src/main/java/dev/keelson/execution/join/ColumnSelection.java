@@ -46,6 +46,10 @@ final class ColumnSelection {
     fixedWidthColumns = ColumnIndexes.toArray(gatheredColumns);
   }
 
+  boolean isProbeColumn(int column) {
+    return sources.get(column).origin() == Origin.PROBE;
+  }
+
   /**
    * Returns {@code count} pairs of rows.
    *

@@ -23,6 +23,8 @@ final class JoinProber {
   private final JoinSchema schema;
   private final JoinTable table;
   private final GroupFinder finder;
+  private final @Nullable IntervalIndex intervals;
+  private final IntervalIndex.@Nullable Searcher intervalSearcher;
   private final @Nullable Filter residualFilter;
   private final OperatorContext context;
   private final BatchConsumer output;
@@ -52,6 +54,8 @@ final class JoinProber {
     this.schema = schema;
     this.table = table;
     this.finder = table.createFinder();
+    this.intervals = table.getIntervals();
+    this.intervalSearcher = intervals == null ? null : intervals.createSearcher();
     this.residualFilter = residualFilter;
     this.output = output;
     this.candidateArena = ArrayArena.forConsumer(output);
@@ -175,6 +179,9 @@ final class JoinProber {
   void emitMatches(RowBatch probe, boolean[] isMatched) {
     findGroups(probe);
     findBuildRanges(probe.getRowCount());
+    if (intervalSearcher != null) {
+      intervalSearcher.narrowRanges(probe, buildStarts, buildEnds);
+    }
     long pairBytes = table.getPayload().getMaxRowBytes() + RowBatches.computeMaxRowBytes(probe);
     int maxPairCount = BatchSizes.limitRowCount(RowBatch.TARGET_ROW_COUNT, pairBytes);
     ensurePairCapacity(maxPairCount);
@@ -218,6 +225,9 @@ final class JoinProber {
 
   private void processPairs(RowBatch probe, int candidateCount, boolean[] isMatched) {
     context.checkCancellation();
+    if (intervals != null) {
+      intervals.convertToRows(buildRows, candidateCount);
+    }
     int pairCount = applyResidualFilter(probe, candidateCount);
     markBuildRows(buildRows, pairCount);
     if (schema.type != JoinNode.Type.INNER) {

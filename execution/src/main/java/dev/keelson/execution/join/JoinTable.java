@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The build rows of a join, with the rows of each key adjacent. Immutable, so tasks can share it.
+ * The build rows of a join, with the rows of each key adjacent. Tasks can share it once it is built.
  * If the keys are unique, a key's group index is its row index.
  */
 final class JoinTable {
@@ -18,6 +18,7 @@ final class JoinTable {
   private final int @Nullable [] groupStarts;
   private final JoinPayload payload;
   private final long keyAndRowBytes;
+  private @Nullable IntervalIndex intervals;
 
   /** {@code keyAndRowBytes} is the size of the key index and of the fixed-width payload. */
   JoinTable(
@@ -77,6 +78,14 @@ final class JoinTable {
     return groupStarts;
   }
 
+  void setIntervals(@Nullable IntervalIndex index) {
+    intervals = index;
+  }
+
+  @Nullable IntervalIndex getIntervals() {
+    return intervals;
+  }
+
   JoinPayload getPayload() {
     return payload;
   }
@@ -84,6 +93,7 @@ final class JoinTable {
   long getRetainedBytes() {
     long startBytes = groupStarts == null ? 0 : (long) Integer.BYTES * groupStarts.length;
     long bitmapBytes = bitmap == null ? 0 : bitmap.getRetainedBytes();
-    return keyAndRowBytes + bitmapBytes + payload.getStringBytes() + startBytes;
+    long intervalBytes = intervals == null ? 0 : intervals.getRetainedBytes();
+    return keyAndRowBytes + intervalBytes + bitmapBytes + payload.getStringBytes() + startBytes;
   }
 }

@@ -1,5 +1,12 @@
 package dev.keelson.execution.sort;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.DataType;
+import java.util.List;
+import dev.keelson.columnar.LongColumn;
+import dev.keelson.protocol.plan.SortKey;
 import dev.keelson.columnar.RowBatch;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -13,7 +20,7 @@ import java.util.Deque;
  * several keys. Each range of rows with equal prefixes is then sorted in the same way by the rest
  * of the key.
  */
-final class RowSorter {
+public final class RowSorter {
   /** The size of the buffers per row. */
   static final int BYTES_PER_ROW = Integer.BYTES + 2 * Long.BYTES;
 
@@ -35,6 +42,21 @@ final class RowSorter {
 
   RowSorter(SortOrder order) {
     this.order = order;
+  }
+
+  /** Returns an array that starts with the row indexes of {@code keys} in ascending key order. */
+  public static int[] computePermutation(long[]... keys) {
+    int rowCount = keys[0].length;
+    List<SortKey> sortKeys = new ArrayList<>();
+    Column[] columns = new Column[keys.length];
+    for (int index = 0; index < keys.length; index++) {
+      sortKeys.add(SortKey.newBuilder().setColumnIndex(index).build());
+      columns[index] = new LongColumn(rowCount, keys[index], null);
+    }
+    RowSorter sorter =
+        new RowSorter(new SortOrder(sortKeys, Collections.nCopies(keys.length, DataType.BIGINT)));
+    sorter.sortRows(new RowBatch(rowCount, columns));
+    return sorter.rows;
   }
 
   /** Returns the sorted rows, which are valid until the next call. */
