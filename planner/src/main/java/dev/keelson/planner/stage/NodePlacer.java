@@ -62,11 +62,17 @@ final class NodePlacer {
           && !join.getIsBuildShared()
           && placements.getOrDefault(consumer, Optional.empty()).isEmpty()
           && edge.getInput().equals(node)
-          && Joins.getKeyColumns(join, edge.inputIndex()).equals(keyColumns)
-          && isTooLargeToBroadcast(consumer.getInput(1 - edge.inputIndex()), node)) {
+          && Joins.getKeyColumns(join, edge.inputIndex()).equals(keyColumns)) {
         edges.add(edge);
       }
     }
+    // Each broadcast would save only its share of the one shuffle.
+    double savedRowCount = estimateRows(node) / Math.max(1, edges.size());
+    edges.removeIf(
+        edge -> {
+          LogicalNode build = edge.consumer().getInput(1 - edge.inputIndex());
+          return sizing.isLikelyBroadcast(estimateRows(build), build, savedRowCount);
+        });
     return edges;
   }
 
