@@ -152,6 +152,25 @@ class StagePlannerTest {
   }
 
   @Test
+  void finishesAnAggregateWhileTheOtherInputOfItsJoinIsBlocked() {
+    JobResult job =
+        runScript(
+            """
+            SET 'batch.shuffle.partitions' = '4';
+            CREATE TABLE many (id BIGINT) WITH ('connector' = 'range', 'end' = '1200000');
+            SELECT CAST(SUM(a.n + b.n) AS BIGINT) FROM many
+            LEFT JOIN (SELECT id % 600000 AS k, COUNT(*) AS n FROM many GROUP BY 1) a ON id / 2 = a.k
+            LEFT JOIN (SELECT id * 7 % 600000 AS k, COUNT(*) AS n FROM many GROUP BY 1) b ON id / 3 = b.k
+            """);
+
+    // Both final aggregations precede every stage that prepares or runs a join.
+    assertThat(job.stages().subList(0, 3))
+        .allMatch(
+            stage -> stage.getFragment().getNodesList().stream().anyMatch(PlanNode::hasAggregate));
+    assertThat(job.getRows()).containsExactly(List.of(4_800_000L));
+  }
+
+  @Test
   void shufflesOnceForWindowAggregateAndJoinOnOneKey() {
     JobResult job =
         runScript(

@@ -1,23 +1,23 @@
 package dev.keelson.execution.join;
 
-import dev.keelson.spi.function.BuiltInScalar;
-import dev.keelson.protocol.plan.Call;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnLayout;
-import dev.keelson.protocol.plan.Expression;
-import dev.keelson.execution.expression.ExpressionCompiler;
-import dev.keelson.execution.expression.function.FunctionLibrary;
 import dev.keelson.columnar.Int128Column;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LongColumn;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import dev.keelson.columnar.RowBatch;
-import java.util.stream.Stream;
-import dev.keelson.protocol.TypeCodec;
 import dev.keelson.columnar.ValueOrder;
+import dev.keelson.execution.expression.ExpressionCompiler;
 import dev.keelson.execution.expression.Projection;
+import dev.keelson.execution.expression.function.FunctionLibrary;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.Call;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A conjunct of a join's residual condition that compares a fixed-width value of the build row with
@@ -33,10 +33,12 @@ record IntervalCondition(Expression buildValue, Expression probeValue, boolean i
     }
     List<IntervalCondition> conditions =
         ExpressionCompiler.listConjuncts(schema.residualCondition).stream()
-            .flatMap(conjunct -> parseComparison(conjunct.getCall(), schema.residualColumns).stream())
+            .flatMap(
+                conjunct -> parseComparison(conjunct.getCall(), schema.residualColumns).stream())
             .toList();
     return Stream.of(true, false)
-        .flatMap(isLower -> conditions.stream().filter(found -> found.isLowerBound == isLower).limit(1))
+        .flatMap(
+            isLower -> conditions.stream().filter(found -> found.isLowerBound == isLower).limit(1))
         .toList();
   }
 

@@ -1,18 +1,18 @@
 package dev.keelson.execution.join;
 
 import dev.keelson.columnar.ArrayArena;
-import java.util.Arrays;
-import dev.keelson.execution.memory.BatchSizes;
-import dev.keelson.protocol.plan.Expression;
-import dev.keelson.execution.expression.ExpressionCompiler;
-import java.util.function.Function;
-import dev.keelson.execution.hash.GroupTable;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import dev.keelson.columnar.RowBatch;
-import dev.keelson.execution.sort.RowSorter;
+import dev.keelson.execution.expression.ExpressionCompiler;
 import dev.keelson.execution.expression.Projection;
+import dev.keelson.execution.hash.GroupTable;
+import dev.keelson.execution.memory.BatchSizes;
+import dev.keelson.execution.sort.RowSorter;
+import dev.keelson.protocol.plan.Expression;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Orders the build rows of each key by their first {@link IntervalCondition}, so that two binary
@@ -40,7 +40,11 @@ final class IntervalIndex {
   private final long[][] bounds;
 
   private IntervalIndex(
-      JoinSchema schema, JoinPayload payload, List<IntervalCondition> conditions, int[] groupStarts, long[][] values) {
+      JoinSchema schema,
+      JoinPayload payload,
+      List<IntervalCondition> conditions,
+      int[] groupStarts,
+      long[][] values) {
     this.schema = schema;
     this.payload = payload;
     this.conditions = conditions;
@@ -69,13 +73,19 @@ final class IntervalIndex {
     List<IntervalCondition> conditions = IntervalCondition.findConditions(schema);
     List<Projection> projections = compileValues(conditions, IntervalCondition::buildValue);
     long[][] values = new long[conditions.size()][table.getRowCount()];
-    int step = BatchSizes.limitRowCount(RowBatch.TARGET_ROW_COUNT, table.getPayload().getMaxRowBytes());
+    int step =
+        BatchSizes.limitRowCount(RowBatch.TARGET_ROW_COUNT, table.getPayload().getMaxRowBytes());
     for (int start = 0; start < table.getRowCount(); start += step) {
       int count = Math.min(step, table.getRowCount() - start);
       RowBatch pairs =
-          gatherPairs(schema, schema.probe.createNullRows(count), table.getPayload(), GroupTable.createSequence(start, count));
+          gatherPairs(
+              schema,
+              schema.probe.createNullRows(count),
+              table.getPayload(),
+              GroupTable.createSequence(start, count));
       for (int index = 0; index < values.length; index++) {
-        long[] batchValues = conditions.get(index).computeOrderedValues(projections.get(index), pairs);
+        long[] batchValues =
+            conditions.get(index).computeOrderedValues(projections.get(index), pairs);
         if (batchValues == null) {
           return null;
         }
@@ -90,7 +100,10 @@ final class IntervalIndex {
   private static List<Projection> compileValues(
       List<IntervalCondition> conditions, Function<IntervalCondition, Expression> getValue) {
     ExpressionCompiler compiler = new ExpressionCompiler(IntervalIndex.class.getClassLoader());
-    return conditions.stream().map(getValue).map(value -> compiler.compileProjection(List.of(value))).toList();
+    return conditions.stream()
+        .map(getValue)
+        .map(value -> compiler.compileProjection(List.of(value)))
+        .toList();
   }
 
   private static RowBatch gatherPairs(
@@ -124,7 +137,8 @@ final class IntervalIndex {
 
   /** One thread's access to the index. */
   final class Searcher {
-    private final List<Projection> projections = compileValues(conditions, IntervalCondition::probeValue);
+    private final List<Projection> projections =
+        compileValues(conditions, IntervalCondition::probeValue);
 
     /** Shrinks the positions {@code [starts[r], ends[r])} of the key of each probe row r. */
     void narrowRanges(RowBatch probe, int[] starts, int[] ends) {
@@ -143,7 +157,9 @@ final class IntervalIndex {
     }
   }
 
-  /** Returns the first position in {@code [start, end)} with more than {@code value}, or the end. */
+  /**
+   * Returns the first position in {@code [start, end)} with more than {@code value}, or the end.
+   */
   private static int findFirstGreater(long[] sortedValues, int start, int end, long value) {
     if (start == end) {
       return end;

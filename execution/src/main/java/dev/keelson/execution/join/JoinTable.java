@@ -8,8 +8,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The build rows of a join, with the rows of each key adjacent. Tasks can share it once it is built.
- * If the keys are unique, a key's group index is its row index.
+ * The build rows of a join, with the rows of each key adjacent. Tasks can share it once it is
+ * built. If the keys are unique, a key's group index is its row index.
  */
 final class JoinTable {
   private final Supplier<GroupFinder> finderFactory;

@@ -1,16 +1,16 @@
 package dev.keelson.execution.sort;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.DataType;
-import java.util.List;
 import dev.keelson.columnar.LongColumn;
-import dev.keelson.protocol.plan.SortKey;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.protocol.plan.SortKey;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.List;
 
 /**
  * Sorts the rows of a batch in memory. It reuses its buffers, so one thread uses it.

@@ -7,6 +7,7 @@ import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.logical.RowEstimator;
 import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.planner.ExchangeLayout;
@@ -115,14 +116,30 @@ final class JoinPlacer {
       if (placement.isPresent()
           && canBroadcast(inputIndex)
           && !isMeasured(inputIndex)
-          && sizing.isSmallStage(placement.get().getGroup().getRowCount())
-          && sizing.isLikelyBroadcast(
-              estimateRows(inputIndex), node.getInput(inputIndex), estimateRows(1 - inputIndex))
+          && isStorageLikely(inputIndex)
           && !node.getInput(1 - inputIndex).getOperator().hasExchangeWrite()
           && !skipColumnSelection(node.getInput(1 - inputIndex)).getOperator().hasExchangeRead()) {
         placer.requestStorage(node.getInput(inputIndex));
       }
     }
+  }
+
+  /** Returns whether an input will probably be stored anyway once the other one is placed. */
+  private boolean isStorageLikely(int inputIndex) {
+    LogicalNode input = node.getInput(inputIndex);
+    return (sizing.isSmallStage(getPlacement(inputIndex).getGroup().getRowCount())
+            && sizing.isLikelyBroadcast(
+                estimateRows(inputIndex), input, estimateRows(1 - inputIndex)))
+        || (isFinalAggregate(input)
+            && isPartitionedOnKeys(inputIndex)
+            && inputIndex == getSmallerInput()
+            && !isFinalAggregate(node.getInput(1 - inputIndex)));
+  }
+
+  private static boolean isFinalAggregate(LogicalNode input) {
+    return input.getOperator().hasProject()
+        ? isFinalAggregate(input.getInput(0))
+        : input.getOperator().getAggregate().getStep() == AggregateNode.Step.FINAL;
   }
 
   /**
