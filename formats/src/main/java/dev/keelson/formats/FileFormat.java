@@ -31,6 +31,13 @@ public interface FileFormat {
   }
 
   /**
+   * Returns whether the metadata of {@code file} suggests that few values of {@code column} repeat.
+   */
+  default boolean hasMostlyDistinctValues(ObjectMetadata file, Field column) {
+    return false;
+  }
+
+  /**
    * Returns whether {@link #listRanges} reads the file, and any byte ranges that cover it are
    * valid.
    */

@@ -58,6 +58,13 @@ public sealed interface TableSource {
     }
 
     /**
+     * Returns whether few values of a string column seem to repeat. It only informs plan choices.
+     */
+    default boolean hasMostlyDistinctValues(int column) {
+      return false;
+    }
+
+    /**
      * Returns false if two reads of a split may give different rows, each of them a valid result.
      */
     default boolean isDeterministic() {

@@ -113,6 +113,11 @@ final class DeltaSource implements TableSource.Bounded {
   }
 
   @Override
+  public boolean hasMostlyDistinctValues(int column) {
+    return files.hasMostlyDistinctValues(column);
+  }
+
+  @Override
   public SplitReader openSplits(List<ByteString> splits, int[] columns, MemoryReservation memory) {
     // Either all splits of a scan are groups, or none is.
     if (splits.isEmpty() || !parseSplit(splits.getFirst()).getIsFileGroup()) {

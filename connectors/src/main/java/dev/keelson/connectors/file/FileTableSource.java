@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.FixedReservation;
@@ -220,6 +221,17 @@ public final class FileTableSource implements TableSource.Bounded {
     }
     long width = values.getMax() - values.getMin() + 1;
     return values.getCount() > 0 && width > 0 ? OptionalLong.of(width) : OptionalLong.empty();
+  }
+
+  @Override
+  public boolean hasMostlyDistinctValues(int columnIndex) {
+    Field column = getColumns().get(columnIndex);
+    return column.type().getLayout() == ColumnLayout.BYTES
+        && sampledFiles.get().stream()
+            .allMatch(
+                file ->
+                    format.hasMostlyDistinctValues(
+                        file.object(), file.columnMapping().renameColumn(column)));
   }
 
   private List<FileRange> listRanges(DataFile file, int[] columns, RangeFilter filter) {

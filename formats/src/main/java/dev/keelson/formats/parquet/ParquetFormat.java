@@ -141,6 +141,12 @@ public final class ParquetFormat implements FileFormat {
         .toList();
   }
 
+  @Override
+  public boolean hasMostlyDistinctValues(ObjectMetadata file, Field column) {
+    return RowGroupStatistics.hasMostlyDistinctValues(
+        ParquetFooter.readFooter(store, file), column);
+  }
+
   public void readFile(ObjectMetadata file, List<Field> columns, BatchConsumer output) {
     try (SplitReader reader =
         openReader(

@@ -26,7 +26,24 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives value ranges from the statistics in a footer. */
 final class RowGroupStatistics {
+  /** A dictionary index takes at most three bytes, and a plain string at least five. */
+  private static final int MIN_DISTINCT_VALUE_BYTES = 6;
+
   private RowGroupStatistics() {}
+
+  /** Judges by the first row group, in which the writer would have used a dictionary if it paid. */
+  static boolean hasMostlyDistinctValues(ParquetFooter footer, Field column) {
+    return footer
+        .root()
+        .findChild(column.name())
+        .filter(leaf -> leaf.isFlat() && !footer.rowGroups().isEmpty())
+        .map(leaf -> footer.getChunk(0, leaf))
+        .filter(
+            chunk ->
+                chunk.getTotal_uncompressed_size()
+                    >= MIN_DISTINCT_VALUE_BYTES * chunk.getNum_values())
+        .isPresent();
+  }
 
   static ValueRange getRange(ParquetFooter footer, int rowGroupIndex, Field column) {
     SchemaNode leaf = footer.root().findChild(column.name()).orElse(null);

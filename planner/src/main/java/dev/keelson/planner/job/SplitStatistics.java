@@ -26,6 +26,12 @@ record SplitStatistics(
   }
 
   @Override
+  public boolean hasMostlyDistinctValues(LogicalNode scan, int columnIndex) {
+    return scanSources.get(scan) instanceof TableSource.Bounded source
+        && source.hasMostlyDistinctValues(scan.getOperator().getScan().getColumns(columnIndex));
+  }
+
+  @Override
   public OptionalDouble estimateRangeFraction(
       LogicalNode scan, int columnIndex, long min, long max) {
     return scanSources.get(scan) instanceof TableSource.Bounded source

@@ -50,6 +50,9 @@ public final class Optimizer {
       ProjectMerging.mergeProjects(plan);
       NodeSharing.mergeEqualNodes(plan, statistics.get());
       EarlyLimit.addHeads(plan);
+      KeyCardinality keys =
+          new KeyCardinality(statistics.get(), new JoinCardinality(statistics.get()));
+      plan.listNodes().forEach(keys::annotateAggregate);
     }
     plan.listNodes().forEach(NestingLimits::flattenExpressions);
     plan.listNodes().forEach(Optimizer::addTieBreakers);

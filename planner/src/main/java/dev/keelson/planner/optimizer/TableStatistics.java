@@ -18,6 +18,9 @@ public interface TableStatistics {
   /** Returns an upper bound on the distinct values of an output column of {@code scan}. */
   OptionalLong getDistinctCount(LogicalNode scan, int columnIndex);
 
+  /** Returns whether few values of a string output column of {@code scan} seem to repeat. */
+  boolean hasMostlyDistinctValues(LogicalNode scan, int columnIndex);
+
   /** Returns the fraction of the rows of {@code scan} whose stored value is within the bounds. */
   OptionalDouble estimateRangeFraction(LogicalNode scan, int columnIndex, long min, long max);
 }

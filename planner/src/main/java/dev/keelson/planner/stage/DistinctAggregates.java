@@ -24,11 +24,19 @@ import java.util.Map;
 final class DistinctAggregates {
   private DistinctAggregates() {}
 
-  /** Returns false, without a change, if the result could differ in any bit. */
+  /** Returns whether there are DISTINCT calls, and the rewrite keeps every bit of the result. */
+  static boolean canSplit(AggregateNode aggregate) {
+    return aggregate.getCallsList().stream().anyMatch(AggregateCall::getIsDistinct)
+        && aggregate.getCallsList().stream().allMatch(DistinctAggregates::canAggregateTwice);
+  }
+
+  /**
+   * Returns whether it rewrote {@code node}. With many groups, one shuffle by the keys is cheaper.
+   */
   static boolean splitAggregate(LogicalNode node) {
-    List<AggregateCall> calls = node.getOperator().getAggregate().getCallsList();
-    if (calls.stream().noneMatch(AggregateCall::getIsDistinct)
-        || !calls.stream().allMatch(DistinctAggregates::canAggregateTwice)) {
+    AggregateNode aggregate = node.getOperator().getAggregate();
+    List<AggregateCall> calls = aggregate.getCallsList();
+    if (!canSplit(aggregate) || aggregate.getHighCardinalityKeysCount() > 0) {
       return false;
     }
     List<AggregateCall> distinctSets =

@@ -86,5 +86,10 @@ final class Exchanges {
             addExchange(partial.setName(node.getName()), keyColumns, 0),
             keyColumns,
             AggregateSteps.listMergeCalls(keyColumns.size(), aggregate.getCallsList())));
+    PlanNode.Builder operator = node.getOperator().toBuilder();
+    operator
+        .getAggregateBuilder()
+        .addAllHighCardinalityKeys(aggregate.getHighCardinalityKeysList());
+    node.setOperator(operator);
   }
 }

@@ -182,7 +182,9 @@ final class NodePlacer {
   private Optional<Placement> placeGrouped(LogicalNode node, List<Integer> keyColumns) {
     Optional<Placement> input = placeNode(node.getInput(0));
     WindowSplitter windowSplitter = new WindowSplitter(this, plan, sizing);
-    if (input.isPresent() && windowSplitter.splitHotPartitions(node)) {
+    if (input.isPresent()
+        && (windowSplitter.splitHotPartitions(node)
+            || HotPartitions.splitAggregate(plan, sizing, node))) {
       return computePlacement(node);
     }
     if (input.isEmpty()

@@ -16,7 +16,7 @@ import java.util.Set;
 
 /**
  * Completes a hash exchange that may use any subset of its keys and any partition count, so that
- * the next join or window above it needs no exchange of its own.
+ * the next join, window or aggregation above it needs no exchange of its own.
  */
 final class PartitioningChooser {
   private static final int MAX_SEARCH_DEPTH = 4;
@@ -43,7 +43,11 @@ final class PartitioningChooser {
     Optional<Preference> preference =
         consumers.isShared(exchange)
             ? Optional.empty()
-            : findPreference(consumer, HashKeys.ofColumns(keyColumns).mapThrough(consumer, 0), 0);
+            : findPreference(
+                consumer,
+                HashKeys.ofColumns(keyColumns).mapThrough(consumer, 0),
+                consumer.getOperator().getAggregate().getHighCardinalityKeysList(),
+                0);
     ExchangeWriteNode.Builder write =
         ExchangeWriteNode.newBuilder()
             .addAllHashColumns(
@@ -88,18 +92,19 @@ final class PartitioningChooser {
                 && SplitWindow.analyzeWindow(consumer).isEmpty()));
   }
 
-  private Optional<Preference> findPreference(LogicalNode node, HashKeys keys, int depth) {
+  private Optional<Preference> findPreference(
+      LogicalNode node, HashKeys keys, List<Integer> highCardinalityKeys, int depth) {
     for (Edge edge : consumers.getEdges(node)) {
       LogicalNode consumer = edge.consumer();
       PlanNode operator = consumer.getOperator();
       Optional<Preference> preference =
           switch (consumer.getKind()) {
             case JOIN -> matchOtherInput(edge, keys);
-            case WINDOW -> matchColumns(operator.getWindow().getPartitionColumnsList(), keys);
-            case TOP_RANK -> matchColumns(operator.getTopRank().getPartitionColumnsList(), keys);
+            case WINDOW, TOP_RANK, AGGREGATE -> matchGroups(operator, keys, highCardinalityKeys);
             case PROJECT ->
                 depth < MAX_SEARCH_DEPTH
-                    ? findPreference(consumer, keys.mapThrough(consumer, 0), depth + 1)
+                    ? findPreference(
+                        consumer, keys.mapThrough(consumer, 0), highCardinalityKeys, depth + 1)
                     : Optional.empty();
             default -> Optional.empty();
           };
@@ -110,12 +115,16 @@ final class PartitioningChooser {
     return Optional.empty();
   }
 
-  /** One column alone often has too few values to keep all slots busy. */
-  private static Optional<Preference> matchColumns(List<Integer> columns, HashKeys keys) {
-    return columns.size() < 2
-        ? Optional.empty()
-        : findKeyIndexes(columns.stream().map(Set::of).toList(), keys)
-            .map(keyIndexes -> new Preference(keyIndexes, 0, 0));
+  /** One column alone, or the keys of a second aggregation, often have too few values. */
+  private static Optional<Preference> matchGroups(
+      PlanNode operator, HashKeys keys, List<Integer> highCardinalityKeys) {
+    return findKeyIndexes(
+            NodePlacer.getGroupingColumns(operator).stream().map(Set::of).toList(), keys)
+        .filter(
+            keyIndexes ->
+                !Collections.disjoint(keyIndexes, highCardinalityKeys)
+                    || (keyIndexes.size() > 1 && !operator.hasAggregate()))
+        .map(keyIndexes -> new Preference(keyIndexes, 0, 0));
   }
 
   private Optional<Preference> matchOtherInput(Edge edge, HashKeys keys) {

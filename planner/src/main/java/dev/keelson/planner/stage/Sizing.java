@@ -282,7 +282,7 @@ final class Sizing {
   }
 
   /** Once one partition justifies the stages that split it, milder ones are split as well. */
-  List<Integer> findHotWindowPartitions(double[] partitionRows) {
+  List<Integer> findPartitionsToReshuffle(double[] partitionRows) {
     return findHotPartitions(partitionRows, 1.5, getMinHotWindowRows()).isEmpty()
         ? List.of()
         : findHotPartitions(partitionRows, 0.75, (double) options.getMinHotRowCount());

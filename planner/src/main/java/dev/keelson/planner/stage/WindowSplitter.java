@@ -1,7 +1,6 @@
 package dev.keelson.planner.stage;
 
 import dev.keelson.planner.logical.LogicalNode;
-import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.logical.RowEstimator;
 import dev.keelson.protocol.plan.RangeIndexNode;
 import dev.keelson.protocol.planner.ExchangeLayout;
@@ -43,28 +42,24 @@ record WindowSplitter(NodePlacer placer, RemainingPlan plan, Sizing sizing) {
     Optional<SplitWindow> window = SplitWindow.analyzeWindow(node);
     Optional<LogicalNode> sample = removeSample(node);
     LogicalNode input = node.getInput(0);
-    if (window.isEmpty()
-        || !plan.hasLayout(input, ExchangeLayout.Kind.HASH)
-        || plan.isPartialRead(input)) {
+    if (window.isEmpty() || !HotPartitions.canDivideInput(plan, node)) {
       return false;
     }
-    ExchangeLayout.Builder layout = plan.getLayout(input).toBuilder();
-    Optional<List<Integer>> hashedKeys =
+    List<Integer> hotPartitions = sizing.findPartitionsToReshuffle(plan.getPartitionRows(input));
+    if (hotPartitions.isEmpty()) {
+      return false;
+    }
+    ExchangeLayout layout = plan.getLayout(input);
+    List<Integer> hashedKeys =
         HashKeys.decodeKeys(layout.getKeysList())
-            .findPositions(node.getOperator().getWindow().getPartitionColumnsList());
-    List<Integer> hotPartitions = sizing.findHotWindowPartitions(plan.getPartitionRows(input));
-    if (hashedKeys.isEmpty() || hotPartitions.isEmpty()) {
-      return false;
-    }
-    LogicalNode coldWindow = node.copyNode();
-    coldWindow.setInput(0, plan.copyRead(input, layout.addAllHotPartitions(hotPartitions).build()));
-    LogicalNode hotRows =
-        plan.copyRead(input, layout.setKind(ExchangeLayout.Kind.HOT).clearKeys().build())
-            .setName(node.getName());
+            .findPositions(node.getOperator().getWindow().getPartitionColumnsList())
+            .orElseThrow();
+    HotPartitions parts = HotPartitions.divideInput(plan, node, hotPartitions);
+    LogicalNode hotRows = parts.hotRows();
     RangeIndexNode.Builder ranges = chooseRanges(hotRows);
     ranges
         .getSampleFilterBuilder()
-        .addAllHashColumns(hashedKeys.get())
+        .addAllHashColumns(hashedKeys)
         .setPartitionCount(layout.getPartitionCount())
         .addAllPartitions(hotPartitions);
     double hotFraction = plan.getLeafRowCount(hotRows) / plan.getLeafRowCount(input);
@@ -77,7 +72,7 @@ record WindowSplitter(NodePlacer placer, RemainingPlan plan, Sizing sizing) {
                         plan.getLeafRowCount(rows), hotFraction, ranges.getRangeCount()))
             .map(rows -> window.get().createPlan(hotRows, rows, ranges))
             .orElseGet(() -> sampleAndSplit(window.get(), hotRows));
-    node.replaceWith(Nodes.createUnion(List.of(coldWindow, hotWindow)));
+    parts.replaceNode(node, hotWindow);
     return true;
   }
 
