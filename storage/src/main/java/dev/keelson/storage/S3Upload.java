@@ -1,5 +1,8 @@
 package dev.keelson.storage;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import dev.keelson.columnar.MemoryBudget;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import java.io.ByteArrayInputStream;
@@ -16,8 +19,10 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.UploadPartRequest;
+import software.amazon.awssdk.services.s3.model.UploadPartResponse;
+import java.util.concurrent.Future;
 
-/** Sends a small object with one request and a large one in parts, buffering one part. */
+/** Sends a small object with one request and a large one in parts. If the heap is large enough, a part is sent while the caller writes the next. */
 final class S3Upload extends ObjectUpload {
   private static final Logger LOGGER = LoggerFactory.getLogger(S3Upload.class);
 
@@ -29,6 +34,11 @@ final class S3Upload extends ObjectUpload {
 
   private static final int MAX_PART_COUNT = 10_000;
 
+  /** The parts that may be in flight while another is being written. */
+  private static final int MAX_PENDING_PART_COUNT =
+      Math.clamp(MemoryBudget.getProcessBudget().getMaxFileBufferBytes() / PART_BYTES / 4, 0, 2);
+
+
   static final int PRECONDITION_FAILED = 412;
 
   private final S3Client client;
@@ -37,11 +47,14 @@ final class S3Upload extends ObjectUpload {
   private final Runnable conditionProbe;
   private final List<byte[]> blocks = new ArrayList<>();
   private final List<CompletedPart> parts = new ArrayList<>();
+ private final Deque<PendingPart> pendingParts = new ArrayDeque<>();
   private int bufferedByteCount;
   private long objectLength;
   private @Nullable String uploadId;
 
-  /** {@code conditionProbe} throws if the server ignores If-None-Match. */
+  private record PendingPart(List<byte[]> blocks, Future<UploadPartResponse> response) {}
+
+/** {@code conditionProbe} throws if the server ignores If-None-Match. */
   S3Upload(S3Client client, S3Writes writes, S3Location location, Runnable conditionProbe) {
     this.writes = writes;
     this.conditionProbe = conditionProbe;
@@ -95,6 +108,8 @@ final class S3Upload extends ObjectUpload {
 
   @Override
   public void close() {
+ pendingParts.forEach(part -> part.response().cancel(true));
+ pendingParts.clear();
     if (uploadId != null) {
       abortUpload(client, location, uploadId);
       uploadId = null;
@@ -139,7 +154,8 @@ final class S3Upload extends ObjectUpload {
 
   private String completeParts(@Nullable String ifNoneMatch) {
     uploadPart();
-    String entityTag =
+ awaitParts(0);
+ String entityTag =
         client
             .completeMultipartUpload(
                 request ->
@@ -155,17 +171,30 @@ final class S3Upload extends ObjectUpload {
   }
 
   private void uploadPart() {
-    if (parts.size() == MAX_PART_COUNT) {
+    int partNumber = parts.size() + pendingParts.size() + 1;
+ if (partNumber > MAX_PART_COUNT) {
       throw new KeelsonException(
           ErrorCode.LIMIT_EXCEEDED,
           "Cannot write %s: it exceeds %d bytes"
               .formatted(location.getUri(), (long) MAX_PART_COUNT * PART_BYTES));
     }
-    parts.add(location.executeRequest("write", this::sendPart));
+    pendingParts.add(location.executeRequest("write", () -> startPart(partNumber)));
+    blocks.clear();
     bufferedByteCount = 0;
+    awaitParts(MAX_PENDING_PART_COUNT);
   }
 
-  private CompletedPart sendPart() {
+  /** A failed part stays pending, so that the upload can never be completed without it. */
+  private void awaitParts(int maxPendingCount) {
+    while (pendingParts.size() > maxPendingCount) {
+      PendingPart part = pendingParts.getFirst();
+      String entityTag = location.executeRequest("write", () -> S3Writes.awaitResponse(location, part.response())).eTag();
+      parts.add(CompletedPart.builder().partNumber(parts.size() + 1).eTag(entityTag).build());
+      blocks.addAll(pendingParts.removeFirst().blocks());
+    }
+  }
+
+  private PendingPart startPart(int partNumber) {
     if (uploadId == null) {
       uploadId =
           client
@@ -173,7 +202,7 @@ final class S3Upload extends ObjectUpload {
                   request -> request.bucket(location.bucket()).key(location.key()))
               .uploadId();
     }
-    int partNumber = parts.size() + 1;
+    
     RequestBody body = createBody();
     UploadPartRequest.Builder request =
         UploadPartRequest.builder()
@@ -181,26 +210,20 @@ final class S3Upload extends ObjectUpload {
             .key(location.key())
             .uploadId(uploadId)
             .partNumber(partNumber);
-    String entityTag =
-        writes
-            .sendBody(
-                location,
-                body,
-                configuration ->
-                    client.uploadPart(request.overrideConfiguration(configuration).build(), body))
-            .eTag();
-    return CompletedPart.builder().partNumber(partNumber).eTag(entityTag).build();
+    return new PendingPart(List.copyOf(blocks), writes.startRequest(location, body, configuration ->
+                    client.uploadPart(request.overrideConfiguration(configuration).build(), body)));
   }
 
   private RequestBody createBody() {
-    return RequestBody.fromContentProvider(
-        this::openBuffer, bufferedByteCount, "application/octet-stream");
+    List<byte[]> content = List.copyOf(blocks);
+ int byteCount = bufferedByteCount;
+ return RequestBody.fromContentProvider(() -> openBlocks(content, byteCount), byteCount, "application/octet-stream");
   }
 
-  private InputStream openBuffer() {
+  private static InputStream openBlocks(List<byte[]> blocks, int byteCount) {
     List<InputStream> streams = new ArrayList<>();
-    for (int start = 0; start < bufferedByteCount; start += BLOCK_BYTES) {
-      int length = Math.min(BLOCK_BYTES, bufferedByteCount - start);
+    for (int start = 0; start < byteCount; start += BLOCK_BYTES) {
+      int length = Math.min(BLOCK_BYTES, byteCount - start);
       streams.add(new ByteArrayInputStream(blocks.get(start / BLOCK_BYTES), 0, length));
     }
     return new SequenceInputStream(Collections.enumeration(streams));

@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.Set;
-import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -32,9 +32,16 @@ final class S3Writes {
   /** Calls {@code request}, which must send {@code body} with the configuration that it gets. */
   <T> T sendBody(
       S3Location location, RequestBody body, Function<AwsRequestOverrideConfiguration, T> request) {
-    return callInterruptibly(
-        location,
-        () -> {
+    return awaitResponse(location, startRequest(location, body, request));
+  }
+
+  /**
+   * Starts {@link #sendBody} on a virtual thread. A socket has no write timeout, and the SDK ends a late attempt by interrupting its thread. Only
+   * on a virtual thread does an interrupt end a blocked write.
+   */
+  <T> Future<T> startRequest(
+      S3Location location, RequestBody body, Function<AwsRequestOverrideConfiguration, T> request) {
+    FutureTask<T> task = new FutureTask<>(() -> {
           boolean hasDigest = bucketsRequiringDigest.contains(location.bucket());
           try {
             return request.apply(configureRequest(body, hasDigest));
@@ -46,6 +53,7 @@ final class S3Writes {
             return request.apply(configureRequest(body, true));
           }
         });
+ Thread.ofVirtual().name("s3-write").start(task); return task;
   }
 
   private AwsRequestOverrideConfiguration configureRequest(RequestBody body, boolean hasDigest)
@@ -68,13 +76,7 @@ final class S3Writes {
         && String.valueOf(response.getMessage()).matches("(?is).*content-md5.*");
   }
 
-  /**
-   * A socket has no write timeout, and the SDK ends a late attempt by interrupting its thread. Only
-   * on a virtual thread does an interrupt end a blocked write.
-   */
-  private static <T> T callInterruptibly(S3Location location, Callable<T> request) {
-    FutureTask<T> task = new FutureTask<>(request);
-    Thread.ofVirtual().name("s3-write").start(task);
+  static <T> T awaitResponse(S3Location location, Future<T> task) {
     try {
       return task.get();
     } catch (InterruptedException e) {

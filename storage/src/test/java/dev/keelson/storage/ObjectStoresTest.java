@@ -71,7 +71,7 @@ class ObjectStoresTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 100, 13 << 20})
+  @ValueSource(ints = {0, 100, 13 << 20, 31 << 20})
   void readsRangesOfUpload(int length) {
     byte[] content = new byte[length];
     new Random(1).nextBytes(content);

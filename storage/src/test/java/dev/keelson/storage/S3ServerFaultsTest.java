@@ -251,6 +251,26 @@ class S3ServerFaultsTest {
     assertThat(requestCount).hasValueGreaterThan(1);
   }
 
+  @Test
+  void neverCompletesUploadWithFailedPart() throws IOException {
+    List<String> requests = new CopyOnWriteArrayList<>();
+    startServer(
+        exchange -> {
+          String query = exchange.getRequestURI().getQuery();
+          requests.add(exchange.getRequestMethod() + " " + query);
+          if (query.contains("partNumber=2")) {
+            sendError(exchange, 403, "AccessDenied");
+          } else {
+            sendResponse(exchange, 200, "<InitiateMultipartUploadResult><UploadId>7</UploadId></InitiateMultipartUploadResult>");
+          }
+        });
+
+    assertThatThrownBy(() -> store.writeObject("s3://bucket/key", new byte[13 << 20]))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.ACCESS_DENIED);
+
+    assertThat(requests).contains("DELETE uploadId=7").doesNotContain("POST uploadId=7");
+  }
+
   private static void sendError(HttpExchange exchange, int status, String errorName)
       throws IOException {
     sendResponse(exchange, status, "<Error><Code>%s</Code></Error>".formatted(errorName));
