@@ -201,7 +201,7 @@ public final class WorkerNode implements AutoCloseable {
         connectorContext,
         new ConnectorRegistry(connectorContext),
         new MemoryManager(
-            configuration.getMemoryBudget().getReservableBytes(), configuration.slotCount()),
+            configuration.getMemoryBudget().getReservableBytes(), configuration.slotCount()).enableArrayPooling(),
         new JobClassLoaders(objectStores));
   }
 
