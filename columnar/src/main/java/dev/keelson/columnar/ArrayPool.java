@@ -46,7 +46,7 @@ public final class ArrayPool<A> {
   private ArrayPool(IntFunction<A> allocator, int elementBytes, long capacityBytes) {
     this.allocator = allocator;
     this.guaranteedElementCount = capacityBytes / elementBytes;
- this.maxElementCount = guaranteedElementCount;
+    this.maxElementCount = guaranteedElementCount;
     this.maxThreadArrayCount =
         Math.clamp(
             maxElementCount / BATCH_LENGTH / 4, MIN_THREAD_ARRAY_COUNT, MAX_THREAD_ARRAY_COUNT);
@@ -75,7 +75,8 @@ public final class ArrayPool<A> {
 
   private A acquireSharedArray(int length) {
     synchronized (arrays) {
-      for (Iterator<A> iterator = (length <= BATCH_LENGTH ? batchArrays : arrays).iterator(); iterator.hasNext(); ) {
+      for (Iterator<A> iterator = (length <= BATCH_LENGTH ? batchArrays : arrays).iterator();
+          iterator.hasNext(); ) {
         A array = iterator.next();
         int capacity = Array.getLength(array);
         if (capacity >= length && capacity / 2 <= length) {

@@ -1,16 +1,17 @@
 package dev.keelson.storage;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import dev.keelson.columnar.MemoryBudget;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.MemoryBudget;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,9 +21,11 @@ import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 import software.amazon.awssdk.services.s3.model.UploadPartResponse;
-import java.util.concurrent.Future;
 
-/** Sends a small object with one request and a large one in parts. If the heap is large enough, a part is sent while the caller writes the next. */
+/**
+ * Sends a small object with one request and a large one in parts. If the heap is large enough, a
+ * part is sent while the caller writes the next.
+ */
 final class S3Upload extends ObjectUpload {
   private static final Logger LOGGER = LoggerFactory.getLogger(S3Upload.class);
 
@@ -38,7 +41,6 @@ final class S3Upload extends ObjectUpload {
   private static final int MAX_PENDING_PART_COUNT =
       Math.clamp(MemoryBudget.getProcessBudget().getMaxFileBufferBytes() / PART_BYTES / 4, 0, 2);
 
-
   static final int PRECONDITION_FAILED = 412;
 
   private final S3Client client;
@@ -47,14 +49,14 @@ final class S3Upload extends ObjectUpload {
   private final Runnable conditionProbe;
   private final List<byte[]> blocks = new ArrayList<>();
   private final List<CompletedPart> parts = new ArrayList<>();
- private final Deque<PendingPart> pendingParts = new ArrayDeque<>();
+  private final Deque<PendingPart> pendingParts = new ArrayDeque<>();
   private int bufferedByteCount;
   private long objectLength;
   private @Nullable String uploadId;
 
   private record PendingPart(List<byte[]> blocks, Future<UploadPartResponse> response) {}
 
-/** {@code conditionProbe} throws if the server ignores If-None-Match. */
+  /** {@code conditionProbe} throws if the server ignores If-None-Match. */
   S3Upload(S3Client client, S3Writes writes, S3Location location, Runnable conditionProbe) {
     this.writes = writes;
     this.conditionProbe = conditionProbe;
@@ -108,8 +110,8 @@ final class S3Upload extends ObjectUpload {
 
   @Override
   public void close() {
- pendingParts.forEach(part -> part.response().cancel(true));
- pendingParts.clear();
+    pendingParts.forEach(part -> part.response().cancel(true));
+    pendingParts.clear();
     if (uploadId != null) {
       abortUpload(client, location, uploadId);
       uploadId = null;
@@ -154,8 +156,8 @@ final class S3Upload extends ObjectUpload {
 
   private String completeParts(@Nullable String ifNoneMatch) {
     uploadPart();
- awaitParts(0);
- String entityTag =
+    awaitParts(0);
+    String entityTag =
         client
             .completeMultipartUpload(
                 request ->
@@ -172,7 +174,7 @@ final class S3Upload extends ObjectUpload {
 
   private void uploadPart() {
     int partNumber = parts.size() + pendingParts.size() + 1;
- if (partNumber > MAX_PART_COUNT) {
+    if (partNumber > MAX_PART_COUNT) {
       throw new KeelsonException(
           ErrorCode.LIMIT_EXCEEDED,
           "Cannot write %s: it exceeds %d bytes"
@@ -188,7 +190,10 @@ final class S3Upload extends ObjectUpload {
   private void awaitParts(int maxPendingCount) {
     while (pendingParts.size() > maxPendingCount) {
       PendingPart part = pendingParts.getFirst();
-      String entityTag = location.executeRequest("write", () -> S3Writes.awaitResponse(location, part.response())).eTag();
+      String entityTag =
+          location
+              .executeRequest("write", () -> S3Writes.awaitResponse(location, part.response()))
+              .eTag();
       parts.add(CompletedPart.builder().partNumber(parts.size() + 1).eTag(entityTag).build());
       blocks.addAll(pendingParts.removeFirst().blocks());
     }
@@ -202,7 +207,7 @@ final class S3Upload extends ObjectUpload {
                   request -> request.bucket(location.bucket()).key(location.key()))
               .uploadId();
     }
-    
+
     RequestBody body = createBody();
     UploadPartRequest.Builder request =
         UploadPartRequest.builder()
@@ -210,14 +215,20 @@ final class S3Upload extends ObjectUpload {
             .key(location.key())
             .uploadId(uploadId)
             .partNumber(partNumber);
-    return new PendingPart(List.copyOf(blocks), writes.startRequest(location, body, configuration ->
-                    client.uploadPart(request.overrideConfiguration(configuration).build(), body)));
+    return new PendingPart(
+        List.copyOf(blocks),
+        writes.startRequest(
+            location,
+            body,
+            configuration ->
+                client.uploadPart(request.overrideConfiguration(configuration).build(), body)));
   }
 
   private RequestBody createBody() {
     List<byte[]> content = List.copyOf(blocks);
- int byteCount = bufferedByteCount;
- return RequestBody.fromContentProvider(() -> openBlocks(content, byteCount), byteCount, "application/octet-stream");
+    int byteCount = bufferedByteCount;
+    return RequestBody.fromContentProvider(
+        () -> openBlocks(content, byteCount), byteCount, "application/octet-stream");
   }
 
   private static InputStream openBlocks(List<byte[]> blocks, int byteCount) {

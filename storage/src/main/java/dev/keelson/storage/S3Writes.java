@@ -6,9 +6,9 @@ import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.Set;
-import java.util.concurrent.Future;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -36,24 +36,28 @@ final class S3Writes {
   }
 
   /**
-   * Starts {@link #sendBody} on a virtual thread. A socket has no write timeout, and the SDK ends a late attempt by interrupting its thread. Only
-   * on a virtual thread does an interrupt end a blocked write.
+   * Starts {@link #sendBody} on a virtual thread. A socket has no write timeout, and the SDK ends a
+   * late attempt by interrupting its thread. Only on a virtual thread does an interrupt end a
+   * blocked write.
    */
   <T> Future<T> startRequest(
       S3Location location, RequestBody body, Function<AwsRequestOverrideConfiguration, T> request) {
-    FutureTask<T> task = new FutureTask<>(() -> {
-          boolean hasDigest = bucketsRequiringDigest.contains(location.bucket());
-          try {
-            return request.apply(configureRequest(body, hasDigest));
-          } catch (S3Exception e) {
-            if (hasDigest || !isMissingDigestError(e)) {
-              throw e;
-            }
-            bucketsRequiringDigest.add(location.bucket());
-            return request.apply(configureRequest(body, true));
-          }
-        });
- Thread.ofVirtual().name("s3-write").start(task); return task;
+    FutureTask<T> task =
+        new FutureTask<>(
+            () -> {
+              boolean hasDigest = bucketsRequiringDigest.contains(location.bucket());
+              try {
+                return request.apply(configureRequest(body, hasDigest));
+              } catch (S3Exception e) {
+                if (hasDigest || !isMissingDigestError(e)) {
+                  throw e;
+                }
+                bucketsRequiringDigest.add(location.bucket());
+                return request.apply(configureRequest(body, true));
+              }
+            });
+    Thread.ofVirtual().name("s3-write").start(task);
+    return task;
   }
 
   private AwsRequestOverrideConfiguration configureRequest(RequestBody body, boolean hasDigest)

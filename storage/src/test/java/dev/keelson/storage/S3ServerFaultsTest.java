@@ -261,7 +261,10 @@ class S3ServerFaultsTest {
           if (query.contains("partNumber=2")) {
             sendError(exchange, 403, "AccessDenied");
           } else {
-            sendResponse(exchange, 200, "<InitiateMultipartUploadResult><UploadId>7</UploadId></InitiateMultipartUploadResult>");
+            sendResponse(
+                exchange,
+                200,
+                "<InitiateMultipartUploadResult><UploadId>7</UploadId></InitiateMultipartUploadResult>");
           }
         });
 

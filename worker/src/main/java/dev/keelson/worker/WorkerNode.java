@@ -201,7 +201,8 @@ public final class WorkerNode implements AutoCloseable {
         connectorContext,
         new ConnectorRegistry(connectorContext),
         new MemoryManager(
-            configuration.getMemoryBudget().getReservableBytes(), configuration.slotCount()).enableArrayPooling(),
+                configuration.getMemoryBudget().getReservableBytes(), configuration.slotCount())
+            .enableArrayPooling(),
         new JobClassLoaders(objectStores));
   }
 

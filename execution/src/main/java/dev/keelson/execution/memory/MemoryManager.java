@@ -42,7 +42,7 @@ public final class MemoryManager {
   private final List<TaskMemory> batchTasks = new ArrayList<>();
   private final List<TaskMemory> streamTasks = new ArrayList<>();
   private long reservedBytes;
- private boolean lendsFreeMemory;
+  private boolean lendsFreeMemory;
 
   /** Creates a manager that keeps a quarter of {@code capacityBytes} for unspillable memory. */
   public MemoryManager(long capacityBytes, int slotCount) {

@@ -10,11 +10,14 @@ import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The JSON file of one version. Only its first bytes stay in memory, since it can have millions of
@@ -30,6 +33,16 @@ public final class CommitFile implements LogEntries {
   private final String uri;
   private final long length;
   private final byte[] head;
+  private @Nullable List<JsonNode> parsedEntries;
+
+  /** A whole file. Many snapshots share its entries, so nobody modifies them. */
+  @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
+  record Content(byte[] bytes, List<JsonNode> entries) {}
+
+  CommitFile(ObjectStore store, String uri, Content content) {
+    this(store, uri, content.bytes().length, content.bytes());
+    parsedEntries = content.entries();
+  }
 
   public CommitFile(ObjectStore store, String uri, long length, byte[] head) {
     this.store = store;
@@ -53,12 +66,23 @@ public final class CommitFile implements LogEntries {
             .isPresent();
   }
 
+  /** Requires a file of at most {@link #MAX_HEAD_BYTES}. */
+  Content parseContent() {
+    List<JsonNode> entries = new ArrayList<>();
+    forEachEntry(entries::add);
+    return new Content(head, List.copyOf(entries));
+  }
+
   CommitFile withoutHead() {
     return new CommitFile(store, uri, length, new byte[0]);
   }
 
   @Override
   public void forEachEntry(Consumer<JsonNode> output) {
+    if (parsedEntries != null) {
+      parsedEntries.forEach(output);
+      return;
+    }
     DeltaJson.parseEntries(
         head.length == length ? new ByteArrayInputStream(head) : openObject(), uri, output);
   }

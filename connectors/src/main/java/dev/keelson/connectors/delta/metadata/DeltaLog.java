@@ -1,6 +1,5 @@
 package dev.keelson.connectors.delta.metadata;
 
-import com.google.common.collect.Lists;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.MemoryReservation;
@@ -8,7 +7,6 @@ import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.formats.parquet.ParquetFormat;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.storage.ObjectMetadata;
-import dev.keelson.storage.ObjectUris;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -171,12 +169,7 @@ public final class DeltaLog implements AutoCloseable {
         commits.add(file);
       }
     }
-    // Reading a small file from a file system takes less time than starting a thread for it.
-    int concurrency = ObjectUris.isFileUri(tableUri) ? 1 : MAX_READ_AHEAD_COUNT;
-    for (List<ObjectMetadata> group : Lists.partition(commits, concurrency)) {
-      ParallelRequests.mapInParallel(group, file -> CommitFile.readCommit(files.store(), file))
-          .forEach(this::applyCommit);
-    }
+    CommitCache.readCommits(files.store(), tableUri, commits, this::applyCommit);
   }
 
   private void replayCommits() {
