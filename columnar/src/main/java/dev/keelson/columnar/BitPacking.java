@@ -9,12 +9,12 @@ import java.util.Arrays;
  * Stores the differences between 64-bit integers and a base in {@code width} bits each, from the
  * least significant bit of the first byte on. The width is 0 to 64.
  */
-final class BitPacking {
+public final class BitPacking {
   /** The widest value that one unaligned 8-byte load can read at any bit offset. */
   static final int MAX_PACKED_WIDTH = 56;
 
   /** The bytes after the packed values that {@link #packLongs} may overwrite. */
-  static final int PADDING_BYTES = 64;
+  public static final int PADDING_BYTES = 64;
 
   private static final int MIN_VECTOR_COUNT = 64;
 
@@ -26,12 +26,12 @@ final class BitPacking {
 
   private BitPacking() {}
 
-  static long getPackedBytes(int count, int width) {
+  public static long getPackedBytes(int count, int width) {
     return ((long) count * width + Byte.SIZE - 1) / Byte.SIZE;
   }
 
   /** Stores the minimum and maximum of {@code values[offset..offset + count)} in {@code range}. */
-  static void findRange(long[] values, int offset, int count, long[] range) {
+  public static void findRange(long[] values, int offset, int count, long[] range) {
     range[0] = Long.MAX_VALUE;
     range[1] = Long.MIN_VALUE;
     int doneCount =
@@ -40,7 +40,7 @@ final class BitPacking {
   }
 
   /** Packs {@code values[offset..offset + count)} into {@code bytes} from {@code start}. */
-  static void packLongs(
+  public static void packLongs(
       long[] values, int offset, int count, long base, int width, byte[] bytes, int start) {
     if (width == Long.SIZE && base == 0) {
       wrapWords(bytes, start, count).put(values, offset, count);
@@ -61,7 +61,7 @@ final class BitPacking {
   }
 
   /** Unpacks {@code count} values from {@code bytes} at {@code start} into {@code values}. */
-  static void unpackLongs(
+  public static void unpackLongs(
       byte[] bytes, int start, long base, int width, long[] values, int offset, int count) {
     if (width == 0) {
       Arrays.fill(values, offset, offset + count, base);

@@ -25,7 +25,7 @@ import java.util.OptionalLong;
  */
 public final class RowCodec {
   private static final int NULL_TAG = 0xFF;
-  private static final int MAX_WORD_BYTES = 1 + Long.BYTES;
+  static final int MAX_WORD_BYTES = 1 + Long.BYTES;
 
   private RowCodec() {}
 
@@ -120,18 +120,33 @@ public final class RowCodec {
   }
 
   private static void writeWord(long value, ByteWriter output) {
-    long zigzag = (value << 1) ^ (value >> (Long.SIZE - 1));
-    int byteCount = (Long.SIZE + Byte.SIZE - 1 - Long.numberOfLeadingZeros(zigzag)) / Byte.SIZE;
-    byte[] data = output.reserve(MAX_WORD_BYTES);
-    int offset = output.getSize();
-    data[offset] = (byte) byteCount;
-    LittleEndian.setLong(data, offset + 1, zigzag);
-    output.setSize(offset + 1 + byteCount);
-  }
+output.setSize(writeWord(value, output.reserve(MAX_WORD_BYTES), output.getSize()));
+}
 
-  private static long readWord(int byteCount, ByteReader input) {
-    int start = input.skipBytes(byteCount);
-    long zigzag = LittleEndian.getPaddedLong(input.getArray(), start, start + byteCount);
-    return (zigzag >>> 1) ^ -(zigzag & 1);
-  }
+/** Returns the offset after the word. {@code data} has room for {@link #MAX_WORD_BYTES}. */
+static int writeWord(long value, byte[] data, int offset) {
+long zigzag = (value << 1) ^ (value >> (Long.SIZE - 1));
+int byteCount = (Long.SIZE + Byte.SIZE - 1 - Long.numberOfLeadingZeros(zigzag)) >>> 3;
+data[offset] = (byte) byteCount;
+LittleEndian.setLong(data, offset + 1, zigzag);
+return offset + 1 + byteCount;
+}
+
+/** Returns whether {@code data[offset..end)} starts with what {@link #writeWord} writes for some value. */
+static boolean isWord(byte[] data, int offset, int end) {
+int byteCount = data[offset] & 0xFF;
+return byteCount <= Long.BYTES && offset + byteCount < end && (byteCount == 0 || data[offset + byteCount] != 0);
+}
+
+static long readWord(byte[] data, int offset) {
+return decodeWord(data, offset + 1, data[offset]);
+}
+
+private static long decodeWord(byte[] data, int start, int byteCount) {
+long zigzag = LittleEndian.getPaddedLong(data, start, start + byteCount);
+return (zigzag >>> 1) ^ -(zigzag & 1);
+}
+
+private static long readWord(int byteCount, ByteReader input) {
+    return decodeWord(input.getArray(), input.skipBytes(byteCount), byteCount);}
 }

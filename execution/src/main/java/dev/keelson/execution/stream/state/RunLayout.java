@@ -16,7 +16,7 @@ import java.util.function.LongBinaryOperator;
  * header     magic, version, the fields of this record, CRC32C
  * filter     a Bloom filter of filterBlockCount blocks of one cache line
  * directory  bucketCount + 1 longs: the file offset of each bucket
- * buckets    for each bucket that is not empty: length, CRC32C, entries
+ * buckets    for each bucket that is not empty: length, CRC32C, entries or their packed form
  * </pre>
  *
  * <p>Filter blocks and buckets divide the file's hash range evenly, so a writer produces all three
@@ -35,8 +35,14 @@ record RunLayout(
   static final int FILTER_BLOCK_BYTES = FILTER_BLOCK_WORDS * Long.BYTES;
   static final int BUCKET_HEADER_BYTES = 2 * Integer.BYTES;
 
-  private static final int MAGIC = 0x5453_534B;
-  private static final int VERSION = 2;
+  /** Set in the length of a bucket that is a {@link PackedBucket}, and inverted in its checksum. */
+static final int PACKED_FLAG = Integer.MIN_VALUE;
+
+private static final int MAGIC = 0x5453_534B;
+  private static final int VERSION = 3;
+
+/** Version 2 differs only in having no packed buckets. */
+private static final int MIN_READABLE_VERSION = 2;
   private static final int TARGET_BUCKET_BYTES = 2048;
   private static final int PREFIX_BITS_PER_GROUP = Integer.SIZE - KeyGroupRange.KEY_GROUP_BITS;
 
@@ -84,10 +90,10 @@ record RunLayout(
       throw createCorruptionError(fileName, "header");
     }
     int version = header.getInt();
-    if (version != VERSION) {
+    if (version < MIN_READABLE_VERSION || version > VERSION) {
       throw new KeelsonException(
           ErrorCode.UNSUPPORTED,
-          "State file %s has format version %d; expected %d".formatted(fileName, version, VERSION));
+          "State file %s has format version %d; expected %d to %d".formatted(fileName, version, MIN_READABLE_VERSION, VERSION));
     }
     return new RunLayout(
         new KeyGroupRange(header.getInt(), header.getInt()),

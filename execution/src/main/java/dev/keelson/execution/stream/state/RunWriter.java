@@ -22,6 +22,7 @@ final class RunWriter {
   private final Section filter;
   private final Section directory;
   private final Section buckets;
+private final PackedBucket packer = new PackedBucket();
 
   private int filterBlockIndex;
   private final long[] filterBlock = new long[RunLayout.FILTER_BLOCK_WORDS];
@@ -96,14 +97,14 @@ final class RunWriter {
 
   private void startBucket(int bucketIndex) throws IOException {
     if (bucketStart >= 0) {
-      byte[] data = buckets.buffer.getArray();
       int entriesStart = bucketStart + RunLayout.BUCKET_HEADER_BYTES;
-      int length = buckets.buffer.getSize() - entriesStart;
-      LittleEndian.setInt(data, bucketStart, length);
+      int flags = packer.tryPackEntries(buckets.buffer, entriesStart) ? RunLayout.PACKED_FLAG : 0;
+byte[] data = buckets.buffer.getArray();
+int length = buckets.buffer.getSize() - entriesStart; LittleEndian.setInt(data, bucketStart, length | flags);
       LittleEndian.setInt(
           data,
           bucketStart + Integer.BYTES,
-          BatchCodec.computeChecksum(data, entriesStart, length));
+          BatchCodec.computeChecksum(data, entriesStart, length) ^ flags);
       buckets.flushIfFull();
     }
     for (; startedBucketCount <= bucketIndex; startedBucketCount++) {
