@@ -55,8 +55,16 @@ final class KeyRanges {
     }
   }
 
-  /**
-   * Keeps the keys among {@code keyIndexes[0..count)} that are in range, and returns their count.
+  /** Returns whether some column has values in both ranges, but none in common. */
+boolean isDisjointFrom(KeyRanges other) {
+for (int column = 0; column < COLUMN_COUNT; column++) {
+if (minimums[column] <= maximums[column] && other.minimums[column] <= other.maximums[column] && (minimums[column] > other.maximums[column] || maximums[column] < other.minimums[column])) { return true; }
+}
+return false;
+}
+
+/**
+ * Keeps the keys among {@code keyIndexes[0..count)} that are in range, and returns their count.
    */
   int selectKeys(StateKeys keys, int[] keyIndexes, int count) {
     List<long[]> columns = keys.getRangeColumns();

@@ -164,7 +164,7 @@ public final class KeyedStateStore implements AutoCloseable {
         entry -> keyExpiry.isExpired(entry.data, entry.keyStart),
         entry ->
             entry.isTombstone
-                || valueExpiry.isExpired(entry.data, entry.keyStart, entry.valueStart, entry.end));
+                || valueExpiry.isExpired(entry.data, entry.keyStart, entry.valueStart, entry.end), !keyExpiry.equals(KeyExpiry.NEVER) || !valueExpiry.equals(ValueExpiry.NEVER));
   }
 
   /** Copies the entries of {@code keys} that only the runs have into the memory table. */
