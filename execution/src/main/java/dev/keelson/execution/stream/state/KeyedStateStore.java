@@ -26,6 +26,9 @@ public final class KeyedStateStore implements AutoCloseable {
   private static final long MIN_MEMORY_BYTES = 1 << 20;
   private static final byte[] EMPTY_VALUE = new byte[0];
 
+/** The slots of this many keys stay in the first-level cache and in the TLB. */
+private static final int PREFETCH_KEY_COUNT = 128;
+
   /** Tells whether the serialized key at {@code data[start]} will never be read again. */
   @FunctionalInterface
   public interface KeyExpiry {
@@ -81,8 +84,8 @@ public final class KeyedStateStore implements AutoCloseable {
     memTable.addDirtyRanges(keys);
     int addedCount = 0;
     for (int keyIndex = 0; keyIndex < keys.getKeyCount(); keyIndex++) {
-      int slotIndex = memTable.findSlot(keys, keyIndex);
-      if (memTable.getAddress(slotIndex) == MemTable.ABSENT) {
+if (keyIndex % PREFETCH_KEY_COUNT == 0) { memTable.prefetchSlots(keys, keyIndex, Math.min(keyIndex + PREFETCH_KEY_COUNT, keys.getKeyCount())); }
+int slotIndex = memTable.findSlot(keys, keyIndex); if (memTable.getAddress(slotIndex) == MemTable.ABSENT) {
         // If a run has the key too, it is written again, which is harmless and saves a second
         // probe.
         memTable.putEntry(slotIndex, keys, keyIndex, EMPTY_VALUE, 0, 0, true);
@@ -95,7 +98,8 @@ public final class KeyedStateStore implements AutoCloseable {
   /** Returns the value of each key, or NULL if it is absent. */
   public BytesColumn readValues(StateKeys keys) {
     prepareAccess(keys);
-    memTable.prefetchEntries(keys);
+    memTable.prefetchSlots(keys, 0, keys.getKeyCount());
+memTable.prefetchEntries(keys);
     cacheEntries(keys);
     int keyCount = keys.getKeyCount();
     ByteWriter values = new ByteWriter(32 * keyCount);
@@ -124,8 +128,8 @@ public final class KeyedStateStore implements AutoCloseable {
    */
   void writeValues(StateKeys keys, BytesColumn values, BitSet skippedIndexes) {
     prepareAccess(keys);
-    memTable.addDirtyRanges(keys);
-    for (int keyIndex = skippedIndexes.nextClearBit(0);
+    memTable.prefetchSlots(keys, 0, keys.getKeyCount());
+memTable.addDirtyRanges(keys); for (int keyIndex = skippedIndexes.nextClearBit(0);
         keyIndex < keys.getKeyCount();
         keyIndex = skippedIndexes.nextClearBit(keyIndex + 1)) {
       int length = values.isNull(keyIndex) ? Entry.TOMBSTONE : values.getLength(keyIndex);
@@ -240,7 +244,7 @@ public final class KeyedStateStore implements AutoCloseable {
       memTable = new MemTable();
       reservation.resize(0);
     }
-    memTable.prepareKeys(keys);
+    memTable.reserveSlots(keys.getKeyCount());
   }
 
   private void flushMemTable() {

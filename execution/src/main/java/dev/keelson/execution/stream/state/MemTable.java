@@ -14,7 +14,8 @@ final class MemTable {
   private static final int PAGE_BYTES = 1 << OFFSET_BITS;
   private static final int MAX_PAGE_COUNT = 1 << (Integer.SIZE - OFFSET_BITS);
   private static final int INITIAL_SLOT_COUNT = 1024;
-  private static final long LOW_HALF = 0xFFFF_FFFFL;
+  private static final int PREFETCHED_PROBE_LENGTH = 3;
+private static final long LOW_HALF = 0xFFFF_FFFFL;
 
   private final Entry entry = new Entry();
 
@@ -36,7 +37,7 @@ final class MemTable {
   private long dirtyBytes;
   private KeyRanges dirtyRanges = new KeyRanges();
 
-  @SuppressWarnings("unused") // Keeps the compiler from removing the loads of prepareKeys.
+  @SuppressWarnings("unused") // Keeps the compiler from removing the loads of prefetchSlots.
   private long prefetchChecksum;
 
   /** Returns the size of the arrays, including those that the next growth and flush allocate. */
@@ -53,20 +54,22 @@ final class MemTable {
     return dirtyCount > 0;
   }
 
-  /** Makes room for {@code keys}, and loads their slots in a loop whose cache misses overlap. */
-  void prepareKeys(StateKeys keys) {
-    while (keyCount + keys.getKeyCount() > slots.length / 8 * 5) {
-      growIndex();
-    }
-    long checksum = 0;
-    int mask = slots.length - 1;
-    for (int keyIndex = 0; keyIndex < keys.getKeyCount(); keyIndex++) {
-      checksum += slots[(int) keys.getHash(keyIndex) & mask];
-    }
-    prefetchChecksum = checksum;
-  }
+  void reserveSlots(int addedKeyCount) {
+while (keyCount + addedKeyCount > slots.length / 8 * 5) { growIndex(); }
+}
 
-  /** Loads the entries that {@code keys} probably have, after {@link #prepareKeys}. */
+/** Loads the first slots that the keys {@code [startIndex, endIndex)} probe, in a loop whose cache misses overlap. */
+void prefetchSlots(StateKeys keys, int startIndex, int endIndex) {
+long checksum = 0;
+int mask = slots.length - 1;
+for (int keyIndex = startIndex; keyIndex < endIndex; keyIndex++) {
+int tag = (int) keys.getHash(keyIndex);
+checksum += slots[tag & mask] + slots[(tag + PREFETCHED_PROBE_LENGTH) & mask];
+}
+prefetchChecksum = checksum;
+}
+
+/** Loads the entries that {@code keys} probably have, after {@link #prefetchSlots}. */
   void prefetchEntries(StateKeys keys) {
     long checksum = 0;
     int mask = slots.length - 1;
@@ -191,7 +194,7 @@ final class MemTable {
     return result;
   }
 
-  /** The entries written between two flushes. Of those with one key, the newest comes first. */
+  /** The entries written between two flushes. It yields only the newest of each key. */
   static final class DirtyEntries implements EntryCursor {
     private static final int DIGIT_BITS = 11;
     private static final int PREFETCH_DISTANCE = 64;
@@ -204,6 +207,12 @@ final class MemTable {
     private final Entry entry = new Entry();
     private long[] references;
     private int nextIndex;
+
+/** The entries that have been yielded with the current prefix. */
+private long[] yieldedReferences = new long[1];
+
+private int yieldedCount;
+private final Entry yieldedEntry = new Entry();
 
     @SuppressWarnings("unused") // Keeps the compiler from removing the loads of prefetchEntries.
     private int prefetchChecksum;
@@ -231,21 +240,34 @@ final class MemTable {
 
     @Override
     public boolean advance() {
-      if (nextIndex == entryCount) {
-        return false;
-      }
-      if (nextIndex == 0) {
-        sortReferences();
-      }
-      if (nextIndex % PREFETCH_DISTANCE == 0) {
-        prefetchEntries();
-      }
-      int address = (int) references[nextIndex++];
-      entry.moveTo(pages[address >>> OFFSET_BITS], address & (PAGE_BYTES - 1));
-      return true;
-    }
+if (nextIndex == 0) { sortReferences(); }
+while (nextIndex < entryCount) {
+if (nextIndex % PREFETCH_DISTANCE == 0) { prefetchEntries(); }
+long reference = references[nextIndex++];
+moveToReference(entry, reference);
+if (recordKey(reference)) { return true; }
+}
+return false;
+}
 
-    @Override
+/** Returns whether the current entry is the first, and so the newest, with its key. */
+private boolean recordKey(long reference) {
+if (Entry.getPrefix(reference) != Entry.getPrefix(yieldedReferences[0])) { yieldedCount = 0; }
+for (int index = 0; index < yieldedCount; index++) {
+moveToReference(yieldedEntry, yieldedReferences[index]);
+if (yieldedEntry.hasKey(entry.hash, entry.data, entry.keyStart, entry.valueStart)) { return false; }
+}
+if (yieldedCount == yieldedReferences.length) { yieldedReferences = Arrays.copyOf(yieldedReferences, 2 * yieldedCount); }
+yieldedReferences[yieldedCount++] = reference;
+return true;
+}
+
+private void moveToReference(Entry target, long reference) {
+int address = (int) reference;
+target.moveTo(pages[address >>> OFFSET_BITS], address & (PAGE_BYTES - 1));
+}
+
+@Override
     public Entry getEntry() {
       return entry;
     }

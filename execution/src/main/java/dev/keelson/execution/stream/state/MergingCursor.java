@@ -25,7 +25,7 @@ final class MergingCursor implements EntryCursor {
   /**
    * Creates a cursor.
    *
-   * @param inputs ordered from the newest to the oldest
+   * @param inputs ordered from the newest to the oldest; the keys of each are distinct
    * @param isDropped selects the keys to omit, by their newest entry
    */
   MergingCursor(List<? extends EntryCursor> inputs, Predicate<Entry> isDropped) {
@@ -43,8 +43,7 @@ final class MergingCursor implements EntryCursor {
       if (currentInput >= 0) {
         advanceInput(currentInput);
       }
-      long smallestHead = EXHAUSTED;
-      for (long head : heads) {
+      long smallestHead = EXHAUSTED; long secondHead = EXHAUSTED; for (long head : heads) { secondHead = Math.min(secondHead, Math.max(smallestHead, head));
         smallestHead = Math.min(smallestHead, head);
       }
       if (smallestHead == EXHAUSTED) {
@@ -53,7 +52,10 @@ final class MergingCursor implements EntryCursor {
       }
       currentInput = (int) smallestHead & ((1 << INPUT_INDEX_BITS) - 1);
       Entry entry = getEntry();
-      if (recordKey(entry) && !isDropped.test(entry)) {
+      // An input has each key once, so a key is unique if no other input has its prefix.
+long prefix = Entry.getPrefix(entry.hash);
+boolean isUnique = prefix != currentPrefix && prefix != secondHead >>> INPUT_INDEX_BITS;
+if ((isUnique || recordKey(entry)) && !isDropped.test(entry)) {
         return true;
       }
     }

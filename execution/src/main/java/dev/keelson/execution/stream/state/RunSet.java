@@ -101,7 +101,7 @@ private static final int DISJOINT_MERGE_FACTOR = 16;
     RunLayout layout =
         RunLayout.planLayout(
             keyGroups, entries.getKeyRanges(), entries.getEntryCount(), entries.getByteCount());
-    Member member = startWrite(layout, () -> new MergingCursor(List.of(entries), _ -> false));
+    Member member = startWrite(layout, () -> entries);
     member.isInMemory = true;
     members.add(member);
   }
