@@ -1,5 +1,12 @@
 package dev.keelson.connectors.kafka.publish;
 
+import dev.keelson.connectors.kafka.publish.CommitIntents.RecordPosition;
+import dev.keelson.connectors.kafka.publish.CommitIntents.Intent;
+import dev.keelson.connectors.kafka.read.RangeReader;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.Future;
+import java.util.Optional;
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
@@ -54,9 +61,9 @@ public final class KafkaCommitter implements SinkCommitter {
   private static final Striped<Lock> TOPIC_LOCKS = Striped.lazyWeakLock(1024);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaCommitter.class);
-  private static final long MAX_RETRY_DELAY_MILLIS = 100;
+  
   private static final String STREAM_GROUP_SUFFIX = "stream";
-  private static final OffsetAndMetadata NO_OFFSET = new OffsetAndMetadata(0, "");
+  
 
   /** The broker deletes an offset after {@code offsets.retention.minutes}, by default 7 days. */
   private static final Duration RENEWAL_INTERVAL = Duration.ofMinutes(10);
@@ -100,7 +107,7 @@ public final class KafkaCommitter implements SinkCommitter {
     verifyWritePermission();
     checkToken(false);
     table.verifyTopicConfiguration(getAdmin(), hasKeys);
-    if (commit.isStream() && isTransactionOpen()) {
+    if (commit.isStream() && (isTransactionOpen() || isStreamMarkerPending())) {
       // A job that ended during an outage can leave a transaction, which hides the marker until its
       // timeout. Only a successor of that job may abort it.
       checkOwner(commit, readState(getMarkerGroup(commit), false));
@@ -170,9 +177,8 @@ public final class KafkaCommitter implements SinkCommitter {
         commit, output -> records.readAcceptedRecords(commit.pendingWrites(), output, handler));
   }
 
-  /** A failed send makes the commit of the transaction fail, so the futures are not needed. */
-  @SuppressWarnings("FutureReturnValueIgnored")
-  private void publishRecords(
+  /** A failed send makes the commit of the transaction fail, so only the last future is needed. */
+private void publishRecords(
       SinkCommit commit, Consumer<Consumer<ProducerRecord<byte[], byte[]>>> recordSource) {
     if (commit.isStream() && !hasDeletedMarkerCopy) {
       // An outdated copy would let an earlier checkpoint be resumed.
@@ -194,12 +200,13 @@ public final class KafkaCommitter implements SinkCommitter {
           if (isApplied) {
             return;
           }
-          recordSource.accept(record -> sender.send(record));
+          AtomicReference<@Nullable Future<RecordMetadata>> lastSend = new AtomicReference<>();
+recordSource.accept(record -> lastSend.setPlain(sender.send(record)));
           // A failure before the intent is written leaves no doubt about the outcome.
           sender.flush();
           writeMarker(sender, commit, CommitMarker.ofCommit(commit));
           if (commit.isStream()) {
-            locateIntents(commit).writeIntent(commit.sequenceNumber());
+            locateIntents(commit.ownerId()).writeIntent(new Intent(CommitMarker.ofCommit(commit), Optional.ofNullable(lastSend.get()).map(this::awaitPosition)));
           }
         });
     if (!commit.isStream()) {
@@ -268,13 +275,13 @@ public final class KafkaCommitter implements SinkCommitter {
     writeState(
         sender,
         getMarkerGroup(commit),
-        new OffsetAndMetadata(marker.sequenceNumber(), marker.digest() + " " + commit.ownerId()));
+        encodeMarker(marker, commit.ownerId()));
     nextRenewalNanos = System.nanoTime() + RENEWAL_INTERVAL.toNanos();
   }
 
   private CommitMarker resolveMarker(SinkCommit commit, OffsetAndMetadata state) {
     return isStreamMarkerAbsent(commit, state)
-        ? locateIntents(commit).inferMarker(commit, lastAppliedCommit, table.toString())
+        ? locateIntents(commit.ownerId()).inferMarker(commit, lastAppliedCommit, table.toString())
         : checkOwner(commit, state);
   }
 
@@ -282,12 +289,51 @@ public final class KafkaCommitter implements SinkCommitter {
     return commit.isStream() && state.metadata().isEmpty();
   }
 
-  private CommitIntents locateIntents(SinkCommit commit) {
-    return CommitIntents.ofOwner(
-        context, table.getTopic(), table.readTopicId(getAdmin()), commit.ownerId());
-  }
+  private CommitIntents locateIntents(String ownerId) {
+return CommitIntents.ofOwner(context, table.getTopic(), table.readTopicId(getAdmin()), ownerId);
+}
 
-  /**
+private RecordPosition awaitPosition(Future<RecordMetadata> send) {
+RecordMetadata record = table.runRequest(send::get);
+return new RecordPosition(record.partition(), record.offset());
+}
+
+/**
+ * Ends a transaction that hangs in the group of the stream's marker. A transaction coordinator that restarts during a commit or an abort skips the partitions whose leaders it does not know yet, so the marker stays pending although its transaction has ended. The next transaction of the same producer id decides that marker too, so it must overwrite it with the true one, which the last record of each intent reveals.
+ *
+ * <p>{@code sender} was just initialized, so no transaction of its id is open. If the marker is pending in a successor's transaction instead, the broker rejects {@code sender}.
+ */
+private void repairHangingMarker(KafkaProducer<byte[], byte[]> sender) {
+String group = getGroupName(STREAM_GROUP_SUFFIX);
+if (!isStreamMarkerPending()) { return; }
+checkToken(false);
+OffsetAndMetadata state = readState(group, false);
+if (!state.metadata().isEmpty()) {
+String ownerId = state.metadata().split(" ", 2)[1];
+Optional<List<Intent>> intents = locateIntents(ownerId).listIntentsAfter(state.offset());
+if (intents.isEmpty()) { return; }
+for (Intent intent : intents.get()) {
+// A commit without records has the same effect whether it was committed or aborted.
+if (intent.marker().sequenceNumber() > state.offset() && intent.lastRecord().map(this::isCommitted).orElse(true)) { state = encodeMarker(intent.marker(), ownerId); }
+}
+}
+LOGGER.warn("{}: the offset of group {} is in a hanging transaction; rewriting it as commit {}", table, group, state.offset());
+sender.beginTransaction();
+writeState(sender, group, state);
+commitTransaction(sender);
+}
+
+private boolean isStreamMarkerPending() { return new GroupOffsets(table, getAdmin(), statePartition).findOffset(getGroupName(STREAM_GROUP_SUFFIX), true).isEmpty(); }
+
+private boolean isCommitted(RecordPosition record) {
+return RangeReader.isRecordCommitted(table, record.partitionIndex(), record.offset());
+}
+
+private static OffsetAndMetadata encodeMarker(CommitMarker marker, String ownerId) {
+return new OffsetAndMetadata(marker.sequenceNumber(), marker.digest() + " " + ownerId);
+}
+
+/**
    * The epoch is the offset of {@code epochGroup}, and the attempt is its metadata, if it has any.
    */
   private void checkToken(boolean awaitsTransactions) {
@@ -299,7 +345,7 @@ public final class KafkaCommitter implements SinkCommitter {
   /** Commits the copy of the marker that {@code firstCommit} resumes from, if there is one. */
   private void restoreMarkerCopy(SinkCommit firstCommit) {
     MarkerCopy copy = locateMarkerCopy();
-    OffsetAndMetadata marker = copy.readMarker().orElse(NO_OFFSET);
+    OffsetAndMetadata marker = copy.readMarker().orElse(GroupOffsets.NO_OFFSET);
     if (marker.offset() == 0) {
       return;
     }
@@ -384,6 +430,7 @@ public final class KafkaCommitter implements SinkCommitter {
       table.verifyTopicConfiguration(getAdmin(), hasKeys);
       producer = table.createProducer(epochGroup);
       producer.initTransactions();
+repairHangingMarker(producer);
     }
     return producer;
   }
@@ -399,36 +446,10 @@ public final class KafkaCommitter implements SinkCommitter {
 
   /** With {@code awaitsTransactions}, waits until no transaction that changes the state is open. */
   private OffsetAndMetadata readState(String group, boolean awaitsTransactions) {
-    ListConsumerGroupOffsetsOptions options =
-        new ListConsumerGroupOffsetsOptions().requireStable(awaitsTransactions);
-    Map<String, ListConsumerGroupOffsetsSpec> request =
-        Map.of(group, new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(statePartition)));
-    long deadlineNanos = System.nanoTime() + KafkaTable.REQUEST_TIMEOUT.toNanos();
-    return table.runRequest(
-        () -> {
-          for (long delayMillis = 1;
-              deadlineNanos - System.nanoTime() > 0;
-              delayMillis = Math.min(2 * delayMillis, MAX_RETRY_DELAY_MILLIS)) {
-            Map<TopicPartition, OffsetAndMetadata> offsets =
-                getAdmin()
-                    .listConsumerGroupOffsets(request, options)
-                    .partitionsToOffsetAndMetadata(group)
-                    .get();
-            // Null means that there is no offset. The client does not retry a partition's error,
-            // such as UNSTABLE_OFFSET_COMMIT, but leaves the partition out.
-            if (offsets.containsKey(statePartition)) {
-              return Objects.requireNonNullElse(offsets.get(statePartition), NO_OFFSET);
-            }
-            Thread.sleep(delayMillis);
-          }
-          throw new KeelsonException(
-              ErrorCode.SERVICE_UNAVAILABLE,
-              "%s: the offset of group %s is unreadable or part of an open transaction"
-                  .formatted(table, group));
-        });
-  }
+return new GroupOffsets(table, getAdmin(), statePartition).readOffset(group, awaitsTransactions);
+}
 
-  /** The only other source of group metadata is a consumer that has joined the group. */
+/** The only other source of group metadata is a consumer that has joined the group. */
   @SuppressWarnings("removal")
   private void writeState(
       KafkaProducer<byte[], byte[]> sender, String group, OffsetAndMetadata state) {

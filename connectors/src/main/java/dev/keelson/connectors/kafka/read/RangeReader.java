@@ -1,5 +1,7 @@
 package dev.keelson.connectors.kafka.read;
 
+import org.apache.kafka.common.Uuid;
+import java.util.concurrent.atomic.AtomicBoolean;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
@@ -46,7 +48,18 @@ public record RangeReader(KafkaTable table, List<Field> columns) {
     }
   }
 
-  private PartitionCursor readOffsets(KafkaRange range, BatchConsumer output) {
+  /** Returns whether the transaction that wrote the record at {@code offset} was committed. Throws if it is still open, or retention has deleted the record. */
+public static boolean isRecordCommitted(KafkaTable table, int partitionIndex, long offset) {
+// A tombstone goes to the handler, and any other record to the output.
+AtomicBoolean isCommitted = new AtomicBoolean();
+try (TopicReader reader = new TopicReader(table, List.of(), (_, _, _, _) -> isCommitted.set(true), PROGRESS_TIMEOUT, DataLossPolicy.FAIL)) {
+PartitionCursor cursor = reader.addPartition(PartitionCursor.createPosition(Uuid.ZERO_UUID, partitionIndex, offset));
+new RangeReader(table, List.of()).readToOffset(reader, cursor, offset + 1, _ -> isCommitted.set(true));
+}
+return isCommitted.get();
+}
+
+private PartitionCursor readOffsets(KafkaRange range, BatchConsumer output) {
     try (TopicReader reader =
         new TopicReader(
             table, columns, this::rejectRecord, PROGRESS_TIMEOUT, DataLossPolicy.FAIL)) {
