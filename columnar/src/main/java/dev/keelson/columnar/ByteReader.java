@@ -59,16 +59,23 @@ public final class ByteReader {
   }
 
   public long readVarint() {
-if (end - position < 2) { return readLongVarint(); }
-int first = bytes[position];
-if (first >= 0) { position++; return first; }
-int second = bytes[position + 1];
-if (second < 0) { return readLongVarint(); }
-position += 2;
-return (first & 0x7F) | second << 7;
-}
+    if (end - position < 2) {
+      return readLongVarint();
+    }
+    int first = bytes[position];
+    if (first >= 0) {
+      position++;
+      return first;
+    }
+    int second = bytes[position + 1];
+    if (second < 0) {
+      return readLongVarint();
+    }
+    position += 2;
+    return (first & 0x7F) | second << 7;
+  }
 
-private long readLongVarint() {
+  private long readLongVarint() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE && position < end; shift += 7) {
       byte next = bytes[position++];

@@ -1,8 +1,5 @@
 package dev.keelson.connectors.kafka;
 
-import dev.keelson.connectors.publish.CommitMarker;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import static dev.keelson.connectors.TestTables.TOKEN;
 import static dev.keelson.connectors.TestTables.assertFailure;
 import static dev.keelson.connectors.TestTables.createRow;
@@ -18,6 +15,7 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.connectors.SinkContract;
 import dev.keelson.connectors.TestTables;
+import dev.keelson.connectors.publish.CommitMarker;
 import dev.keelson.protocol.connector.KafkaRange;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
@@ -37,6 +35,8 @@ import dev.keelson.testservices.LoopbackPorts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -82,7 +82,8 @@ class KafkaTest extends SinkContract {
 
   @BeforeAll
   static void startServer() throws IOException {
-    server = KafkaServer.start(_ -> "log.cleaner.backoff.ms=100\n" + HangingMarkers.BROKER_PROPERTY);
+    server =
+        KafkaServer.start(_ -> "log.cleaner.backoff.ms=100\n" + HangingMarkers.BROKER_PROPERTY);
     admin = server.createAdmin();
   }
 
@@ -832,40 +833,57 @@ class KafkaTest extends SinkContract {
   }
 
   @Test
-void repairsHangingMarkerOfCommittedTransaction() throws Exception {
-createCommitter(Mode.APPEND, TOKEN).publishCommit(stageAppend("job", 1, 1));
-SinkCommit commit = stageAppend("job", 2, 2);
-createCommitter(Mode.APPEND, TOKEN).publishCommit(commit);
-createCommitter(Mode.APPEND, TOKEN).fenceTable();
-admin.alterConsumerGroupOffsets("keelson-v1-" + topic + "-stream", Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(1, "0 job"))).all().get();
-HangingMarkers.writeMarker(server, topic, commit);
+  void repairsHangingMarkerOfCommittedTransaction() throws Exception {
+    createCommitter(Mode.APPEND, TOKEN).publishCommit(stageAppend("job", 1, 1));
+    SinkCommit commit = stageAppend("job", 2, 2);
+    createCommitter(Mode.APPEND, TOKEN).publishCommit(commit);
+    createCommitter(Mode.APPEND, TOKEN).fenceTable();
+    admin
+        .alterConsumerGroupOffsets(
+            "keelson-v1-" + topic + "-stream",
+            Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(1, "0 job")))
+        .all()
+        .get();
+    HangingMarkers.writeMarker(server, topic, commit);
 
-SinkCommitter committer = createCommitter(Mode.APPEND, NEXT_TOKEN);
-committer.verifyCommit(new SinkCommit("job", 3, true, List.of()));
-committer.publishCommit(commit);
-committer.publishCommit(stageAppend("job", 3, 3));
+    SinkCommitter committer = createCommitter(Mode.APPEND, NEXT_TOKEN);
+    committer.verifyCommit(new SinkCommit("job", 3, true, List.of()));
+    committer.publishCommit(commit);
+    committer.publishCommit(stageAppend("job", 3, 3));
 
-assertThat(readCommittedRows()).extracting(List::getFirst).containsExactlyInAnyOrder(1L, 2L, 3L);
-}
+    assertThat(readCommittedRows())
+        .extracting(List::getFirst)
+        .containsExactlyInAnyOrder(1L, 2L, 3L);
+  }
 
-@Test
-void repairsHangingMarkerOfAbortedTransaction() throws Exception {
-createCommitter(Mode.APPEND, TOKEN).publishCommit(stageAppend("job", 1, 1));
-SinkCommit commit = stageAppend("job", 2, 2);
-try (KafkaProducer<String, String> producer = beginTransaction("none"); Stream<Path> files = Files.walk(directory)) {
-long offset = producer.send(new ProducerRecord<>(topic, 1, null, "{\"id\":2}")).get().offset();
-producer.abortTransaction();
-Path firstIntent = files.filter(file -> file.toString().matches(".*/kafka-intents-v1/.*/job/1-.*")).findFirst().orElseThrow();
-Files.writeString(firstIntent.resolveSibling("2-%d-1-%d".formatted(CommitMarker.ofCommit(commit).digest(), offset)), "2");
-}
-HangingMarkers.writeMarker(server, topic, commit);
+  @Test
+  void repairsHangingMarkerOfAbortedTransaction() throws Exception {
+    createCommitter(Mode.APPEND, TOKEN).publishCommit(stageAppend("job", 1, 1));
+    SinkCommit commit = stageAppend("job", 2, 2);
+    try (KafkaProducer<String, String> producer = beginTransaction("none");
+        Stream<Path> files = Files.walk(directory)) {
+      long offset =
+          producer.send(new ProducerRecord<>(topic, 1, null, "{\"id\":2}")).get().offset();
+      producer.abortTransaction();
+      Path firstIntent =
+          files
+              .filter(file -> file.toString().matches(".*/kafka-intents-v1/.*/job/1-.*"))
+              .findFirst()
+              .orElseThrow();
+      Files.writeString(
+          firstIntent.resolveSibling(
+              "2-%d-1-%d".formatted(CommitMarker.ofCommit(commit).digest(), offset)),
+          "2");
+    }
+    HangingMarkers.writeMarker(server, topic, commit);
 
-createCommitter(Mode.APPEND, NEXT_TOKEN).publishCommit(commit);
+    createCommitter(Mode.APPEND, NEXT_TOKEN).publishCommit(commit);
 
-assertThat(readCommittedRows()).extracting(List::getFirst).containsExactlyInAnyOrder(1L, 2L);
-}
+    assertThat(readCommittedRows()).extracting(List::getFirst).containsExactlyInAnyOrder(1L, 2L);
+  }
 
-@Test void refusesToResumeOntoRecreatedTopic() throws Exception {
+  @Test
+  void refusesToResumeOntoRecreatedTopic() throws Exception {
     endJobAfterTwoCommits();
     expireMarker();
     recreateTopic();

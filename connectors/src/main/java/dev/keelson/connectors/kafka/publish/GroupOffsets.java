@@ -15,30 +15,50 @@ import org.apache.kafka.common.TopicPartition;
 
 /** Reads the offsets that consumer groups have committed for {@code partition}. */
 record GroupOffsets(KafkaTable table, Admin admin, TopicPartition partition) {
-static final OffsetAndMetadata NO_OFFSET = new OffsetAndMetadata(0, "");
+  static final OffsetAndMetadata NO_OFFSET = new OffsetAndMetadata(0, "");
 
-private static final long MAX_RETRY_DELAY_MILLIS = 100;
+  private static final long MAX_RETRY_DELAY_MILLIS = 100;
 
-/** With {@code requiresStable}, waits until no transaction that changes the offset is open. */
-OffsetAndMetadata readOffset(String group, boolean requiresStable) {
-long deadlineNanos = System.nanoTime() + KafkaTable.REQUEST_TIMEOUT.toNanos();
-return table.runRequest(() -> {
-for (long delayMillis = 1; deadlineNanos - System.nanoTime() > 0; delayMillis = Math.min(2 * delayMillis, MAX_RETRY_DELAY_MILLIS)) {
-Optional<OffsetAndMetadata> offset = findOffset(group, requiresStable);
-if (offset.isPresent()) { return offset.get(); }
-Thread.sleep(delayMillis);
-}
-throw new KeelsonException(ErrorCode.SERVICE_UNAVAILABLE, "%s: the offset of group %s is unreadable or part of an open transaction".formatted(table, group));
-});
-}
+  /** With {@code requiresStable}, waits until no transaction that changes the offset is open. */
+  OffsetAndMetadata readOffset(String group, boolean requiresStable) {
+    long deadlineNanos = System.nanoTime() + KafkaTable.REQUEST_TIMEOUT.toNanos();
+    return table.runRequest(
+        () -> {
+          for (long delayMillis = 1;
+              deadlineNanos - System.nanoTime() > 0;
+              delayMillis = Math.min(2 * delayMillis, MAX_RETRY_DELAY_MILLIS)) {
+            Optional<OffsetAndMetadata> offset = findOffset(group, requiresStable);
+            if (offset.isPresent()) {
+              return offset.get();
+            }
+            Thread.sleep(delayMillis);
+          }
+          throw new KeelsonException(
+              ErrorCode.SERVICE_UNAVAILABLE,
+              "%s: the offset of group %s is unreadable or part of an open transaction"
+                  .formatted(table, group));
+        });
+  }
 
-/** Makes one request, and returns nothing if the offset is unreadable or not stable as required. */
-Optional<OffsetAndMetadata> findOffset(String group, boolean requiresStable) {
-ListConsumerGroupOffsetsOptions options = new ListConsumerGroupOffsetsOptions().requireStable(requiresStable);
-Map<String, ListConsumerGroupOffsetsSpec> request = Map.of(group, new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(partition)));
-Map<TopicPartition, OffsetAndMetadata> offsets = table.runRequest(() -> admin.listConsumerGroupOffsets(request, options).partitionsToOffsetAndMetadata(group).get());
-// Null means that there is no offset. The client does not retry a partition's error,
-// such as UNSTABLE_OFFSET_COMMIT, but leaves the partition out.
-return offsets.containsKey(partition) ? Optional.of(Objects.requireNonNullElse(offsets.get(partition), NO_OFFSET)) : Optional.empty();
-}
+  /**
+   * Makes one request, and returns nothing if the offset is unreadable or not stable as required.
+   */
+  Optional<OffsetAndMetadata> findOffset(String group, boolean requiresStable) {
+    ListConsumerGroupOffsetsOptions options =
+        new ListConsumerGroupOffsetsOptions().requireStable(requiresStable);
+    Map<String, ListConsumerGroupOffsetsSpec> request =
+        Map.of(group, new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(partition)));
+    Map<TopicPartition, OffsetAndMetadata> offsets =
+        table.runRequest(
+            () ->
+                admin
+                    .listConsumerGroupOffsets(request, options)
+                    .partitionsToOffsetAndMetadata(group)
+                    .get());
+    // Null means that there is no offset. The client does not retry a partition's error,
+    // such as UNSTABLE_OFFSET_COMMIT, but leaves the partition out.
+    return offsets.containsKey(partition)
+        ? Optional.of(Objects.requireNonNullElse(offsets.get(partition), NO_OFFSET))
+        : Optional.empty();
+  }
 }

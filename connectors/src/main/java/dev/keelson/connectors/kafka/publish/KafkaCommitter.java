@@ -1,18 +1,14 @@
 package dev.keelson.connectors.kafka.publish;
 
-import dev.keelson.connectors.kafka.publish.CommitIntents.RecordPosition;
-import dev.keelson.connectors.kafka.publish.CommitIntents.Intent;
-import dev.keelson.connectors.kafka.read.RangeReader;
-import org.apache.kafka.clients.producer.RecordMetadata;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.Future;
-import java.util.Optional;
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
+import dev.keelson.connectors.kafka.publish.CommitIntents.Intent;
+import dev.keelson.connectors.kafka.publish.CommitIntents.RecordPosition;
+import dev.keelson.connectors.kafka.read.RangeReader;
 import dev.keelson.connectors.publish.CommitMarker;
 import dev.keelson.connectors.publish.FencingChecks;
 import dev.keelson.spi.ConnectorContext;
@@ -23,21 +19,22 @@ import dev.keelson.spi.publish.SinkCommitter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
-import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
-import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
@@ -61,9 +58,8 @@ public final class KafkaCommitter implements SinkCommitter {
   private static final Striped<Lock> TOPIC_LOCKS = Striped.lazyWeakLock(1024);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaCommitter.class);
-  
+
   private static final String STREAM_GROUP_SUFFIX = "stream";
-  
 
   /** The broker deletes an offset after {@code offsets.retention.minutes}, by default 7 days. */
   private static final Duration RENEWAL_INTERVAL = Duration.ofMinutes(10);
@@ -178,7 +174,7 @@ public final class KafkaCommitter implements SinkCommitter {
   }
 
   /** A failed send makes the commit of the transaction fail, so only the last future is needed. */
-private void publishRecords(
+  private void publishRecords(
       SinkCommit commit, Consumer<Consumer<ProducerRecord<byte[], byte[]>>> recordSource) {
     if (commit.isStream() && !hasDeletedMarkerCopy) {
       // An outdated copy would let an earlier checkpoint be resumed.
@@ -201,12 +197,16 @@ private void publishRecords(
             return;
           }
           AtomicReference<@Nullable Future<RecordMetadata>> lastSend = new AtomicReference<>();
-recordSource.accept(record -> lastSend.setPlain(sender.send(record)));
+          recordSource.accept(record -> lastSend.setPlain(sender.send(record)));
           // A failure before the intent is written leaves no doubt about the outcome.
           sender.flush();
           writeMarker(sender, commit, CommitMarker.ofCommit(commit));
           if (commit.isStream()) {
-            locateIntents(commit.ownerId()).writeIntent(new Intent(CommitMarker.ofCommit(commit), Optional.ofNullable(lastSend.get()).map(this::awaitPosition)));
+            locateIntents(commit.ownerId())
+                .writeIntent(
+                    new Intent(
+                        CommitMarker.ofCommit(commit),
+                        Optional.ofNullable(lastSend.get()).map(this::awaitPosition)));
           }
         });
     if (!commit.isStream()) {
@@ -272,10 +272,7 @@ recordSource.accept(record -> lastSend.setPlain(sender.send(record)));
 
   private void writeMarker(
       KafkaProducer<byte[], byte[]> sender, SinkCommit commit, CommitMarker marker) {
-    writeState(
-        sender,
-        getMarkerGroup(commit),
-        encodeMarker(marker, commit.ownerId()));
+    writeState(sender, getMarkerGroup(commit), encodeMarker(marker, commit.ownerId()));
     nextRenewalNanos = System.nanoTime() + RENEWAL_INTERVAL.toNanos();
   }
 
@@ -290,50 +287,70 @@ recordSource.accept(record -> lastSend.setPlain(sender.send(record)));
   }
 
   private CommitIntents locateIntents(String ownerId) {
-return CommitIntents.ofOwner(context, table.getTopic(), table.readTopicId(getAdmin()), ownerId);
-}
+    return CommitIntents.ofOwner(context, table.getTopic(), table.readTopicId(getAdmin()), ownerId);
+  }
 
-private RecordPosition awaitPosition(Future<RecordMetadata> send) {
-RecordMetadata record = table.runRequest(send::get);
-return new RecordPosition(record.partition(), record.offset());
-}
+  private RecordPosition awaitPosition(Future<RecordMetadata> send) {
+    RecordMetadata record = table.runRequest(send::get);
+    return new RecordPosition(record.partition(), record.offset());
+  }
 
-/**
- * Ends a transaction that hangs in the group of the stream's marker. A transaction coordinator that restarts during a commit or an abort skips the partitions whose leaders it does not know yet, so the marker stays pending although its transaction has ended. The next transaction of the same producer id decides that marker too, so it must overwrite it with the true one, which the last record of each intent reveals.
- *
- * <p>{@code sender} was just initialized, so no transaction of its id is open. If the marker is pending in a successor's transaction instead, the broker rejects {@code sender}.
- */
-private void repairHangingMarker(KafkaProducer<byte[], byte[]> sender) {
-String group = getGroupName(STREAM_GROUP_SUFFIX);
-if (!isStreamMarkerPending()) { return; }
-checkToken(false);
-OffsetAndMetadata state = readState(group, false);
-if (!state.metadata().isEmpty()) {
-String ownerId = state.metadata().split(" ", 2)[1];
-Optional<List<Intent>> intents = locateIntents(ownerId).listIntentsAfter(state.offset());
-if (intents.isEmpty()) { return; }
-for (Intent intent : intents.get()) {
-// A commit without records has the same effect whether it was committed or aborted.
-if (intent.marker().sequenceNumber() > state.offset() && intent.lastRecord().map(this::isCommitted).orElse(true)) { state = encodeMarker(intent.marker(), ownerId); }
-}
-}
-LOGGER.warn("{}: the offset of group {} is in a hanging transaction; rewriting it as commit {}", table, group, state.offset());
-sender.beginTransaction();
-writeState(sender, group, state);
-commitTransaction(sender);
-}
+  /**
+   * Ends a transaction that hangs in the group of the stream's marker. A transaction coordinator
+   * that restarts during a commit or an abort skips the partitions whose leaders it does not know
+   * yet, so the marker stays pending although its transaction has ended. The next transaction of
+   * the same producer id decides that marker too, so it must overwrite it with the true one, which
+   * the last record of each intent reveals.
+   *
+   * <p>{@code sender} was just initialized, so no transaction of its id is open. If the marker is
+   * pending in a successor's transaction instead, the broker rejects {@code sender}.
+   */
+  private void repairHangingMarker(KafkaProducer<byte[], byte[]> sender) {
+    String group = getGroupName(STREAM_GROUP_SUFFIX);
+    if (!isStreamMarkerPending()) {
+      return;
+    }
+    checkToken(false);
+    OffsetAndMetadata state = readState(group, false);
+    if (!state.metadata().isEmpty()) {
+      String ownerId = state.metadata().split(" ", 2)[1];
+      Optional<List<Intent>> intents = locateIntents(ownerId).listIntentsAfter(state.offset());
+      if (intents.isEmpty()) {
+        return;
+      }
+      for (Intent intent : intents.get()) {
+        // A commit without records has the same effect whether it was committed or aborted.
+        if (intent.marker().sequenceNumber() > state.offset()
+            && intent.lastRecord().map(this::isCommitted).orElse(true)) {
+          state = encodeMarker(intent.marker(), ownerId);
+        }
+      }
+    }
+    LOGGER.warn(
+        "{}: the offset of group {} is in a hanging transaction; rewriting it as commit {}",
+        table,
+        group,
+        state.offset());
+    sender.beginTransaction();
+    writeState(sender, group, state);
+    commitTransaction(sender);
+  }
 
-private boolean isStreamMarkerPending() { return new GroupOffsets(table, getAdmin(), statePartition).findOffset(getGroupName(STREAM_GROUP_SUFFIX), true).isEmpty(); }
+  private boolean isStreamMarkerPending() {
+    return new GroupOffsets(table, getAdmin(), statePartition)
+        .findOffset(getGroupName(STREAM_GROUP_SUFFIX), true)
+        .isEmpty();
+  }
 
-private boolean isCommitted(RecordPosition record) {
-return RangeReader.isRecordCommitted(table, record.partitionIndex(), record.offset());
-}
+  private boolean isCommitted(RecordPosition record) {
+    return RangeReader.isRecordCommitted(table, record.partitionIndex(), record.offset());
+  }
 
-private static OffsetAndMetadata encodeMarker(CommitMarker marker, String ownerId) {
-return new OffsetAndMetadata(marker.sequenceNumber(), marker.digest() + " " + ownerId);
-}
+  private static OffsetAndMetadata encodeMarker(CommitMarker marker, String ownerId) {
+    return new OffsetAndMetadata(marker.sequenceNumber(), marker.digest() + " " + ownerId);
+  }
 
-/**
+  /**
    * The epoch is the offset of {@code epochGroup}, and the attempt is its metadata, if it has any.
    */
   private void checkToken(boolean awaitsTransactions) {
@@ -430,7 +447,7 @@ return new OffsetAndMetadata(marker.sequenceNumber(), marker.digest() + " " + ow
       table.verifyTopicConfiguration(getAdmin(), hasKeys);
       producer = table.createProducer(epochGroup);
       producer.initTransactions();
-repairHangingMarker(producer);
+      repairHangingMarker(producer);
     }
     return producer;
   }
@@ -446,10 +463,11 @@ repairHangingMarker(producer);
 
   /** With {@code awaitsTransactions}, waits until no transaction that changes the state is open. */
   private OffsetAndMetadata readState(String group, boolean awaitsTransactions) {
-return new GroupOffsets(table, getAdmin(), statePartition).readOffset(group, awaitsTransactions);
-}
+    return new GroupOffsets(table, getAdmin(), statePartition)
+        .readOffset(group, awaitsTransactions);
+  }
 
-/** The only other source of group metadata is a consumer that has joined the group. */
+  /** The only other source of group metadata is a consumer that has joined the group. */
   @SuppressWarnings("removal")
   private void writeState(
       KafkaProducer<byte[], byte[]> sender, String group, OffsetAndMetadata state) {

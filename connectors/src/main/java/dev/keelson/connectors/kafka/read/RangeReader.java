@@ -1,7 +1,5 @@
 package dev.keelson.connectors.kafka.read;
 
-import org.apache.kafka.common.Uuid;
-import java.util.concurrent.atomic.AtomicBoolean;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
@@ -11,6 +9,8 @@ import dev.keelson.protocol.connector.KafkaRange;
 import dev.keelson.spi.DataLossPolicy;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.common.Uuid;
 
 /**
  * Reads the splits of a bounded topic.
@@ -48,18 +48,30 @@ public record RangeReader(KafkaTable table, List<Field> columns) {
     }
   }
 
-  /** Returns whether the transaction that wrote the record at {@code offset} was committed. Throws if it is still open, or retention has deleted the record. */
-public static boolean isRecordCommitted(KafkaTable table, int partitionIndex, long offset) {
-// A tombstone goes to the handler, and any other record to the output.
-AtomicBoolean isCommitted = new AtomicBoolean();
-try (TopicReader reader = new TopicReader(table, List.of(), (_, _, _, _) -> isCommitted.set(true), PROGRESS_TIMEOUT, DataLossPolicy.FAIL)) {
-PartitionCursor cursor = reader.addPartition(PartitionCursor.createPosition(Uuid.ZERO_UUID, partitionIndex, offset));
-new RangeReader(table, List.of()).readToOffset(reader, cursor, offset + 1, _ -> isCommitted.set(true));
-}
-return isCommitted.get();
-}
+  /**
+   * Returns whether the transaction that wrote the record at {@code offset} was committed. Throws
+   * if it is still open, or retention has deleted the record.
+   */
+  public static boolean isRecordCommitted(KafkaTable table, int partitionIndex, long offset) {
+    // A tombstone goes to the handler, and any other record to the output.
+    AtomicBoolean isCommitted = new AtomicBoolean();
+    try (TopicReader reader =
+        new TopicReader(
+            table,
+            List.of(),
+            (_, _, _, _) -> isCommitted.set(true),
+            PROGRESS_TIMEOUT,
+            DataLossPolicy.FAIL)) {
+      PartitionCursor cursor =
+          reader.addPartition(
+              PartitionCursor.createPosition(Uuid.ZERO_UUID, partitionIndex, offset));
+      new RangeReader(table, List.of())
+          .readToOffset(reader, cursor, offset + 1, _ -> isCommitted.set(true));
+    }
+    return isCommitted.get();
+  }
 
-private PartitionCursor readOffsets(KafkaRange range, BatchConsumer output) {
+  private PartitionCursor readOffsets(KafkaRange range, BatchConsumer output) {
     try (TopicReader reader =
         new TopicReader(
             table, columns, this::rejectRecord, PROGRESS_TIMEOUT, DataLossPolicy.FAIL)) {

@@ -13,7 +13,7 @@ final class Entry {
   static final int TOMBSTONE = -1;
 
   static final int SHORT_HEADER_BYTES = Long.BYTES + 2;
-static final int MAX_HEADER_BYTES = Long.BYTES + 2 * (1 + Integer.BYTES);
+  static final int MAX_HEADER_BYTES = Long.BYTES + 2 * (1 + Integer.BYTES);
 
   private static final int LONG_LENGTH_MARKER = 0xFF;
 

@@ -56,15 +56,20 @@ final class KeyRanges {
   }
 
   /** Returns whether some column has values in both ranges, but none in common. */
-boolean isDisjointFrom(KeyRanges other) {
-for (int column = 0; column < COLUMN_COUNT; column++) {
-if (minimums[column] <= maximums[column] && other.minimums[column] <= other.maximums[column] && (minimums[column] > other.maximums[column] || maximums[column] < other.minimums[column])) { return true; }
-}
-return false;
-}
+  boolean isDisjointFrom(KeyRanges other) {
+    for (int column = 0; column < COLUMN_COUNT; column++) {
+      if (minimums[column] <= maximums[column]
+          && other.minimums[column] <= other.maximums[column]
+          && (minimums[column] > other.maximums[column]
+              || maximums[column] < other.minimums[column])) {
+        return true;
+      }
+    }
+    return false;
+  }
 
-/**
- * Keeps the keys among {@code keyIndexes[0..count)} that are in range, and returns their count.
+  /**
+   * Keeps the keys among {@code keyIndexes[0..count)} that are in range, and returns their count.
    */
   int selectKeys(StateKeys keys, int[] keyIndexes, int count) {
     List<long[]> columns = keys.getRangeColumns();

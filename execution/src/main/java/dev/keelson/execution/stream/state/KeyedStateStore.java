@@ -26,8 +26,8 @@ public final class KeyedStateStore implements AutoCloseable {
   private static final long MIN_MEMORY_BYTES = 1 << 20;
   private static final byte[] EMPTY_VALUE = new byte[0];
 
-/** The slots of this many keys stay in the first-level cache and in the TLB. */
-private static final int PREFETCH_KEY_COUNT = 128;
+  /** The slots of this many keys stay in the first-level cache and in the TLB. */
+  private static final int PREFETCH_KEY_COUNT = 128;
 
   /** Tells whether the serialized key at {@code data[start]} will never be read again. */
   @FunctionalInterface
@@ -84,8 +84,12 @@ private static final int PREFETCH_KEY_COUNT = 128;
     memTable.addDirtyRanges(keys);
     int addedCount = 0;
     for (int keyIndex = 0; keyIndex < keys.getKeyCount(); keyIndex++) {
-if (keyIndex % PREFETCH_KEY_COUNT == 0) { memTable.prefetchSlots(keys, keyIndex, Math.min(keyIndex + PREFETCH_KEY_COUNT, keys.getKeyCount())); }
-int slotIndex = memTable.findSlot(keys, keyIndex); if (memTable.getAddress(slotIndex) == MemTable.ABSENT) {
+      if (keyIndex % PREFETCH_KEY_COUNT == 0) {
+        memTable.prefetchSlots(
+            keys, keyIndex, Math.min(keyIndex + PREFETCH_KEY_COUNT, keys.getKeyCount()));
+      }
+      int slotIndex = memTable.findSlot(keys, keyIndex);
+      if (memTable.getAddress(slotIndex) == MemTable.ABSENT) {
         // If a run has the key too, it is written again, which is harmless and saves a second
         // probe.
         memTable.putEntry(slotIndex, keys, keyIndex, EMPTY_VALUE, 0, 0, true);
@@ -99,7 +103,7 @@ int slotIndex = memTable.findSlot(keys, keyIndex); if (memTable.getAddress(slotI
   public BytesColumn readValues(StateKeys keys) {
     prepareAccess(keys);
     memTable.prefetchSlots(keys, 0, keys.getKeyCount());
-memTable.prefetchEntries(keys);
+    memTable.prefetchEntries(keys);
     cacheEntries(keys);
     int keyCount = keys.getKeyCount();
     ByteWriter values = new ByteWriter(32 * keyCount);
@@ -129,7 +133,8 @@ memTable.prefetchEntries(keys);
   void writeValues(StateKeys keys, BytesColumn values, BitSet skippedIndexes) {
     prepareAccess(keys);
     memTable.prefetchSlots(keys, 0, keys.getKeyCount());
-memTable.addDirtyRanges(keys); for (int keyIndex = skippedIndexes.nextClearBit(0);
+    memTable.addDirtyRanges(keys);
+    for (int keyIndex = skippedIndexes.nextClearBit(0);
         keyIndex < keys.getKeyCount();
         keyIndex = skippedIndexes.nextClearBit(keyIndex + 1)) {
       int length = values.isNull(keyIndex) ? Entry.TOMBSTONE : values.getLength(keyIndex);
@@ -168,7 +173,8 @@ memTable.addDirtyRanges(keys); for (int keyIndex = skippedIndexes.nextClearBit(0
         entry -> keyExpiry.isExpired(entry.data, entry.keyStart),
         entry ->
             entry.isTombstone
-                || valueExpiry.isExpired(entry.data, entry.keyStart, entry.valueStart, entry.end), !keyExpiry.equals(KeyExpiry.NEVER) || !valueExpiry.equals(ValueExpiry.NEVER));
+                || valueExpiry.isExpired(entry.data, entry.keyStart, entry.valueStart, entry.end),
+        !keyExpiry.equals(KeyExpiry.NEVER) || !valueExpiry.equals(ValueExpiry.NEVER));
   }
 
   /** Copies the entries of {@code keys} that only the runs have into the memory table. */

@@ -15,7 +15,7 @@ final class MemTable {
   private static final int MAX_PAGE_COUNT = 1 << (Integer.SIZE - OFFSET_BITS);
   private static final int INITIAL_SLOT_COUNT = 1024;
   private static final int PREFETCHED_PROBE_LENGTH = 3;
-private static final long LOW_HALF = 0xFFFF_FFFFL;
+  private static final long LOW_HALF = 0xFFFF_FFFFL;
 
   private final Entry entry = new Entry();
 
@@ -55,21 +55,26 @@ private static final long LOW_HALF = 0xFFFF_FFFFL;
   }
 
   void reserveSlots(int addedKeyCount) {
-while (keyCount + addedKeyCount > slots.length / 8 * 5) { growIndex(); }
-}
+    while (keyCount + addedKeyCount > slots.length / 8 * 5) {
+      growIndex();
+    }
+  }
 
-/** Loads the first slots that the keys {@code [startIndex, endIndex)} probe, in a loop whose cache misses overlap. */
-void prefetchSlots(StateKeys keys, int startIndex, int endIndex) {
-long checksum = 0;
-int mask = slots.length - 1;
-for (int keyIndex = startIndex; keyIndex < endIndex; keyIndex++) {
-int tag = (int) keys.getHash(keyIndex);
-checksum += slots[tag & mask] + slots[(tag + PREFETCHED_PROBE_LENGTH) & mask];
-}
-prefetchChecksum = checksum;
-}
+  /**
+   * Loads the first slots that the keys {@code [startIndex, endIndex)} probe, in a loop whose cache
+   * misses overlap.
+   */
+  void prefetchSlots(StateKeys keys, int startIndex, int endIndex) {
+    long checksum = 0;
+    int mask = slots.length - 1;
+    for (int keyIndex = startIndex; keyIndex < endIndex; keyIndex++) {
+      int tag = (int) keys.getHash(keyIndex);
+      checksum += slots[tag & mask] + slots[(tag + PREFETCHED_PROBE_LENGTH) & mask];
+    }
+    prefetchChecksum = checksum;
+  }
 
-/** Loads the entries that {@code keys} probably have, after {@link #prefetchSlots}. */
+  /** Loads the entries that {@code keys} probably have, after {@link #prefetchSlots}. */
   void prefetchEntries(StateKeys keys) {
     long checksum = 0;
     int mask = slots.length - 1;
@@ -208,11 +213,11 @@ prefetchChecksum = checksum;
     private long[] references;
     private int nextIndex;
 
-/** The entries that have been yielded with the current prefix. */
-private long[] yieldedReferences = new long[1];
+    /** The entries that have been yielded with the current prefix. */
+    private long[] yieldedReferences = new long[1];
 
-private int yieldedCount;
-private final Entry yieldedEntry = new Entry();
+    private int yieldedCount;
+    private final Entry yieldedEntry = new Entry();
 
     @SuppressWarnings("unused") // Keeps the compiler from removing the loads of prefetchEntries.
     private int prefetchChecksum;
@@ -240,34 +245,46 @@ private final Entry yieldedEntry = new Entry();
 
     @Override
     public boolean advance() {
-if (nextIndex == 0) { sortReferences(); }
-while (nextIndex < entryCount) {
-if (nextIndex % PREFETCH_DISTANCE == 0) { prefetchEntries(); }
-long reference = references[nextIndex++];
-moveToReference(entry, reference);
-if (recordKey(reference)) { return true; }
-}
-return false;
-}
+      if (nextIndex == 0) {
+        sortReferences();
+      }
+      while (nextIndex < entryCount) {
+        if (nextIndex % PREFETCH_DISTANCE == 0) {
+          prefetchEntries();
+        }
+        long reference = references[nextIndex++];
+        moveToReference(entry, reference);
+        if (recordKey(reference)) {
+          return true;
+        }
+      }
+      return false;
+    }
 
-/** Returns whether the current entry is the first, and so the newest, with its key. */
-private boolean recordKey(long reference) {
-if (Entry.getPrefix(reference) != Entry.getPrefix(yieldedReferences[0])) { yieldedCount = 0; }
-for (int index = 0; index < yieldedCount; index++) {
-moveToReference(yieldedEntry, yieldedReferences[index]);
-if (yieldedEntry.hasKey(entry.hash, entry.data, entry.keyStart, entry.valueStart)) { return false; }
-}
-if (yieldedCount == yieldedReferences.length) { yieldedReferences = Arrays.copyOf(yieldedReferences, 2 * yieldedCount); }
-yieldedReferences[yieldedCount++] = reference;
-return true;
-}
+    /** Returns whether the current entry is the first, and so the newest, with its key. */
+    private boolean recordKey(long reference) {
+      if (Entry.getPrefix(reference) != Entry.getPrefix(yieldedReferences[0])) {
+        yieldedCount = 0;
+      }
+      for (int index = 0; index < yieldedCount; index++) {
+        moveToReference(yieldedEntry, yieldedReferences[index]);
+        if (yieldedEntry.hasKey(entry.hash, entry.data, entry.keyStart, entry.valueStart)) {
+          return false;
+        }
+      }
+      if (yieldedCount == yieldedReferences.length) {
+        yieldedReferences = Arrays.copyOf(yieldedReferences, 2 * yieldedCount);
+      }
+      yieldedReferences[yieldedCount++] = reference;
+      return true;
+    }
 
-private void moveToReference(Entry target, long reference) {
-int address = (int) reference;
-target.moveTo(pages[address >>> OFFSET_BITS], address & (PAGE_BYTES - 1));
-}
+    private void moveToReference(Entry target, long reference) {
+      int address = (int) reference;
+      target.moveTo(pages[address >>> OFFSET_BITS], address & (PAGE_BYTES - 1));
+    }
 
-@Override
+    @Override
     public Entry getEntry() {
       return entry;
     }

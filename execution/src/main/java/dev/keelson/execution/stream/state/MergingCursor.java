@@ -43,7 +43,10 @@ final class MergingCursor implements EntryCursor {
       if (currentInput >= 0) {
         advanceInput(currentInput);
       }
-      long smallestHead = EXHAUSTED; long secondHead = EXHAUSTED; for (long head : heads) { secondHead = Math.min(secondHead, Math.max(smallestHead, head));
+      long smallestHead = EXHAUSTED;
+      long secondHead = EXHAUSTED;
+      for (long head : heads) {
+        secondHead = Math.min(secondHead, Math.max(smallestHead, head));
         smallestHead = Math.min(smallestHead, head);
       }
       if (smallestHead == EXHAUSTED) {
@@ -53,9 +56,9 @@ final class MergingCursor implements EntryCursor {
       currentInput = (int) smallestHead & ((1 << INPUT_INDEX_BITS) - 1);
       Entry entry = getEntry();
       // An input has each key once, so a key is unique if no other input has its prefix.
-long prefix = Entry.getPrefix(entry.hash);
-boolean isUnique = prefix != currentPrefix && prefix != secondHead >>> INPUT_INDEX_BITS;
-if ((isUnique || recordKey(entry)) && !isDropped.test(entry)) {
+      long prefix = Entry.getPrefix(entry.hash);
+      boolean isUnique = prefix != currentPrefix && prefix != secondHead >>> INPUT_INDEX_BITS;
+      if ((isUnique || recordKey(entry)) && !isDropped.test(entry)) {
         return true;
       }
     }

@@ -1,6 +1,5 @@
 package dev.keelson.execution.stream.state;
 
-import java.util.Arrays;
 import dev.keelson.columnar.ByteReader;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.BytesColumn;
@@ -15,6 +14,7 @@ import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.LongColumnBuilder;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatchBuilder;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -34,9 +34,14 @@ public final class RowCodec {
   public static BytesColumn encodeRows(RowBatch batch) {
     int rowCount = batch.getRowCount();
     Column[] columns = batch.getColumns().toArray(Column[]::new);
-if (Arrays.stream(columns).allMatch(column -> column instanceof LongColumn && column.getNulls() == null)) {
-return encodeWords(Arrays.stream(columns).map(column -> ((LongColumn) column).getValues()).toArray(long[][]::new), rowCount);
-}
+    if (Arrays.stream(columns)
+        .allMatch(column -> column instanceof LongColumn && column.getNulls() == null)) {
+      return encodeWords(
+          Arrays.stream(columns)
+              .map(column -> ((LongColumn) column).getValues())
+              .toArray(long[][]::new),
+          rowCount);
+    }
     ByteWriter output = new ByteWriter(rowCount * columns.length * 6 + MAX_WORD_BYTES);
     int[] offsets = new int[rowCount + 1];
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
@@ -60,22 +65,26 @@ return encodeWords(Arrays.stream(columns).map(column -> ((LongColumn) column).ge
   }
 
   private static BytesColumn encodeWords(long[][] columns, int rowCount) {
-int maxRowBytes = 0;
-for (long[] values : columns) {
-long usedBits = 0;
-for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) { usedBits |= encodeZigzag(values[rowIndex]); }
-maxRowBytes += 1 + countBytes(usedBits);
-}
-byte[] data = new byte[Math.toIntExact((long) rowCount * maxRowBytes + MAX_WORD_BYTES)];
-int[] offsets = new int[rowCount + 1];
-for (int rowIndex = 0, offset = 0; rowIndex < rowCount; rowIndex++) {
-for (long[] values : columns) { offset = writeWord(values[rowIndex], data, offset); }
-offsets[rowIndex + 1] = offset;
-}
-return new BytesColumn(rowCount, data, offsets, null);
-}
+    int maxRowBytes = 0;
+    for (long[] values : columns) {
+      long usedBits = 0;
+      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+        usedBits |= encodeZigzag(values[rowIndex]);
+      }
+      maxRowBytes += 1 + countBytes(usedBits);
+    }
+    byte[] data = new byte[Math.toIntExact((long) rowCount * maxRowBytes + MAX_WORD_BYTES)];
+    int[] offsets = new int[rowCount + 1];
+    for (int rowIndex = 0, offset = 0; rowIndex < rowCount; rowIndex++) {
+      for (long[] values : columns) {
+        offset = writeWord(values[rowIndex], data, offset);
+      }
+      offsets[rowIndex + 1] = offset;
+    }
+    return new BytesColumn(rowCount, data, offsets, null);
+  }
 
-/** Decodes the rows in each byte string of {@code encodedRows} that is not NULL. */
+  /** Decodes the rows in each byte string of {@code encodedRows} that is not NULL. */
   public static RowBatch decodeRows(List<DataType> types, BytesColumn encodedRows) {
     RowBatchBuilder rows = RowBatchBuilder.forTypes(types, encodedRows.getRowCount());
     for (int index = 0; index < encodedRows.getRowCount(); index++) {
@@ -140,37 +149,47 @@ return new BytesColumn(rowCount, data, offsets, null);
   }
 
   private static void writeWord(long value, ByteWriter output) {
-output.setSize(writeWord(value, output.reserve(MAX_WORD_BYTES), output.getSize()));
-}
+    output.setSize(writeWord(value, output.reserve(MAX_WORD_BYTES), output.getSize()));
+  }
 
-/** Returns the offset after the word. {@code data} has room for {@link #MAX_WORD_BYTES}. */
-static int writeWord(long value, byte[] data, int offset) {
-long zigzag = encodeZigzag(value);
-int byteCount = countBytes(zigzag);
-data[offset] = (byte) byteCount;
-LittleEndian.setLong(data, offset + 1, zigzag);
-return offset + 1 + byteCount;
-}
+  /** Returns the offset after the word. {@code data} has room for {@link #MAX_WORD_BYTES}. */
+  static int writeWord(long value, byte[] data, int offset) {
+    long zigzag = encodeZigzag(value);
+    int byteCount = countBytes(zigzag);
+    data[offset] = (byte) byteCount;
+    LittleEndian.setLong(data, offset + 1, zigzag);
+    return offset + 1 + byteCount;
+  }
 
-/** Returns whether {@code data[offset..end)} starts with what {@link #writeWord} writes for some value. */
-static boolean isWord(byte[] data, int offset, int end) {
-int byteCount = data[offset] & 0xFF;
-return byteCount <= Long.BYTES && offset + byteCount < end && (byteCount == 0 || data[offset + byteCount] != 0);
-}
+  /**
+   * Returns whether {@code data[offset..end)} starts with what {@link #writeWord} writes for some
+   * value.
+   */
+  static boolean isWord(byte[] data, int offset, int end) {
+    int byteCount = data[offset] & 0xFF;
+    return byteCount <= Long.BYTES
+        && offset + byteCount < end
+        && (byteCount == 0 || data[offset + byteCount] != 0);
+  }
 
-private static long encodeZigzag(long value) { return (value << 1) ^ (value >> (Long.SIZE - 1)); }
+  private static long encodeZigzag(long value) {
+    return (value << 1) ^ (value >> (Long.SIZE - 1));
+  }
 
-private static int countBytes(long zigzag) { return (Long.SIZE + Byte.SIZE - 1 - Long.numberOfLeadingZeros(zigzag)) >>> 3; }
+  private static int countBytes(long zigzag) {
+    return (Long.SIZE + Byte.SIZE - 1 - Long.numberOfLeadingZeros(zigzag)) >>> 3;
+  }
 
-static long readWord(byte[] data, int offset) {
-return decodeWord(data, offset + 1, data[offset]);
-}
+  static long readWord(byte[] data, int offset) {
+    return decodeWord(data, offset + 1, data[offset]);
+  }
 
-private static long decodeWord(byte[] data, int start, int byteCount) {
-long zigzag = LittleEndian.getPaddedLong(data, start, start + byteCount);
-return (zigzag >>> 1) ^ -(zigzag & 1);
-}
+  private static long decodeWord(byte[] data, int start, int byteCount) {
+    long zigzag = LittleEndian.getPaddedLong(data, start, start + byteCount);
+    return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
 
-private static long readWord(int byteCount, ByteReader input) {
-    return decodeWord(input.getArray(), input.skipBytes(byteCount), byteCount);}
+  private static long readWord(int byteCount, ByteReader input) {
+    return decodeWord(input.getArray(), input.skipBytes(byteCount), byteCount);
+  }
 }

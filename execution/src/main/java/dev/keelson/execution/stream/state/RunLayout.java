@@ -36,13 +36,14 @@ record RunLayout(
   static final int BUCKET_HEADER_BYTES = 2 * Integer.BYTES;
 
   /** Set in the length of a bucket that is a {@link PackedBucket}, and inverted in its checksum. */
-static final int PACKED_FLAG = Integer.MIN_VALUE;
+  static final int PACKED_FLAG = Integer.MIN_VALUE;
 
-private static final int MAGIC = 0x5453_534B;
+  private static final int MAGIC = 0x5453_534B;
   private static final int VERSION = 3;
 
-/** Version 2 differs only in having no packed buckets. */
-private static final int MIN_READABLE_VERSION = 2;
+  /** Version 2 differs only in having no packed buckets. */
+  private static final int MIN_READABLE_VERSION = 2;
+
   private static final int TARGET_BUCKET_BYTES = 2048;
   private static final int PREFIX_BITS_PER_GROUP = Integer.SIZE - KeyGroupRange.KEY_GROUP_BITS;
 
@@ -93,7 +94,8 @@ private static final int MIN_READABLE_VERSION = 2;
     if (version < MIN_READABLE_VERSION || version > VERSION) {
       throw new KeelsonException(
           ErrorCode.UNSUPPORTED,
-          "State file %s has format version %d; expected %d to %d".formatted(fileName, version, MIN_READABLE_VERSION, VERSION));
+          "State file %s has format version %d; expected %d to %d"
+              .formatted(fileName, version, MIN_READABLE_VERSION, VERSION));
     }
     return new RunLayout(
         new KeyGroupRange(header.getInt(), header.getInt()),

@@ -21,10 +21,13 @@ final class RunSet implements AutoCloseable {
   /** Runs are merged when together they have this many times the size of the largest. */
   private static final int MERGE_FACTOR = 6;
 
-  /** The factor for large runs of keys that grow and never expire. Their merge frees little space, and key ranges already keep most lookups out of them. */
-private static final int DISJOINT_MERGE_FACTOR = 16;
+  /**
+   * The factor for large runs of keys that grow and never expire. Their merge frees little space,
+   * and key ranges already keep most lookups out of them.
+   */
+  private static final int DISJOINT_MERGE_FACTOR = 16;
 
-/** Smaller runs count as having this size, which bounds the count of tiny files. */
+  /** Smaller runs count as having this size, which bounds the count of tiny files. */
   private static final long MIN_RUN_BYTES = 256 << 10;
 
   /** More runs than this are merged whatever their sizes. */
@@ -133,8 +136,10 @@ private static final int DISJOINT_MERGE_FACTOR = 16;
    *
    * @param isExpired selects the entries that merges may drop
    * @param isAbsent selects the entries that only serve to hide older entries of their keys
- * @param canExpire whether any entry can become expired or absent without a write
- */ CompletableFuture<List<StateFile>> takeSnapshot( Predicate<Entry> isExpired, Predicate<Entry> isAbsent, boolean canExpire) {
+   * @param canExpire whether any entry can become expired or absent without a write
+   */
+  CompletableFuture<List<StateFile>> takeSnapshot(
+      Predicate<Entry> isExpired, Predicate<Entry> isAbsent, boolean canExpire) {
     replacedRuns.forEach(run -> StateFiles.deleteLocalFile(run.getPath()));
     replacedRuns.clear();
     List.copyOf(merges).forEach(this::installIfFinished);
@@ -161,7 +166,8 @@ private static final int DISJOINT_MERGE_FACTOR = 16;
   }
 
   /** Merges some of the newest runs. A long merge of older runs does not hold this up. */
-  private void startMerge(Predicate<Entry> isExpired, Predicate<Entry> isAbsent, boolean canExpire) {
+  private void startMerge(
+      Predicate<Entry> isExpired, Predicate<Entry> isAbsent, boolean canExpire) {
     int endIndex = 0;
     while (endIndex < members.size() && isDurable(members.get(endIndex))) {
       endIndex++;
@@ -173,8 +179,12 @@ private static final int DISJOINT_MERGE_FACTOR = 16;
       long byteCount = Math.max(MIN_RUN_BYTES, members.get(index).written.join().getByteCount());
       totalBytes += byteCount;
       largestBytes = Math.max(largestBytes, byteCount);
-      boolean isDisjoint = !canExpire && largestBytes > MIN_RUN_BYTES && getKeyRanges(index).isDisjointFrom(getKeyRanges(endIndex - 1));
-if (totalBytes >= (isDisjoint ? DISJOINT_MERGE_FACTOR : MERGE_FACTOR) * largestBytes || endIndex - index == MAX_MERGE_WIDTH) {
+      boolean isDisjoint =
+          !canExpire
+              && largestBytes > MIN_RUN_BYTES
+              && getKeyRanges(index).isDisjointFrom(getKeyRanges(endIndex - 1));
+      if (totalBytes >= (isDisjoint ? DISJOINT_MERGE_FACTOR : MERGE_FACTOR) * largestBytes
+          || endIndex - index == MAX_MERGE_WIDTH) {
         startIndex = index;
       }
     }
@@ -189,9 +199,11 @@ if (totalBytes >= (isDisjoint ? DISJOINT_MERGE_FACTOR : MERGE_FACTOR) * largestB
     merges.add(new Merge(inputs, startWrite(layout, () -> mergeRuns(runs, isDropped))));
   }
 
-  private KeyRanges getKeyRanges(int memberIndex) { return members.get(memberIndex).written.join().getKeyRanges(); }
+  private KeyRanges getKeyRanges(int memberIndex) {
+    return members.get(memberIndex).written.join().getKeyRanges();
+  }
 
-static EntryCursor mergeRuns(List<SortedRun> newestFirst, Predicate<Entry> isDropped) {
+  static EntryCursor mergeRuns(List<SortedRun> newestFirst, Predicate<Entry> isDropped) {
     return new MergingCursor(newestFirst.stream().map(SortedRun::openCursor).toList(), isDropped);
   }
 

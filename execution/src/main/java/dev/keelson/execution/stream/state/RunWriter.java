@@ -22,7 +22,7 @@ final class RunWriter {
   private final Section filter;
   private final Section directory;
   private final Section buckets;
-private final PackedBucket packer = new PackedBucket();
+  private final PackedBucket packer = new PackedBucket();
 
   private int filterBlockIndex;
   private final long[] filterBlock = new long[RunLayout.FILTER_BLOCK_WORDS];
@@ -99,8 +99,9 @@ private final PackedBucket packer = new PackedBucket();
     if (bucketStart >= 0) {
       int entriesStart = bucketStart + RunLayout.BUCKET_HEADER_BYTES;
       int flags = packer.tryPackEntries(buckets.buffer, entriesStart) ? RunLayout.PACKED_FLAG : 0;
-byte[] data = buckets.buffer.getArray();
-int length = buckets.buffer.getSize() - entriesStart; LittleEndian.setInt(data, bucketStart, length | flags);
+      byte[] data = buckets.buffer.getArray();
+      int length = buckets.buffer.getSize() - entriesStart;
+      LittleEndian.setInt(data, bucketStart, length | flags);
       LittleEndian.setInt(
           data,
           bucketStart + Integer.BYTES,

@@ -42,7 +42,7 @@ final class SortedRun implements AutoCloseable {
   private final Entry entry = new Entry();
   private final ByteWriter bucketBuffer = new ByteWriter(0);
   private final PackedBucket packedBucket = new PackedBucket();
-private long[] filterWords = new long[0];
+  private long[] filterWords = new long[0];
 
   // The filter and the directory are mapped at the first lookup. They are page cache, not heap.
   private @Nullable Arena arena;
@@ -186,10 +186,11 @@ private long[] filterWords = new long[0];
     byte[] data = bucketBuffer.reserve(length);
     readFully(start, data, 0, length);
     verifyBucket(data, 0, length - RunLayout.BUCKET_HEADER_BYTES);
-if (getBucketFlags(data, 0) != 0) {
-packedBucket.loadBucket(data, RunLayout.BUCKET_HEADER_BYTES, length - RunLayout.BUCKET_HEADER_BYTES);
-return packedBucket.findKey(keys, keyIndex, entry);
-}
+    if (getBucketFlags(data, 0) != 0) {
+      packedBucket.loadBucket(
+          data, RunLayout.BUCKET_HEADER_BYTES, length - RunLayout.BUCKET_HEADER_BYTES);
+      return packedBucket.findKey(keys, keyIndex, entry);
+    }
     for (int offset = RunLayout.BUCKET_HEADER_BYTES; offset < length; offset = entry.end) {
       entry.moveTo(data, offset);
       if (entry.hasKey(keys, keyIndex)) {
@@ -244,11 +245,14 @@ return packedBucket.findKey(keys, keyIndex, entry);
     }
   }
 
-  private static int getBucketFlags(byte[] data, int offset) { return LittleEndian.getInt(data, offset) & RunLayout.PACKED_FLAG; }
+  private static int getBucketFlags(byte[] data, int offset) {
+    return LittleEndian.getInt(data, offset) & RunLayout.PACKED_FLAG;
+  }
 
-private void verifyBucket(byte[] data, int offset, int length) {
+  private void verifyBucket(byte[] data, int offset, int length) {
     int checksum = BatchCodec.computeChecksum(data, offset + RunLayout.BUCKET_HEADER_BYTES, length);
-    if (LittleEndian.getInt(data, offset + Integer.BYTES) != (checksum ^ getBucketFlags(data, offset))) {
+    if (LittleEndian.getInt(data, offset + Integer.BYTES)
+        != (checksum ^ getBucketFlags(data, offset))) {
       throw discardCorruptCopy("bucket");
     }
   }
@@ -317,9 +321,8 @@ private void verifyBucket(byte[] data, int offset, int length) {
     private int bufferLength;
     private int offset;
     private int bucketEnd;
-private boolean isBucketPacked;
-private final PackedBucket packedEntries = new PackedBucket();
-private int packedEntryIndex;
+    private boolean isBucketPacked;
+    private final PackedBucket packedEntries = new PackedBucket();
 
     Cursor(long position) {
       bufferPosition = position;
@@ -342,28 +345,30 @@ private int packedEntryIndex;
     }
 
     private boolean readEntry() {
-if (packedEntryIndex == packedEntries.getEntryCount()) {
-if (offset == bucketEnd && !readBucket()) { return false; }
-if (!isBucketPacked) {
-current.moveTo(buffer, offset);
-offset = current.end;
-return true;
-}
-packedEntries.loadBucket(buffer, offset, bucketEnd - offset);
-packedEntryIndex = 0;
-offset = bucketEnd;
-}
-packedEntries.decodeEntry(packedEntryIndex++, current);
-return true;
-}
+      if (!packedEntries.hasUnreadEntry()) {
+        if (offset == bucketEnd && !readBucket()) {
+          return false;
+        }
+        if (!isBucketPacked) {
+          current.moveTo(buffer, offset);
+          offset = current.end;
+          return true;
+        }
+        packedEntries.loadBucket(buffer, offset, bucketEnd - offset);
 
-private boolean readBucket() {
+        offset = bucketEnd;
+      }
+      packedEntries.readEntry(current);
+      return true;
+    }
+
+    private boolean readBucket() {
       if (bufferPosition + offset == byteCount) {
         return false;
       }
       fillBuffer(RunLayout.BUCKET_HEADER_BYTES);
       isBucketPacked = getBucketFlags(buffer, offset) != 0;
-int length = LittleEndian.getInt(buffer, offset) & ~RunLayout.PACKED_FLAG;
+      int length = LittleEndian.getInt(buffer, offset) & ~RunLayout.PACKED_FLAG;
       fillBuffer(RunLayout.BUCKET_HEADER_BYTES + Integer.toUnsignedLong(length));
       verifyBucket(buffer, offset, length);
       offset += RunLayout.BUCKET_HEADER_BYTES;

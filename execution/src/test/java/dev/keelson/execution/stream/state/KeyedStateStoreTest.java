@@ -1,13 +1,10 @@
 package dev.keelson.execution.stream.state;
 
-import dev.keelson.columnar.Column;
-import java.util.Arrays;
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.columnar.BytesColumn;
+import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
@@ -29,14 +26,17 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
@@ -130,42 +130,64 @@ final class KeyedStateStoreTest {
   }
 
   /** Buckets with a NULL or a string keep their entries, and the others are packed. */
-@ParameterizedTest
-@ValueSource(longs = {1, 2, 3, 4, 5, 6})
-void behavesLikeSetAcrossEvictionsMergesAndRestores(long seed) {
-Random random = new Random(seed);
-List<DataType> types = List.of(DataType.BIGINT, DataType.BIGINT, seed % 3 == 0 ? DataType.VARCHAR : DataType.BIGINT);
-long[] multipliers = {1, -1000, 1_000_000, 0x9E37_79B9_7F4A_7C15L, Long.MIN_VALUE, 1L << 42};
-Set<List<Object>> expectedKeys = new HashSet<>();
-List<StateFile> checkpoint = List.of();
-for (int executionIndex = 0; executionIndex < 3; executionIndex++) {
-try (KeyedStateStore store = openStore("local-" + executionIndex, ALL_KEY_GROUPS, checkpoint, Runnable::run)) {
-for (int checkpointIndex = 0; checkpointIndex < 15; checkpointIndex++) {
-List<List<Object>> rows = new ArrayList<>();
-for (long id : random.longs(random.nextInt(4000), 0, 100_000).toArray()) {
-Object last = seed % 3 == 0 ? "\0".repeat(id % 300 == 0 ? 1 : 0) : (Object) (id % 2);
-rows.add(Arrays.asList(id % 500 == 0 ? null : id / 4, id * multipliers[(int) seed - 1], last));
-}
-RowBatch keys = new RowBatch(rows.size(), IntStream.range(0, types.size()).mapToObj(column -> ColumnValues.createColumn(types.get(column), rows.stream().map(row -> row.get(column)).toList())).toArray(Column[]::new));
-int[] addedIndexes = new int[rows.size()];
-int addedCount = store.addAbsentKeys(StateKeys.encodeKeys(keys), addedIndexes);
-assertThat(Arrays.copyOf(addedIndexes, addedCount)).isEqualTo(IntStream.range(0, rows.size()).filter(index -> expectedKeys.add(rows.get(index))).toArray());
-checkpoint = store.takeSnapshot(KeyExpiry.NEVER, ValueExpiry.NEVER).join();
-}
-List<List<Object>> storedKeys = new ArrayList<>();
-store.scanKeys(encoded -> storedKeys.addAll(ColumnValues.getRows(types, RowCodec.decodeRows(types, encoded))));
-assertThat(storedKeys).hasSameSizeAs(expectedKeys);
-assertThat(new HashSet<>(storedKeys)).isEqualTo(expectedKeys);
-}
-}
-}
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void behavesLikeSetAcrossEvictionsMergesAndRestores(long seed) {
+    Random random = new Random(seed);
+    List<DataType> types =
+        List.of(
+            DataType.BIGINT, DataType.BIGINT, seed % 3 == 0 ? DataType.VARCHAR : DataType.BIGINT);
+    long[] multipliers = {1, -1000, 1_000_000, 0x9E37_79B9_7F4A_7C15L, Long.MIN_VALUE, 1L << 42};
+    Set<List<Object>> expectedKeys = new HashSet<>();
+    List<StateFile> checkpoint = List.of();
+    for (int executionIndex = 0; executionIndex < 3; executionIndex++) {
+      try (KeyedStateStore store =
+          openStore("local-" + executionIndex, ALL_KEY_GROUPS, checkpoint, Runnable::run)) {
+        for (int checkpointIndex = 0; checkpointIndex < 15; checkpointIndex++) {
+          List<List<Object>> rows = new ArrayList<>();
+          for (long id : random.longs(random.nextInt(4000), 0, 100_000).toArray()) {
+            Object last = seed % 3 == 0 ? "\0".repeat(id % 300 == 0 ? 1 : 0) : (Object) (id % 2);
+            rows.add(
+                Arrays.asList(
+                    id % 500 == 0 ? null : id / 4, id * multipliers[(int) seed - 1], last));
+          }
+          RowBatch keys =
+              new RowBatch(
+                  rows.size(),
+                  IntStream.range(0, types.size())
+                      .mapToObj(
+                          column ->
+                              ColumnValues.createColumn(
+                                  types.get(column),
+                                  rows.stream().map(row -> row.get(column)).toList()))
+                      .toArray(Column[]::new));
+          int[] addedIndexes = new int[rows.size()];
+          int addedCount = store.addAbsentKeys(StateKeys.encodeKeys(keys), addedIndexes);
+          assertThat(Arrays.copyOf(addedIndexes, addedCount))
+              .isEqualTo(
+                  IntStream.range(0, rows.size())
+                      .filter(index -> expectedKeys.add(rows.get(index)))
+                      .toArray());
+          checkpoint = store.takeSnapshot(KeyExpiry.NEVER, ValueExpiry.NEVER).join();
+        }
+        List<List<Object>> storedKeys = new ArrayList<>();
+        store.scanKeys(
+            encoded ->
+                storedKeys.addAll(
+                    ColumnValues.getRows(types, RowCodec.decodeRows(types, encoded))));
+        assertThat(storedKeys).hasSameSizeAs(expectedKeys);
+        assertThat(new HashSet<>(storedKeys)).isEqualTo(expectedKeys);
+      }
+    }
+  }
 
-@Test
-void storesSetOfIntegersInFewerBytesThanTheirHashes() {
-assertThat(writeFiles().getFirst().getByteCount()).isLessThan(500L * Long.BYTES);
-}
+  @Test
+  void storesSetOfIntegersInFewerBytesThanTheirHashes() {
+    assertThat(writeFiles().getFirst().getByteCount()).isLessThan(500L * Long.BYTES);
+  }
 
-@Test void snapshotExcludesLaterWritesAndUploadsOnlyNewEntries() {
+  @Test
+  void snapshotExcludesLaterWritesAndUploadsOnlyNewEntries() {
     inlineLimits = new InlineLimits(0, Duration.ofDays(1));
     Deque<Runnable> backgroundSteps = new ArrayDeque<>();
     try (KeyedStateStore store =
