@@ -14,11 +14,12 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The PARTIAL step of an aggregation. It emits its states whenever its table is full, or passes
+ * A partial step of an aggregation. It emits its states whenever its table is full, or passes
  * rows through as one state each, as its {@link PartialAggregationPolicy} decides.
  */
 public final class PartialAggregateOperator implements Operator {
   private final PartialAggregationPolicy policy = new PartialAggregationPolicy();
+  private final boolean mergesStates;
   private final int[] keyColumns;
   private final List<DataType> keyTypes;
   private final List<AggregateCall> calls;
@@ -33,6 +34,7 @@ public final class PartialAggregateOperator implements Operator {
       List<DataType> inputTypes,
       OperatorContext context,
       BatchConsumer output) {
+    this.mergesStates = node.getStep() == AggregateNode.Step.PARTIAL_MERGE;
     this.keyColumns = ColumnIndexes.toArray(node.getKeyColumnsList());
     this.keyTypes = ColumnIndexes.selectTypes(inputTypes, keyColumns);
     this.calls = node.getCallsList();
@@ -53,12 +55,16 @@ public final class PartialAggregateOperator implements Operator {
   public void addBatch(int inputIndex, RowBatch batch) {
     RowBatch keys = batch.selectColumns(keyColumns);
     if (policy.passesThrough(batch.getRowCount())) {
-      passThrough(keys, batch);
+      output.addBatch(mergesStates ? batch : createRowStates(keys, batch));
       return;
     }
-    int[] groupIndexes = table.selectGroups(keys);
-    for (int index = 0; index < arguments.size(); index++) {
-      table.addArguments(index, groupIndexes, arguments.get(index).selectArguments(batch));
+    if (mergesStates) {
+      table.addStates(batch);
+    } else {
+      int[] groupIndexes = table.selectGroups(keys);
+      for (int index = 0; index < arguments.size(); index++) {
+        table.addArguments(index, groupIndexes, arguments.get(index).selectArguments(batch));
+      }
     }
     tableRowCount += batch.getRowCount();
     long byteCount = table.getRetainedBytes();
@@ -68,12 +74,12 @@ public final class PartialAggregateOperator implements Operator {
     }
   }
 
-  private void passThrough(RowBatch keys, RowBatch batch) {
+  private RowBatch createRowStates(RowBatch keys, RowBatch batch) {
     List<Column> columns = new ArrayList<>(keys.getColumns());
     for (int index = 0; index < arguments.size(); index++) {
       columns.addAll(table.createRowStates(index, arguments.get(index).selectArguments(batch)));
     }
-    output.addBatch(StateColumns.createBatch(batch.getRowCount(), columns));
+    return StateColumns.createBatch(batch.getRowCount(), columns);
   }
 
   @Override

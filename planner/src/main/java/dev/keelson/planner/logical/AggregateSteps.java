@@ -1,5 +1,7 @@
 package dev.keelson.planner.logical;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import dev.keelson.execution.aggregation.AggregateFunctions;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
@@ -17,7 +19,7 @@ public final class AggregateSteps {
     LogicalNode aggregate = Nodes.createAggregate(input, keyColumns, calls);
     PlanNode.Builder operator = aggregate.getOperator().toBuilder();
     operator.getAggregateBuilder().setStep(step);
-    if (step == Step.PARTIAL || step == Step.INTERMEDIATE) {
+    if (step != Step.SINGLE && step != Step.FINAL) {
       operator
           .clearOutputTypes()
           .addAllOutputTypes(aggregate.getTypes().subList(0, keyColumns.size()));
@@ -28,6 +30,38 @@ public final class AggregateSteps {
     }
     aggregate.setOperator(operator);
     return aggregate;
+  }
+
+  /** Returns whether {@code node} is an aggregation that can be divided into steps. */
+  public static boolean isDecomposable(LogicalNode node) {
+    return node.getOperator().hasAggregate()
+        && node.getOperator().getAggregate().getCallsList().stream()
+            .allMatch(AggregateFunctions::isDecomposable);
+  }
+
+  /** Returns whether {@code node} is a step that works on any division of its input. */
+  public static boolean isPartial(LogicalNode node) {
+    Step step = node.getOperator().getAggregate().getStep();
+    return step == Step.PARTIAL || step == Step.PARTIAL_MERGE;
+  }
+
+  /** Returns the distinct argument and filter columns of decomposable {@code calls}. */
+  public static List<Integer> listOperandColumns(List<AggregateCall> calls) {
+    Set<Integer> columns = new LinkedHashSet<>();
+    for (AggregateCall call : calls) {
+      columns.addAll(call.getArgumentColumnsList());
+      call.getOrderList().forEach(key -> columns.add(key.getColumnIndex()));
+      if (call.hasFilterColumn()) {
+        columns.add(call.getFilterColumn());
+      }
+    }
+    return List.copyOf(columns);
+  }
+
+  /** Returns a step over {@code states}, which has {@code keyCount} keys and then the states. */
+  public static LogicalNode mergeStates(
+      Step step, LogicalNode states, int keyCount, List<AggregateCall> calls) {
+    return createStep(step, states, Nodes.listRange(0, keyCount), listMergeCalls(keyCount, calls));
   }
 
   /** Returns calls that read the state columns that a PARTIAL step emits for {@code calls}. */

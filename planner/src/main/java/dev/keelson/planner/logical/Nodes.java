@@ -103,6 +103,26 @@ public final class Nodes {
             project.getProjectionsList().stream().map(remap).toList()));
   }
 
+  public static AggregateCall remapCall(AggregateCall call, IntUnaryOperator mapping) {
+    AggregateCall.Builder result =
+        call.toBuilder()
+            .clearArgumentColumns()
+            .addAllArgumentColumns(call.getArgumentColumnsList().stream().map(mapping::applyAsInt).toList())
+            .clearOrder()
+            .addAllOrder(remapSortKeys(call.getOrderList(), mapping));
+    if (call.hasFilterColumn()) {
+      result.setFilterColumn(mapping.applyAsInt(call.getFilterColumn()));
+    }
+    return result.build();
+  }
+
+  public static List<SortKey> remapSortKeys(List<SortKey> keys, IntUnaryOperator mapping) {
+    return keys.stream()
+        .map(
+            key -> key.toBuilder().setColumnIndex(mapping.applyAsInt(key.getColumnIndex())).build())
+        .toList();
+  }
+
   /** Returns an ascending key with NULLs last. */
   public static SortKey createSortKey(int columnIndex) {
     return SortKey.newBuilder().setColumnIndex(columnIndex).build();

@@ -1,5 +1,8 @@
 package dev.keelson.planner.logical;
 
+import dev.keelson.columnar.DataType;
+import java.util.LongSummaryStatistics;
+import dev.keelson.columnar.TypeKind;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.spi.function.BuiltInScalar;
@@ -56,6 +59,39 @@ public final class Predicates {
         || (function == BuiltInScalar.CAST
             && canCastFail(arguments.getFirst().getType(), expression.getType()))
         || (!isTolerant(expression) && arguments.stream().anyMatch(Predicates::needsGuard));
+  }
+
+  /**
+   * Returns whether {@code expression} has a value for every row. Unlike {@link #isInfallible} it
+   * includes decimal arithmetic whose result type has room for every result.
+   */
+  public static boolean isTotalFunction(Expression expression) {
+    List<Expression> arguments = Expressions.getArguments(expression);
+    return !expression.hasCall()
+        || ((BuiltInScalar.isInfallibleCall(expression) || isTotalCall(expression))
+            && arguments.stream().allMatch(Predicates::isTotalFunction));
+  }
+
+  private static boolean isTotalCall(Expression call) {
+    List<Expression> arguments = Expressions.getArguments(call);
+    long resultDigits =
+        Expressions.getTypeKind(call.getType()) == TypeKind.DECIMAL
+            ? countIntegerDigits(call.getType())
+            : -1;
+    LongSummaryStatistics digits =
+        arguments.stream().mapToLong(term -> countIntegerDigits(term.getType())).summaryStatistics();
+    return switch (BuiltInScalar.getFunction(call.getCall())) {
+      case CASE, COALESCE -> true;
+      case SUBSTR, SUBSTRING ->
+          arguments.stream().skip(1).allMatch(term -> term.getLiteral().getLongValue() > 0);
+      case CAST, ADD, SUBTRACT -> digits.getMax() < resultDigits;
+      case MULTIPLY -> digits.getSum() <= resultDigits && call.getType().getPrecision() < DataType.MAX_DECIMAL_PRECISION;
+      case DIVIDE ->
+          arguments.getLast().getType().equals(Expressions.INTEGER)
+              && arguments.getLast().getLiteral().getLongValue() > 1
+              && countIntegerDigits(arguments.getFirst().getType()) <= resultDigits;
+      default -> false;
+    };
   }
 
   private static boolean canCastFail(TypeDescriptor source, TypeDescriptor target) {

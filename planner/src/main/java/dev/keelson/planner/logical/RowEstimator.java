@@ -76,6 +76,11 @@ public final class RowEstimator {
     if (condition.getCall().hasSelectivity()) {
       return condition.getCall().getSelectivity();
     }
+    if (Expressions.isCall(condition, BuiltInScalar.EQUAL)
+        && arguments.getFirst().equals(arguments.getLast())) {
+      // Such as a filter on the constant that tags a branch of a union.
+      return 1;
+    }
     if (Predicates.isTolerant(condition)) {
       return estimateSelectivity(arguments.getFirst());
     }

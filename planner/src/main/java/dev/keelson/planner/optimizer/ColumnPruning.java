@@ -1,5 +1,6 @@
 package dev.keelson.planner.optimizer;
 
+import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
@@ -146,7 +147,7 @@ final class ColumnPruning {
           result
               .getSortBuilder()
               .clearKeys()
-              .addAllKeys(mapKeys(operator.getSort().getKeysList(), mapping));
+              .addAllKeys(Nodes.remapSortKeys(operator.getSort().getKeysList(), mapping));
       case WINDOW -> rewriteWindow(node, outputs, mapping, result);
       case TOP_RANK -> {
         TopRankNode topRank = operator.getTopRank();
@@ -155,7 +156,7 @@ final class ColumnPruning {
             .clearPartitionColumns()
             .addAllPartitionColumns(mapColumns(topRank.getPartitionColumnsList(), mapping))
             .clearOrder()
-            .addAllOrder(mapKeys(topRank.getOrderList(), mapping));
+            .addAllOrder(Nodes.remapSortKeys(topRank.getOrderList(), mapping));
       }
       default -> {}
     }
@@ -180,7 +181,7 @@ final class ColumnPruning {
             .addAllKeyColumns(mapColumns(aggregate.getKeyColumnsList(), mapping));
     for (int index = 0; index < aggregate.getCallsCount(); index++) {
       if (outputs.get(aggregate.getKeyColumnsCount() + index)) {
-        result.addCalls(mapCall(aggregate.getCalls(index), mapping));
+        result.addCalls(Nodes.remapCall(aggregate.getCalls(index), mapping));
       }
     }
     return result.build();
@@ -223,31 +224,11 @@ final class ColumnPruning {
     WindowNode.Builder pruned =
         WindowNode.newBuilder()
             .addAllPartitionColumns(mapColumns(window.getPartitionColumnsList(), mapping))
-            .addAllOrder(mapKeys(window.getOrderList(), mapping));
+            .addAllOrder(Nodes.remapSortKeys(window.getOrderList(), mapping));
     for (WindowCall call : calls) {
-      pruned.addCalls(call.toBuilder().setFunction(mapCall(call.getFunction(), mapping)));
+      pruned.addCalls(call.toBuilder().setFunction(Nodes.remapCall(call.getFunction(), mapping)));
     }
     result.setWindow(pruned);
-  }
-
-  private static AggregateCall mapCall(AggregateCall call, IntUnaryOperator mapping) {
-    AggregateCall.Builder result =
-        call.toBuilder()
-            .clearArgumentColumns()
-            .addAllArgumentColumns(mapColumns(call.getArgumentColumnsList(), mapping))
-            .clearOrder()
-            .addAllOrder(mapKeys(call.getOrderList(), mapping));
-    if (call.hasFilterColumn()) {
-      result.setFilterColumn(mapping.applyAsInt(call.getFilterColumn()));
-    }
-    return result.build();
-  }
-
-  private static List<SortKey> mapKeys(List<SortKey> keys, IntUnaryOperator mapping) {
-    return keys.stream()
-        .map(
-            key -> key.toBuilder().setColumnIndex(mapping.applyAsInt(key.getColumnIndex())).build())
-        .toList();
   }
 
   private static List<Integer> mapColumns(List<Integer> columns, IntUnaryOperator mapping) {

@@ -1,5 +1,7 @@
 package dev.keelson.planner.optimizer;
 
+import java.util.Collections;
+import java.util.Comparator;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
@@ -22,6 +24,9 @@ import java.util.Set;
  * set of inputs is a {@code BitSet} of their indexes.
  */
 final class JoinGraph {
+  /** The cost of gathering a string, relative to that of a probe. */
+  private static final double STRING_COST = 0.25;
+
   private final JoinCardinality cardinality;
   private final List<LogicalNode> inputs = new ArrayList<>();
   private final List<Integer> inputOfColumn = new ArrayList<>();
@@ -140,6 +145,18 @@ final class JoinGraph {
       logRows += containsAll(inputIndexes, entry.getKey()) ? Math.log(entry.getValue()) : 0;
     }
     return Math.max(1, Math.exp(logRows));
+  }
+
+  /** Returns the rows of a join, weighted by the strings that its smaller inputs add to them. */
+  double estimateCost(BitSet inputIndexes) {
+    long stringCount =
+        inputIndexes.stream()
+            .mapToObj(inputs::get)
+            .sorted(Comparator.comparingDouble(cardinality::estimateRows).reversed())
+            .skip(1)
+            .mapToLong(input -> Collections.frequency(input.getTypes(), Expressions.VARCHAR))
+            .sum();
+    return estimateRows(inputIndexes) * (1 + STRING_COST * (double) stringCount);
   }
 
   /** Together, equalities have at most as many distinct values as the smallest input has rows. */

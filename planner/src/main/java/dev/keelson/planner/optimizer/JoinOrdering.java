@@ -57,9 +57,9 @@ final class JoinOrdering {
       trees.add(joinTrees(graph, pair.getFirst(), pair.getLast(), conjuncts, root.getName()));
     }
     Tree tree = trees.getFirst();
-    double resultRows = graph.estimateRows(tree.inputs());
-    double writtenCost = graph.getWrittenJoins().stream().mapToDouble(graph::estimateRows).sum();
-    if (tree.cost() - resultRows < MAX_COST_RATIO * (writtenCost - resultRows)) {
+    double resultCost = graph.estimateCost(tree.inputs());
+    double writtenCost = graph.getWrittenJoins().stream().mapToDouble(graph::estimateCost).sum();
+    if (tree.cost() - resultCost < MAX_COST_RATIO * (writtenCost - resultCost)) {
       root.replaceWith(
           tree.node().addProject(List.of(), mapColumns(graph.getOutputs(), tree.columns())));
     }
@@ -77,7 +77,7 @@ final class JoinOrdering {
           continue;
         }
         double rows =
-            graph.estimateRows(combineInputs(left, right))
+            graph.estimateCost(combineInputs(left, right))
                 + Math.min(graph.estimateRows(left.inputs()), graph.estimateRows(right.inputs()));
         if (bestPair.isEmpty() || isConnected != isBestConnected || rows < bestRows) {
           bestPair = List.of(left, right);
@@ -115,7 +115,7 @@ final class JoinOrdering {
         Joins.createJoin(
             JoinNode.Type.INNER, left.node(), right.node(), mapColumns(condition, columns));
     JoinKeys.extractKeys(join.setName(name));
-    return new Tree(join, inputs, columns, left.cost() + right.cost() + graph.estimateRows(inputs));
+    return new Tree(join, inputs, columns, left.cost() + right.cost() + graph.estimateCost(inputs));
   }
 
   private static List<Expression> mapColumns(List<Expression> expressions, List<Integer> columns) {

@@ -39,6 +39,7 @@ public final class Optimizer {
     if (statistics.isPresent()) {
       plan.listNodes().forEach(node -> RangeSelectivity.annotateFilter(node, statistics.get()));
       plan.listNodes().forEach(SelectionAggregates::rewriteAggregate);
+      plan.listNodes().forEach(DistinctRemoval::removeIfRedundant);
       SemiJoinPushdown.pushSemiJoins(plan, new JoinCardinality(statistics.get()));
       JoinOrdering.orderJoins(plan, new JoinCardinality(statistics.get()));
       LeftJoinBypass.bypassJoins(plan);
@@ -49,6 +50,8 @@ public final class Optimizer {
       ColumnMasking.maskColumns(plan);
       ProjectMerging.mergeProjects(plan);
       NodeSharing.mergeEqualNodes(plan, statistics.get());
+      GroupingSetsAggregation.addPartialSteps(plan);
+      PartialAggregatePushdown.pushAggregates(plan, new JoinCardinality(statistics.get()));
       EarlyLimit.addHeads(plan);
       KeyCardinality keys =
           new KeyCardinality(statistics.get(), new JoinCardinality(statistics.get()));

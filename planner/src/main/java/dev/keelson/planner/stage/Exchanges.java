@@ -49,9 +49,7 @@ final class Exchanges {
   static void distributeInput(LogicalNode node, List<Integer> keyColumns) {
     PlanNode operator = node.getOperator();
     LogicalNode input = node.getInput(0);
-    if (operator.hasAggregate()
-        && operator.getAggregate().getCallsList().stream()
-            .allMatch(AggregateFunctions::isDecomposable)) {
+    if (AggregateSteps.isDecomposable(node)) {
       splitAggregate(node);
       return;
     }
@@ -76,7 +74,7 @@ final class Exchanges {
     List<Integer> keyColumns = Nodes.listRange(0, aggregate.getKeyColumnsCount());
     LogicalNode partial =
         AggregateSteps.createStep(
-            AggregateNode.Step.PARTIAL,
+            aggregate.getStep() == AggregateNode.Step.FINAL ? AggregateNode.Step.PARTIAL_MERGE : AggregateNode.Step.PARTIAL,
             node.getInput(0),
             aggregate.getKeyColumnsList(),
             aggregate.getCallsList());

@@ -1,5 +1,6 @@
 package dev.keelson.planner.stage;
 
+import dev.keelson.planner.logical.AggregateSteps;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
@@ -134,7 +135,7 @@ final class NodePlacer {
       case SINK -> new SinkPlacer(this, plan, sizing, consumers).placeSink(node);
       case RANGE_INDEX -> placeRangeIndex(node);
       case AGGREGATE, WINDOW, TOP_RANK, SORT ->
-          operator.getAggregate().getStep() == AggregateNode.Step.PARTIAL
+          AggregateSteps.isPartial(node)
               ? placeWithInput(node)
               : placeGrouped(node, getGroupingColumns(operator));
       default -> placeWithInput(node);
