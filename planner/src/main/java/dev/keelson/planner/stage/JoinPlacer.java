@@ -69,6 +69,17 @@ final class JoinPlacer {
     if (placer.mergeIntoSingleTask(node.getInputs())) {
       return Optional.of(placeLocalJoin());
     }
+    for (int inputIndex : List.of(getSmallerInput(), 1 - getSmallerInput())) {
+      if (canBroadcast(inputIndex) && sizing.isTinyBuild(estimateRows(inputIndex)) && mayBroadcastPay(inputIndex)) {
+        // Either is faster than the stage that would measure an input.
+        if (isMeasured(inputIndex)) {
+          return Optional.of(broadcastInput(inputIndex));
+        }
+        if (placer.getReplicatedBuilds().shouldReplicate(node, inputIndex)) {
+          return Optional.of(replicateInput(inputIndex));
+        }
+      }
+    }
     if (candidate.isPresent()) {
       placer.requestStorage(node.getInput(candidate.getAsInt()));
     } else {
@@ -312,6 +323,17 @@ final class JoinPlacer {
     LogicalNode join = orientJoin(inputIndex);
     node.replaceWith(
         createBroadcastJoin(join.getOperator().getJoin(), join.getInput(0), join.getInput(1)));
+    return placeWithInput(0);
+  }
+
+  private Placement replicateInput(int inputIndex) {
+    LogicalNode join = orientJoin(inputIndex);
+    node.replaceWith(
+        Joins.createJoin(
+            join.getOperator().getJoin().toBuilder().setIsBuildShared(true),
+            join.getInput(0),
+            placer.getReplicatedBuilds().copyNodes(join.getInput(1))));
+    placer.skipReplicatedBuilds(List.of(node));
     return placeWithInput(0);
   }
 

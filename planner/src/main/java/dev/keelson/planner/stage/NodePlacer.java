@@ -31,6 +31,7 @@ final class NodePlacer {
   private final Sizing sizing;
   private final RowEstimator estimator;
   private final LogicalPlan.Consumers consumers;
+  private final ReplicatedBuilds replicatedBuilds;
   private final Map<LogicalNode, Optional<Placement>> placements = new HashMap<>();
   private final Set<LogicalNode> exchangesWithAssumedSize = new HashSet<>();
   private final Set<LogicalNode> nodesToStore = new HashSet<>();
@@ -40,6 +41,17 @@ final class NodePlacer {
     this.sizing = sizing;
     this.consumers = plan.getPlan().findConsumers();
     this.estimator = plan.createEstimator();
+    this.replicatedBuilds = new ReplicatedBuilds(plan, consumers);
+    skipReplicatedBuilds(plan.getPlan().listNodes());
+  }
+
+  ReplicatedBuilds getReplicatedBuilds() {
+    return replicatedBuilds;
+  }
+
+  /** The replicated builds of {@code joins} run wherever these do, so they get no placement. */
+  void skipReplicatedBuilds(List<LogicalNode> joins) {
+    ReplicatedBuilds.listReplicatedNodes(joins).forEach(node -> placements.put(node, Optional.empty()));
   }
 
   double estimateRows(LogicalNode node) {
@@ -181,6 +193,7 @@ final class NodePlacer {
 
   /** Places an operator that needs all rows with equal {@code keyColumns} in one task. */
   private Optional<Placement> placeGrouped(LogicalNode node, List<Integer> keyColumns) {
+    skipRangesOfSmallSort(node);
     Optional<Placement> input = placeNode(node.getInput(0));
     WindowSplitter windowSplitter = new WindowSplitter(this, plan, sizing);
     if (input.isPresent()
@@ -218,6 +231,19 @@ final class NodePlacer {
     placeLocalSteps(node.getInput(0).getInput(0), originalInput);
     windowSplitter.addSample(node, originalInput);
     return Optional.empty();
+  }
+
+  /** Sampling has also stored and measured the input of a sort, which may fit one task after all. */
+  private void skipRangesOfSmallSort(LogicalNode node) {
+    LogicalNode exchange = node.getInput(0);
+    if (node.getOperator().hasSort()
+        && exchange.getOperator().hasExchangeWrite()
+        && exchange.getInput(0).getOperator().hasRangeIndex()) {
+      LogicalNode rows = exchange.getInput(0).getInput(0);
+      if (plan.isMeasured(rows) && mergeIntoSingleTask(List.of(rows))) {
+        node.setInput(0, rows);
+      }
+    }
   }
 
   /** Places the operators between {@code input} and a new exchange, which need no grouping. */

@@ -166,6 +166,10 @@ public final class RemainingPlan {
     return splits.getOrDefault(scan, List.of());
   }
 
+  void setSplits(LogicalNode scan, List<PinnedSplit> scanSplits) {
+    splits.put(scan, scanSplits);
+  }
+
   ExchangeLayout getLayout(LogicalNode read) {
     return Objects.requireNonNull(layouts.get(read));
   }

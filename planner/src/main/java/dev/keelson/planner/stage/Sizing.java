@@ -99,6 +99,8 @@ final class Sizing {
   /** The cost of a chain's round that is shuffled, relative to one within a task. */
   private static final double SHUFFLED_ROUND_COST = 3;
 
+  private static final double MAX_TINY_BUILD_ROWS = 1 << 17;
+
   private final ClusterShape cluster;
   private final StageOptions options;
 
@@ -270,6 +272,13 @@ final class Sizing {
   int choosePageTaskCount(double rowCount, double rowBytes) {
     double taskRows = getTaskRows(rowCount, Math.min(CACHED_TASK_ROWS, getMemoryRows(rowBytes)));
     return Math.clamp(Math.round(rowCount / taskRows), 2, MAX_PAGE_TASK_COUNT);
+  }
+
+  /** Returns whether all workers build this table in less time than a stage takes. */
+  boolean isTinyBuild(double rowCount) {
+    return !hasFixedPartitionCount()
+        && cluster.workerCount() < LARGE_CLUSTER_WORKER_COUNT
+        && rowCount <= MAX_TINY_BUILD_ROWS;
   }
 
   boolean isLikelyBroadcast(double buildRowCount, LogicalNode build, double probeRowCount) {

@@ -166,6 +166,7 @@ final class StageBuilder {
     Map<LogicalNode, Integer> nodeIndexes = new HashMap<>();
     nodes.forEach(node -> nodeIndexes.put(node, nodeIndexes.size()));
     TaskLayout tasks = new TaskLayout(plan, sizing, group, nodeIndexes);
+    ReplicatedBuilds.listReplicatedNodes(nodes).forEach(tasks::addSplitsToEachTask);
     RowEstimator estimator = plan.createEstimator();
     Fragment.Builder fragment = fragmentPlan.encodeFragment().toBuilder();
     Stage.Builder stage =

@@ -75,6 +75,14 @@ final class TaskLayout {
     Collections.copy(tasks, interleavedTasks);
   }
 
+  void addSplitsToEachTask(LogicalNode node) {
+    if (node.getOperator().hasScan()) {
+      Task.Builder splits = Task.newBuilder();
+      addUnits(splits, node, 0, plan.getSplits(node).size());
+      tasks.replaceAll(task -> task.toBuilder().addAllSplits(splits.getSplitsList()).build());
+    }
+  }
+
   List<Task> getTasks() {
     return tasks;
   }
