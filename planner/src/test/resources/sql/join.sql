@@ -52,3 +52,14 @@ SELECT id FROM orders a WHERE NOT EXISTS (SELECT * FROM orders b WHERE b.status 
 SELECT COUNT(*) FROM orders a FULL JOIN orders b ON a.quantity <> 0 AND b.quantity <> 0 AND a.id % a.quantity < b.id % b.quantity;
 WITH e AS (SELECT e.* FROM extremes e, regions) SELECT a.id, b.id FROM e a JOIN e b ON a.exact <= b.exact AND a.approximate >= b.approximate;
 WITH e AS (SELECT e.* FROM extremes e, regions) SELECT a.id, b.id FROM e a JOIN e b ON a.large <= b.large AND a.exact >= b.exact;
+-- A selective inner join moves below a left join unless it reads the padded columns.
+SELECT o.id, r.name, c.name FROM orders o LEFT JOIN regions r ON o.quantity = r.id AND o.price > r.id
+JOIN customers c ON o.customer_id = c.id AND o.price < c.credit WHERE c.region_id = 1;
+SELECT o.id, r.name, n.name, s.name FROM orders o LEFT JOIN regions r ON o.quantity + 1 = r.id LEFT JOIN no_rows n ON r.id = n.id
+JOIN regions s ON o.quantity = s.id JOIN customers c ON o.customer_id = c.id WHERE c.region_id = 2;
+SELECT o.id, r.name FROM orders o LEFT JOIN regions r ON o.customer_id = r.id
+JOIN customers c ON r.id IS NOT DISTINCT FROM c.region_id WHERE c.id IN (1, 6);
+-- String expressions move into the smaller input unless they can fail.
+SELECT o.id, SUBSTR(r.name, 2, 3), CASE WHEN r.name = 'south' THEN o.price END, r.name IS NULL, r.name < o.status, o.status = ''
+FROM orders o JOIN regions r ON o.quantity = r.id;
+SELECT o.id, COALESCE(r.name, 'none'), SUBSTRING(r.name FROM 1 FOR 3 - r.id) FROM regions r JOIN orders o ON o.quantity = r.id;

@@ -40,12 +40,15 @@ public final class Optimizer {
       plan.listNodes().forEach(node -> RangeSelectivity.annotateFilter(node, statistics.get()));
       plan.listNodes().forEach(SelectionAggregates::rewriteAggregate);
       plan.listNodes().forEach(DistinctRemoval::removeIfRedundant);
+      LeftJoinPullUp.pullUpJoins(plan, new JoinCardinality(statistics.get()));
       SemiJoinPushdown.pushSemiJoins(plan, new JoinCardinality(statistics.get()));
       JoinOrdering.orderJoins(plan, new JoinCardinality(statistics.get()));
       LeftJoinBypass.bypassJoins(plan);
       WindowPushdown.pushWindows(plan, new JoinCardinality(statistics.get()));
       plan.listNodes().forEach(WindowDistances::annotateWindow);
       plan.listNodes().forEach(NestedLoopOperands::precomputeOperands);
+      ProjectMerging.mergeProjects(plan);
+      ExpressionPushdown.pushExpressions(plan, new JoinCardinality(statistics.get()));
       narrowPlan(plan);
       ColumnMasking.maskColumns(plan);
       ProjectMerging.mergeProjects(plan);

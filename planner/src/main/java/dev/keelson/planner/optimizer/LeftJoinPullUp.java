@@ -1,0 +1,98 @@
+package dev.keelson.planner.optimizer;
+
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.planner.logical.Expressions;
+import java.util.function.IntUnaryOperator;
+import dev.keelson.protocol.plan.JoinNode;
+import dev.keelson.planner.logical.Joins;
+import java.util.List;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.logical.LogicalPlan.Edge;
+
+/**
+ * Rewrites {@code (a LEFT JOIN b) JOIN c} to {@code (a JOIN c) LEFT JOIN b}, if the inner join does
+ * not read {@code b}, and it or a following one drops many rows.
+ */
+final class LeftJoinPullUp {
+  private static final double MAX_RETAINED_FRACTION = 0.5;
+
+  private final LogicalPlan.Consumers consumers;
+  private final JoinCardinality cardinality;
+
+  private LeftJoinPullUp(LogicalPlan.Consumers consumers, JoinCardinality cardinality) {
+    this.consumers = consumers;
+    this.cardinality = cardinality;
+  }
+
+  static void pullUpJoins(LogicalPlan plan, JoinCardinality cardinality) {
+    LeftJoinPullUp pullUp = new LeftJoinPullUp(plan.findConsumers(), cardinality);
+    plan.listNodes().stream().filter(JoinGraph::isReorderable).forEach(pullUp::pullUpJoin);
+  }
+
+  private void pullUpJoin(LogicalNode node) {
+    LogicalNode input = node.getInput(0);
+    LogicalNode leftJoin = Nodes.isColumnSelection(input) ? input.getInput(0) : input;
+    JoinNode join = leftJoin.getOperator().getJoin();
+    if (join.getType() != JoinNode.Type.LEFT
+        || consumers.isShared(input)
+        || consumers.isShared(leftJoin)
+        || !Nodes.isDeterministic(leftJoin.getOperator())
+        || !startsSelectiveLookups(node)) {
+      return;
+    }
+    LogicalNode preserved = leftJoin.getInput(0);
+    LogicalNode lookup = node.getInput(1);
+    int preservedCount = preserved.getColumnCount();
+    // Both mappings give indexes among the columns of a, c and b, in this order.
+    IntUnaryOperator leftMapping =
+        column -> column < preservedCount ? column : column + lookup.getColumnCount();
+    List<Expression> selection =
+        input.equals(leftJoin) ? input.getColumns() : input.getOperator().getProject().getProjectionsList();
+    IntUnaryOperator innerMapping =
+        column ->
+            column < selection.size()
+                ? leftMapping.applyAsInt(join.getOutputColumns(selection.get(column).getColumnIndex()))
+                : column - selection.size() + preservedCount;
+    List<Expression> conjuncts = remapConjuncts(node, innerMapping);
+    if (Expressions.findColumns(conjuncts).length() > preservedCount + lookup.getColumnCount()) {
+      return;
+    }
+    LogicalNode inner = Joins.createJoin(JoinNode.Type.INNER, preserved, lookup, conjuncts);
+    JoinKeys.extractKeys(inner.setName(node.getName()));
+    LogicalNode outer =
+        Joins.createJoin(JoinNode.Type.LEFT, inner, leftJoin.getInput(1), remapConjuncts(leftJoin, leftMapping));
+    JoinKeys.extractKeys(outer.setName(leftJoin.getName()));
+    node.replaceWith(
+        outer.addProject(
+            List.of(),
+            node.getOperator().getJoin().getOutputColumnsList().stream()
+                .map(column -> outer.getColumn(innerMapping.applyAsInt(column)))
+                .toList()));
+  }
+
+  /** A join with a smaller input is assumed to find at most one match per row. */
+  private boolean startsSelectiveLookups(LogicalNode node) {
+    if (JoinGraph.isReorderable(node)) {
+      double lookupRows = cardinality.estimateUnfilteredRows(node.getInput(1));
+      if (node.getOperator().getJoin().getProbeKeyColumnsCount() == 0
+          || lookupRows > cardinality.estimateUnfilteredRows(node.getInput(0))) {
+        return false;
+      }
+      if (cardinality.estimateRows(node.getInput(1)) <= MAX_RETAINED_FRACTION * lookupRows) {
+        return true;
+      }
+    } else if (!Nodes.isColumnSelection(node)) {
+      return false;
+    }
+    List<Edge> edges = consumers.getEdges(node);
+    return edges.size() == 1
+        && edges.getFirst().inputIndex() == 0
+        && startsSelectiveLookups(edges.getFirst().consumer());
+  }
+
+  private static List<Expression> remapConjuncts(LogicalNode join, IntUnaryOperator mapping) {
+    return Joins.listConjuncts(join).stream().map(conjunct -> Expressions.remapColumns(conjunct, mapping)).toList();
+  }
+}
