@@ -23,6 +23,11 @@ public interface FileFormat {
   /** Returns the independently readable parts of {@code file} that may match {@code filter}. */
   List<FileRange> listRanges(ObjectMetadata file, List<Field> columns, RangeFilter filter);
 
+  /** Returns false only if no row of the bytes {@code [start, end)} can match {@code filter}. */
+  default boolean canMatch(ObjectMetadata file, long start, long end, RangeFilter filter) {
+    return true;
+  }
+
   /**
    * Returns what the statistics of {@code file} tell about {@code column}, for each of its parts.
    */

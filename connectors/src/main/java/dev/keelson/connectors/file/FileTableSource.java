@@ -39,11 +39,9 @@ import dev.keelson.spi.read.SplitReader;
 import dev.keelson.storage.ObjectMetadata;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
@@ -165,18 +163,12 @@ public final class FileTableSource implements TableSource.Bounded {
   @Override
   public Predicate<ByteString> createSplitFilter(List<Expression> conditions) {
     RangeFilter filter = new ConditionFilter(getColumns(), conditions);
-    Map<String, List<FileRange>> rangesByUri = new HashMap<>();
     return descriptor -> {
       FileSplit split = Messages.parseMessage(FileSplit.parser(), descriptor);
       DataFile file = DataFile.ofSplit(split);
       return PartitionPaths.canMatch(file.partitionValues(), filter)
-          && (!format.needsMetadataToSplit()
-              || rangesByUri
-                  .computeIfAbsent(split.getUri(), _ -> listRanges(file, new int[0], filter))
-                  .stream()
-                  .anyMatch(
-                      range ->
-                          range.start() >= split.getStart() && range.start() < split.getEnd()));
+          && format.canMatch(
+              file.object(), split.getStart(), split.getEnd(), adaptFilter(filter, file));
     };
   }
 
@@ -235,15 +227,18 @@ public final class FileTableSource implements TableSource.Bounded {
   }
 
   private List<FileRange> listRanges(DataFile file, int[] columns, RangeFilter filter) {
+    return format.listRanges(
+        file.object(), selectStoredColumns(columns, file), adaptFilter(filter, file));
+  }
+
+  private static RangeFilter adaptFilter(RangeFilter filter, DataFile file) {
     // A partition value overrides a stored column of the same name, and so its statistics.
-    RangeFilter fileFilter =
-        ranges ->
-            filter.canMatch(
-                column ->
-                    PartitionPaths.findConstant(file.partitionValues(), column)
-                        .map(ValueRange::ofConstant)
-                        .orElseGet(() -> ranges.apply(file.columnMapping().renameColumn(column))));
-    return format.listRanges(file.object(), selectStoredColumns(columns, file), fileFilter);
+    return ranges ->
+        filter.canMatch(
+            column ->
+                PartitionPaths.findConstant(file.partitionValues(), column)
+                    .map(ValueRange::ofConstant)
+                    .orElseGet(() -> ranges.apply(file.columnMapping().renameColumn(column))));
   }
 
   private List<Field> selectStoredColumns(int[] columns, DataFile file) {

@@ -41,7 +41,8 @@ public final class AggregateOperator implements Operator {
       List<DataType> inputTypes,
       OperatorContext context,
       BatchConsumer output) {
-    if (node.getStep() == AggregateNode.Step.PARTIAL || node.getStep() == AggregateNode.Step.PARTIAL_MERGE) {
+    if (node.getStep() == AggregateNode.Step.PARTIAL
+        || node.getStep() == AggregateNode.Step.PARTIAL_MERGE) {
       return new PartialAggregateOperator(node, inputTypes, context, output);
     }
     return node.getKeyColumnsCount() == 0

@@ -14,8 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A partial step of an aggregation. It emits its states whenever its table is full, or passes
- * rows through as one state each, as its {@link PartialAggregationPolicy} decides.
+ * A partial step of an aggregation. It emits its states whenever its table is full, or passes rows
+ * through as one state each, as its {@link PartialAggregationPolicy} decides.
  */
 public final class PartialAggregateOperator implements Operator {
   private final PartialAggregationPolicy policy = new PartialAggregationPolicy();

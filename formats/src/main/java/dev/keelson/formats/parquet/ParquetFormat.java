@@ -120,6 +120,14 @@ public final class ParquetFormat implements FileFormat {
   }
 
   @Override
+  public boolean canMatch(ObjectMetadata file, long start, long end, RangeFilter filter) {
+    ParquetFooter footer = ParquetFooter.readFooter(store, file);
+    return footer.findRowGroups(start, end).stream()
+        .anyMatch(
+            index -> filter.canMatch(column -> RowGroupStatistics.getRange(footer, index, column)));
+  }
+
+  @Override
   public SplitReader openReader(List<FileRead> reads, MemoryReservation memory) {
     return new ParquetScan(
         store,

@@ -1,14 +1,14 @@
 package dev.keelson.planner.logical;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import dev.keelson.execution.aggregation.AggregateFunctions;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.AggregateNode.Step;
 import dev.keelson.protocol.plan.PlanNode;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Builds the steps into which an aggregation of decomposable calls is divided. */
 public final class AggregateSteps {

@@ -107,7 +107,8 @@ public final class Nodes {
     AggregateCall.Builder result =
         call.toBuilder()
             .clearArgumentColumns()
-            .addAllArgumentColumns(call.getArgumentColumnsList().stream().map(mapping::applyAsInt).toList())
+            .addAllArgumentColumns(
+                call.getArgumentColumnsList().stream().map(mapping::applyAsInt).toList())
             .clearOrder()
             .addAllOrder(remapSortKeys(call.getOrderList(), mapping));
     if (call.hasFilterColumn()) {

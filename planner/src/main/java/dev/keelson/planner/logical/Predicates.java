@@ -1,7 +1,6 @@
 package dev.keelson.planner.logical;
 
 import dev.keelson.columnar.DataType;
-import java.util.LongSummaryStatistics;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.TypeDescriptor;
@@ -9,6 +8,7 @@ import dev.keelson.spi.function.BuiltInScalar;
 import dev.keelson.spi.function.FunctionProperty;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 
 /** Classifies conditions. */
 public final class Predicates {
@@ -79,13 +79,17 @@ public final class Predicates {
             ? countIntegerDigits(call.getType())
             : -1;
     LongSummaryStatistics digits =
-        arguments.stream().mapToLong(term -> countIntegerDigits(term.getType())).summaryStatistics();
+        arguments.stream()
+            .mapToLong(term -> countIntegerDigits(term.getType()))
+            .summaryStatistics();
     return switch (BuiltInScalar.getFunction(call.getCall())) {
       case CASE, COALESCE -> true;
       case SUBSTR, SUBSTRING ->
           arguments.stream().skip(1).allMatch(term -> term.getLiteral().getLongValue() > 0);
       case CAST, ADD, SUBTRACT -> digits.getMax() < resultDigits;
-      case MULTIPLY -> digits.getSum() <= resultDigits && call.getType().getPrecision() < DataType.MAX_DECIMAL_PRECISION;
+      case MULTIPLY ->
+          digits.getSum() <= resultDigits
+              && call.getType().getPrecision() < DataType.MAX_DECIMAL_PRECISION;
       case DIVIDE ->
           arguments.getLast().getType().equals(Expressions.INTEGER)
               && arguments.getLast().getLiteral().getLongValue() > 1

@@ -1,16 +1,14 @@
 package dev.keelson.planner.optimizer;
 
-import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
-import dev.keelson.protocol.plan.AggregateCall;
+import dev.keelson.planner.logical.Nodes;
 import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.ExpandNode;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ProjectNode;
-import dev.keelson.protocol.plan.SortKey;
 import dev.keelson.protocol.plan.TopRankNode;
 import dev.keelson.protocol.plan.ValuesNode;
 import dev.keelson.protocol.plan.WindowCall;

@@ -1,8 +1,9 @@
 package dev.keelson.planner.optimizer;
 
+import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.protocol.plan.AggregateNode;
 import java.util.List;
-import dev.keelson.planner.logical.LogicalNode;
+
 /** Removes a DISTINCT whose input has no duplicates. */
 final class DistinctRemoval {
   private DistinctRemoval() {}

@@ -1,18 +1,19 @@
 package dev.keelson.planner.optimizer;
 
-import java.util.BitSet;
-import dev.keelson.protocol.plan.Expression;
 import dev.keelson.planner.logical.Expressions;
-import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.planner.logical.Joins;
-import java.util.List;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.logical.Predicates;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.JoinNode;
+import java.util.BitSet;
+import java.util.List;
+
 /**
- * Moves the string expressions of a projection into a much smaller input of the join below it, where
- * they are evaluated once per row of that input and the join need not gather their operands.
+ * Moves the string expressions of a projection into a much smaller input of the join below it,
+ * where they are evaluated once per row of that input and the join need not gather their operands.
  */
 final class ExpressionPushdown {
   private static final double MIN_ROW_RATIO = 8;
@@ -59,7 +60,8 @@ final class ExpressionPushdown {
       if (swapsInputs) {
         Joins.swapInputs(widened);
       }
-      node.replaceWith(widened.addProject(List.of(), outputs.stream().map(this::replaceCalls).toList()));
+      node.replaceWith(
+          widened.addProject(List.of(), outputs.stream().map(this::replaceCalls).toList()));
     }
   }
 

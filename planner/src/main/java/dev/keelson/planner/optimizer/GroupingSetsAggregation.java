@@ -1,20 +1,20 @@
 package dev.keelson.planner.optimizer;
 
-import dev.keelson.protocol.plan.AggregateCall;
-import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.planner.logical.AggregateSteps;
-import dev.keelson.protocol.plan.ExpandNode;
-import dev.keelson.protocol.plan.Expression;
 import dev.keelson.planner.logical.Expressions;
-import java.util.List;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.logical.LogicalPlan.Edge;
 import dev.keelson.planner.logical.Nodes;
+import dev.keelson.protocol.plan.AggregateCall;
+import dev.keelson.protocol.plan.AggregateNode;
+import dev.keelson.protocol.plan.AggregateNode.Step;
+import dev.keelson.protocol.plan.ExpandNode;
+import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ProjectNode;
+import java.util.List;
 import java.util.stream.Stream;
-import dev.keelson.protocol.plan.AggregateNode.Step;
-import dev.keelson.planner.logical.LogicalPlan.Edge;
 
 /**
  * Aggregates partially by all keys of a GROUP BY with grouping sets, so that groups and not rows
@@ -53,10 +53,13 @@ final class GroupingSetsAggregation {
             .map(set -> aggregate.getKeyColumnsList().stream().map(set::getProjections).toList())
             .toList();
     List<Integer> keyColumns =
-        Expressions.findColumns(setKeys.stream().flatMap(List::stream).toList()).stream().boxed().toList();
+        Expressions.findColumns(setKeys.stream().flatMap(List::stream).toList()).stream()
+            .boxed()
+            .toList();
     List<AggregateCall> calls = mapToInput(aggregate.getCallsList(), sets.getFirst());
     LogicalNode partial = AggregateSteps.createStep(Step.PARTIAL, input, keyColumns, calls);
-    List<Expression> states = partial.getColumns().subList(keyColumns.size(), partial.getColumnCount());
+    List<Expression> states =
+        partial.getColumns().subList(keyColumns.size(), partial.getColumnCount());
     ExpandNode.Builder expand = ExpandNode.newBuilder();
     for (List<Expression> keys : setKeys) {
       ProjectNode.Builder set = expand.addProjectionsBuilder();
@@ -71,11 +74,14 @@ final class GroupingSetsAggregation {
     node.replaceWith(
         AggregateSteps.mergeStates(Step.FINAL, expanded, aggregate.getKeyColumnsCount(), calls));
     for (LogicalNode total : findGrandTotals(input, calls, consumers)) {
-      total.replaceWith(AggregateSteps.mergeStates(Step.FINAL, partial.addProject(states), 0, calls));
+      total.replaceWith(
+          AggregateSteps.mergeStates(Step.FINAL, partial.addProject(states), 0, calls));
     }
   }
 
-  /** Returns the aggregations without keys that apply {@code calls} to the rows of {@code input}. */
+  /**
+   * Returns the aggregations without keys that apply {@code calls} to the rows of {@code input}.
+   */
   private static List<LogicalNode> findGrandTotals(
       LogicalNode input, List<AggregateCall> calls, LogicalPlan.Consumers consumers) {
     LogicalNode source = Nodes.isColumnSelection(input) ? input.getInput(0) : input;
@@ -93,18 +99,24 @@ final class GroupingSetsAggregation {
               return isSingleStep(node)
                   && aggregate.getKeyColumnsCount() == 0
                   && !Nodes.isColumnSelection(source)
-                  && mapThroughSelection(aggregate.getCallsList(), node.getInput(0)).equals(sourceCalls);
+                  && mapThroughSelection(aggregate.getCallsList(), node.getInput(0))
+                      .equals(sourceCalls);
             })
         .toList();
   }
 
-  private static List<AggregateCall> mapThroughSelection(List<AggregateCall> calls, LogicalNode node) {
-    return Nodes.isColumnSelection(node) ? mapToInput(calls, node.getOperator().getProject()) : calls;
+  private static List<AggregateCall> mapThroughSelection(
+      List<AggregateCall> calls, LogicalNode node) {
+    return Nodes.isColumnSelection(node)
+        ? mapToInput(calls, node.getOperator().getProject())
+        : calls;
   }
 
   private static List<AggregateCall> mapToInput(List<AggregateCall> calls, ProjectNode project) {
     return calls.stream()
-        .map(call -> Nodes.remapCall(call, column -> project.getProjections(column).getColumnIndex()))
+        .map(
+            call ->
+                Nodes.remapCall(call, column -> project.getProjections(column).getColumnIndex()))
         .toList();
   }
 }

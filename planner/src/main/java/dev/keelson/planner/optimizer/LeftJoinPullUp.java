@@ -1,15 +1,15 @@
 package dev.keelson.planner.optimizer;
 
-import dev.keelson.protocol.plan.Expression;
 import dev.keelson.planner.logical.Expressions;
-import java.util.function.IntUnaryOperator;
-import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.planner.logical.Joins;
-import java.util.List;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
-import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.logical.LogicalPlan.Edge;
+import dev.keelson.planner.logical.Nodes;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.JoinNode;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Rewrites {@code (a LEFT JOIN b) JOIN c} to {@code (a JOIN c) LEFT JOIN b}, if the inner join does
@@ -49,11 +49,14 @@ final class LeftJoinPullUp {
     IntUnaryOperator leftMapping =
         column -> column < preservedCount ? column : column + lookup.getColumnCount();
     List<Expression> selection =
-        input.equals(leftJoin) ? input.getColumns() : input.getOperator().getProject().getProjectionsList();
+        input.equals(leftJoin)
+            ? input.getColumns()
+            : input.getOperator().getProject().getProjectionsList();
     IntUnaryOperator innerMapping =
         column ->
             column < selection.size()
-                ? leftMapping.applyAsInt(join.getOutputColumns(selection.get(column).getColumnIndex()))
+                ? leftMapping.applyAsInt(
+                    join.getOutputColumns(selection.get(column).getColumnIndex()))
                 : column - selection.size() + preservedCount;
     List<Expression> conjuncts = remapConjuncts(node, innerMapping);
     if (Expressions.findColumns(conjuncts).length() > preservedCount + lookup.getColumnCount()) {
@@ -62,7 +65,8 @@ final class LeftJoinPullUp {
     LogicalNode inner = Joins.createJoin(JoinNode.Type.INNER, preserved, lookup, conjuncts);
     JoinKeys.extractKeys(inner.setName(node.getName()));
     LogicalNode outer =
-        Joins.createJoin(JoinNode.Type.LEFT, inner, leftJoin.getInput(1), remapConjuncts(leftJoin, leftMapping));
+        Joins.createJoin(
+            JoinNode.Type.LEFT, inner, leftJoin.getInput(1), remapConjuncts(leftJoin, leftMapping));
     JoinKeys.extractKeys(outer.setName(leftJoin.getName()));
     node.replaceWith(
         outer.addProject(
@@ -93,6 +97,8 @@ final class LeftJoinPullUp {
   }
 
   private static List<Expression> remapConjuncts(LogicalNode join, IntUnaryOperator mapping) {
-    return Joins.listConjuncts(join).stream().map(conjunct -> Expressions.remapColumns(conjunct, mapping)).toList();
+    return Joins.listConjuncts(join).stream()
+        .map(conjunct -> Expressions.remapColumns(conjunct, mapping))
+        .toList();
   }
 }

@@ -1,21 +1,21 @@
 package dev.keelson.planner.optimizer;
 
-import dev.keelson.protocol.plan.AggregateCall;
-import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.planner.logical.AggregateSteps;
-import dev.keelson.protocol.plan.Expression;
 import dev.keelson.planner.logical.Expressions;
-import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.planner.logical.Joins;
-import java.util.List;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.Nodes;
-import java.util.Optional;
 import dev.keelson.planner.logical.Predicates;
-import dev.keelson.protocol.plan.ProjectNode;
-import java.util.stream.Stream;
+import dev.keelson.protocol.plan.AggregateCall;
+import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.AggregateNode.Step;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.JoinNode;
+import dev.keelson.protocol.plan.ProjectNode;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Aggregates partially before the joins that only look up string keys. The partial step groups by
@@ -63,7 +63,9 @@ final class PartialAggregatePushdown {
     if (aggregate.getStep() != Step.FINAL) {
       List<Expression> operands = operandColumns.stream().map(input::getColumn).toList();
       pushBelow(input, aggregate.getKeyColumnsList(), operands)
-          .map(states -> AggregateSteps.mergeStates(step, states, aggregate.getKeyColumnsCount(), calls))
+          .map(
+              states ->
+                  AggregateSteps.mergeStates(step, states, aggregate.getKeyColumnsCount(), calls))
           .ifPresent(node::replaceWith);
     }
   }
@@ -103,14 +105,17 @@ final class PartialAggregatePushdown {
       LogicalNode original, List<Integer> keyColumns, List<Expression> operands) {
     LogicalNode node = original.copyNode();
     if (Joins.canSwapInputs(node.getOperator().getJoin().getType())
-        && cardinality.estimateRows(node.getInput(0)) < cardinality.estimateRows(node.getInput(1))) {
+        && cardinality.estimateRows(node.getInput(0))
+            < cardinality.estimateRows(node.getInput(1))) {
       Joins.swapInputs(node);
     }
     JoinNode join = node.getOperator().getJoin();
     LogicalNode probe = node.getInput(0);
     List<Integer> keySources = keyColumns.stream().map(join::getOutputColumns).toList();
     List<Expression> probeOperands =
-        operands.stream().map(term -> Expressions.remapColumns(term, join::getOutputColumns)).toList();
+        operands.stream()
+            .map(term -> Expressions.remapColumns(term, join::getOutputColumns))
+            .toList();
     if (!looksUpStringKeys(node, keySources)
         || Expressions.findColumns(probeOperands).length() > probe.getColumnCount()
         || !probeOperands.stream().allMatch(Predicates::isTotalFunction)) {
@@ -142,7 +147,8 @@ final class PartialAggregatePushdown {
     long stringKeyCount =
         keySources.stream()
             .map(source -> source - probe.getColumnCount())
-            .filter(column -> column >= 0 && build.getTypes().get(column).equals(Expressions.VARCHAR))
+            .filter(
+                column -> column >= 0 && build.getTypes().get(column).equals(Expressions.VARCHAR))
             .count();
     double buildRows = cardinality.estimateRows(build);
     return (join.getType() == JoinNode.Type.INNER || join.getType() == JoinNode.Type.LEFT)
@@ -161,7 +167,9 @@ final class PartialAggregatePushdown {
         input.addProject(Nodes.concatenate(keys, operands)),
         Nodes.listRange(0, keys.size()),
         calls.stream()
-            .map(call -> Nodes.remapCall(call, column -> keys.size() + operandColumns.indexOf(column)))
+            .map(
+                call ->
+                    Nodes.remapCall(call, column -> keys.size() + operandColumns.indexOf(column)))
             .toList());
   }
 }

@@ -1,6 +1,5 @@
 package dev.keelson.planner.stage;
 
-import dev.keelson.execution.aggregation.AggregateFunctions;
 import dev.keelson.planner.logical.AggregateSteps;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
@@ -74,7 +73,9 @@ final class Exchanges {
     List<Integer> keyColumns = Nodes.listRange(0, aggregate.getKeyColumnsCount());
     LogicalNode partial =
         AggregateSteps.createStep(
-            aggregate.getStep() == AggregateNode.Step.FINAL ? AggregateNode.Step.PARTIAL_MERGE : AggregateNode.Step.PARTIAL,
+            aggregate.getStep() == AggregateNode.Step.FINAL
+                ? AggregateNode.Step.PARTIAL_MERGE
+                : AggregateNode.Step.PARTIAL,
             node.getInput(0),
             aggregate.getKeyColumnsList(),
             aggregate.getCallsList());

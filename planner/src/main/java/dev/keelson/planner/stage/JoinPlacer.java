@@ -70,7 +70,9 @@ final class JoinPlacer {
       return Optional.of(placeLocalJoin());
     }
     for (int inputIndex : List.of(getSmallerInput(), 1 - getSmallerInput())) {
-      if (canBroadcast(inputIndex) && sizing.isTinyBuild(estimateRows(inputIndex)) && mayBroadcastPay(inputIndex)) {
+      if (canBroadcast(inputIndex)
+          && sizing.isTinyBuild(estimateRows(inputIndex))
+          && mayBroadcastPay(inputIndex)) {
         // Either is faster than the stage that would measure an input.
         if (isMeasured(inputIndex)) {
           return Optional.of(broadcastInput(inputIndex));

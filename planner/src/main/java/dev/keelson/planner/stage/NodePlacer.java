@@ -7,7 +7,6 @@ import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.LogicalPlan.Edge;
 import dev.keelson.planner.logical.Recursions;
 import dev.keelson.planner.logical.RowEstimator;
-import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.SortNode;
@@ -51,7 +50,8 @@ final class NodePlacer {
 
   /** The replicated builds of {@code joins} run wherever these do, so they get no placement. */
   void skipReplicatedBuilds(List<LogicalNode> joins) {
-    ReplicatedBuilds.listReplicatedNodes(joins).forEach(node -> placements.put(node, Optional.empty()));
+    ReplicatedBuilds.listReplicatedNodes(joins)
+        .forEach(node -> placements.put(node, Optional.empty()));
   }
 
   double estimateRows(LogicalNode node) {
@@ -233,7 +233,9 @@ final class NodePlacer {
     return Optional.empty();
   }
 
-  /** Sampling has also stored and measured the input of a sort, which may fit one task after all. */
+  /**
+   * Sampling has also stored and measured the input of a sort, which may fit one task after all.
+   */
   private void skipRangesOfSmallSort(LogicalNode node) {
     LogicalNode exchange = node.getInput(0);
     if (node.getOperator().hasSort()

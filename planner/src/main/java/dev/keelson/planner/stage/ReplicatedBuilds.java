@@ -1,18 +1,18 @@
 package dev.keelson.planner.stage;
 
 import dev.keelson.planner.logical.AggregateSteps;
-import java.util.Collection;
-import java.util.HashMap;
-import dev.keelson.protocol.plan.JoinNode;
-import java.util.List;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
-import java.util.Map;
-import dev.keelson.planner.logical.Nodes;
-import java.util.Objects;
-import dev.keelson.protocol.plan.PlanNode;
-import dev.keelson.planner.optimizer.UniqueKeys;
 import dev.keelson.planner.logical.LogicalPlan.Edge;
+import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.optimizer.UniqueKeys;
+import dev.keelson.protocol.plan.JoinNode;
+import dev.keelson.protocol.plan.PlanNode;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * A replicated build is a join input that each worker computes for itself, within the stage that
@@ -39,7 +39,10 @@ final class ReplicatedBuilds {
             nodes.stream()
                 .filter(node -> node.getOperator().getJoin().getIsBuildShared())
                 .map(join -> join.getInput(1))
-                .filter(build -> !build.getOperator().hasExchangeRead() && !build.getOperator().hasPageDecode())
+                .filter(
+                    build ->
+                        !build.getOperator().hasExchangeRead()
+                            && !build.getOperator().hasPageDecode())
                 .toList())
         .listNodes();
   }
@@ -58,7 +61,8 @@ final class ReplicatedBuilds {
       LogicalNode consumer = edge.consumer();
       boolean hasChoice =
           switch (consumer.getKind()) {
-            case JOIN -> !isTiny(consumer.getInput(1 - edge.inputIndex())) || hasLaterJoinChoice(consumer);
+            case JOIN ->
+                !isTiny(consumer.getInput(1 - edge.inputIndex())) || hasLaterJoinChoice(consumer);
             case AGGREGATE -> AggregateSteps.isPartial(consumer) && hasLaterJoinChoice(consumer);
             case PROJECT, UNION -> hasLaterJoinChoice(consumer);
             default -> false;
@@ -85,7 +89,8 @@ final class ReplicatedBuilds {
         && switch (node.getKind()) {
           case SCAN ->
               plan.getSplits(node).size() <= MAX_SPLIT_COUNT
-                  && plan.getSplits(node).stream().noneMatch(split -> split.getSplit().getIsNondeterministic())
+                  && plan.getSplits(node).stream()
+                      .noneMatch(split -> split.getSplit().getIsNondeterministic())
                   && plan.getLeafByteCount(node) <= MAX_SCAN_BYTES
                   && plan.getLeafRowCount(node) <= MAX_SCAN_ROWS;
           case EXCHANGE_READ ->
@@ -121,7 +126,8 @@ final class ReplicatedBuilds {
   LogicalNode copyNodes(LogicalNode root) {
     Map<LogicalNode, LogicalNode> copies = new HashMap<>();
     for (LogicalNode node : listNodes(root)) {
-      LogicalNode copy = node.getOperator().hasExchangeRead() ? plan.createBroadcast(node) : node.copyNode();
+      LogicalNode copy =
+          node.getOperator().hasExchangeRead() ? plan.createBroadcast(node) : node.copyNode();
       plan.setSplits(copy, plan.getSplits(node));
       for (int index = 0; index < node.getInputs().size(); index++) {
         copy.setInput(index, Objects.requireNonNull(copies.get(node.getInput(index))));

@@ -276,9 +276,11 @@ final class Sizing {
 
   /** Returns whether all workers build this table in less time than a stage takes. */
   boolean isTinyBuild(double rowCount) {
-    return !hasFixedPartitionCount()
-        && cluster.workerCount() < LARGE_CLUSTER_WORKER_COUNT
-        && rowCount <= MAX_TINY_BUILD_ROWS;
+    return !hasFixedPartitionCount() && !isLargeCluster() && rowCount <= MAX_TINY_BUILD_ROWS;
+  }
+
+  boolean isLargeCluster() {
+    return cluster.workerCount() >= LARGE_CLUSTER_WORKER_COUNT;
   }
 
   boolean isLikelyBroadcast(double buildRowCount, LogicalNode build, double probeRowCount) {

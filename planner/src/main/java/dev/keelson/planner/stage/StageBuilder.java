@@ -165,9 +165,10 @@ final class StageBuilder {
     List<LogicalNode> nodes = fragmentPlan.listNodes();
     Map<LogicalNode, Integer> nodeIndexes = new HashMap<>();
     nodes.forEach(node -> nodeIndexes.put(node, nodeIndexes.size()));
+    RowEstimator estimator = plan.createEstimator();
+    SplitInterleaving.interleavePrunedScans(nodes, plan, sizing, estimator);
     TaskLayout tasks = new TaskLayout(plan, sizing, group, nodeIndexes);
     ReplicatedBuilds.listReplicatedNodes(nodes).forEach(tasks::addSplitsToEachTask);
-    RowEstimator estimator = plan.createEstimator();
     Fragment.Builder fragment = fragmentPlan.encodeFragment().toBuilder();
     Stage.Builder stage =
         Stage.newBuilder()

@@ -66,13 +66,16 @@ final class TaskLayout {
    * without this, one of its tasks would get nearly all of them.
    */
   private void interleaveTasks() {
-    List<Task> interleavedTasks =
-        IntStream.range(0, tasks.size())
-            .boxed()
-            .sorted(Comparator.comparingDouble(index -> index * GOLDEN_RATIO % 1))
-            .map(tasks::get)
-            .toList();
-    Collections.copy(tasks, interleavedTasks);
+    Collections.copy(tasks, interleaveElements(tasks));
+  }
+
+  /** Returns a permutation in which every run of {@code elements} is spread evenly. */
+  static <T> List<T> interleaveElements(List<T> elements) {
+    return IntStream.range(0, elements.size())
+        .boxed()
+        .sorted(Comparator.comparingDouble(index -> index * GOLDEN_RATIO % 1))
+        .map(elements::get)
+        .toList();
   }
 
   void addSplitsToEachTask(LogicalNode node) {

@@ -48,8 +48,7 @@ public record ConditionFilter(List<Field> columns, List<Expression> conditions)
       case IS_NOT_NULL -> getRange(arguments.getFirst(), ranges).mayHaveValues();
       case IN -> {
         ValueRange range = getRange(arguments.getFirst(), ranges);
-        yield arguments.stream()
-            .skip(1)
+        yield arguments.subList(1, arguments.size()).stream()
             .anyMatch(candidate -> canCompareTrue(range, BuiltInScalar.EQUAL, candidate));
       }
       default -> {
@@ -65,7 +64,12 @@ public record ConditionFilter(List<Field> columns, List<Expression> conditions)
 
   private ValueRange getRange(Expression value, Function<Field, ValueRange> ranges) {
     if (value.hasColumnIndex()) {
-      return ranges.apply(columns.get(value.getColumnIndex()));
+      Field column = columns.get(value.getColumnIndex());
+      ValueRange range = ranges.apply(column);
+      // Statistics of floating-point columns omit NaN, which SQL orders above every number.
+      return column.type().isFloatingPoint()
+          ? new ValueRange(range.mayHaveNulls(), range.mayHaveValues(), null)
+          : range;
     }
     boolean isWideningCast =
         BuiltInScalar.getFunction(value.getCall()) == BuiltInScalar.CAST
@@ -86,10 +90,7 @@ public record ConditionFilter(List<Field> columns, List<Expression> conditions)
     }
     Column bounds = range.bounds();
     Literal literal = operand.getLiteral();
-    // Statistics of floating-point columns omit NaN, which SQL orders above every number.
-    if (bounds == null
-        || literal.getValueCase() == Literal.ValueCase.VALUE_NOT_SET
-        || TypeCodec.decodeType(operand.getType()).isFloatingPoint()) {
+    if (bounds == null || literal.getValueCase() == Literal.ValueCase.VALUE_NOT_SET) {
       return true;
     }
     int minOrder = compareBound(bounds, 0, literal);
