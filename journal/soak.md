@@ -60,5 +60,7 @@ Medians by quarter, in MiB or as counts:
 
 A 32-minute run at 999c40f5, on an 8-core machine and through 67 epochs, kept 373 batch runs, both streams and all small jobs exact. Tables, expired
 Delta files, storage and local disks stayed within their tolerances, although storage rose from 60 to 68 MB in the last quarter. The run **failed** on the live heap
-of the master that is never killed: 33, 44, 48 and 53 MB by quarter. The cause is not known. The growth slows, which a bounded history would also do, so the next
-step is a class histogram from a run with `--no-faults` and one with faults.
+of the master that is never killed: 33, 44, 48 and 53 MB by quarter. Heap dumps of a second run, ten minutes apart and compared by reference path, showed the
+cause: the cache of Parquet footers grew from 3.6 to 10.2 and 12.4 MB on that master, and likewise on the workers. Each batch run replaces its tables, so
+the cache kept the footers of deleted files until its size limit, which an hour does not reach. Footers now expire five minutes after their last use. The
+other changes were bounded: the log's open segment, the job history and idle HTTP connections.

@@ -14,6 +14,7 @@ import dev.keelson.storage.ObjectStore;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -39,10 +40,12 @@ record ParquetFooter(
 
   /**
    * Spares the splits of one file from each reading the footer, which grows about 10x when parsed.
+   * Entries expire, or the footers of replaced files would fill the cache.
    */
   private static final Cache<ObjectMetadata, ParquetFooter> CACHE =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
+          .expireAfterAccess(Duration.ofMinutes(5))
           .maximumWeight(MemoryBudget.getProcessBudget().getFooterCacheBytes())
           .<ObjectMetadata, ParquetFooter>weigher((_, footer) -> footer.byteCount())
           .build();
