@@ -1,5 +1,9 @@
 package dev.keelson.master.scheduler;
 
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.function.Predicate;
@@ -38,7 +42,7 @@ final class OutputEvictor {
           worker.isAlive() && (isFullEvictionRequested || worker.disk.isUnderPressure()));
     }
     if (!workerIndexes.isEmpty()) {
-      jobs.forEach(job -> evictJobOutputs(job, workerIndexes, nowMillis));
+      evictStages(jobs, workerIndexes, nowMillis);
     }
     isFullEvictionRequested = false;
   }
@@ -68,18 +72,26 @@ final class OutputEvictor {
     return root.hasEvictedDescendants;
   }
 
-  private void evictJobOutputs(ScheduledJob job, BitSet workerIndexes, long nowMillis) {
-    Predicate<ScheduledTask> isLive = Lineage.findLiveOutputs(job);
-
-    for (ScheduledStage stage : job.stages) {
+  /** Evicts first what is cheapest to recompute, and no further stage once a worker has space. */
+  private void evictStages(Collection<ScheduledJob> jobs, BitSet workerIndexes, long nowMillis) {
+    Map<ScheduledJob, Predicate<ScheduledTask>> liveOutputs = new HashMap<>();
+    List<ScheduledStage> stages = jobs.stream().flatMap(job -> job.stages.stream())
+        .sorted(Comparator.comparingDouble(stage -> stage.statistics.getFirstRunSeconds() / Math.max(1, stage.statistics.getByteCount()))).toList();
+    for (ScheduledStage stage : stages) {
       if (!stage.sourceWorkers.intersects(workerIndexes)) {
         continue;
       }
+ Predicate<ScheduledTask> isLive = liveOutputs.computeIfAbsent(stage.job, Lineage::findLiveOutputs);
       for (ScheduledTask task : stage.tasks) {
         // Recomputing a nondeterministic output may restart its descendants, so it is evicted last.
         boolean isRepeatable = !stage.needsChosenOutputs() || task.canDownload();
         if (!isLive.test(task) && (isRepeatable || isFullEvictionRequested)) {
           evictCopies(task, workerIndexes, nowMillis);
+        }
+      }
+      for (ScheduledWorker worker : workers.getWorkers()) {
+        if (!isFullEvictionRequested && !worker.disk.isUnderPressure()) {
+          workerIndexes.clear(worker.index);
         }
       }
     }
@@ -90,7 +102,8 @@ final class OutputEvictor {
       if (workerIndexes.get(copy.worker().index)) {
         outbox.getWorkerCommand(copy.worker()).addRejections(copy.attemptId());
         task.copies = ScheduledTask.removeElements(task.copies, copy::equals);
-        task.stage.hasEvictedOutputs = true;
+        copy.worker().disk.recordEviction(task.stage.estimateOutputBytes(1));
+task.stage.hasEvictedOutputs = true;
         task.stage.job.isLineageStale = true;
         lastEvictionMillis = nowMillis;
       }

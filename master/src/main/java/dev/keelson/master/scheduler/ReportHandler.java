@@ -102,7 +102,7 @@ final class ReportHandler {
 
   void applyReport(
       ScheduledWorker worker, BatchReport report, boolean isRegistration, long nowMillis) {
-    if (report.hasDiskUsage() && worker.disk.updateUsage(report.getDiskUsage())) {
+    if (report.hasDiskUsage() && worker.disk.updateUsage(report.getDiskUsage(), worker.getSlotCount())) {
       workers.readmitWorker(worker);
     }
     for (AttemptStatus status : report.getStatusesList()) {

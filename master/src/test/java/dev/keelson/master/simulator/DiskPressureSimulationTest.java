@@ -27,6 +27,18 @@ class DiskPressureSimulationTest {
   }
 
   @Test
+  void evictsOnlyAsManyStagesAsTheHeadroomRequires() {
+    setDiskSize(cluster.hosts, 14);
+    SimulatedJob job = submitChain("off");
+
+    cluster.waitForProgress(job, 10.5 / 12);
+
+    assertThat(cluster.hosts)
+        .allSatisfy(host -> assertThat(host.measureDiskUsage().getOutputBytes()).isBetween(6 * STAGE_BYTES_PER_WORKER, 19 * STAGE_BYTES_PER_WORKER / 2));
+    cluster.waitForSuccess(job);
+  }
+
+  @Test
   void finishesWhenTheLiveOutputsBarelyFit() {
     setDiskSize(cluster.hosts, 2.25);
     SimulatedJob job = submitChain("off");
