@@ -30,38 +30,23 @@ public final class ArrayPool<A> {
       new ArrayPool<>(long[]::new, Long.BYTES, CAPACITY_BYTES * 13 / 16);
 
   private final IntFunction<A> allocator;
-  private final long guaranteedElementCount;
+  private final long maxElementCount;
   private final int maxThreadArrayCount;
 
   // Taking an array that another thread released would move it between the processors' caches.
   @SuppressWarnings("ThreadLocalUsage") // All instances of this class are static.
   private final ThreadLocal<ArrayDeque<A>> threadArrays = ThreadLocal.withInitial(ArrayDeque::new);
 
-  // The most recently released first. The monitor of `arrays` guards the writes to these fields.
+  // The most recently released first. Its monitor also guards elementCount.
   private final Deque<A> arrays = new ArrayDeque<>();
-  private final Deque<A> batchArrays = new ArrayDeque<>();
   private long elementCount;
-  private volatile long maxElementCount;
 
   private ArrayPool(IntFunction<A> allocator, int elementBytes, long capacityBytes) {
     this.allocator = allocator;
-    this.guaranteedElementCount = capacityBytes / elementBytes;
-    this.maxElementCount = guaranteedElementCount;
+    this.maxElementCount = capacityBytes / elementBytes;
     this.maxThreadArrayCount =
         Math.clamp(
             maxElementCount / BATCH_LENGTH / 4, MIN_THREAD_ARRAY_COUNT, MAX_THREAD_ARRAY_COUNT);
-  }
-
-  /**
-   * Lets the arrays of packed rows exceed their share of the heap by {@code byteCount}, which the
-   * caller knows to be unreserved. A task's rows outlive young collections, so each array that is
-   * not reused is copied several times, and only a full collection frees it.
-   */
-  public static void setSpareBytes(long byteCount) {
-    synchronized (LONGS.arrays) {
-      LONGS.maxElementCount = LONGS.guaranteedElementCount + Math.max(0, byteCount) / Long.BYTES;
-      LONGS.evictArrays();
-    }
   }
 
   /** Returns an array of {@code length} to twice as many elements, with arbitrary values. */
@@ -75,8 +60,7 @@ public final class ArrayPool<A> {
 
   private A acquireSharedArray(int length) {
     synchronized (arrays) {
-      for (Iterator<A> iterator = (length <= BATCH_LENGTH ? batchArrays : arrays).iterator();
-          iterator.hasNext(); ) {
+      for (Iterator<A> iterator = arrays.iterator(); iterator.hasNext(); ) {
         A array = iterator.next();
         int capacity = Array.getLength(array);
         if (capacity >= length && capacity / 2 <= length) {
@@ -106,20 +90,14 @@ public final class ArrayPool<A> {
 
   private void releaseSharedArray(A array) {
     int capacity = Array.getLength(array);
-    if (capacity >= BATCH_LENGTH && capacity <= maxElementCount) {
+    if (capacity >= MIN_LENGTH && capacity <= maxElementCount) {
       synchronized (arrays) {
-        (capacity == BATCH_LENGTH ? batchArrays : arrays).addFirst(array);
+        arrays.addFirst(array);
         elementCount += capacity;
-        evictArrays();
+        while (elementCount > maxElementCount) {
+          elementCount -= Array.getLength(arrays.removeLast());
+        }
       }
-    }
-  }
-
-  /** Evicts from the list that holds more elements. */
-  private void evictArrays() {
-    while (elementCount > maxElementCount) {
-      boolean evictsBatchArray = 2L * BATCH_LENGTH * batchArrays.size() > elementCount;
-      elementCount -= Array.getLength((evictsBatchArray ? batchArrays : arrays).removeLast());
     }
   }
 }

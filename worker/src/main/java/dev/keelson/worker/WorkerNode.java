@@ -201,8 +201,7 @@ public final class WorkerNode implements AutoCloseable {
         connectorContext,
         new ConnectorRegistry(connectorContext),
         new MemoryManager(
-                configuration.getMemoryBudget().getReservableBytes(), configuration.slotCount())
-            .enableArrayPooling(),
+            configuration.getMemoryBudget().getReservableBytes(), configuration.slotCount()),
         new JobClassLoaders(objectStores));
   }
 

@@ -1,6 +1,5 @@
 package dev.keelson.execution.memory;
 
-import dev.keelson.columnar.ArrayPool;
 import dev.keelson.columnar.MemoryReservation;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,8 +31,6 @@ public final class MemoryManager {
     STREAM
   }
 
-  private static final long MAX_POOLED_BYTES_PER_SLOT = 256L << 20;
-
   private final long capacityBytes;
   private final long spillLimitBytes;
   private final int slotCount;
@@ -42,7 +39,6 @@ public final class MemoryManager {
   private final List<TaskMemory> batchTasks = new ArrayList<>();
   private final List<TaskMemory> streamTasks = new ArrayList<>();
   private long reservedBytes;
-  private boolean lendsFreeMemory;
 
   /** Creates a manager that keeps a quarter of {@code capacityBytes} for unspillable memory. */
   public MemoryManager(long capacityBytes, int slotCount) {
@@ -53,12 +49,6 @@ public final class MemoryManager {
     this.capacityBytes = capacityBytes;
     this.spillLimitBytes = spillLimitBytes;
     this.slotCount = Math.max(1, slotCount);
-  }
-
-  /** Lends the unreserved memory to {@link ArrayPool}, which shrinks as reservations grow. */
-  public synchronized MemoryManager enableArrayPooling() {
-    lendsFreeMemory = true;
-    return this;
   }
 
   public long getCapacityBytes() {
@@ -103,9 +93,6 @@ public final class MemoryManager {
 
   synchronized void addReservedBytes(long growthBytes) {
     reservedBytes += growthBytes;
-    if (lendsFreeMemory) {
-      ArrayPool.setSpareBytes(Math.min(getFreeBytes(), MAX_POOLED_BYTES_PER_SLOT * slotCount));
-    }
   }
 
   /** Returns the spillable memory that the shared reservations may add to what they hold. */
