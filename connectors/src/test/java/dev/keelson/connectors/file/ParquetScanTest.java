@@ -29,7 +29,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -46,7 +46,7 @@ class ParquetScanTest {
   private static ObjectStores store;
   private static TableDefinition table;
 
-  private final AtomicInteger requestCount = new AtomicInteger();
+  private final List<Long> requestPositions = new CopyOnWriteArrayList<>();
 
   /** Grants spillable memory up to a limit. */
   private static final class LimitedReservation implements MemoryReservation {
@@ -107,18 +107,18 @@ class ParquetScanTest {
   }
 
   @Test
-  void fetchesAdjacentRowGroupsWithOneRequest() {
+  void fetchesAdjacentRowGroupsWithOneAlignedRequest() {
     LimitedReservation memory = new LimitedReservation(Long.MAX_VALUE);
 
     assertThat(readValues(memory)).isEqualTo(generateValues().toArray());
 
-    assertThat(requestCount.get()).isLessThan(ROW_GROUP_COUNT);
+    assertThat(requestPositions).hasSizeLessThan(ROW_GROUP_COUNT).contains(1L << 20);
     assertThat(memory.peakBytes).isPositive();
     assertThat(memory.getReservedBytes()).isZero();
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {0, 1 << 20})
+  @ValueSource(longs = {0, 1 << 20, 3 << 20})
   void readsAheadOnlyWithinReservation(long limitBytes) {
     LimitedReservation memory = new LimitedReservation(limitBytes);
 
@@ -132,7 +132,7 @@ class ParquetScanTest {
         new ForwardingStore(store) {
           @Override
           public void readRange(ObjectMetadata object, long position, ByteBuffer destination) {
-            requestCount.incrementAndGet();
+            requestPositions.add(position);
             super.readRange(object, position, destination);
           }
         };

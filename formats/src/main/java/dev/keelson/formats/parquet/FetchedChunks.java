@@ -9,6 +9,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 
@@ -23,15 +26,42 @@ final class FetchedChunks implements AutoCloseable {
   /** Reading this many unused bytes costs about as much as another request. */
   private static final long MAX_GAP_BYTES = 256 * 1024;
 
+  /** The block size of common stores. A block that two requests share is read twice. */
+  private static final long STORE_BLOCK_BYTES = 1 << 20;
+
+  /** The first bytes of the next fetch. They are empty if this one is closed before it has them. */
+  private record Overhang(ByteRange range, CompletableFuture<byte[]> bytes) {}
+
   private final ObjectStore store;
   private final ObjectMetadata file;
   private final List<ByteRange> requests;
   private final FutureTask<List<byte[]>> buffers = new FutureTask<>(this::fetchRanges);
 
-  FetchedChunks(ObjectStore store, ObjectMetadata file, List<ByteRange> chunks) {
+  private final @Nullable Overhang previousOverhang;
+  private @Nullable Overhang overhang;
+
+  /** Plans a fetch. {@code previous} is null, or the preceding fetch, which must have started. */
+  FetchedChunks(ObjectStore store, ObjectMetadata file, List<ByteRange> chunks, @Nullable FetchedChunks previous) {
     this.store = store;
     this.file = file;
     this.requests = mergeRanges(chunks);
+    this.previousOverhang = previous != null && previous.file.equals(file) ? previous.overhang : null;
+  }
+
+  /** Ends the last request at a block boundary, if the next fetch's {@code chunks} follow it. */
+  void extendInto(List<ByteRange> chunks) {
+    if (requests.isEmpty() || chunks.isEmpty()) {
+      return;
+    }
+    ByteRange last = requests.getLast();
+    ByteRange next = mergeRanges(chunks).getFirst();
+    long boundary = Math.ceilDiv(last.end(), STORE_BLOCK_BYTES) * STORE_BLOCK_BYTES;
+    if (last.end() <= next.start()
+        && next.start() < Math.min(boundary, last.end() + MAX_GAP_BYTES)
+        && boundary < next.end()) {
+      requests.set(requests.size() - 1, new ByteRange(last.start(), boundary));
+      overhang = new Overhang(new ByteRange(next.start(), boundary), new CompletableFuture<>());
+    }
   }
 
   long getByteCount() {
@@ -58,6 +88,9 @@ final class FetchedChunks implements AutoCloseable {
 
   @Override
   public void close() {
+ if (overhang != null) {
+ overhang.bytes().complete(new byte[0]);
+}
     if (!buffers.cancel(true) && buffers.state() == Future.State.SUCCESS) {
       buffers.resultNow().forEach(BufferPool::releaseBuffer);
     }
@@ -84,12 +117,31 @@ final class FetchedChunks implements AutoCloseable {
   }
 
   private List<byte[]> fetchRanges() {
-    return ParallelRequests.mapInParallel(
-        requests,
-        range -> {
-          byte[] buffer = BufferPool.acquireBuffer((int) range.getLength());
-          store.readRange(file, range.start(), ByteBuffer.wrap(buffer, 0, (int) range.getLength()));
-          return buffer;
-        });
+    List<byte[]> results = ParallelRequests.mapInParallel(requests, this::fetchRange);
+    if (overhang != null) {
+      int end = (int) requests.getLast().getLength();
+      overhang.bytes().complete(Arrays.copyOfRange(results.getLast(), end - (int) overhang.range().getLength(), end));
+    }
+    return results;
+  }
+
+  private byte[] fetchRange(ByteRange range) {
+    int length = (int) range.getLength();
+    byte[] buffer = BufferPool.acquireBuffer(length);
+    if (previousOverhang == null
+        || previousOverhang.range().start() != range.start()
+        || previousOverhang.range().end() > range.end()) {
+      store.readRange(file, range.start(), ByteBuffer.wrap(buffer, 0, length));
+      return buffer;
+    }
+    int headLength = (int) previousOverhang.range().getLength();
+    store.readRange(file, range.start() + headLength, ByteBuffer.wrap(buffer, headLength, length - headLength));
+    byte[] head = ParallelRequests.getResult(previousOverhang.bytes());
+    if (head.length == headLength) {
+      System.arraycopy(head, 0, buffer, 0, headLength);
+    } else {
+      store.readRange(file, range.start(), ByteBuffer.wrap(buffer, 0, headLength));
+    }
+    return buffer;
   }
 }

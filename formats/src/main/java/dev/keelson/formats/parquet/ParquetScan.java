@@ -65,10 +65,10 @@ final class ParquetScan implements SplitReader {
     final boolean canBeFetched;
     boolean isFetched;
 
-    Group(ObjectStore store, Deque<RowGroupSequence.Entry> entries, List<ByteRange> ranges) {
+    Group(Deque<RowGroupSequence.Entry> entries, FetchedChunks chunks) {
       ObjectMetadata file = entries.element().footer().file();
       this.entries = entries;
-      chunks = new FetchedChunks(store, file, ranges);
+      this.chunks = chunks;
       canBeFetched = !ObjectUris.isFileUri(file.uri()) && chunks.getByteCount() <= MAX_FETCH_BYTES;
     }
   }
@@ -197,9 +197,12 @@ final class ParquetScan implements SplitReader {
       }
     } while (!groups.isEmpty()
         && byteCount < TARGET_FETCH_BYTES
-        && sequence.hasNext()
-        && sequence.peek().footer().file().equals(file));
-    groups.add(new Group(store, entries, ranges));
+        && !sequence.endsFile(entries.getLast()));
+    FetchedChunks chunks = new FetchedChunks(store, file, ranges, groups.isEmpty() ? null : groups.getLast().chunks);
+    if (!sequence.endsFile(entries.getLast())) {
+      chunks.extendInto(sequence.peek().getChunkRanges());
+    }
+    groups.add(new Group(entries, chunks));
     return true;
   }
 
