@@ -12,6 +12,7 @@ import java.util.zip.CRC32C;
  *           (columnIndex:varint referenceIndex:varint factor:varint column)*
  * column  = values | valueCount:varint [rowIndexes values] | [entryCount:varint strings] field+
  * values  = [nullBitmap] (integers | highWords lowWords | strings | entryCount:varint strings indexes)
+ *           | runCount:varint integers lengths
  * rows    = the first 64 bits of every row, then the next 64, ..., then the bit-packed remainders
  * strings = lengths bytes
  * </pre>
@@ -37,6 +38,7 @@ public final class BatchCodec {
   static final int INT128_ENCODING = 1;
   static final int PLAIN_BYTES_ENCODING = 2;
   static final int DICTIONARY_ENCODING = 3;
+  static final int RUN_LENGTH_ENCODING = 4;
   static final int ENCODING_MASK = 0x0F;
   static final int IS_PREDICTION = 0x10;
   static final int IS_SPARSE = 0x20;

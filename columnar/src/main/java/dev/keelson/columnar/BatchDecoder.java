@@ -18,6 +18,7 @@ public final class BatchDecoder {
   private final ArrayArena arena;
   private final IntegerCodec integerCodec = new IntegerCodec();
   private final NullBitmap nulls = new NullBitmap();
+  private final RunLengthCodec runLengthCodec = new RunLengthCodec();
   private @Nullable RowBatchBuilder builder;
   private long[] integers = {};
   private int[] offsets = {0};
@@ -210,7 +211,7 @@ public final class BatchDecoder {
 
   private static ColumnLayout getLayout(int header) {
     return switch (header & BatchCodec.ENCODING_MASK) {
-      case BatchCodec.LONG_ENCODING -> ColumnLayout.LONG;
+      case BatchCodec.LONG_ENCODING, BatchCodec.RUN_LENGTH_ENCODING -> ColumnLayout.LONG;
       case BatchCodec.INT128_ENCODING -> ColumnLayout.INT128;
       case BatchCodec.PLAIN_BYTES_ENCODING, BatchCodec.DICTIONARY_ENCODING -> ColumnLayout.BYTES;
       default -> throw createCorruptionError("the column header is " + header);
@@ -306,7 +307,11 @@ public final class BatchDecoder {
       nulls.storeFlags(target.getWritableNulls(), offset);
     }
     if (target instanceof LongColumnBuilder longs) {
-      readWords(input, hasNulls, longs.values, offset, count);
+      if (header == BatchCodec.RUN_LENGTH_ENCODING) {
+        runLengthCodec.readRuns(input, longs.values, offset, count);
+      } else {
+        readWords(input, hasNulls, longs.values, offset, count);
+      }
       target.rowCount += count;
     } else if (target instanceof Int128ColumnBuilder decimals) {
       readWords(input, hasNulls, decimals.highWords, offset, count);

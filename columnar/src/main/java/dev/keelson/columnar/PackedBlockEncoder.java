@@ -12,6 +12,7 @@ public final class PackedBlockEncoder {
 
   private final ByteWriter output = new ByteWriter(0);
   private final BatchEncoder encoder = new BatchEncoder();
+  private final RunLengthCodec runLengthCodec = new RunLengthCodec();
   private long[] integers = {};
 
   /**
@@ -72,7 +73,12 @@ public final class PackedBlockEncoder {
   private int writeColumn(PackedColumn column, int offset, int count) {
     return switch (column) {
       case PackedColumn.Inline inline -> BatchCodec.IS_INLINE | writeInlineColumn(inline);
-      case PackedColumn.Dense dense -> encoder.writeColumn(dense.values(), offset, count, output);
+      case PackedColumn.Dense(Column values) ->
+          values instanceof LongColumn longs
+                  && longs.getNulls() == null
+                  && runLengthCodec.tryWriteRuns(longs.getValues(), offset, count, output)
+              ? BatchCodec.RUN_LENGTH_ENCODING
+              : encoder.writeColumn(values, offset, count, output);
       case PackedColumn.Sparse sparse ->
           BatchCodec.IS_SPARSE | writeSparseColumn(sparse, offset, count);
       case PackedColumn.Outliers outliers -> {

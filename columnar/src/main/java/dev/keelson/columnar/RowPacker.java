@@ -1,5 +1,6 @@
 package dev.keelson.columnar;
 
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 
@@ -19,11 +20,18 @@ public final class RowPacker {
   private final ColumnPacker[] packers;
   private final int unpackedRowBytes;
   private final boolean predictsColumns;
+  private final boolean keepsRowOrder;
+  private final BitSet runLengthColumns = new BitSet();
   private List<ResidualEncoder> residualEncoders = List.of();
   private long rowCountSinceReview = PREDICTION_REVIEW_ROW_COUNT;
   private boolean isRunEmpty = true;
 
-  private RowPacker(List<ColumnLayout> layouts, int maxWastedBitsPerRow, boolean predictsColumns) {
+  private RowPacker(
+      List<ColumnLayout> layouts,
+      int maxWastedBitsPerRow,
+      boolean predictsColumns,
+      boolean keepsRowOrder) {
+    this.keepsRowOrder = keepsRowOrder;
     this.predictsColumns = predictsColumns;
     unpackedRowBytes =
         Long.BYTES * (layouts.size() + Collections.frequency(layouts, ColumnLayout.INT128));
@@ -38,12 +46,18 @@ public final class RowPacker {
    * many NULLs unpacked, and applies {@link ColumnPrediction}s.
    */
   public static RowPacker forBlocks(List<ColumnLayout> layouts) {
-    return new RowPacker(layouts, MAX_WASTED_BLOCK_BITS, true);
+    return new RowPacker(layouts, MAX_WASTED_BLOCK_BITS, true, false);
+  }
+
+  /** Like {@link #forBlocks}, for rows of one partition. It keeps runs of equal values unpacked. */
+  public static RowPacker forOrderedBlocks(List<ColumnLayout> layouts) {
+    return new RowPacker(layouts, MAX_WASTED_BLOCK_BITS, true, true);
   }
 
   /** Creates a packer for rows that stay in memory. */
   public static RowPacker forMemory(List<DataType> types) {
-    return new RowPacker(types.stream().map(DataType::getLayout).toList(), 2 * Long.SIZE, false);
+    return new RowPacker(
+        types.stream().map(DataType::getLayout).toList(), 2 * Long.SIZE, false, false);
   }
 
   /** Returns the size of a row in columns, without the bytes of its strings. */
@@ -58,7 +72,7 @@ public final class RowPacker {
   public PackedBatch packBatch(RowBatch batch) {
     scratch.reserveRows(batch.getRowCount());
     RowWords rows = new RowWords(batch.getRowCount());
-    reviewPredictions(batch);
+    reviewEncodings(batch);
     PackedColumn[] columns = new PackedColumn[packers.length + residualEncoders.size()];
     int bitOffset = 0;
     int encoderIndex = 0;
@@ -73,6 +87,9 @@ public final class RowPacker {
         columns[index] = packers[index].addColumn(result.residuals(), rows, bitOffset);
         columns[packers.length + encoderIndex++] = result.outliers();
         ArrayPool.LONGS.releaseArray(residuals);
+      } else if (runLengthColumns.get(index)) {
+        columns[index] =
+            new PackedColumn.Dense(batch.getColumn(index).slice(0, batch.getRowCount()));
       } else {
         columns[index] = packers[index].addColumn(batch.getColumn(index), rows, bitOffset);
       }
@@ -81,13 +98,16 @@ public final class RowPacker {
     return new PackedBatch(batch.getRowCount(), rows, columns);
   }
 
-  /** Invariant: all batches of a run have the same predictions. */
-  private void reviewPredictions(RowBatch batch) {
+  /** Invariant: all batches of a run have the same predictions and run-length columns. */
+  private void reviewEncodings(RowBatch batch) {
     if (predictsColumns
         && isRunEmpty
         && rowCountSinceReview >= PREDICTION_REVIEW_ROW_COUNT
         && batch.getRowCount() >= PredictionChooser.MIN_BATCH_ROW_COUNT) {
       residualEncoders = PredictionChooser.chooseEncoders(batch, packers.length);
+      for (int index = 0; keepsRowOrder && index < packers.length; index++) {
+        runLengthColumns.set(index, RunLengthCodec.isSuitable(batch.getColumn(index)));
+      }
       rowCountSinceReview = 0;
     }
     isRunEmpty = false;

@@ -64,12 +64,13 @@ final class RunPermutation {
 
   private PackedColumn scatterLongColumn(int columnIndex) {
     long[] values = new long[rowCount];
-    boolean[] nulls = new boolean[rowCount];
+    boolean[] nulls = null;
     for (int index = 0; index < batches.size(); index++) {
       LongColumn source = (LongColumn) getValues(batches.get(index), columnIndex);
       scatterWords(source.getValues(), source.getRowCount(), destinations.get(index), values);
       boolean[] sourceNulls = source.getNulls();
       if (sourceNulls != null) {
+        nulls = nulls == null ? new boolean[rowCount] : nulls;
         scatterFlags(sourceNulls, source.getRowCount(), destinations.get(index), nulls);
       }
     }

@@ -50,7 +50,7 @@ final class ColumnPredictionTest {
   void restoresValuesWhileCorrelationsChange(int seed) {
     Random random = new Random(RowHasher.hashLong(seed));
     int partitionCount = drawElement(random, List.of(1, 3, 200));
-    RowScatterer scatterer = new RowScatterer(RowPacker.forBlocks(LAYOUTS), partitionCount);
+    RowScatterer scatterer = new RowScatterer(RowPacker.forOrderedBlocks(LAYOUTS), partitionCount);
     List<Model> models = new ArrayList<>();
     TYPES.forEach(_ -> models.add(Model.drawModel(random)));
     int hiddenBitCount = drawElement(random, List.of(10, 30, 63));
@@ -59,7 +59,10 @@ final class ColumnPredictionTest {
           Stream.<List<List<Object>>>generate(ArrayList::new).limit(partitionCount).toList();
       for (int batchCount = random.nextInt(4); batchCount > 0; batchCount--) {
         int rowCount = drawElement(random, List.of(1, 256, 300, 1_000, 1_000, 4_500));
-        RowBatch batch = createBatch(random, models, hiddenBitCount, rowCount);
+        RowBatch batch =
+            repeatRows(
+                createBatch(random, models, hiddenBitCount, rowCount),
+                drawElement(random, List.of(1, 1, 5, 100)));
         int[] partitions = random.ints(rowCount, 0, partitionCount).toArray();
         List<List<Object>> rows = ColumnValues.getRows(TYPES, batch);
         for (int row = 0; row < rowCount; row++) {
@@ -106,6 +109,25 @@ final class ColumnPredictionTest {
     }
 
     assertThat(measureBitsPerRow(scatterer, laterModels)).isEqualTo(30 + 3 * 2);
+  }
+
+  @Test
+  void encodesRunsOfEqualValuesOnce() {
+    List<Model> models = Collections.nCopies(4, new Model(0, 1L << 32, 0, 0));
+    RowBatch batch =
+        repeatRows(createBatch(new Random(1), models, 1, RowBatch.TARGET_ROW_COUNT), 8);
+    RowScatterer scatterer = new RowScatterer(RowPacker.forOrderedBlocks(LAYOUTS), 1);
+    scatterer.addRows(batch, new int[batch.getRowCount()]);
+
+    byte[] bytes = encodeRows(scatterer.sortRows(), 0, 1);
+
+    assertThat(decodeRows(bytes)).isEqualTo(ColumnValues.getRows(TYPES, batch));
+    assertThat(bytes.length * Byte.SIZE / batch.getRowCount()).isEqualTo(4 * 32 / 8);
+  }
+
+  private static RowBatch repeatRows(RowBatch batch, int runLength) {
+    int[] rows = IntStream.range(0, batch.getRowCount()).map(row -> row / runLength).toArray();
+    return batch.gather(rows, 0, rows.length);
   }
 
   private static int measureBitsPerRow(RowScatterer scatterer, List<Model> models) {

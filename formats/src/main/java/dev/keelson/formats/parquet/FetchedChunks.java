@@ -7,13 +7,13 @@ import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The compressed column chunks of some row groups of a remote file, fetched in the background with
@@ -41,11 +41,16 @@ final class FetchedChunks implements AutoCloseable {
   private @Nullable Overhang overhang;
 
   /** Plans a fetch. {@code previous} is null, or the preceding fetch, which must have started. */
-  FetchedChunks(ObjectStore store, ObjectMetadata file, List<ByteRange> chunks, @Nullable FetchedChunks previous) {
+  FetchedChunks(
+      ObjectStore store,
+      ObjectMetadata file,
+      List<ByteRange> chunks,
+      @Nullable FetchedChunks previous) {
     this.store = store;
     this.file = file;
     this.requests = mergeRanges(chunks);
-    this.previousOverhang = previous != null && previous.file.equals(file) ? previous.overhang : null;
+    this.previousOverhang =
+        previous != null && previous.file.equals(file) ? previous.overhang : null;
   }
 
   /** Ends the last request at a block boundary, if the next fetch's {@code chunks} follow it. */
@@ -88,9 +93,9 @@ final class FetchedChunks implements AutoCloseable {
 
   @Override
   public void close() {
- if (overhang != null) {
- overhang.bytes().complete(new byte[0]);
-}
+    if (overhang != null) {
+      overhang.bytes().complete(new byte[0]);
+    }
     if (!buffers.cancel(true) && buffers.state() == Future.State.SUCCESS) {
       buffers.resultNow().forEach(BufferPool::releaseBuffer);
     }
@@ -120,7 +125,10 @@ final class FetchedChunks implements AutoCloseable {
     List<byte[]> results = ParallelRequests.mapInParallel(requests, this::fetchRange);
     if (overhang != null) {
       int end = (int) requests.getLast().getLength();
-      overhang.bytes().complete(Arrays.copyOfRange(results.getLast(), end - (int) overhang.range().getLength(), end));
+      overhang
+          .bytes()
+          .complete(
+              Arrays.copyOfRange(results.getLast(), end - (int) overhang.range().getLength(), end));
     }
     return results;
   }
@@ -135,7 +143,8 @@ final class FetchedChunks implements AutoCloseable {
       return buffer;
     }
     int headLength = (int) previousOverhang.range().getLength();
-    store.readRange(file, range.start() + headLength, ByteBuffer.wrap(buffer, headLength, length - headLength));
+    store.readRange(
+        file, range.start() + headLength, ByteBuffer.wrap(buffer, headLength, length - headLength));
     byte[] head = ParallelRequests.getResult(previousOverhang.bytes());
     if (head.length == headLength) {
       System.arraycopy(head, 0, buffer, 0, headLength);

@@ -198,7 +198,8 @@ final class ParquetScan implements SplitReader {
     } while (!groups.isEmpty()
         && byteCount < TARGET_FETCH_BYTES
         && !sequence.endsFile(entries.getLast()));
-    FetchedChunks chunks = new FetchedChunks(store, file, ranges, groups.isEmpty() ? null : groups.getLast().chunks);
+    FetchedChunks chunks =
+        new FetchedChunks(store, file, ranges, groups.isEmpty() ? null : groups.getLast().chunks);
     if (!sequence.endsFile(entries.getLast())) {
       chunks.extendInto(sequence.peek().getChunkRanges());
     }

@@ -26,7 +26,7 @@ final class RowGroupSequence extends AbstractIterator<RowGroupSequence.Entry> {
   private final Deque<Entry> entries = new ArrayDeque<>();
   private int nextFileIndex;
   private int nextReadIndex;
- private @Nullable Entry lastEntryOfFile;
+  private @Nullable Entry lastEntryOfFile;
 
   /** The {@code columns} of one row group, which belongs to the read at {@code readIndex}. */
   record Entry(int readIndex, ParquetFooter footer, int rowGroupIndex, List<Field> columns) {
@@ -57,12 +57,14 @@ final class RowGroupSequence extends AbstractIterator<RowGroupSequence.Entry> {
           entries.add(new Entry(nextReadIndex, footer, index, read.columns()));
         }
       } while (++nextReadIndex < reads.size() && !startsFile(nextReadIndex));
- lastEntryOfFile = entries.peekLast();
+      lastEntryOfFile = entries.peekLast();
     }
     return entries.isEmpty() ? endOfData() : entries.remove();
   }
 
-  /** Returns whether {@code entry}, which must be the latest one, ends its file. It never blocks. */
+  /**
+   * Returns whether {@code entry}, which must be the latest one, ends its file. It never blocks.
+   */
   boolean endsFile(Entry entry) {
     return entry.equals(lastEntryOfFile);
   }

@@ -1,11 +1,11 @@
 package dev.keelson.master.scheduler;
 
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.BitSet;
-import java.util.Collection;
 import java.util.function.Predicate;
 
 /**
@@ -75,13 +75,21 @@ final class OutputEvictor {
   /** Evicts first what is cheapest to recompute, and no further stage once a worker has space. */
   private void evictStages(Collection<ScheduledJob> jobs, BitSet workerIndexes, long nowMillis) {
     Map<ScheduledJob, Predicate<ScheduledTask>> liveOutputs = new HashMap<>();
-    List<ScheduledStage> stages = jobs.stream().flatMap(job -> job.stages.stream())
-        .sorted(Comparator.comparingDouble(stage -> stage.statistics.getFirstRunSeconds() / Math.max(1, stage.statistics.getByteCount()))).toList();
+    List<ScheduledStage> stages =
+        jobs.stream()
+            .flatMap(job -> job.stages.stream())
+            .sorted(
+                Comparator.comparingDouble(
+                    stage ->
+                        stage.statistics.getFirstRunSeconds()
+                            / Math.max(1, stage.statistics.getByteCount())))
+            .toList();
     for (ScheduledStage stage : stages) {
       if (!stage.sourceWorkers.intersects(workerIndexes)) {
         continue;
       }
- Predicate<ScheduledTask> isLive = liveOutputs.computeIfAbsent(stage.job, Lineage::findLiveOutputs);
+      Predicate<ScheduledTask> isLive =
+          liveOutputs.computeIfAbsent(stage.job, Lineage::findLiveOutputs);
       for (ScheduledTask task : stage.tasks) {
         // Recomputing a nondeterministic output may restart its descendants, so it is evicted last.
         boolean isRepeatable = !stage.needsChosenOutputs() || task.canDownload();
@@ -103,7 +111,7 @@ final class OutputEvictor {
         outbox.getWorkerCommand(copy.worker()).addRejections(copy.attemptId());
         task.copies = ScheduledTask.removeElements(task.copies, copy::equals);
         copy.worker().disk.recordEviction(task.stage.estimateOutputBytes(1));
-task.stage.hasEvictedOutputs = true;
+        task.stage.hasEvictedOutputs = true;
         task.stage.job.isLineageStale = true;
         lastEvictionMillis = nowMillis;
       }

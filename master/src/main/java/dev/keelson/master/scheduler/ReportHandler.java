@@ -102,7 +102,8 @@ final class ReportHandler {
 
   void applyReport(
       ScheduledWorker worker, BatchReport report, boolean isRegistration, long nowMillis) {
-    if (report.hasDiskUsage() && worker.disk.updateUsage(report.getDiskUsage(), worker.getSlotCount())) {
+    if (report.hasDiskUsage()
+        && worker.disk.updateUsage(report.getDiskUsage(), worker.getSlotCount())) {
       workers.readmitWorker(worker);
     }
     for (AttemptStatus status : report.getStatusesList()) {

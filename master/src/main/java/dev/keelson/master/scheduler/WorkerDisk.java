@@ -14,18 +14,18 @@ final class WorkerDisk {
   private static final long MIN_FREE_BYTES = 1 << 20;
 
   private @Nullable DiskUsage usage;
- private int slotCount;
- // What the leader has evicted since the last report.
- private long evictedBytes;
+  private int slotCount;
+  // What the leader has evicted since the last report.
+  private long evictedBytes;
 
   // The size of the outputs at the last failed write, or 0 once the worker has deleted some.
   private long outputBytesAtFailure;
 
   /** Records a report, and returns whether it shows the first deletion since a failed write. */
   boolean updateUsage(DiskUsage newUsage, int workerSlotCount) {
- slotCount = workerSlotCount;
+    slotCount = workerSlotCount;
     usage = newUsage;
- evictedBytes = 0;
+    evictedBytes = 0;
     boolean hasFreedSpace = newUsage.getOutputBytes() < outputBytesAtFailure;
     if (hasFreedSpace) {
       outputBytesAtFailure = 0;
@@ -43,8 +43,11 @@ final class WorkerDisk {
 
   boolean isUnderPressure() {
     long capacityBytes = usage == null ? 0 : usage.getFreeBytes() + usage.getOutputBytes();
-    double headroomShare = (double) HEADROOM_BYTES_PER_SLOT * slotCount / Math.max(1, capacityBytes);
-    return hasLessFreeSpaceThan(Math.clamp(headroomShare, MIN_HEADROOM_SHARE, MAX_HEADROOM_SHARE), evictedBytes); }
+    double headroomShare =
+        (double) HEADROOM_BYTES_PER_SLOT * slotCount / Math.max(1, capacityBytes);
+    return hasLessFreeSpaceThan(
+        Math.clamp(headroomShare, MIN_HEADROOM_SHARE, MAX_HEADROOM_SHARE), evictedBytes);
+  }
 
   /** Assumes, until the next report, that an eviction has freed {@code byteCount}. */
   void recordEviction(long byteCount) {
@@ -60,7 +63,8 @@ final class WorkerDisk {
    */
   private boolean hasLessFreeSpaceThan(double share, long pendingFreeBytes) {
     return usage != null
-        && usage.getFreeBytes() + pendingFreeBytes < Math.max(
+        && usage.getFreeBytes() + pendingFreeBytes
+            < Math.max(
                 MIN_FREE_BYTES, (long) (share * (usage.getFreeBytes() + usage.getOutputBytes())));
   }
 }

@@ -34,7 +34,10 @@ class DiskPressureSimulationTest {
     cluster.waitForProgress(job, 10.5 / 12);
 
     assertThat(cluster.hosts)
-        .allSatisfy(host -> assertThat(host.measureDiskUsage().getOutputBytes()).isBetween(6 * STAGE_BYTES_PER_WORKER, 19 * STAGE_BYTES_PER_WORKER / 2));
+        .allSatisfy(
+            host ->
+                assertThat(host.measureDiskUsage().getOutputBytes())
+                    .isBetween(6 * STAGE_BYTES_PER_WORKER, 19 * STAGE_BYTES_PER_WORKER / 2));
     cluster.waitForSuccess(job);
   }
 

@@ -82,7 +82,12 @@ public final class ExchangeWriter implements Operator {
     this.reservation = reservation;
     List<ColumnLayout> layouts =
         inputTypes.stream().limit(storedColumnCount).map(DataType::getLayout).toList();
-    this.scatterer = new RowScatterer(RowPacker.forBlocks(layouts), partitionCount);
+    this.scatterer =
+        new RowScatterer(
+            partitionCount == 1
+                ? RowPacker.forOrderedBlocks(layouts)
+                : RowPacker.forBlocks(layouts),
+            partitionCount);
     this.segment = new SegmentBuffer(nodeIndex, partitionCount, file);
     this.partitionRowCounts = new long[partitionCount];
     this.boundsSampler = new BoundsSampler(inputTypes.subList(0, storedColumnCount));
