@@ -1,5 +1,6 @@
 package dev.keelson.execution.fragment;
 
+import java.util.function.Supplier;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
@@ -41,6 +42,15 @@ final class BuiltInOperators {
 
   static Operator createOperator(
       OperatorSpecification specification, int taskIndex, @Nullable SharedJoinBuilds sharedBuilds) {
+    List<Integer> clusterColumns = specification.node().getClusterColumnsList();
+    Supplier<Operator> factory = () -> instantiateNode(specification, taskIndex, sharedBuilds);
+    return clusterColumns.isEmpty()
+        ? factory.get()
+        : new ClusteredOperator(clusterColumns, specification.inputTypes().getFirst(), factory);
+  }
+
+  private static Operator instantiateNode(
+      OperatorSpecification specification, int taskIndex, @Nullable SharedJoinBuilds sharedBuilds) {
     PlanNode node = specification.node();
     List<List<DataType>> inputTypes = specification.inputTypes();
     OperatorContext context = specification.context();
@@ -59,7 +69,7 @@ final class BuiltInOperators {
               new PageFormat(node.getPageDecode(), specification.outputTypes()), output);
       case UNNEST -> new UnnestOperator(node.getUnnest(), inputTypes.getFirst(), context, output);
       case SORT -> new SortOperator(node.getSort(), inputTypes.getFirst(), context, output);
-      case WINDOW -> new WindowOperator(node.getWindow(), inputTypes.getFirst(), context, output);
+      case WINDOW -> new WindowOperator(node.getWindow(), node.getClusterColumnsList(), inputTypes.getFirst(), context, output);
       case TOP_RANK ->
           new TopRankOperator(node.getTopRank(), inputTypes.getFirst(), context, output);
       case RANGE_INDEX ->

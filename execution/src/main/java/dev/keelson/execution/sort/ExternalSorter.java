@@ -1,5 +1,6 @@
 package dev.keelson.execution.sort;
 
+import java.util.function.Predicate;
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.DataType;
@@ -79,8 +80,14 @@ public final class ExternalSorter implements BatchConsumer, AutoCloseable {
 
   /** Passes all rows to {@code reader}, which must not keep them, and makes the sorter empty. */
   public void drainRows(Consumer<SortedRows> reader) {
+    drainRows(_ -> false, reader);
+  }
+
+  /** Like {@link #drainRows(Consumer)}, but rows in memory keep their order if {@code isSorted}. */
+  void drainRows(Predicate<RowBatch> isSorted, Consumer<SortedRows> reader) {
     if (runs.isEmpty()) {
-      reader.accept(sorter.sortRows(buffer.build()));
+      RowBatch batch = buffer.build();
+      reader.accept(isSorted.test(batch) ? PermutedRows.keepOrder(batch) : sorter.sortRows(batch));
       return;
     }
     spillBuffer();

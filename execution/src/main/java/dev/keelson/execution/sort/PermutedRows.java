@@ -1,5 +1,6 @@
 package dev.keelson.execution.sort;
 
+import dev.keelson.execution.hash.GroupTable;
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
@@ -16,6 +17,10 @@ final class PermutedRows implements SortedRows {
     this.rowCount = rowCount;
     this.batch = batch;
     this.permutation = permutation;
+  }
+
+  static PermutedRows keepOrder(RowBatch batch) {
+    return new PermutedRows(batch, GroupTable.createSequence(0, batch.getRowCount()), batch.getRowCount());
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.keelson.execution.window;
 
+import dev.keelson.execution.sort.BucketSorter;
+import dev.keelson.execution.sort.ClusterSorter;
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Column;
@@ -36,7 +38,7 @@ public final class WindowOperator implements Operator {
   private final int[] partitionColumns;
   private final OperatorContext context;
   private final BatchConsumer output;
-  private final PartitionSorter sorter;
+  private final BucketSorter sorter;
   private final ArrayArena arena;
 
   /** Whether a result may be larger than any input value, as that of ARRAY_AGG is. */
@@ -46,6 +48,12 @@ public final class WindowOperator implements Operator {
 
   public WindowOperator(
       WindowNode node, List<DataType> inputTypes, OperatorContext context, BatchConsumer output) {
+    this(node, List.of(), inputTypes, context, output);
+  }
+
+  /** Creates an operator for one piece of an input that is clustered by {@code clusterColumns}, if any. */
+  public WindowOperator(
+      WindowNode node, List<Integer> clusterColumns, List<DataType> inputTypes, OperatorContext context, BatchConsumer output) {
     this.node = node;
     this.types = inputTypes;
     this.partitionColumns = ColumnIndexes.toArray(node.getPartitionColumnsList());
@@ -66,7 +74,10 @@ public final class WindowOperator implements Operator {
             node.getOrderList(),
             node.getTieBreakersList(),
             inputTypes);
-    this.sorter = new PartitionSorter("Window", inputTypes, partitionColumns, order, context);
+    this.sorter =
+        clusterColumns.isEmpty()
+            ? new PartitionSorter("Window", inputTypes, partitionColumns, order, context)
+            : new ClusterSorter(node, clusterColumns, inputTypes, order, context);
   }
 
   /** Returns whether {@code function} is a window function and no aggregate. */
