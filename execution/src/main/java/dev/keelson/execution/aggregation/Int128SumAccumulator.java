@@ -86,6 +86,23 @@ final class Int128SumAccumulator extends SumAccumulator {
   }
 
   @Override
+  public Column gatherResults(int[] groupIndexes, int count) {
+    if (wrapCounts.isEmpty()
+        && resultType.equals(DataType.ofDecimal(DataType.MAX_DECIMAL_PRECISION, scale))) {
+      Int128Column sums = (Int128Column) gatherStates(groupIndexes, count).getFirst();
+      long usedBits = 0;
+      for (long high : sums.getHighWords()) {
+        usedBits |= high ^ (high >> 63);
+      }
+      // 2^126 has fewer than 39 digits.
+      if (usedBits < 1L << 62) {
+        return sums;
+      }
+    }
+    return super.gatherResults(groupIndexes, count);
+  }
+
+  @Override
   void appendQuotient(int groupIndex, long divisor, ColumnBuilder results) {
     long high = words[2 * groupIndex];
     long low = words[2 * groupIndex + 1];

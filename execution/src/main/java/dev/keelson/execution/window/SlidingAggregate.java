@@ -1,5 +1,6 @@
 package dev.keelson.execution.window;
 
+import dev.keelson.columnar.Int128Column;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
@@ -19,11 +20,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * COUNT, and SUM, AVG, MIN and MAX of 64-bit values, over a moving frame. Each row enters and
+ * COUNT, exact SUM and AVG, and MIN and MAX of 64-bit values, over a moving frame. Each row enters and
  * leaves the state once. The states become results through the function's {@link Accumulator}.
  */
 final class SlidingAggregate implements WindowFunction {
   private final AggregateCall call;
+  private final boolean isWide;
   private final FrameLocator frames;
   private final RowCursor enteringRows;
   private final RowCursor leavingRows;
@@ -38,11 +40,13 @@ final class SlidingAggregate implements WindowFunction {
 
   private boolean usesFallback;
 
-  // The state covers the rows [start, end). The sum is sum + wrapCount * 2^64.
+  // The state covers the rows [start, end). The sum is sum + wrapCount * 2^64, or for
+  // 128-bit values the two's complement words highSum and sum, plus wrapCount * 2^128.
   private int start;
   private int end;
   private long valueCount;
   private long sum;
+  private long highSum;
   private long wrapCount;
 
   SlidingAggregate(
@@ -53,6 +57,8 @@ final class SlidingAggregate implements WindowFunction {
       OperatorContext context) {
     FrameArguments arguments = new FrameArguments(call);
     this.call = call;
+    this.isWide =
+        TypeCodec.decodeTypes(call.getArgumentTypesList()).stream().anyMatch(type -> type.getLayout() == ColumnLayout.INT128);
     this.frames = frames;
     this.reservation = context.createReservation("Window frame extrema");
     this.fallback = new FrameAggregate(call, frames, rows, types, context);
@@ -78,7 +84,7 @@ final class SlidingAggregate implements WindowFunction {
             : TypeCodec.decodeType(call.getArgumentTypes(0));
     return switch (BuiltInAggregate.getFunction(call)) {
       case COUNT -> true;
-      case SUM, AVG -> type.getLayout() == ColumnLayout.LONG && !type.isFloatingPoint();
+      case SUM, AVG -> !type.isFloatingPoint();
       case MIN, MAX -> type.getLayout() == ColumnLayout.LONG;
       default -> false;
     };
@@ -100,6 +106,7 @@ final class SlidingAggregate implements WindowFunction {
       return fallback.computeFrames(located);
     }
     long[] values = new long[rowCount];
+    long[] highWords = isWide ? new long[rowCount] : null;
     long[] wrapCounts = new long[rowCount];
     long[] valueCounts = new long[rowCount];
     boolean[] nulls = new boolean[rowCount];
@@ -109,9 +116,12 @@ final class SlidingAggregate implements WindowFunction {
       nulls[index] = extrema == null ? valueCount == 0 : extrema.isEmpty();
       wrapCounts[index] = wrapCount;
       valueCounts[index] = valueCount;
+      if (highWords != null) {
+        highWords[index] = highSum;
+      }
     }
     Column counts = new LongColumn(rowCount, valueCounts, null);
-    Column results = new LongColumn(rowCount, values, nulls);
+    Column results = highWords == null ? new LongColumn(rowCount, values, nulls) : new Int128Column(rowCount, highWords, values, nulls);
     Column wraps = new LongColumn(rowCount, wrapCounts, null);
     return switch (BuiltInAggregate.getFunction(call)) {
       case COUNT -> counts;
@@ -135,6 +145,7 @@ final class SlidingAggregate implements WindowFunction {
       end = newStart;
       valueCount = 0;
       sum = 0;
+      highSum = 0;
       wrapCount = 0;
     }
     if (extrema != null) {
@@ -157,6 +168,12 @@ final class SlidingAggregate implements WindowFunction {
       return;
     }
     valueCount += isEntering ? 1 : -1;
+    if (column instanceof Int128Column decimals) {
+      long high = decimals.getHighWords()[batchRow];
+      long low = decimals.getLowWords()[batchRow];
+      addWideValue(isEntering ? high : ~high + (low == 0 ? 1 : 0), isEntering ? low : -low);
+      return;
+    }
     long value = column instanceof LongColumn longs ? longs.getLong(batchRow) : 0;
     if (extrema != null) {
       extrema.addRow(rowIndex, value);
@@ -168,6 +185,15 @@ final class SlidingAggregate implements WindowFunction {
       wrapCount += shouldIncrease ? 1 : -1;
     }
     sum = newSum;
+  }
+
+  private void addWideValue(long high, long low) {
+    sum += low;
+    long newHigh = highSum + high + (Long.compareUnsigned(sum, low) < 0 ? 1 : 0);
+    if (((highSum ^ newHigh) & (high ^ newHigh)) < 0) {
+      wrapCount += high < 0 ? -1 : 1;
+    }
+    highSum = newHigh;
   }
 
   @Override
