@@ -150,6 +150,14 @@ final class DoubleSumAccumulator extends SumAccumulator {
     return remainder == null ? 0 : remainder.getNonFiniteSum();
   }
 
+  /** Returns a group's sum if it is an integer and all in the leading part, and otherwise NaN. */
+  double getIntegerSum(int groupIndex) {
+    double sum = parts[2 * groupIndex];
+    return sum == Math.rint(sum) && parts[2 * groupIndex + 1] == 0 && getRemainder(groupIndex) == null
+        ? sum
+        : Double.NaN;
+  }
+
   BigDecimal getFiniteSum(int groupIndex) {
     BigDecimal sum =
         new BigDecimal(parts[2 * groupIndex]).add(new BigDecimal(parts[2 * groupIndex + 1]));

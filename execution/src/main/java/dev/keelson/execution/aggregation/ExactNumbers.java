@@ -72,17 +72,17 @@ final class ExactNumbers {
 
   /** Returns a value of any numeric type as a double. */
   static double getDouble(DataType type, Column column, int rowIndex) {
-    double unscaledValue;
+    double unscaledValue = getUnscaledDouble(type.isFloatingPoint(), column, rowIndex);
+    return type.scale() == 0 ? unscaledValue : unscaledValue / Math.pow(10, type.scale());
+  }
+
+  static double getUnscaledDouble(boolean isFloatingPoint, Column column, int rowIndex) {
     if (column instanceof Int128Column decimals) {
       long low = decimals.getLowWords()[rowIndex];
-      unscaledValue =
-          (double) (decimals.getHighWords()[rowIndex] - (low >> 63)) * 0x1p64 + (double) low;
-    } else {
-      LongColumn longs = (LongColumn) column;
-      unscaledValue =
-          type.isFloatingPoint() ? longs.getDouble(rowIndex) : (double) longs.getLong(rowIndex);
+      return (double) (decimals.getHighWords()[rowIndex] - (low >> 63)) * 0x1p64 + (double) low;
     }
-    return type.scale() == 0 ? unscaledValue : unscaledValue / Math.pow(10, type.scale());
+    LongColumn longs = (LongColumn) column;
+    return isFloatingPoint ? longs.getDouble(rowIndex) : (double) longs.getLong(rowIndex);
   }
 
   private static boolean isExactDouble(long value) {

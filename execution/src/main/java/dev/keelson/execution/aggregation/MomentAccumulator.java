@@ -1,5 +1,6 @@
 package dev.keelson.execution.aggregation;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.LongColumn;
@@ -23,6 +24,7 @@ final class MomentAccumulator implements RetractableAccumulator {
   private final Statistic statistic;
   private final List<DataType> argumentTypes;
   private final DoubleSumAccumulator[] sums;
+  private final ArrayArena arena = ArrayArena.createReusing();
   private final CountAccumulator counts = new CountAccumulator();
 
   MomentAccumulator(Statistic statistic, List<DataType> argumentTypes) {
@@ -63,35 +65,40 @@ final class MomentAccumulator implements RetractableAccumulator {
       multiplyColumns(x, x).forEach(terms -> visitor.accept(sums[3], terms));
       multiplyColumns(x, y).forEach(terms -> visitor.accept(sums[4], terms));
     }
+    arena.releaseArrays();
   }
 
   /** Returns an argument as DOUBLE, with zero in the rows in which any argument is NULL. */
   private LongColumn convertArgument(RowBatch arguments, int index, boolean @Nullable [] nulls) {
     DataType type = argumentTypes.get(index);
-    long[] values = new long[arguments.getRowCount()];
-    for (int row = 0; row < values.length; row++) {
-      if (nulls == null || !nulls[row]) {
-        values[row] =
-            LongColumn.encodeDouble(ExactNumbers.getDouble(type, arguments.getColumn(index), row));
-      }
+    Column column = arguments.getColumn(index);
+    double divisor = Math.pow(10, type.scale());
+    boolean isFloatingPoint = type.isFloatingPoint();
+    long[] values = arena.allocateLongs(column.getRowCount());
+    for (int row = 0; row < column.getRowCount(); row++) {
+      double value = ExactNumbers.getUnscaledDouble(isFloatingPoint, column, row) / divisor;
+      values[row] = nulls != null && nulls[row] ? 0 : Double.doubleToRawLongBits(value);
     }
-    return new LongColumn(values.length, values, null);
+    return new LongColumn(column.getRowCount(), values, null);
   }
 
-  /** Returns the rounded products and the errors of that rounding. */
-  private static List<RowBatch> multiplyColumns(LongColumn left, LongColumn right) {
+  /** Returns the rounded products, and unless all are exact, the errors of that rounding. */
+  private List<RowBatch> multiplyColumns(LongColumn left, LongColumn right) {
     int rowCount = left.getRowCount();
-    long[] products = new long[rowCount];
-    long[] errors = new long[rowCount];
+    long[] products = arena.allocateLongs(rowCount);
+    long[] errors = arena.allocateLongs(rowCount);
+    long errorBits = 0;
     for (int row = 0; row < rowCount; row++) {
       double product = left.getDouble(row) * right.getDouble(row);
-      products[row] = LongColumn.encodeDouble(product);
+      products[row] = Double.doubleToRawLongBits(product);
       errors[row] =
-          LongColumn.encodeDouble(Math.fma(left.getDouble(row), right.getDouble(row), -product));
+          Double.doubleToRawLongBits(Math.fma(left.getDouble(row), right.getDouble(row), -product));
+      errorBits |= errors[row];
     }
-    return List.of(
-        new RowBatch(rowCount, new LongColumn(rowCount, products, null)),
-        new RowBatch(rowCount, new LongColumn(rowCount, errors, null)));
+    RowBatch productTerms = new RowBatch(rowCount, new LongColumn(rowCount, products, null));
+    return errorBits == 0
+        ? List.of(productTerms)
+        : List.of(productTerms, new RowBatch(rowCount, new LongColumn(rowCount, errors, null)));
   }
 
   @Override
@@ -144,6 +151,11 @@ final class MomentAccumulator implements RetractableAccumulator {
       results.appendDouble(Double.NaN);
       return;
     }
+    double variance = statistic.getArgumentCount() == 1 ? computeSmallVariance(groupIndex) : Double.NaN;
+    if (!Double.isNaN(variance)) {
+      results.appendDouble(statistic.isStandardDeviation() ? Math.sqrt(variance) : variance);
+      return;
+    }
     BigDecimal[] values = new BigDecimal[sums.length];
     for (int index = 0; index < sums.length; index++) {
       if (sums[index].getNonFiniteSum(groupIndex) != 0) {
@@ -167,6 +179,20 @@ final class MomentAccumulator implements RetractableAccumulator {
       ExactNumbers.appendFinite(
           statistic.isStandardDeviation() ? Math.sqrt(value) : value, DataType.DOUBLE, results);
     }
+  }
+
+  /**
+   * Returns the variance if its terms are integers that a double holds, and otherwise NaN. Only the
+   * division rounds, so the result has the same bits as that of {@link Statistic#computeResult}.
+   */
+  private double computeSmallVariance(int groupIndex) {
+    double count = (double) counts.getCount(groupIndex);
+    double sum = sums[0].getIntegerSum(groupIndex);
+    double scaledSquares = sums[1].getIntegerSum(groupIndex) * count;
+    double divisor = count * (count - statistic.getMinRowCount() + 1);
+    return Math.max(divisor, Math.max(scaledSquares, sum * sum)) < 0x1p52
+        ? Math.max(0, scaledSquares - sum * sum) / divisor
+        : Double.NaN;
   }
 
   @Override

@@ -90,6 +90,7 @@ class AggregateOperatorTest {
                   createAggregateCall("avg", DataType.ofDecimal(38, 6), types, start + 2),
                   createAggregateCall("sum", DataType.DOUBLE, types, start + 3),
                   createAggregateCall("avg", DataType.DOUBLE, types, start + 3),
+                  createAggregateCall("var_pop", DataType.DOUBLE, types, start + 1),
                   createAggregateCall("var_pop", DataType.DOUBLE, types, start + 3),
                   createAggregateCall("sum", WIDE_DECIMAL, types, start + 4),
                   createAggregateCall("avg", DataType.ofDecimal(38, 6), types, start + 4)));
