@@ -354,6 +354,7 @@ public final class FragmentRunner implements AutoCloseable {
       List<RowFilter> filters = new ArrayList<>();
       if (consumers.size() == 1 && consumers.getFirst().inputIndex() == 0) {
         filters.addAll(consumers.getFirst().operator().createRowFilters());
+        filters.addAll(consumers.getFirst().consumer().listSortFiltersOnInput());
       }
       listKeyFilters().forEach(filter -> filter.createRowFilter().ifPresent(filters::add));
       return new ScanConsumer(
@@ -368,6 +369,20 @@ public final class FragmentRunner implements AutoCloseable {
             outputRowCount += droppedRowCount;
             endScanIfUnneeded();
           });
+    }
+
+    /** If this node is a projection below a sort, returns the sort's filters on the columns it copies. */
+    private List<RowFilter> listSortFiltersOnInput() {
+      List<RowFilter> filters = new ArrayList<>();
+      if (plan.hasProject() && consumers.size() == 1 && consumers.getFirst().consumer().plan.hasSort()) {
+        for (RowFilter filter : consumers.getFirst().operator().createRowFilters()) {
+          Expression key = plan.getProject().getProjections(filter.columnIndexes().getFirst());
+          if (key.hasColumnIndex()) {
+            filters.add(filter.withColumnIndexes(List.of(key.getColumnIndex())));
+          }
+        }
+      }
+      return filters;
     }
 
     private void endScanIfUnneeded() {

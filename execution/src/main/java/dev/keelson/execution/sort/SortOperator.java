@@ -1,5 +1,6 @@
 package dev.keelson.execution.sort;
 
+import dev.keelson.spi.read.RowFilter;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.RowBatch;
@@ -68,9 +69,20 @@ public final class SortOperator implements Operator {
     return false;
   }
 
+  @Override
+  public List<RowFilter> createRowFilters() {
+    if (topCount > MAX_TOP_COUNT || order.getKeyCount() == 0) {
+      return List.of();
+    }
+    return List.of(
+        new RowFilter(
+            List.of(order.getKey(0).columnIndex()),
+            (keys, rowIndexes) -> order.selectByFirstKey(keys.getColumn(0), threshold, rowIndexes)));
+  }
+
   private RowBatch selectPrecedingRows(RowBatch batch, RowBatch bound) {
     int[] rowIndexes = new int[batch.getRowCount()];
-    int candidateCount = order.selectByFirstKey(batch, bound, rowIndexes);
+    int candidateCount = order.getKeyCount() == 0 ? 0 : order.selectByFirstKey(batch.getColumn(order.getKey(0).columnIndex()), bound, rowIndexes);
     int count = 0;
     for (int index = 0; index < candidateCount; index++) {
       if (order.compareRows(batch, rowIndexes[index], bound, 0) < 0) {

@@ -13,7 +13,15 @@ import org.jspecify.annotations.Nullable;
 /** A list of sort keys, resolved against the types of the rows. Immutable. */
 public final class SortOrder {
   /** One key. {@code flipMask} is that of {@link ValueOrder}. */
-  record Key(int columnIndex, boolean isDescending, boolean nullsFirst, long flipMask) {}
+  record Key(int columnIndex, boolean isDescending, boolean nullsFirst, long flipMask) {
+    /** Returns a long that never decreases in the order of this 64-bit key. */
+    long normalizeValue(LongColumn column, int row) {
+      if (column.isNull(row)) {
+        return nullsFirst ? Long.MIN_VALUE : Long.MAX_VALUE;
+      }
+      return ValueOrder.toOrderedLong(column.getLong(row), flipMask) ^ (isDescending ? -1 : 0);
+    }
+  }
 
   private final Key[] keys;
 
@@ -99,13 +107,12 @@ public final class SortOrder {
    * Writes the indexes of the rows that may precede row 0 of {@code bound}, and returns their
    * count. It excludes only what a quick test of the first key can.
    */
-  int selectByFirstKey(RowBatch batch, RowBatch bound, int[] rowIndexes) {
-    long[] firstKeys = findFirstKeys(batch);
-    long[] boundKeys = findFirstKeys(bound);
+  int selectByFirstKey(Column column, @Nullable RowBatch bound, int[] rowIndexes) {
+    long[] boundKeys = bound == null ? null : findFirstKeys(bound);
     int count = 0;
-    for (int rowIndex = 0; rowIndex < rowIndexes.length; rowIndex++) {
-      if (firstKeys == null || boundKeys == null || firstKeys[rowIndex] <= boundKeys[0]) {
-        rowIndexes[count++] = rowIndex;
+    for (int row = 0; row < column.getRowCount(); row++) {
+      if (boundKeys == null || keys[0].normalizeValue((LongColumn) column, row) <= boundKeys[0]) {
+        rowIndexes[count++] = row;
       }
     }
     return count;
@@ -140,14 +147,9 @@ public final class SortOrder {
       return null;
     }
     Key key = keys[0];
-    long inversion = key.isDescending() ? -1 : 0;
-    long nullKey = key.nullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE;
     long[] result = new long[batch.getRowCount()];
     for (int row = 0; row < result.length; row++) {
-      result[row] =
-          column.isNull(row)
-              ? nullKey
-              : ValueOrder.toOrderedLong(column.getLong(row), key.flipMask()) ^ inversion;
+      result[row] = key.normalizeValue(column, row);
     }
     return result;
   }

@@ -1,5 +1,7 @@
 package dev.keelson.execution.sort;
 
+import dev.keelson.execution.ColumnIndexes;
+import dev.keelson.spi.read.RowFilter;
 import static dev.keelson.execution.RandomTable.chooseElement;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -72,6 +74,30 @@ class SortOperatorsTest {
     return Stream.concat(types.stream(), Stream.of(DataType.BIGINT)).toList();
   }
 
+  /** Drops the rows that a scan may drop for {@code operator}. */
+  private static Operator applyRowFilters(Operator operator) {
+    List<RowFilter> filters = operator.createRowFilters();
+    return new Operator() {
+      @Override
+      public void addBatch(int inputIndex, RowBatch batch) {
+        RowBatch rows = batch;
+        for (RowFilter filter : filters) {
+          int[] rowIndexes = new int[rows.getRowCount()];
+          RowBatch keys = rows.selectColumns(ColumnIndexes.toArray(filter.columnIndexes()));
+          rows = rows.gather(rowIndexes, 0, filter.selector().selectRows(keys, rowIndexes));
+        }
+        if (rows.getRowCount() > 0) {
+          TestOperators.addReusedBatch(operator, inputIndex, rows);
+        }
+      }
+
+      @Override
+      public void finishInput(int inputIndex) {
+        operator.finishInput(inputIndex);
+      }
+    };
+  }
+
   @Property(tries = 60, seed = "1", shrinking = ShrinkingMode.OFF)
   void sortsLikeAComparatorSort(@ForAll long seed) {
     Random random = new Random(seed);
@@ -86,7 +112,7 @@ class SortOperatorsTest {
 
     List<List<Object>> rows =
         TestOperators.runOperator(
-            (context, output) -> new SortOperator(node, table.types(), context, output),
+            (context, output) -> applyRowFilters(new SortOperator(node, table.types(), context, output)),
             table,
             table.types(),
             random);
