@@ -21,3 +21,6 @@ SELECT status, is_urgent, COUNT(DISTINCT status), SUM(price) FILTER (WHERE id > 
 SELECT status, quantity, MAX(quantity) FROM orders GROUP BY GROUPING SETS ((status), (quantity), (status), ()) HAVING status IS NULL;
 SELECT id, COUNT(*) FROM no_rows GROUP BY ROLLUP (id);
 SELECT n, COUNT(*) FROM (SELECT customer_id, status, COUNT(*) AS n FROM orders GROUP BY 1, 2) t GROUP BY n;
+SELECT status, MAX_BY(weight, quantity), MIN_BY(quantity, CAST(-customer_id AS DOUBLE)) FILTER (WHERE is_urgent), MAX_BY(CAST(-price AS DOUBLE), is_urgent) FROM orders GROUP BY status
+-- DuckDB:
+SELECT status, FIRST(weight ORDER BY quantity DESC, weight) FILTER (WHERE quantity IS NOT NULL), FIRST(quantity ORDER BY -customer_id, quantity) FILTER (WHERE is_urgent AND customer_id IS NOT NULL), FIRST(CAST(-price AS DOUBLE) ORDER BY is_urgent DESC, -price) FILTER (WHERE is_urgent IS NOT NULL) FROM orders GROUP BY status;

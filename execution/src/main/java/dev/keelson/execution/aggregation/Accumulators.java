@@ -23,6 +23,7 @@ public final class Accumulators {
       case MAX, BOOL_OR -> createExtremum(getArgumentType(call), true);
       case MIN, BOOL_AND, ANY_VALUE -> createExtremum(getArgumentType(call), false);
       case BIT_AND, BIT_OR, BIT_XOR -> new BitwiseAccumulator(BuiltInAggregate.getFunction(call));
+      case MAX_BY_LONG, MIN_BY_LONG -> new LongSelectionAccumulator(call);
       default -> createRetractable(call);
     };
   }

@@ -1,5 +1,6 @@
 package dev.keelson.planner.optimizer;
 
+import dev.keelson.execution.aggregation.AggregateFunctions;
 import dev.keelson.columnar.DataType;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
@@ -15,7 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Rewrites MAX_BY and MIN_BY to the MAX or MIN of a key that contains the value. Those have a
+ * Rewrites MAX_BY and MIN_BY to their 64-bit forms, or to the MAX or MIN of a key that contains the value. Those have a
  * partial step, whereas the originals shuffle and sort every row.
  */
 final class SelectionAggregates {
@@ -34,8 +35,21 @@ final class SelectionAggregates {
     List<AggregateCall> calls = new ArrayList<>(aggregate.getCallsList());
     for (int index = 0; index < calls.size(); index++) {
       AggregateCall call = calls.get(index);
-      if (isSelection(call)) {
-        boolean isMaximum = BuiltInAggregate.getFunction(call) == BuiltInAggregate.MAX_BY;
+      boolean isMaximum = BuiltInAggregate.getFunction(call) == BuiltInAggregate.MAX_BY;
+      BuiltInAggregate longFunction = isMaximum ? BuiltInAggregate.MAX_BY_LONG : BuiltInAggregate.MIN_BY_LONG;
+      if (isSelection(call)
+          && AggregateFunctions.isSupported(longFunction, TypeCodec.decodeTypes(call.getArgumentTypesList()))) {
+        calls.set(
+            index,
+            call.toBuilder()
+                .setFunctionName(longFunction.getPlanName())
+                .clearIsDistinct()
+                .clearArgumentColumns()
+                .addAllArgumentColumns(call.getArgumentColumnsList().reversed())
+                .clearArgumentTypes()
+                .addAllArgumentTypes(call.getArgumentTypesList().reversed())
+                .build());
+      } else if (isSelection(call)) {
         calls.set(
             index,
             call.toBuilder()
@@ -65,7 +79,7 @@ final class SelectionAggregates {
     node.replaceWith(
         Nodes.createAggregate(input.addProject(inputs), aggregate.getKeyColumnsList(), calls)
             .setName(node.getName())
-            .addProject(outputs));
+            .addProject(List.of(), outputs));
   }
 
   private static boolean isSelection(AggregateCall call) {

@@ -44,6 +44,10 @@ public enum BuiltInAggregate implements BuiltInFunction {
   REGR_INTERCEPT(declareCall(ResultType.DOUBLE, NUMBER, NUMBER)),
   REGR_R2(declareCall(ResultType.DOUBLE, NUMBER, NUMBER)),
 
+  /** MAX_BY and MIN_BY of two 64-bit arguments, of which the one that ranks the rows is first. */
+  MAX_BY_LONG(declareInternal()),
+  MIN_BY_LONG(declareInternal()),
+
   // Aggregates that sort their rows
   STRING_AGG(declareStandard().setAliases("listagg").setProperties(ORDERED)),
   ARRAY_AGG(declareStandard().setProperties(ORDERED)),
