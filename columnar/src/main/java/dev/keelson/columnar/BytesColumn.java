@@ -17,6 +17,8 @@ public final class BytesColumn extends Column {
   /** A bound this small never divides a batch, so a gather need not compute a tighter one. */
   private static final int MAX_INHERITED_LENGTH = 128;
 
+  private static final int MIN_UNCACHED_BYTES = 1 << 20;
+
   private final byte[] data;
   private final int[] offsets;
   private final int entryCount;
@@ -24,6 +26,9 @@ public final class BytesColumn extends Column {
 
   /** Computed on first use. Threads that race store the same value. */
   private int maxLength = -1;
+
+  /** Keeps the compiler from removing the loads of {@link #prefetchValues}; 0 before them. */
+  private int prefetchChecksum;
 
   /** Creates a column with one entry per row. */
   public BytesColumn(int rowCount, byte[] data, int[] offsets, boolean @Nullable [] nulls) {
@@ -105,6 +110,32 @@ public final class BytesColumn extends Column {
       byteCount += offsets[entryIndexes[row] + 1] - offsets[entryIndexes[row]];
     }
     return byteCount;
+  }
+
+  /**
+   * Loads values that are scattered over many entries into the CPU cache. These short loops overlap
+   * their cache misses, whereas a loop that compares or copies the values waits for each.
+   */
+  public void prefetchValues() {
+    int[] entries = entryIndexes;
+    int rowCount = getRowCount();
+    if (entries == null
+        || prefetchChecksum != 0
+        || rowCount > 2 * RowBatch.TARGET_ROW_COUNT
+        || offsets[entryCount] - offsets[0] < MIN_UNCACHED_BYTES) {
+      return;
+    }
+    int checksum = 0;
+    for (int row = 0; row < rowCount; row++) {
+      checksum += offsets[entries[row]];
+    }
+    for (int row = 0; row < rowCount; row++) {
+      checksum += data[Math.min(offsets[entries[row]], data.length - 1)];
+    }
+    for (int row = 0; row < rowCount; row++) {
+      checksum += data[Math.max(offsets[entries[row] + 1] - 1, 0)];
+    }
+    prefetchChecksum = checksum | 1;
   }
 
   public byte[] getBytes(int rowIndex) {

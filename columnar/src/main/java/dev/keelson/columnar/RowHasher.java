@@ -80,6 +80,7 @@ public final class RowHasher {
     byte[] data = column.getData();
     int[] entryIndexes = column.getEntryIndexes();
     if (entryIndexes == null || column.getEntryCount() > rowCount) {
+      column.prefetchValues();
       for (int row = 0; row < rowCount; row++) {
         hashes[row] =
             combine(hashes[row], hashBytes(data, column.getStart(row), column.getEnd(row)));

@@ -135,6 +135,7 @@ final class RunPermutation {
 
   private static void scatterBytes(
       BytesColumn source, int[] positions, int[] offsets, byte[] data) {
+    source.prefetchValues();
     for (int row = 0; row < source.getRowCount(); row++) {
       System.arraycopy(
           source.getData(),

@@ -7,6 +7,8 @@ import java.util.Arrays;
  * strings compare as unsigned.
  */
 public final class ValueOrder {
+  private static final int MAX_SHORT_VALUE_BYTES = 128;
+
   private ValueOrder() {}
 
   /** Returns the {@code flipMask} of {@link #toOrderedLong} for a type with the LONG layout. */
@@ -19,6 +21,28 @@ public final class ValueOrder {
     return value ^ ((value >> 63) & flipMask);
   }
 
+  /** Like {@code Arrays.compareUnsigned}, which takes longer to start than short values take. */
+  public static int compareBytes(
+      byte[] left, int leftStart, int leftEnd, byte[] right, int rightStart, int rightEnd) {
+    int length = Math.min(leftEnd - leftStart, rightEnd - rightStart);
+    if (length > MAX_SHORT_VALUE_BYTES
+        || leftStart + length > left.length - Long.BYTES
+        || rightStart + length > right.length - Long.BYTES) {
+      return Arrays.compareUnsigned(left, leftStart, leftEnd, right, rightStart, rightEnd);
+    }
+    for (int offset = 0; offset < length; offset += Long.BYTES) {
+      long leftWord = LittleEndian.getLong(left, leftStart + offset);
+      long rightWord = LittleEndian.getLong(right, rightStart + offset);
+      if (leftWord != rightWord) {
+        int shift = Long.numberOfTrailingZeros(leftWord ^ rightWord) & -Byte.SIZE;
+        if (offset + shift / Byte.SIZE < length) {
+          return (int) (leftWord >>> shift & 0xFF) - (int) (rightWord >>> shift & 0xFF);
+        }
+      }
+    }
+    return (leftEnd - leftStart) - (rightEnd - rightStart);
+  }
+
   /** Compares two rows of columns that have one type. */
   public static int compareValues(
       Column left, int leftRow, Column right, int rightRow, long flipMask) {
@@ -29,7 +53,7 @@ public final class ValueOrder {
     }
     if (left instanceof BytesColumn leftBytes) {
       BytesColumn rightBytes = (BytesColumn) right;
-      return Arrays.compareUnsigned(
+      return compareBytes(
           leftBytes.getData(),
           leftBytes.getStart(leftRow),
           leftBytes.getEnd(leftRow),

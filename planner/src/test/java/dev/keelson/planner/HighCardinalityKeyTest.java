@@ -13,7 +13,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Checks the aggregations and windows that share a key with many values, or that seems to have many. */
+/**
+ * Checks the aggregations and windows that share a key with many values, or that seems to have
+ * many.
+ */
 class HighCardinalityKeyTest {
   private static final List<String> QUERIES =
       List.of(

@@ -51,7 +51,8 @@ public final class AggregateFunctions {
       case BOOL_AND, BOOL_OR, COUNT_IF -> argumentTypes.equals(List.of(DataType.BOOLEAN));
       case BIT_AND, BIT_OR, BIT_XOR -> isUnary && isInteger(argumentTypes.getFirst());
       case MAX_BY_LONG, MIN_BY_LONG ->
-          isBinary && argumentTypes.stream().allMatch(type -> type.getLayout() == ColumnLayout.LONG);
+          isBinary
+              && argumentTypes.stream().allMatch(type -> type.getLayout() == ColumnLayout.LONG);
       case MEDIAN -> isUnary && areNumeric;
       case PERCENTILE_CONT -> isBinary && areNumeric;
       case PERCENTILE_DISC, MAX_BY, MIN_BY ->

@@ -3,8 +3,8 @@ package dev.keelson.execution.aggregation;
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.ValueOrder;
 import dev.keelson.execution.hash.ArrayGrowth;
-import java.util.Arrays;
 
 /**
  * The minimum or maximum of byte strings, in unsigned order. All values are in one array, from
@@ -49,6 +49,7 @@ final class BytesExtremumAccumulator implements SingleValueAccumulator {
   @Override
   public void addRows(int[] groupIndexes, RowBatch arguments) {
     BytesColumn column = arguments.getBytesColumn(0);
+    column.prefetchValues();
     if (data.length > CACHED_DATA_BYTES) {
       prefetchValues(groupIndexes, column.getRowCount());
     }
@@ -76,7 +77,7 @@ final class BytesExtremumAccumulator implements SingleValueAccumulator {
   private boolean isBetter(byte[] source, int start, int end, long location) {
     int currentStart = getStart(location);
     int currentEnd = currentStart + getLength(location);
-    return direction * Arrays.compareUnsigned(source, start, end, data, currentStart, currentEnd)
+    return direction * ValueOrder.compareBytes(source, start, end, data, currentStart, currentEnd)
         > 0;
   }
 

@@ -153,7 +153,9 @@ final class DoubleSumAccumulator extends SumAccumulator {
   /** Returns a group's sum if it is an integer and all in the leading part, and otherwise NaN. */
   double getIntegerSum(int groupIndex) {
     double sum = parts[2 * groupIndex];
-    return sum == Math.rint(sum) && parts[2 * groupIndex + 1] == 0 && getRemainder(groupIndex) == null
+    return sum == Math.rint(sum)
+            && parts[2 * groupIndex + 1] == 0
+            && getRemainder(groupIndex) == null
         ? sum
         : Double.NaN;
   }

@@ -1,16 +1,16 @@
 package dev.keelson.execution.aggregation;
 
-import dev.keelson.protocol.plan.AggregateCall;
-import dev.keelson.execution.hash.ArrayGrowth;
-import java.util.Arrays;
-import dev.keelson.spi.function.BuiltInAggregate;
 import dev.keelson.columnar.Column;
-import java.util.List;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.LongColumnBuilder;
 import dev.keelson.columnar.RowBatch;
-import dev.keelson.protocol.TypeCodec;
 import dev.keelson.columnar.ValueOrder;
+import dev.keelson.execution.hash.ArrayGrowth;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.AggregateCall;
+import dev.keelson.spi.function.BuiltInAggregate;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * The 64-bit value of the row with the largest or smallest 64-bit rank. Among equal ranks the
@@ -32,7 +32,8 @@ final class LongSelectionAccumulator implements Accumulator {
   private byte[] contents = {};
 
   LongSelectionAccumulator(AggregateCall call) {
-    this.directionMask = BuiltInAggregate.getFunction(call) == BuiltInAggregate.MAX_BY_LONG ? 0 : -1;
+    this.directionMask =
+        BuiltInAggregate.getFunction(call) == BuiltInAggregate.MAX_BY_LONG ? 0 : -1;
     this.rankFlipMask = ValueOrder.getFlipMask(TypeCodec.decodeType(call.getArgumentTypes(0)));
     this.valueFlipMask = ValueOrder.getFlipMask(TypeCodec.decodeType(call.getArgumentTypes(1)));
   }
@@ -80,7 +81,8 @@ final class LongSelectionAccumulator implements Accumulator {
       if (contents[groupIndexes[index]] == NO_ROW) {
         ranks.appendNull();
       } else {
-        ranks.appendLong(ValueOrder.toOrderedLong(rankKeys[groupIndexes[index]] ^ directionMask, rankFlipMask));
+        ranks.appendLong(
+            ValueOrder.toOrderedLong(rankKeys[groupIndexes[index]] ^ directionMask, rankFlipMask));
       }
     }
     return List.of(ranks.build(), gatherResults(groupIndexes, count));

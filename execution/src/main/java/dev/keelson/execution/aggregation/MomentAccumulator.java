@@ -151,7 +151,8 @@ final class MomentAccumulator implements RetractableAccumulator {
       results.appendDouble(Double.NaN);
       return;
     }
-    double variance = statistic.getArgumentCount() == 1 ? computeSmallVariance(groupIndex) : Double.NaN;
+    double variance =
+        statistic.getArgumentCount() == 1 ? computeSmallVariance(groupIndex) : Double.NaN;
     if (!Double.isNaN(variance)) {
       results.appendDouble(statistic.isStandardDeviation() ? Math.sqrt(variance) : variance);
       return;

@@ -1,6 +1,5 @@
 package dev.keelson.execution.fragment;
 
-import java.util.function.Supplier;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
@@ -26,6 +25,7 @@ import dev.keelson.execution.window.WindowOperator;
 import dev.keelson.execution.window.WindowRangeOperator;
 import dev.keelson.protocol.plan.PlanNode;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Instantiates the relational operators of {@code operator.proto}. */
@@ -69,7 +69,13 @@ final class BuiltInOperators {
               new PageFormat(node.getPageDecode(), specification.outputTypes()), output);
       case UNNEST -> new UnnestOperator(node.getUnnest(), inputTypes.getFirst(), context, output);
       case SORT -> new SortOperator(node.getSort(), inputTypes.getFirst(), context, output);
-      case WINDOW -> new WindowOperator(node.getWindow(), node.getClusterColumnsList(), inputTypes.getFirst(), context, output);
+      case WINDOW ->
+          new WindowOperator(
+              node.getWindow(),
+              node.getClusterColumnsList(),
+              inputTypes.getFirst(),
+              context,
+              output);
       case TOP_RANK ->
           new TopRankOperator(node.getTopRank(), inputTypes.getFirst(), context, output);
       case RANGE_INDEX ->

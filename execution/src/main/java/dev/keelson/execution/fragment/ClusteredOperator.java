@@ -1,10 +1,10 @@
 package dev.keelson.execution.fragment;
 
 import dev.keelson.columnar.DataType;
-import java.util.List;
-import dev.keelson.execution.Operator;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.Operator;
 import dev.keelson.execution.sort.SortOrder;
+import java.util.List;
 import java.util.function.Supplier;
 
 /**
@@ -19,8 +19,11 @@ final class ClusteredOperator implements Operator {
   private Operator pieceOperator;
   private long pieceRowCount;
 
-  /** Rows that agree on {@code clusterColumns} are adjacent, and no group spans two such clusters. */
-  ClusteredOperator(List<Integer> clusterColumns, List<DataType> types, Supplier<Operator> factory) {
+  /**
+   * Rows that agree on {@code clusterColumns} are adjacent, and no group spans two such clusters.
+   */
+  ClusteredOperator(
+      List<Integer> clusterColumns, List<DataType> types, Supplier<Operator> factory) {
     this.clusterOrder = SortOrder.forPartitions(clusterColumns, List.of(), List.of(), types);
     this.factory = factory;
     this.pieceOperator = factory.get();

@@ -371,10 +371,15 @@ public final class FragmentRunner implements AutoCloseable {
           });
     }
 
-    /** If this node is a projection below a sort, returns the sort's filters on the columns it copies. */
+    /**
+     * If this node is a projection below a sort, returns the sort's filters on the columns it
+     * copies.
+     */
     private List<RowFilter> listSortFiltersOnInput() {
       List<RowFilter> filters = new ArrayList<>();
-      if (plan.hasProject() && consumers.size() == 1 && consumers.getFirst().consumer().plan.hasSort()) {
+      if (plan.hasProject()
+          && consumers.size() == 1
+          && consumers.getFirst().consumer().plan.hasSort()) {
         for (RowFilter filter : consumers.getFirst().operator().createRowFilters()) {
           Expression key = plan.getProject().getProjections(filter.columnIndexes().getFirst());
           if (key.hasColumnIndex()) {

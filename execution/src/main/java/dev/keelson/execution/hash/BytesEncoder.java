@@ -47,6 +47,9 @@ final class BytesEncoder {
     probe.ensureCapacity(chunkLength);
     int[] entryIndexes = column.getEntryIndexes();
     boolean usesCache = entryIndexes != null && prepareCache(column, addsValues);
+    if (!usesCache) {
+      column.prefetchValues();
+    }
     for (int start = 0; start < rowCount; start += chunkLength) {
       int end = Math.min(rowCount, start + chunkLength);
       if (entryIndexes != null && usesCache) {

@@ -129,7 +129,25 @@ final class KeyDictionary {
   }
 
   private boolean isEqual(int valueIndex, byte[] source, int start, int end) {
-    return Arrays.equals(data, offsets[valueIndex], offsets[valueIndex + 1], source, start, end);
+    int valueStart = offsets[valueIndex];
+    int length = end - start;
+    if (offsets[valueIndex + 1] - valueStart != length) {
+      return false;
+    }
+    if (length < Long.BYTES) {
+      return LittleEndian.getPaddedLong(data, valueStart, valueStart + length)
+          == LittleEndian.getPaddedLong(source, start, end);
+    }
+    // The hashes were equal, so stopping at the first difference would rarely save time.
+    long differences =
+        LittleEndian.getLong(data, valueStart + length - Long.BYTES)
+            ^ LittleEndian.getLong(source, end - Long.BYTES);
+    for (int offset = 0; length - offset > Long.BYTES; offset += Long.BYTES) {
+      differences |=
+          LittleEndian.getLong(data, valueStart + offset)
+              ^ LittleEndian.getLong(source, start + offset);
+    }
+    return differences == 0;
   }
 
   /**

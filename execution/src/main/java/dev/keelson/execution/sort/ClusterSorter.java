@@ -1,12 +1,12 @@
 package dev.keelson.execution.sort;
 
-import dev.keelson.execution.ColumnIndexes;
-import java.util.function.Consumer;
 import dev.keelson.columnar.DataType;
-import java.util.List;
-import dev.keelson.execution.OperatorContext;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.ColumnIndexes;
+import dev.keelson.execution.OperatorContext;
 import dev.keelson.protocol.plan.WindowNode;
+import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * A sorter for a few clusters of another window's output. They need no hash buckets, and often have
@@ -19,11 +19,16 @@ public final class ClusterSorter implements BucketSorter {
   private final ExternalSorter sorter;
 
   public ClusterSorter(
-      WindowNode window, List<Integer> clusterColumns, List<DataType> types, SortOrder order, OperatorContext context) {
+      WindowNode window,
+      List<Integer> clusterColumns,
+      List<DataType> types,
+      SortOrder order,
+      OperatorContext context) {
     this.partitionColumns = ColumnIndexes.toArray(window.getPartitionColumnsList());
     this.arePartitionsAdjacent = clusterColumns.containsAll(window.getPartitionColumnsList());
     this.orderInPartition =
-        SortOrder.forPartitions(List.of(), window.getOrderList(), window.getTieBreakersList(), types);
+        SortOrder.forPartitions(
+            List.of(), window.getOrderList(), window.getTieBreakersList(), types);
     this.sorter = new ExternalSorter("Window", types, order, context);
     sorter.expectRows(4L * RowBatch.TARGET_ROW_COUNT);
   }

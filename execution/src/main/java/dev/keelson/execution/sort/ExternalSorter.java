@@ -1,6 +1,5 @@
 package dev.keelson.execution.sort;
 
-import java.util.function.Predicate;
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.DataType;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Sorts any number of rows: in memory while they fit, otherwise as runs on disk that it merges. */
 public final class ExternalSorter implements BatchConsumer, AutoCloseable {

@@ -1,6 +1,5 @@
 package dev.keelson.execution.sort;
 
-import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowHasher;
@@ -11,9 +10,9 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * A sorter for input in any order. It packs the rows, divides them into buckets by the hash of the partition columns, and sorts
- * one bucket at a time. The sort and the gathers that follow it then stay in the CPU cache, and
- * input that exceeds memory needs no merge unless one bucket does.
+ * A sorter for input in any order. It packs the rows, divides them into buckets by the hash of the
+ * partition columns, and sorts one bucket at a time. The sort and the gathers that follow it then
+ * stay in the CPU cache, and input that exceeds memory needs no merge unless one bucket does.
  */
 public final class PartitionSorter implements BucketSorter {
   private static final long MAX_OPEN_RUN_BYTES = 256L << 20;

@@ -1,9 +1,9 @@
 package dev.keelson.execution.sort;
 
-import dev.keelson.execution.hash.GroupTable;
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
+import dev.keelson.execution.hash.GroupTable;
 import dev.keelson.execution.memory.BatchSizes;
 
 /** Rows of an unsorted batch, and the permutation that sorts them. */
@@ -20,7 +20,8 @@ final class PermutedRows implements SortedRows {
   }
 
   static PermutedRows keepOrder(RowBatch batch) {
-    return new PermutedRows(batch, GroupTable.createSequence(0, batch.getRowCount()), batch.getRowCount());
+    return new PermutedRows(
+        batch, GroupTable.createSequence(0, batch.getRowCount()), batch.getRowCount());
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.keelson.execution.sort;
 
-import dev.keelson.spi.read.RowFilter;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.RowBatch;
@@ -8,6 +7,7 @@ import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.protocol.plan.SortNode;
+import dev.keelson.spi.read.RowFilter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -77,12 +77,17 @@ public final class SortOperator implements Operator {
     return List.of(
         new RowFilter(
             List.of(order.getKey(0).columnIndex()),
-            (keys, rowIndexes) -> order.selectByFirstKey(keys.getColumn(0), threshold, rowIndexes)));
+            (keys, rowIndexes) ->
+                order.selectByFirstKey(keys.getColumn(0), threshold, rowIndexes)));
   }
 
   private RowBatch selectPrecedingRows(RowBatch batch, RowBatch bound) {
     int[] rowIndexes = new int[batch.getRowCount()];
-    int candidateCount = order.getKeyCount() == 0 ? 0 : order.selectByFirstKey(batch.getColumn(order.getKey(0).columnIndex()), bound, rowIndexes);
+    int candidateCount =
+        order.getKeyCount() == 0
+            ? 0
+            : order.selectByFirstKey(
+                batch.getColumn(order.getKey(0).columnIndex()), bound, rowIndexes);
     int count = 0;
     for (int index = 0; index < candidateCount; index++) {
       if (order.compareRows(batch, rowIndexes[index], bound, 0) < 0) {

@@ -1,9 +1,9 @@
 package dev.keelson.execution.window;
 
-import dev.keelson.columnar.Int128Column;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.Int128Column;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
@@ -20,8 +20,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * COUNT, exact SUM and AVG, and MIN and MAX of 64-bit values, over a moving frame. Each row enters and
- * leaves the state once. The states become results through the function's {@link Accumulator}.
+ * COUNT, exact SUM and AVG, and MIN and MAX of 64-bit values, over a moving frame. Each row enters
+ * and leaves the state once. The states become results through the function's {@link Accumulator}.
  */
 final class SlidingAggregate implements WindowFunction {
   private final AggregateCall call;
@@ -58,7 +58,8 @@ final class SlidingAggregate implements WindowFunction {
     FrameArguments arguments = new FrameArguments(call);
     this.call = call;
     this.isWide =
-        TypeCodec.decodeTypes(call.getArgumentTypesList()).stream().anyMatch(type -> type.getLayout() == ColumnLayout.INT128);
+        TypeCodec.decodeTypes(call.getArgumentTypesList()).stream()
+            .anyMatch(type -> type.getLayout() == ColumnLayout.INT128);
     this.frames = frames;
     this.reservation = context.createReservation("Window frame extrema");
     this.fallback = new FrameAggregate(call, frames, rows, types, context);
@@ -121,7 +122,10 @@ final class SlidingAggregate implements WindowFunction {
       }
     }
     Column counts = new LongColumn(rowCount, valueCounts, null);
-    Column results = highWords == null ? new LongColumn(rowCount, values, nulls) : new Int128Column(rowCount, highWords, values, nulls);
+    Column results =
+        highWords == null
+            ? new LongColumn(rowCount, values, nulls)
+            : new Int128Column(rowCount, highWords, values, nulls);
     Column wraps = new LongColumn(rowCount, wrapCounts, null);
     return switch (BuiltInAggregate.getFunction(call)) {
       case COUNT -> counts;

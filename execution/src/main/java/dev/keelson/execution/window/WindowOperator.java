@@ -1,7 +1,5 @@
 package dev.keelson.execution.window;
 
-import dev.keelson.execution.sort.BucketSorter;
-import dev.keelson.execution.sort.ClusterSorter;
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Column;
@@ -16,6 +14,8 @@ import dev.keelson.execution.aggregation.AggregateFunctions;
 import dev.keelson.execution.hash.GroupTable;
 import dev.keelson.execution.memory.BatchSizes;
 import dev.keelson.execution.memory.PieceSizer;
+import dev.keelson.execution.sort.BucketSorter;
+import dev.keelson.execution.sort.ClusterSorter;
 import dev.keelson.execution.sort.PartitionSorter;
 import dev.keelson.execution.sort.SortOrder;
 import dev.keelson.execution.sort.SortedRows;
@@ -51,9 +51,16 @@ public final class WindowOperator implements Operator {
     this(node, List.of(), inputTypes, context, output);
   }
 
-  /** Creates an operator for one piece of an input that is clustered by {@code clusterColumns}, if any. */
+  /**
+   * Creates an operator for one piece of an input that is clustered by {@code clusterColumns}, if
+   * any.
+   */
   public WindowOperator(
-      WindowNode node, List<Integer> clusterColumns, List<DataType> inputTypes, OperatorContext context, BatchConsumer output) {
+      WindowNode node,
+      List<Integer> clusterColumns,
+      List<DataType> inputTypes,
+      OperatorContext context,
+      BatchConsumer output) {
     this.node = node;
     this.types = inputTypes;
     this.partitionColumns = ColumnIndexes.toArray(node.getPartitionColumnsList());

@@ -1,7 +1,5 @@
 package dev.keelson.execution.sort;
 
-import dev.keelson.execution.ColumnIndexes;
-import dev.keelson.spi.read.RowFilter;
 import static dev.keelson.execution.RandomTable.chooseElement;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +7,7 @@ import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.ColumnIndexes;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.RandomTable;
 import dev.keelson.execution.TestOperators;
@@ -18,6 +17,7 @@ import dev.keelson.protocol.plan.RangeIndexNode;
 import dev.keelson.protocol.plan.SortKey;
 import dev.keelson.protocol.plan.SortNode;
 import dev.keelson.protocol.plan.TopRankNode;
+import dev.keelson.spi.read.RowFilter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -112,7 +112,8 @@ class SortOperatorsTest {
 
     List<List<Object>> rows =
         TestOperators.runOperator(
-            (context, output) -> applyRowFilters(new SortOperator(node, table.types(), context, output)),
+            (context, output) ->
+                applyRowFilters(new SortOperator(node, table.types(), context, output)),
             table,
             table.types(),
             random);

@@ -1,7 +1,7 @@
 package dev.keelson.planner.optimizer;
 
-import dev.keelson.execution.aggregation.AggregateFunctions;
 import dev.keelson.columnar.DataType;
+import dev.keelson.execution.aggregation.AggregateFunctions;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
@@ -16,8 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Rewrites MAX_BY and MIN_BY to their 64-bit forms, or to the MAX or MIN of a key that contains the value. Those have a
- * partial step, whereas the originals shuffle and sort every row.
+ * Rewrites MAX_BY and MIN_BY to their 64-bit forms, or to the MAX or MIN of a key that contains the
+ * value. Those have a partial step, whereas the originals shuffle and sort every row.
  */
 final class SelectionAggregates {
   private static final TypeDescriptor KEY_TYPE = TypeCodec.encodeType(DataType.VARBINARY);
@@ -36,9 +36,11 @@ final class SelectionAggregates {
     for (int index = 0; index < calls.size(); index++) {
       AggregateCall call = calls.get(index);
       boolean isMaximum = BuiltInAggregate.getFunction(call) == BuiltInAggregate.MAX_BY;
-      BuiltInAggregate longFunction = isMaximum ? BuiltInAggregate.MAX_BY_LONG : BuiltInAggregate.MIN_BY_LONG;
+      BuiltInAggregate longFunction =
+          isMaximum ? BuiltInAggregate.MAX_BY_LONG : BuiltInAggregate.MIN_BY_LONG;
       if (isSelection(call)
-          && AggregateFunctions.isSupported(longFunction, TypeCodec.decodeTypes(call.getArgumentTypesList()))) {
+          && AggregateFunctions.isSupported(
+              longFunction, TypeCodec.decodeTypes(call.getArgumentTypesList()))) {
         calls.set(
             index,
             call.toBuilder()

@@ -1,9 +1,9 @@
 package dev.keelson.planner.stage;
 
-import dev.keelson.protocol.plan.AggregateNode;
-import java.util.List;
 import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.PlanNode;
+import java.util.List;
 
 /** Finds the operators of a stage whose input a window has clustered by their keys. */
 final class ClusterColumns {

@@ -171,7 +171,8 @@ final class StageBuilder {
     ReplicatedBuilds.listReplicatedNodes(nodes).forEach(tasks::addSplitsToEachTask);
     Fragment.Builder fragment = fragmentPlan.encodeFragment().toBuilder();
     nodeIndexes.forEach(
-        (node, index) -> fragment.getNodesBuilder(index).addAllClusterColumns(ClusterColumns.findColumns(node)));
+        (node, index) ->
+            fragment.getNodesBuilder(index).addAllClusterColumns(ClusterColumns.findColumns(node)));
     Stage.Builder stage =
         Stage.newBuilder()
             .setStageId(plan.allocateStageId())
