@@ -1,5 +1,6 @@
 package dev.keelson.worker;
 
+import dev.keelson.protocol.control.Heartbeat;
 import com.google.protobuf.Parser;
 import dev.keelson.protocol.control.AttemptFailure;
 import dev.keelson.protocol.control.AttemptId;
@@ -62,6 +63,13 @@ final class FakeLeader implements FrameHandler<WorkerMessage>, AutoCloseable {
     registrations.clear();
   }
 
+  /** Waits for a worker's connection, and announces on it that this master leads {@code newEpoch}. */
+  synchronized void announceEpoch(long newEpoch) {
+    Connection connection = waitUntil(() -> connections.stream().filter(Connection::isOpen).findFirst());
+    epoch = newEpoch;
+    connection.send(MasterMessage.newBuilder().setEpoch(epoch).setHeartbeat(Heartbeat.getDefaultInstance()).build());
+  }
+
   @Override
   public Parser<WorkerMessage> getHeaderParser() {
     return WorkerMessage.parser();
@@ -70,7 +78,9 @@ final class FakeLeader implements FrameHandler<WorkerMessage>, AutoCloseable {
   @Override
   public synchronized void handleFrame(Connection source, WorkerMessage message, ByteBuf payload) {
     connections.add(source);
-    if (epoch == 0) {
+    if (epoch == 0 && message.hasHeartbeat()) {
+      source.send(MasterMessage.getDefaultInstance());
+    } else if (epoch == 0) {
       source.close();
     } else if (message.hasHeartbeat()) {
       heartbeatCount++;

@@ -38,6 +38,19 @@ class WorkerNodeTest {
   }
 
   @Test
+  void followsAnAnnouncedLeaderWhileItsPredecessorStillReplies() throws Exception {
+    try (TestWorkers workers = new TestWorkers(directory, 1)) {
+      AttemptId map = workers.runMap(0, JOB, 0);
+
+      workers.follower.announceEpoch(2);
+
+      assertThat(workers.waitForRegistration(workers.follower, 0).getBatchState().getResultsList())
+          .map(AttemptResult::getAttempt)
+          .containsExactly(map);
+    }
+  }
+
+  @Test
   void ignoresDeposedLeaderAfterRestart() throws Exception {
     try (TestWorkers workers = new TestWorkers(directory, 1)) {
       workers.leader.changeEpoch(5);

@@ -21,8 +21,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends heartbeats on their own thread and connections. While a leader replies, only it gets them;
- * otherwise every master does, and whichever replies is reported as a leader.
+ * Sends heartbeats on their own thread and connections. While a leader replies, the other masters
+ * get one only rarely; otherwise every master gets all, and whichever replies is reported as a
+ * leader.
+ *
+ * <p>The connections to the other masters stay open, so that a new leader announces itself at once,
+ * and the handshakes of all workers do not coincide with its election.
  */
 final class LeaderFinder implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(LeaderFinder.class);
@@ -30,6 +34,8 @@ final class LeaderFinder implements AutoCloseable {
   // Time is counted in ticks, so that a pause of this process does not look like a silent leader.
   private static final Duration TICK_INTERVAL = Duration.ofMillis(125);
   private static final int HEARTBEAT_TICKS = 4;
+  private static final int STANDBY_HEARTBEAT_TICKS = 80;
+  private static final long NEVER = Long.MAX_VALUE;
   private static final int SILENT_LEADER_TICKS = 10;
   private static final int MIN_RECONNECT_TICKS = 24;
   private static final int MAX_RECONNECT_TICKS = 96;
@@ -69,16 +75,17 @@ final class LeaderFinder implements AutoCloseable {
     long silentTicks = tickCount - lastReplyTick;
     boolean isSearching =
         silentTicks > SILENT_LEADER_TICKS && (silentTicks < FAST_SEARCH_TICKS || isHeartbeatDue);
+    boolean isStandbyDue = tickCount % STANDBY_HEARTBEAT_TICKS == 0;
     for (MasterLink link : links) {
-      if (link.attempt != null && tickCount - link.lastActivityTick > link.reconnectTicks) {
+      if (link.attempt != null && tickCount - link.unansweredSinceTick > link.reconnectTicks) {
         // With a fixed timeout, an overloaded master might never finish a handshake.
         link.reconnectTicks = Math.min(2 * link.reconnectTicks, MAX_RECONNECT_TICKS);
         link.disconnect();
       }
-      if (link.attempt == null && isSearching) {
+      if (link.attempt == null && (isSearching || isStandbyDue)) {
         link.connect();
-      } else if (link.connection != null && isHeartbeatDue) {
-        link.connection.send(heartbeat);
+      } else if (link.isLeader || isSearching ? isHeartbeatDue : isStandbyDue) {
+        link.sendHeartbeat();
       }
     }
   }
@@ -99,7 +106,7 @@ final class LeaderFinder implements AutoCloseable {
     private final NodeAddress address;
     private @Nullable CompletableFuture<Connection> attempt;
     private @Nullable Connection connection;
-    private long lastActivityTick;
+    private long unansweredSinceTick = NEVER;
     private int reconnectTicks = MIN_RECONNECT_TICKS;
     private boolean isLeader;
     private boolean hasLoggedRefusal;
@@ -112,7 +119,7 @@ final class LeaderFinder implements AutoCloseable {
       CompletableFuture<Connection> newAttempt =
           transport.connect(address, ConnectionKind.HEARTBEAT, this);
       attempt = newAttempt;
-      lastActivityTick = tickCount;
+      unansweredSinceTick = tickCount;
       var _ =
           newAttempt.whenCompleteAsync(
               (opened, failure) -> handleConnectResult(newAttempt, opened, failure), loop);
@@ -129,13 +136,20 @@ final class LeaderFinder implements AutoCloseable {
         }
       } else if (opened != null && opened.isOpen()) {
         connection = opened;
-        opened.send(heartbeat);
+        sendHeartbeat();
       } else {
         attempt = null;
         if (failure instanceof HandshakeException && !hasLoggedRefusal) {
           hasLoggedRefusal = true;
           logger.error("Cannot join the cluster: {}", failure.getMessage());
         }
+      }
+    }
+
+    void sendHeartbeat() {
+      if (connection != null) {
+        connection.send(heartbeat);
+        unansweredSinceTick = Math.min(unansweredSinceTick, tickCount);
       }
     }
 
@@ -175,23 +189,17 @@ final class LeaderFinder implements AutoCloseable {
 
     private void handleReply(MasterMessage message) {
       reconnectTicks = MIN_RECONNECT_TICKS;
+      unansweredSinceTick = NEVER;
       if (!message.hasHeartbeat()) {
         // This master does not lead. It sends a heartbeat on this connection if it is elected.
-        lastActivityTick = tickCount;
         return;
       }
       if (message.getEpoch() < highestEpoch) {
         disconnect();
         return;
       }
-      for (MasterLink link : links) {
-        if (!link.equals(this)) {
-          link.disconnect();
-        }
-      }
-      isLeader = true;
+      links.forEach(link -> link.isLeader = link.equals(this));
       highestEpoch = message.getEpoch();
-      lastActivityTick = tickCount;
       lastReplyTick = tickCount;
       listener.handleLeader(address, highestEpoch);
     }
