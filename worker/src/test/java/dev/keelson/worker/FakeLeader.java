@@ -1,12 +1,12 @@
 package dev.keelson.worker;
 
-import dev.keelson.protocol.control.Heartbeat;
 import com.google.protobuf.Parser;
 import dev.keelson.protocol.control.AttemptFailure;
 import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.AttemptResult;
 import dev.keelson.protocol.control.AttemptStatus;
 import dev.keelson.protocol.control.BatchReport;
+import dev.keelson.protocol.control.Heartbeat;
 import dev.keelson.protocol.control.MasterMessage;
 import dev.keelson.protocol.control.Registration;
 import dev.keelson.protocol.control.WorkerMessage;
@@ -63,11 +63,18 @@ final class FakeLeader implements FrameHandler<WorkerMessage>, AutoCloseable {
     registrations.clear();
   }
 
-  /** Waits for a worker's connection, and announces on it that this master leads {@code newEpoch}. */
+  /**
+   * Waits for a worker's connection, and announces on it that this master leads {@code newEpoch}.
+   */
   synchronized void announceEpoch(long newEpoch) {
-    Connection connection = waitUntil(() -> connections.stream().filter(Connection::isOpen).findFirst());
+    Connection connection =
+        waitUntil(() -> connections.stream().filter(Connection::isOpen).findFirst());
     epoch = newEpoch;
-    connection.send(MasterMessage.newBuilder().setEpoch(epoch).setHeartbeat(Heartbeat.getDefaultInstance()).build());
+    connection.send(
+        MasterMessage.newBuilder()
+            .setEpoch(epoch)
+            .setHeartbeat(Heartbeat.getDefaultInstance())
+            .build());
   }
 
   @Override

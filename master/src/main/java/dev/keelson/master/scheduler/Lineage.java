@@ -121,15 +121,19 @@ final class Lineage {
 
   private static void refreshCopies(ScheduledStage stage) {
     BitSet sourceWorkers = new BitSet();
+    BitSet suspectWorkers = new BitSet();
     for (ScheduledTask task : stage.tasks) {
       task.copies = ScheduledTask.removeElements(task.copies, copy -> !copy.isRegistered());
       for (OutputCopy copy : task.copies) {
         if (copy.isReachable()) {
           sourceWorkers.set(copy.worker().index);
+        } else if (!copy.worker().isAlive()) {
+          suspectWorkers.set(copy.worker().index);
         }
       }
       stage.unavailableOutputs.set(task.index, task.findReachableCopy() == null);
     }
+    stage.suspectSourceCount = suspectWorkers.cardinality();
     if (!sourceWorkers.equals(stage.sourceWorkers)) {
       stage.sourceWorkers.clear();
       stage.sourceWorkers.or(sourceWorkers);

@@ -53,6 +53,8 @@ final class ScheduledStage {
 
   // Whether any output may ever be read again, also by a recomputation.
   boolean mayBeNeeded = true;
+  // The number of SUSPECT workers that hold a copy of some output.
+  int suspectSourceCount;
   int outstandingTaskCount;
   int missingSinkResultCount;
   int attemptCount;

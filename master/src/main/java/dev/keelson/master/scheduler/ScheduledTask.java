@@ -145,8 +145,10 @@ final class ScheduledTask {
     if (isBackupUrgent && exchangeRowCounts == null) {
       return AttemptReason.FIRST_RUN;
     }
-    // Until the stage has finished, a suspect worker may return before anything waits for it.
-    if ((hasCopyOnSuspectWorker() && !stage.isFinished())
+    // Until the stage has finished, suspect workers may return before anything waits for them. A
+    // single one is probably restarting or collecting garbage.
+    boolean isUrgent = stage.isFinished() && stage.suspectSourceCount > 1;
+    if ((hasCopyOnSuspectWorker() && !isUrgent)
         || attempts.stream().anyMatch(Attempt::isProducer)) {
       return AttemptReason.BACKUP;
     }
