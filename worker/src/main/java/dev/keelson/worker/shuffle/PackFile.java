@@ -66,7 +66,9 @@ final class PackFile {
                 target.getPath(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         channel.position(fileBytes);
       }
-      while (content.hasRemaining()) {
+      int end = content.limit();
+      while (content.position() < end) {
+        content.limit(Math.min(end, content.position() + WriteBufferPool.MIN_BUFFER_BYTES));
         channel.write(new ByteBuffer[] {header, content});
       }
     } catch (IOException e) {
