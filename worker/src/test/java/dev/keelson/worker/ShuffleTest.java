@@ -9,6 +9,8 @@ import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.AttemptResult;
 import dev.keelson.protocol.control.AttemptStatus;
 import dev.keelson.protocol.control.BatchCommand;
+import dev.keelson.protocol.control.ProxyRange;
+import dev.keelson.protocol.control.SliceHint;
 import dev.keelson.protocol.control.StageDefinition;
 import dev.keelson.protocol.control.StoredOutput;
 import java.io.IOException;
@@ -125,6 +127,74 @@ class ShuffleTest {
           .doesNotHaveDuplicates()
           .doesNotContainAnyElementsOf(cancelledReducers);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9, 0", "9, 5", "9, 20000", "64, 7", "64, 2000"})
+  void readsEveryPartitionThroughProxies(int mapCount, int rowsPerMap) throws Exception {
+    TestStages job = new TestStages(mapCount, rowsPerMap, 64, false);
+    try (TestWorkers workers = new TestWorkers(directory, 8)) {
+      runMapsWithDuplicates(workers, job, 7);
+      List<AttemptId> reducers = new ArrayList<>();
+      for (int index = 0; index < 8; index++) {
+        workers.sendSources(index, 0, 1, 2, 3, 4, 5, 6);
+        SliceHint hint = createProxyHint(index / 4, 32, 3);
+        reducers.addAll(workers.assignPartitions(index, job, 8 * index, 8 * index + 1, hint));
+        reducers.addAll(workers.assignPartitions(index, job, 8 * index + 1, 8 * index + 8, hint));
+      }
+
+      assertHasPartitions(workers, reducers, job);
+      assertThat(workers.leader.getReports().getStatusesList()).isEmpty();
+    }
+  }
+
+  @Test
+  void asksOnlyTheProxiesAndFetchesEachRangeOnce() throws Exception {
+    TestStages job = new TestStages(4, 5000, 8, false);
+    try (TestWorkers workers = new TestWorkers(directory, 5)) {
+      IntStream.range(0, 4).forEach(map -> workers.runMap(map, job, map));
+      workers.sendSources(4, 0, 1, 2, 3);
+      SliceHint hint = createProxyHint(0, 8, 2);
+      List<AttemptId> reducers = new ArrayList<>(workers.assignPartitions(4, job, 0, 4, hint));
+      assertThat(workers.leader.waitForResult(reducers.getFirst()).getFetchRequestCount())
+          .isEqualTo(2);
+
+      workers.stopWorker(1);
+      workers.stopWorker(3);
+      reducers.addAll(workers.assignPartitions(4, job, 4, 8, hint));
+
+      assertHasPartitions(workers, reducers, job);
+    }
+  }
+
+  @Test
+  void asksTheSourcesWhenAProxyIsDownOrPassesOnCorruptData() throws Exception {
+    TestStages job = new TestStages(3, 5000, 8, false);
+    try (TestWorkers workers = new TestWorkers(directory, 5)) {
+      workers.runMap(1, job, 0);
+      workers.runMap(2, job, 1);
+      AttemptId damagedMap = workers.runMap(3, job, 2);
+      Damage.FLIPPED_BIT.applyDamage(workers.listFiles("worker-3/shuffle").getFirst());
+      workers.stopWorker(0);
+      workers.sendSources(4, 0, 1, 2, 3);
+
+      List<AttemptId> reducers = workers.assignPartitions(4, job, 0, 8, createProxyHint(0, 8, 2));
+      workers.leader.waitUntilLost(damagedMap);
+      workers.runMap(3, job, 2);
+
+      assertHasPartitions(workers, reducers, job);
+    }
+  }
+
+  private static SliceHint createProxyHint(int rangeIndex, int width, int sourcesPerProxy) {
+    return SliceHint.newBuilder()
+        .setProxyRange(
+            ProxyRange.newBuilder()
+                .setPartitionStart(rangeIndex * width)
+                .setPartitionEnd((rangeIndex + 1) * width)
+                .setRangeIndex(rangeIndex)
+                .setSourcesPerProxy(sourcesPerProxy))
+        .build();
   }
 
   private static void runMapsWithDuplicates(TestWorkers workers, TestStages job, int workerCount) {

@@ -6,6 +6,7 @@ import dev.keelson.protocol.control.AttemptStatus;
 import dev.keelson.protocol.control.SliceHint;
 import dev.keelson.protocol.shuffle.SliceRead;
 import dev.keelson.worker.shuffle.ExchangeInput;
+import dev.keelson.worker.shuffle.ShuffleFetcher;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -31,11 +32,11 @@ final class Attempt {
       new EnumMap<>(ExchangeInput.State.class);
   boolean hasOpenedInputs;
 
-  /** When the inputs were last opened. */
-  long fetchStartNanos;
+  /** The worker's counters when the inputs were last opened. */
+  FetchCounters fetchStart = FetchCounters.ZERO;
 
-  /** How long the inputs took to become complete, or -1 until they are. */
-  long fetchNanos = -1;
+  /** Their change until the inputs were first complete, or null before that. */
+  @Nullable FetchCounters fetchCost;
 
   /** The bytes to fetch from other workers: 0 if there are none, and -1 if unknown. */
   long estimatedRemoteBytes;
@@ -53,6 +54,9 @@ final class Attempt {
 
   /** The chain that may run this attempt, until it is stopped. */
   @Nullable TaskChain chain;
+
+  /** The first attempt of its latest chain, which stands for the chain in the {@link SlotPool}. */
+  Attempt slotOwner = this;
 
   AttemptStatus reportedStatus;
 
@@ -91,12 +95,12 @@ final class Attempt {
   }
 
   /** Recomputes the summary of the inputs' states, after a change to them. */
-  void updateInputStates() {
+  void updateInputStates(ShuffleFetcher fetcher) {
     inputStates.clear();
     ownedInputs.values().forEach(input -> inputStates.put(input.getState(), input));
     broadcastInputs.values().forEach(input -> inputStates.put(input.getState(), input));
-    if (fetchNanos < 0 && isReady()) {
-      fetchNanos = System.nanoTime() - fetchStartNanos;
+    if (fetchCost == null && isReady()) {
+      fetchCost = FetchCounters.readCounters(fetcher).subtractCounters(fetchStart);
     }
   }
 

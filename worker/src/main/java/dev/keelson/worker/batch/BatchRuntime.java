@@ -23,6 +23,7 @@ import dev.keelson.worker.shuffle.ExchangeInput;
 import dev.keelson.worker.shuffle.OutputCopier;
 import dev.keelson.worker.shuffle.OutputStore;
 import dev.keelson.worker.shuffle.ShuffleFetcher;
+import dev.keelson.worker.shuffle.ShuffleProxy;
 import dev.keelson.worker.shuffle.ShuffleServer;
 import java.io.IOException;
 import java.time.Duration;
@@ -59,6 +60,7 @@ public final class BatchRuntime implements AutoCloseable {
   private final OutputCopier copier;
   private final ShuffleFetcher fetcher;
   private final BroadcastCache broadcasts;
+  private final ShuffleProxy proxy;
   private final ShuffleServer server;
   private final InputPrefetcher prefetcher;
   private final PrefetchedInputs prefetchedInputs;
@@ -103,7 +105,8 @@ public final class BatchRuntime implements AutoCloseable {
             deletionLoop,
             this::handleInputChange);
     broadcasts = new BroadcastCache(services, fetcher);
-    server = new ShuffleServer(outputs, broadcasts);
+    proxy = new ShuffleProxy(services.eventLoop(), fetcher);
+    server = new ShuffleServer(outputs, broadcasts, proxy);
     prefetchedInputs = new PrefetchedInputs(fetcher);
     prefetcher = new InputPrefetcher(fetcher, broadcasts, prefetchedInputs, slotCount);
     // With more slots, a low priority would make stragglers on a machine that has several workers.
@@ -224,6 +227,7 @@ public final class BatchRuntime implements AutoCloseable {
     outputs.deleteStages(condition);
     prefetchedInputs.removeStages(condition);
     broadcasts.removeStages(condition);
+    proxy.removeStages(condition);
     stages.forEach(
         (key, stage) -> {
           if (condition.test(key)) {
@@ -328,7 +332,7 @@ public final class BatchRuntime implements AutoCloseable {
     List<Attempt> queue = new ArrayList<>(attempts.values());
     queue.sort(Comparator.comparingInt(attempt -> attempt.assignment.getPriority()));
     startRuns(queue);
-    prefetcher.startFetching(queue);
+    prefetcher.startFetching(queue, services.workers().getWorkerCount());
     startRuns(queue);
     queue.forEach(reporter::updateStatus);
     reporter.sendReport();
@@ -338,7 +342,7 @@ public final class BatchRuntime implements AutoCloseable {
     if (attempt.run != null || !attempt.hasOpenedInputs) {
       return;
     }
-    attempt.updateInputStates();
+    attempt.updateInputStates(fetcher);
     ExchangeInput failedInput = attempt.findInput(ExchangeInput.State.FAILED);
     if (failedInput != null) {
       // The other attempts fetch a closed broadcast again, whereas they fail with a divided input.
@@ -395,6 +399,7 @@ public final class BatchRuntime implements AutoCloseable {
     for (Attempt attempt : chain.getAttempts()) {
       attempt.run = run;
       attempt.chain = chain;
+      attempt.slotOwner = first;
     }
     if (chain.getAttempts().size() > 1) {
       services.eventLoop().scheduleOnce(TaskChain.MAX_DURATION, () -> stopChain(chain));
@@ -439,7 +444,11 @@ public final class BatchRuntime implements AutoCloseable {
   }
 
   private void yieldSlot(Attempt attempt) {
-    attempt.awaitsStorage = attempt.run != null;
+    if (attempt.chain != null) {
+      stopChain(attempt.chain);
+    }
+    attempt.slotOwner.awaitsStorage =
+        attempt.slotOwner.run != null && attempts.containsKey(attempt.getId());
     dispatchAttempts();
   }
 
@@ -512,6 +521,7 @@ public final class BatchRuntime implements AutoCloseable {
     threads.close();
     attempts.values().forEach(prefetcher::closeInputs);
     broadcasts.removeStages(_ -> true);
+    proxy.removeStages(_ -> true);
     prefetchedInputs.removeStages(_ -> true);
     localReadLoop.close();
     deletionLoop.close();

@@ -1,6 +1,7 @@
 package dev.keelson.worker.batch;
 
 import dev.keelson.protocol.control.Assignment;
+import dev.keelson.protocol.control.SliceHint;
 import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.shuffle.SliceRead;
 import dev.keelson.worker.shuffle.BroadcastCache;
@@ -20,6 +21,14 @@ import java.util.Objects;
  */
 final class InputPrefetcher {
   private static final int MAX_FETCHING_COPY_COUNT = 4;
+
+  /**
+   * Input that waits in memory is copied by the garbage collector and leaves the cache. A wave is
+   * therefore only large enough to occupy the slots and to justify one request per worker.
+   */
+  private static final long MAX_AHEAD_BYTES_PER_SLOT = 16 << 20;
+
+  private static final long MAX_AHEAD_BYTES_PER_WORKER = 4 << 20;
 
   /** No task starts before its whole input has arrived, and the last task frees it. */
   private static final long MAX_SHARED_INPUT_BYTES = 8 << 20;
@@ -54,9 +63,13 @@ final class InputPrefetcher {
   }
 
   /** Opens the inputs of those {@code attempts}, given in running order, whose turn has come. */
-  void startFetching(Collection<Attempt> attempts) {
+  void startFetching(Collection<Attempt> attempts, int workerCount) {
     Map<StageRuntime, List<Attempt>> waitingByStage = new LinkedHashMap<>();
-    long availableBytes = fetcher.getMemoryBudgetBytes();
+    long availableBytes =
+        Math.min(
+            fetcher.getMemoryBudgetBytes(),
+            Math.max(
+                MAX_AHEAD_BYTES_PER_SLOT * slotCount, MAX_AHEAD_BYTES_PER_WORKER * workerCount));
     int fetchingCopyCount = 0;
     for (Attempt attempt : attempts) {
       if (attempt.stage == null) {
@@ -166,14 +179,14 @@ final class InputPrefetcher {
       return;
     }
     attempt.hasOpenedInputs = true;
-    attempt.fetchStartNanos = System.nanoTime();
+    attempt.fetchStart = FetchCounters.readCounters(fetcher);
     if (attempt.stage != null) {
       attempt.sliceReads.forEach((nodeIndex, read) -> openOwnedInput(attempt, nodeIndex, read));
       openBroadcasts(attempt);
     } else if (attempt.assignment.getKind() == Assignment.Kind.REPLICATE) {
       openOwnedInput(attempt, 0, OutputCopier.createFileRead(attempt.getId()));
     }
-    attempt.updateInputStates();
+    attempt.updateInputStates(fetcher);
   }
 
   private void openOwnedInput(Attempt attempt, int nodeIndex, SliceRead read) {
@@ -192,7 +205,12 @@ final class InputPrefetcher {
         requestVerification(attempt, read).toBuilder()
             .setAcceptsFileRanges(attempt.runCount == 0)
             .build();
-    attempt.ownedInputs.put(nodeIndex, fetcher.openInput(ownedRead, hintedSources));
+    SliceHint hint = attempt.findHint(nodeIndex);
+    attempt.ownedInputs.put(
+        nodeIndex,
+        hint != null && hint.hasProxyRange() && attempt.runCount == 0
+            ? fetcher.openInputThroughProxies(ownedRead, hint.getProxyRange())
+            : fetcher.openInput(ownedRead, hintedSources));
   }
 
   /** Gets the attempt's broadcasts from the cache, again if the cache has dropped one. */
@@ -211,7 +229,7 @@ final class InputPrefetcher {
                           requestVerification(attempt, read),
                           readerCount,
                           fragment.getNodes(nodeIndex).getExchangeRead().getBroadcastByteCount())));
-      attempt.updateInputStates();
+      attempt.updateInputStates(fetcher);
     }
   }
 

@@ -91,7 +91,11 @@ final class TaskExecution implements AttemptBody {
     this.inputs = attempt.getInputs();
     this.hasManyTasks = hasManyTasks;
     this.runIndex = attempt.runCount;
-    result.setFetchTimeMicros(TimeUnit.NANOSECONDS.toMicros(attempt.fetchNanos));
+    FetchCounters fetchCost = requireNonNull(attempt.fetchCost);
+    result
+        .setFetchTimeMicros(TimeUnit.NANOSECONDS.toMicros(fetchCost.nanos()))
+        .setFetchRequestCount(fetchCost.requestCount())
+        .setFetchByteCount(fetchCost.byteCount());
   }
 
   @Override
@@ -146,9 +150,9 @@ final class TaskExecution implements AttemptBody {
   }
 
   private void completeSinks(TaskContext taskContext) {
-    if (!sinks.isEmpty()
-        && sinks.stream().mapToLong(SinkOperator::estimateBufferedBytes).sum()
-            <= services.memoryManager().getSlotShareBytes() / UPLOAD_MEMORY_DIVISOR) {
+    long bufferedBytes = sinks.stream().mapToLong(SinkOperator::estimateBufferedBytes).sum();
+    if (bufferedBytes > 0
+        && bufferedBytes <= services.memoryManager().getSlotShareBytes() / UPLOAD_MEMORY_DIVISOR) {
       taskContext.yieldMemoryShare();
       uploadListener.run();
     }

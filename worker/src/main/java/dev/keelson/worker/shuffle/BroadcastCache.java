@@ -97,7 +97,7 @@ public final class BroadcastCache {
           read.getBroadcastPiece().getTotalByteCount()
               >= fetcher.getMemoryBudgetBytes() / LARGE_BROADCAST_DIVISOR;
       FetchPlan plan = new FetchPlan(List.of(), usesRelay ? () -> listAncestors(read) : null);
-      piece = isLarge ? fetcher.openInputOnDisk(read, plan) : fetcher.openInput(read, plan);
+      piece = fetcher.openBroadcastPiece(read, plan, isLarge);
       pieces.put(new Key(read), piece);
     }
     return piece;

@@ -3,6 +3,7 @@ package dev.keelson.worker.shuffle;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.protocol.control.StageKey;
 import dev.keelson.protocol.shuffle.SliceRead;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -29,6 +30,21 @@ public final class ExchangeInput {
     CLOSED
   }
 
+  /** The input's part in a two-level exchange; see {@link ShuffleProxy}. */
+  enum ProxyRole {
+    /** Asks some sources once, and is then complete with the maps that it has. */
+    PROXY(Duration.ofMillis(1500)),
+    /** Asks the proxies once, and then follows its plan for the missing maps. */
+    READER(Duration.ofMillis(3000));
+
+    /** The silence after which the input no longer waits for an answer. */
+    final Duration timeout;
+
+    ProxyRole(Duration timeout) {
+      this.timeout = timeout;
+    }
+  }
+
   final SliceRead slice;
   final ChunkStore chunkStore;
   final BitSet missingMaps = new BitSet();
@@ -44,6 +60,7 @@ public final class ExchangeInput {
 
   final FetchPlan plan;
   State state = State.FETCHING;
+  @Nullable ProxyRole proxyRole;
 
   /** The number of tasks that have yet to release the input. */
   int userCount = 1;

@@ -90,6 +90,10 @@ final class FetchPlan {
     return isRelaying;
   }
 
+  boolean hasUnaskedAncestors() {
+    return !unaskedAncestors.isEmpty();
+  }
+
   /** Makes the next rounds ask the ancestors in the relay tree, one at a time. */
   void startRelay() {
     unaskedAncestors.clear();
@@ -120,8 +124,12 @@ final class FetchPlan {
         || missingMaps.cardinality() >= listedFromMissingCount;
   }
 
-  /** Records that a source has missing maps, but sent them merged with maps that the input has. */
-  void requireNextRound() {
+  /**
+   * Records that one of {@code sourceIds} has missing maps, but sent them merged with maps that the
+   * input has.
+   */
+  void requireNextRound(List<String> sourceIds) {
+    changedSources.addAll(sourceIds);
     hasAskedAll = false;
     resetBackoff();
   }
@@ -150,8 +158,11 @@ final class FetchPlan {
     double growth = ThreadLocalRandom.current().nextDouble(1.5, 2.5);
     long baseNanos = Math.clamp(backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS / 2);
     backoffNanos = (long) (growth * Math.max(baseNanos, sources.size() * BACKOFF_NANOS_PER_SOURCE));
-    if (!hasStarted) {
-      hasStarted = true;
+    // Proxies may have delivered some of the maps before the first round.
+    boolean needsAllMaps =
+        !hasStarted && missingMaps.cardinality() == slice.getMapEnd() - slice.getMapStart();
+    hasStarted = true;
+    if (needsAllMaps) {
       return hintedSources.isEmpty()
           ? new Round(
               sources,

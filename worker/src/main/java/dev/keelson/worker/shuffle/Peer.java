@@ -35,7 +35,7 @@ final class Peer implements FrameHandler<FetchResponse> {
   /** Called on the event loop. */
   interface Listener {
     /** Handles the end of a read. {@code answer} is null if the connection failed. */
-    void handleAnswer(Peer peer, ExchangeInput input, @Nullable SliceData answer);
+    void handleAnswer(Peer peer, ExchangeInput input, SliceRead read, @Nullable SliceData answer);
 
     void handleStorageFailure(ExchangeInput input, KeelsonException failure);
   }
@@ -101,7 +101,7 @@ final class Peer implements FrameHandler<FetchResponse> {
   /** Adds a read to the next request and returns its id. */
   long addRead(ExchangeInput input, SliceRead read) {
     long readId = ++readCount;
-    pendingReads.put(readId, new PendingRead(readId, input));
+    pendingReads.put(readId, new PendingRead(readId, input, read));
     unsentRequest.addReads(
         read.toBuilder()
             .setReadId(readId)
@@ -138,7 +138,7 @@ final class Peer implements FrameHandler<FetchResponse> {
     }
     List<PendingRead> reads = List.copyOf(pendingReads.values());
     pendingReads.clear();
-    reads.forEach(read -> listener.handleAnswer(this, read.input, null));
+    reads.forEach(read -> listener.handleAnswer(this, read.input, read.slice, null));
   }
 
   @Override
@@ -171,7 +171,7 @@ final class Peer implements FrameHandler<FetchResponse> {
 
   private void finishRead(PendingRead read) {
     if (pendingReads.remove(read.readId) != null) {
-      listener.handleAnswer(this, read.input, read.answer);
+      listener.handleAnswer(this, read.input, read.slice, read.answer);
     }
   }
 
@@ -184,9 +184,11 @@ final class Peer implements FrameHandler<FetchResponse> {
   private static final class PendingRead {
     final long readId;
     final ExchangeInput input;
+    final SliceRead slice;
     final SliceData answer = new SliceData();
 
-    PendingRead(long readId, ExchangeInput input) {
+    PendingRead(long readId, ExchangeInput input, SliceRead slice) {
+      this.slice = slice;
       this.readId = readId;
       this.input = input;
     }

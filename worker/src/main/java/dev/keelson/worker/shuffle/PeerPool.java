@@ -41,9 +41,11 @@ final class PeerPool {
   // The peers that have been asked and are not yet seen idle.
   private final Set<Peer> askedPeers = new LinkedHashSet<>();
   private final Set<Peer> peersWithRequests = new LinkedHashSet<>();
+  private final Set<Peer> urgentPeers = new LinkedHashSet<>();
   private final TransferWindow<Peer> window = new TransferWindow<>(MAX_ACTIVE_TRANSFER_COUNT);
   private final Deque<String> workersToConnect = new ArrayDeque<>();
   private long tickCount;
+  private long requestCount;
 
   /** Creates a pool whose peers together hold about {@code totalPayloadBytes} of partial frames. */
   PeerPool(WorkerServices services, long totalPayloadBytes, Peer.Listener listener) {
@@ -52,12 +54,10 @@ final class PeerPool {
     this.listener = listener;
   }
 
-  /** Returns a connected or connecting peer, or null for this worker and for a lost one. */
+  /** Returns a connected or connecting peer, or null for a lost worker. */
   @Nullable Peer getPeer(String workerId) {
     DirectoryUpdate.Entry entry = services.workers().findEntry(workerId);
-    if (entry == null
-        || entry.getState() == WorkerState.LOST
-        || workerId.equals(services.workerId())) {
+    if (entry == null || entry.getState() == WorkerState.LOST) {
       return null;
     }
     Peer peer = peers.get(workerId);
@@ -73,6 +73,7 @@ final class PeerPool {
   void connectToAll() {
     List<String> workerIds = new ArrayList<>(services.workers().listAliveWorkers());
     workerIds.removeIf(peers::containsKey);
+    workerIds.remove(services.workerId());
     Collections.shuffle(workerIds);
     workersToConnect.clear();
     workersToConnect.addAll(workerIds);
@@ -82,6 +83,15 @@ final class PeerPool {
   boolean isResponsive(Peer peer) {
     return services.workers().isAlive(peer.getWorker().getWorkerId())
         && peer.getSilentTickCount() < computeUnresponsiveTicks();
+  }
+
+  boolean isResponsive(Peer peer, Duration timeout) {
+    return isResponsive(peer)
+        && peer.getSilentTickCount() < timeout.toMillis() / TICK_INTERVAL.toMillis();
+  }
+
+  long getRequestCount() {
+    return requestCount;
   }
 
   private long computeUnresponsiveTicks() {
@@ -102,7 +112,16 @@ final class PeerPool {
     peersWithRequests.add(peer);
   }
 
+  /** As {@link #scheduleRequest}, but the request does not wait for other transfers to end. */
+  void scheduleUrgentRequest(Peer peer) {
+    urgentPeers.add(peer);
+    scheduleRequest(peer);
+  }
+
   private void sendRequests() {
+    urgentPeers.forEach(this::sendRequest);
+    peersWithRequests.removeAll(urgentPeers);
+    urgentPeers.clear();
     window.addSources(peersWithRequests).forEach(this::sendRequest);
     peersWithRequests.clear();
     advanceTransfers();
@@ -119,9 +138,9 @@ final class PeerPool {
         && services.workers().isAlive(peer.getWorker().getWorkerId());
   }
 
-  /** Sends the request of {@code peer} at once, outside the window of active transfers. */
-  void sendRequest(Peer peer) {
+  private void sendRequest(Peer peer) {
     askedPeers.add(peer);
+    requestCount++;
     int senderCount = Math.min(peers.size(), 2 * MAX_ACTIVE_TRANSFER_COUNT);
     peer.sendRequest(
         Math.clamp(totalPayloadBytes / senderCount, MIN_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES));

@@ -2,9 +2,11 @@ package dev.keelson.worker.shuffle;
 
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.control.OutputSources;
+import dev.keelson.protocol.control.ProxyRange;
 import dev.keelson.protocol.control.StageKey;
 import dev.keelson.protocol.shuffle.SliceRead;
 import dev.keelson.worker.runtime.WorkerServices;
+import dev.keelson.worker.shuffle.ExchangeInput.ProxyRole;
 import dev.keelson.worker.shuffle.ExchangeInput.State;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -91,6 +93,10 @@ public final class ShuffleFetcher {
     return availableMemoryBytes.get();
   }
 
+  public long getRequestCount() {
+    return peers.getRequestCount();
+  }
+
   /** Returns the bytes received from other workers. */
   public long getFetchedBytes() {
     return fetchedBytes;
@@ -174,20 +180,53 @@ public final class ShuffleFetcher {
     advanceInput(input);
   }
 
-  ExchangeInput openInput(SliceRead slice, FetchPlan plan) {
-    return openInput(slice, plan, availableMemoryBytes);
+  /** As {@link #openInput}, but first asks the proxies of {@code range}. */
+  public ExchangeInput openInputThroughProxies(SliceRead slice, ProxyRange range) {
+    return openInput(slice, new FetchPlan(List.of(), null), availableMemoryBytes, range);
   }
 
-  ExchangeInput openInputOnDisk(SliceRead slice, FetchPlan plan) {
-    return openInput(slice, plan, new AtomicLong());
+  /** Fetches the maps of {@code slice} that {@code sourceIds} provide at once. */
+  ExchangeInput openProxyInput(SliceRead slice, List<String> sourceIds) {
+    ExchangeInput input = createInput(slice, new FetchPlan(List.of(), null), availableMemoryBytes);
+    input.proxyRole = ProxyRole.PROXY;
+    executeRound(input, new FetchPlan.Round(sourceIds, slice));
+    advanceInput(input);
+    return input;
   }
 
-  private ExchangeInput openInput(SliceRead slice, FetchPlan plan, AtomicLong memoryBytes) {
+  /** Opens a piece of a broadcast. The root of its tree collects it from many sources by proxy. */
+  ExchangeInput openBroadcastPiece(SliceRead slice, FetchPlan plan, boolean isKeptOnDisk) {
+    return openInput(
+        slice,
+        plan,
+        isKeptOnDisk ? new AtomicLong() : availableMemoryBytes,
+        plan.hasUnaskedAncestors() || slice.getVerifiesChecksums()
+            ? null
+            : ShuffleProxy.findBroadcastRange(
+                slice, getSourceList(slice.getStage()).workerIds().size()));
+  }
+
+  private ExchangeInput openInput(SliceRead slice, FetchPlan plan) {
+    return openInput(slice, plan, availableMemoryBytes, null);
+  }
+
+  private ExchangeInput openInput(
+      SliceRead slice, FetchPlan plan, AtomicLong memoryBytes, @Nullable ProxyRange proxyRange) {
+    ExchangeInput input = createInput(slice, plan, memoryBytes);
+    if (proxyRange != null) {
+      input.proxyRole = ProxyRole.READER;
+      ShuffleProxy.createReads(slice, proxyRange, getSources(input))
+          .forEach((workerId, read) -> sendRead(input, workerId, read));
+    }
+    advanceInput(input);
+    return input;
+  }
+
+  private ExchangeInput createInput(SliceRead slice, FetchPlan plan, AtomicLong memoryBytes) {
     ChunkStore chunkStore =
         new ChunkStore(memoryBytes, services.temporaryDirectory().resolve("fetch-" + inputCount++));
     ExchangeInput input = new ExchangeInput(slice, plan, chunkStore);
     incompleteInputs.add(input);
-    advanceInput(input);
     return input;
   }
 
@@ -216,6 +255,9 @@ public final class ShuffleFetcher {
 
   /** Starts the next round, once no answer of the current one is worth waiting for. */
   private void advanceInput(ExchangeInput input) {
+    if (input.proxyRole != null && !tryFinishProxyRound(input, input.proxyRole)) {
+      return;
+    }
     long nowNanos = System.nanoTime();
     while (input.isIncomplete()
         && !input.isReadingLocally
@@ -236,6 +278,20 @@ public final class ShuffleFetcher {
     }
   }
 
+  private boolean tryFinishProxyRound(ExchangeInput input, ProxyRole role) {
+    if (input.isReadingLocally
+        || input.pendingReads.keySet().stream()
+            .anyMatch(peer -> peers.isResponsive(peer, role.timeout))) {
+      return false;
+    }
+    cancelReads(input);
+    input.proxyRole = null;
+    if (role == ProxyRole.PROXY && input.isIncomplete()) {
+      finishInput(input, State.COMPLETE);
+    }
+    return true;
+  }
+
   private List<String> getSources(ExchangeInput input) {
     return input.slice.getIsWholeFile()
         ? input.plan.getHintedSources()
@@ -253,8 +309,10 @@ public final class ShuffleFetcher {
   }
 
   private void startRound(ExchangeInput input, List<String> sources, long nowNanos) {
-    FetchPlan.Round round =
-        input.plan.startRound(input.slice, input.missingMaps, sources, nowNanos);
+    executeRound(input, input.plan.startRound(input.slice, input.missingMaps, sources, nowNanos));
+  }
+
+  private void executeRound(ExchangeInput input, FetchPlan.Round round) {
     CompletableFuture<SliceData> localData = localReader.readSlice(round.read());
     if (localData.isDone()) {
       continueRound(input, round, localData.join());
@@ -285,28 +343,35 @@ public final class ShuffleFetcher {
   }
 
   private void continueRound(ExchangeInput input, FetchPlan.Round round, SliceData localData) {
-    addAnswer(input, localData);
+    addAnswer(input, localData, List.of(services.workerId()));
     if (!input.isIncomplete()) {
       return;
     }
     for (String workerId : round.workerIds()) {
-      Peer peer = peers.getPeer(workerId);
-      if (peer != null && !input.pendingReads.containsKey(peer)) {
-        input.pendingReads.put(peer, peer.addRead(input, round.read()));
-        if (round.read().getRelaySourceIdsCount() > 0) {
-          // A parent may still wait for its piece, and would block the window until it has it.
-          peers.sendRequest(peer);
-        } else {
-          peers.scheduleRequest(peer);
-        }
+      if (!workerId.equals(services.workerId())) {
+        sendRead(input, workerId, round.read());
       }
     }
   }
 
-  private void addAnswer(ExchangeInput input, SliceData answer) {
+  private void sendRead(ExchangeInput input, String workerId, SliceRead read) {
+    Peer peer = peers.getPeer(workerId);
+    if (peer == null || input.pendingReads.containsKey(peer)) {
+      return;
+    }
+    input.pendingReads.put(peer, peer.addRead(input, read));
+    if (input.proxyRole == null && read.getRelaySourceIdsCount() == 0) {
+      peers.scheduleRequest(peer);
+    } else {
+      // A proxy or a relay may wait for its own reads, and would block the window meanwhile.
+      peers.scheduleUrgentRequest(peer);
+    }
+  }
+
+  private void addAnswer(ExchangeInput input, SliceData answer, List<String> sourceIds) {
     int previousMapCount = input.data.getMapCount();
     if (!input.data.takeMissingMaps(answer, input.missingMaps)) {
-      input.plan.requireNextRound();
+      input.plan.requireNextRound(sourceIds);
     }
     if (input.missingMaps.isEmpty()) {
       finishInput(input, State.COMPLETE);
@@ -347,9 +412,19 @@ public final class ShuffleFetcher {
     input.pendingReads.clear();
   }
 
+  private static List<String> listAnsweringSources(Peer peer, SliceRead read) {
+    if (read.hasProxyRange()) {
+      return read.getProxySourceIdsList();
+    }
+    return read.getRelaySourceIdsCount() > 0
+        ? read.getRelaySourceIdsList()
+        : List.of(peer.getWorker().getWorkerId());
+  }
+
   private final class AnswerListener implements Peer.Listener {
     @Override
-    public void handleAnswer(Peer peer, ExchangeInput input, @Nullable SliceData answer) {
+    public void handleAnswer(
+        Peer peer, ExchangeInput input, SliceRead read, @Nullable SliceData answer) {
       if (!peer.hasPendingReads()) {
         peers.advanceTransfers();
       }
@@ -359,7 +434,7 @@ public final class ShuffleFetcher {
       if (answer != null) {
         input.plan.recordAnswer();
         fetchedBytes += answer.getByteCount();
-        addAnswer(input, answer);
+        addAnswer(input, answer, listAnsweringSources(peer, read));
       }
       if (input.pendingReads.isEmpty()) {
         advanceInput(input);

@@ -15,6 +15,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -37,11 +38,13 @@ public final class ShuffleServer implements ConnectionAcceptor {
 
   private final OutputStore outputs;
   private final BroadcastCache broadcasts;
+  private final ShuffleProxy proxy;
   private final BackgroundBudget backgroundBudget = new BackgroundBudget(BACKGROUND_BUDGET_BYTES);
   private final AtomicLong servedBytes = new AtomicLong();
   private final UnsentFrames unsentFrames = new UnsentFrames();
 
-  public ShuffleServer(OutputStore outputs, BroadcastCache broadcasts) {
+  public ShuffleServer(OutputStore outputs, BroadcastCache broadcasts, ShuffleProxy proxy) {
+    this.proxy = proxy;
     this.outputs = outputs;
     this.broadcasts = broadcasts;
   }
@@ -89,18 +92,12 @@ public final class ShuffleServer implements ConnectionAcceptor {
     public void handleFrame(Connection source, FetchRequest request, ByteBuf payload) {
       maxPayloadBytes = Math.clamp(request.getMaxPayloadBytes(), 1, MAX_PAYLOAD_BYTES);
       for (SliceRead read : request.getReadsList()) {
-        if (read.getRelaySourceIdsCount() == 0) {
-          addAnswer(new Answer(read, null));
+        if (read.hasProxyRange()) {
+          addAnswerLater(read, proxy.answerRead(read));
+        } else if (read.getRelaySourceIdsCount() > 0) {
+          addAnswerLater(read, broadcasts.relayBroadcast(read));
         } else {
-          var _ =
-              broadcasts
-                  .relayBroadcast(read)
-                  .thenAcceptAsync(
-                      data -> {
-                        addAnswer(new Answer(read, data));
-                        sendFrame();
-                      },
-                      connection.getExecutor());
+          addAnswer(new Answer(read, null));
         }
       }
       if (request.getCancelledReadIdsCount() > 0) {
@@ -109,6 +106,16 @@ public final class ShuffleServer implements ConnectionAcceptor {
         backgroundAnswers.removeIf(answer -> cancelledIds.contains(answer.read.getReadId()));
       }
       sendFrame();
+    }
+
+    private void addAnswerLater(SliceRead read, CompletableFuture<SliceData> futureData) {
+      var _ =
+          futureData.thenAcceptAsync(
+              data -> {
+                addAnswer(new Answer(read, data));
+                sendFrame();
+              },
+              connection.getExecutor());
     }
 
     private void addAnswer(Answer answer) {
