@@ -4,6 +4,7 @@ import dev.keelson.protocol.control.Assignment;
 import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.AttemptStatus;
 import dev.keelson.protocol.control.BatchCommand;
+import dev.keelson.protocol.control.ProxyRange;
 import dev.keelson.protocol.control.SliceHint;
 import dev.keelson.protocol.plan.ExchangeSlice;
 import java.util.LinkedHashSet;
@@ -60,6 +61,7 @@ final class AttemptTracker {
       assignment.setTask(task.getDefinition()).setSkipsSinks(stage.hasSinks && !task.needsSinks());
       assignment.setJobWeight(stage.job.options.weight());
       addSliceHints(task, assignment);
+      assignment.setEstimatedInputBytes(stage.inputs.estimateBytes(task));
       stage.statistics.recordAssignment(nowMillis);
       task.prefetchWorker = null;
     } else if (assignment.getKind() == Assignment.Kind.DOWNLOAD) {
@@ -163,7 +165,16 @@ final class AttemptTracker {
 
   private static void addSliceHints(ScheduledTask task, Assignment.Builder assignment) {
     for (ExchangeSlice slice : task.getDefinition().getSlicesList()) {
-      if (slice.getMapEnd() - slice.getMapStart() > MAX_HINTED_MAP_COUNT) {
+      ProxyRange range = task.stage.placement.findProxyRange(slice);
+      if (range != null) {
+        assignment.addSliceHints(
+            SliceHint.newBuilder().setNodeIndex(slice.getNodeIndex()).setProxyRange(range));
+        continue;
+      }
+      // A share of a hot partition has its maps on only a part of the sources.
+      int sourceCount = task.stage.getProducer(slice).sourceWorkers.cardinality();
+      if (slice.getMapEnd() - slice.getMapStart()
+          > Math.max(MAX_HINTED_MAP_COUNT, sourceCount / 2)) {
         continue;
       }
       Set<Integer> workerIndexes = new TreeSet<>();

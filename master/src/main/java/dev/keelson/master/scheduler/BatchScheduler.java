@@ -44,7 +44,7 @@ public final class BatchScheduler {
   private final WorkerPool workers = new WorkerPool();
   private final Outbox outbox = new Outbox();
   private final InheritedJobs inheritedJobs = new InheritedJobs();
-  private final RequestCost requestCost = new RequestCost();
+  private final NetworkCosts networkCosts = new NetworkCosts();
   private final AttemptTracker attempts;
   private final Lineage lineage;
   private final ResultRecorder results;
@@ -76,7 +76,7 @@ public final class BatchScheduler {
     lineage = new Lineage(workers, attempts, outbox);
     evictor = new OutputEvictor(workers, outbox);
     FailurePolicy failurePolicy = new FailurePolicy(jobs.values(), workers, evictor, epoch);
-    results = new ResultRecorder(attempts, failurePolicy, lineage, requestCost, outbox);
+    results = new ResultRecorder(attempts, failurePolicy, lineage, networkCosts, outbox);
     reports = new ReportHandler(jobs, workers, attempts, results, failurePolicy, outbox);
     dispatcher = new Dispatcher(workers, attempts);
     monitor = new AttemptMonitor(workers, attempts, outbox);
@@ -257,7 +257,7 @@ public final class BatchScheduler {
     dispatcher.dispatchTasks(jobs.values(), nowMillis);
     if (nowMillis >= nextRebalanceMillis && !jobs.isEmpty()) {
       nextRebalanceMillis = nowMillis + REBALANCE_INTERVAL_MILLIS;
-      dispatcher.rebalanceQueues(nowMillis);
+      dispatcher.rebalanceQueues(networkCosts, nowMillis);
     }
     if (isMaintenanceDue) {
       jobs.values().forEach(prefetchPlanner::advancePrefetches);
@@ -320,7 +320,7 @@ public final class BatchScheduler {
       return;
     }
     if (job.isLineageStale) {
-      lineage.analyzeJob(job, workers.getUsableWorkers().size(), requestCost.getSeconds());
+      lineage.analyzeJob(job, workers.getUsableWorkers(), networkCosts);
     }
     if (job.needsPlanning && job.canPlan() && workers.getSlotCount() > 0) {
       requestPlanStep(job);

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,15 +27,22 @@ final class Dispatcher {
 
   // A stage of at most this estimated cost does not wait behind other tasks.
   private static final double TINY_STAGE_SECONDS = 0.1;
-  // Moving a shorter queued task costs more than waiting for it.
-  private static final double MIN_MOVED_QUEUE_SECONDS = 0.02;
-  // Moving a task that may have started discards at most this much work.
-  private static final long MAX_DISCARDED_MILLIS = 1_000;
+  private static final double MAX_QUEUED_SECONDS = 4;
+  private static final int MAX_QUEUE_DEPTH = 32;
+  // A stage is assigned at once if each slot gets at most this much time or at least this many
+  // tasks.
+  private static final double MAX_DIVIDED_SECONDS = 0.75;
+  private static final int MIN_DIVIDED_TASKS_PER_SLOT = 32;
+  private static final int MAX_DIVIDED_TASKS_PER_SLOT = 512;
+  // A worker gets at most this multiple of the mean share because it holds the tasks' input.
+  private static final double MAX_LOCAL_SHARE_FACTOR = 2;
+  // It gets more if they take less than this time, besides that of fetching their input elsewhere.
+  private static final double MAX_LOCAL_QUEUE_SECONDS = 0.1;
   private static final int ISOLATION_CRASH_COUNT = 2;
 
   private static final int TINY_PRIORITY = 0;
   private static final int FAIR_SHARE_PRIORITY = 1;
-  private static final int NORMAL_PRIORITY = 2;
+  static final int NORMAL_PRIORITY = 2;
   private static final int BACKUP_PRIORITY = 3;
 
   private static final Comparator<ScheduledJob> USAGE_ORDER =
@@ -46,7 +54,7 @@ final class Dispatcher {
   private final Set<ScheduledWorker> isolatingWorkers = new LinkedHashSet<>();
   // The state of one call of dispatchTasks.
   private final List<ScheduledJob> readyJobs = new ArrayList<>();
-  private final Map<TaskQueue, QueueDepth> queueDepths = new HashMap<>();
+  private final Map<TaskQueue, Double> queueDepths = new HashMap<>();
   private long nowMillis;
 
   Dispatcher(WorkerPool workers, AttemptTracker attempts) {
@@ -68,6 +76,11 @@ final class Dispatcher {
       }
     }
     if (!readyJobs.isEmpty() && workers.getSlotCount() > 0) {
+      for (ScheduledJob job : readyJobs) {
+        job.readyTasks.listQueues().stream()
+            .filter(this::isWorthDividing)
+            .forEach(this::divideQueue);
+      }
       List<ScheduledWorker> candidates = workers.listShortQueueWorkers();
       candidates.sort(ScheduledWorker.PREFERENCE_ORDER);
       fillIdleSlots(candidates, false);
@@ -96,32 +109,38 @@ final class Dispatcher {
   }
 
   /** Moves attempts that wait in a long queue to workers with idle slots. */
-  void rebalanceQueues(long nowMillis) {
+  void rebalanceQueues(NetworkCosts costs, long nowMillis) {
     this.nowMillis = nowMillis;
-    Deque<ScheduledWorker> idleWorkers = new ArrayDeque<>(workers.listShortQueueWorkers());
-    idleWorkers.removeIf(worker -> !worker.hasIdleSlot() || !worker.acceptsTasks());
+    Deque<ScheduledWorker> idleWorkers =
+        workers.listShortQueueWorkers().stream()
+            .filter(worker -> worker.hasIdleSlot() && worker.acceptsTasks())
+            .sorted(ScheduledWorker.PREFERENCE_ORDER)
+            .collect(Collectors.toCollection(ArrayDeque::new));
     if (idleWorkers.isEmpty()) {
       return;
     }
     PriorityQueue<ScheduledWorker> busyWorkers =
         new PriorityQueue<>(
-            Comparator.comparingInt(worker -> worker.getSlotCount() - worker.slotAttempts.size()));
+            Comparator.comparingDouble(
+                worker ->
+                    -worker.speed.getSlowdown()
+                        * worker.slotAttempts.size()
+                        / worker.getSlotCount()));
     for (ScheduledWorker worker : workers.getUsableWorkers()) {
       if (worker.slotAttempts.size() > worker.getSlotCount()) {
         busyWorkers.add(worker);
       }
     }
+    MovePolicy policy = new MovePolicy(costs, nowMillis);
     while (!idleWorkers.isEmpty() && !busyWorkers.isEmpty()) {
       ScheduledWorker source = busyWorkers.remove();
-      Attempt attempt = source.slotAttempts.getLast();
-      if (!isWorthMoving(attempt) || !isSuitable(idleWorkers.getFirst(), attempt.task)) {
+      ScheduledWorker target = idleWorkers.getFirst();
+      List<Attempt> movedAttempts = policy.selectAttempts(source, target);
+      if (movedAttempts.isEmpty()) {
         continue;
       }
-      ScheduledWorker target = idleWorkers.removeFirst();
-      attempts.cancelAttempt(attempt);
-      attempt.task.formerWorker = source;
-      attempt.task.formerRegistrationNumber = source.registrationNumber;
-      startTask(attempt.task, target, attempt.reason, NORMAL_PRIORITY);
+      idleWorkers.removeFirst();
+      movedAttempts.forEach(moved -> moveAttempt(moved, target));
       if (target.hasIdleSlot()) {
         idleWorkers.addLast(target);
       }
@@ -131,43 +150,57 @@ final class Dispatcher {
     }
   }
 
-  private boolean isWorthMoving(Attempt attempt) {
-    ScheduledTask task = attempt.task;
-    ScheduledWorker worker = attempt.worker;
-    Attempt head = worker.slotAttempts.getFirst();
-    StageStatistics statistics = task.stage.statistics;
-    // The first task of a queue is not late while it fetches, because the others fetch with it.
-    double headSeconds =
-        head.startMillis == Attempt.NEVER
-            ? 0
-            : (nowMillis - head.startMillis) / 1e3 - statistics.getMeanFetchSeconds();
-    int queuedCount = worker.slotAttempts.size() - worker.getSlotCount();
-    double waitSeconds =
-        Math.max(
-            headSeconds, task.stage.getMeanTaskSeconds() * queuedCount / worker.getSlotCount());
-    // An attempt that overtook the queue has probably started.
-    return attempt.priority >= NORMAL_PRIORITY
-        // The target fetches the input again, with one request to each source.
-        && waitSeconds >= Math.max(MIN_MOVED_QUEUE_SECONDS, statistics.getMinFetchSeconds())
-        && !mayHaveRunLong(attempt)
-        // Each move can add a worker on which the task starts and that it crashes.
-        && task.formerWorker == null
-        && task.countPossibleCrashes() == 0
-        && task.isOutstanding()
-        && (task.canDownload() || task.findUnavailableInput() == null);
+  private void moveAttempt(Attempt attempt, ScheduledWorker target) {
+    attempts.cancelAttempt(attempt);
+    attempt.task.formerWorker = attempt.worker;
+    attempt.task.formerRegistrationNumber = attempt.worker.registrationNumber;
+    startTask(attempt.task, target, attempt.reason, NORMAL_PRIORITY);
   }
 
   /**
-   * A worker starts the first tasks of each job without a free slot, by suspending other jobs'
-   * tasks.
+   * Returns whether to assign all of a stage's tasks at once, so that each worker fetches their
+   * input in one round of requests and needs no further assignment.
    */
-  private boolean mayHaveRunLong(Attempt attempt) {
-    ScheduledWorker worker = attempt.worker;
-    return nowMillis - attempt.assignmentMillis > MAX_DISCARDED_MILLIS
-        && worker.slotAttempts.stream()
-                .filter(other -> other.task.stage.job.equals(attempt.task.stage.job))
-                .count()
-            <= worker.getSlotCount();
+  private boolean isWorthDividing(TaskQueue queue) {
+    ScheduledStage stage = queue.stage;
+    double tasksPerSlot = (double) queue.getSize() / workers.getSlotCount();
+    return queue.reason == AttemptReason.FIRST_RUN
+        && !stage.hasScans
+        && !isTiny(stage)
+        && 2 * queue.getSize() > stage.tasks.length
+        && tasksPerSlot <= MAX_DIVIDED_TASKS_PER_SLOT
+        && tasksPerSlot * stage.getMeanTaskSeconds() <= MAX_QUEUED_SECONDS
+        && (tasksPerSlot >= MIN_DIVIDED_TASKS_PER_SLOT
+            || (tasksPerSlot * stage.getMeanTaskSeconds() <= MAX_DIVIDED_SECONDS
+                && stage.inputs.countSources() >= NetworkCosts.MIN_REQUEST_COUNT));
+  }
+
+  private void divideQueue(TaskQueue queue) {
+    ScheduledStage stage = queue.stage;
+    List<ScheduledWorker> candidates = new ArrayList<>(workers.getUsableWorkers());
+    candidates.removeIf(worker -> !worker.acceptsTasksOf(stage));
+    double maxLocalTasksPerSlot =
+        Math.max(
+            MAX_LOCAL_SHARE_FACTOR * queue.getSize() / workers.getSlotCount(),
+            (MAX_LOCAL_QUEUE_SECONDS + stage.placement.getFetchSeconds())
+                / stage.getMeanTaskSeconds());
+    for (ScheduledWorker worker : candidates) {
+      assignLocalTasks(
+          queue, worker, (int) Math.ceil(maxLocalTasksPerSlot * worker.getSlotCount()));
+    }
+    List<ScheduledTask> tasks = candidates.isEmpty() ? List.of() : queue.removeUnplacedTasks();
+    if (!tasks.isEmpty()) {
+      Map<ScheduledWorker, List<ScheduledTask>> shares =
+          TaskDivider.divideTasks(tasks, candidates, stage.placement.getMaxWorkerCount());
+      shares.forEach((worker, share) -> share.forEach(task -> queue.addTask(task, worker, false)));
+      shares.forEach((worker, share) -> assignLocalTasks(queue, worker, share.size()));
+    }
+  }
+
+  private void assignLocalTasks(TaskQueue queue, ScheduledWorker worker, int maxCount) {
+    for (int count = 0; count < maxCount && queue.countLocalTasks(worker) > 0; count++) {
+      var _ = tryAssignTask(queue, worker, false, NORMAL_PRIORITY);
+    }
   }
 
   /** Gives each worker with an idle slot one task in turn, until no slot or no task is left. */
@@ -188,9 +221,20 @@ final class Dispatcher {
       if (queue == null) {
         return;
       }
-      depth =
-          queueDepths.computeIfAbsent(queue, _ -> new QueueDepth(queue, workers)).getDepth(worker);
+      depth = computeQueueDepth(queue, worker);
     }
+  }
+
+  /**
+   * Returns how many tasks each slot should have waiting behind its running task. The remainder of
+   * the division goes to the workers that finish first.
+   */
+  private int computeQueueDepth(TaskQueue queue, ScheduledWorker worker) {
+    double maxDepth = MAX_QUEUED_SECONDS / Math.max(1e-3, queue.stage.getMeanTaskSeconds());
+    double meanDepth =
+        queueDepths.computeIfAbsent(queue, _ -> (queue.getSize() + 1.0) / workers.getSlotCount());
+    double share = (1 + meanDepth) / worker.getSlowdown(queue.stage) - 1;
+    return (int) Math.clamp(Math.min(share, maxDepth), 1, MAX_QUEUE_DEPTH);
   }
 
   /** Assigns a task of the job with the lowest weighted usage, and returns the task's queue. */
@@ -271,7 +315,7 @@ final class Dispatcher {
     if (task == null) {
       return false;
     }
-    ScheduledWorker target = isSuitable(worker, task) ? worker : findSuitableWorker(task, worker);
+    ScheduledWorker target = worker.isSuitableFor(task) ? worker : findSuitableWorker(task, worker);
     if (task.countPossibleCrashes() >= ISOLATION_CRASH_COUNT) {
       reserveWorker(task, target);
     } else if (task.attempts.stream()
@@ -282,19 +326,8 @@ final class Dispatcher {
   }
 
   private ScheduledWorker findSuitableWorker(ScheduledTask task, ScheduledWorker fallback) {
-    ScheduledWorker worker = workers.findNextWorker(other -> isSuitable(other, task));
+    ScheduledWorker worker = workers.findNextWorker(other -> other.isSuitableFor(task));
     return worker == null ? fallback : worker;
-  }
-
-  private static boolean isSuitable(ScheduledWorker worker, ScheduledTask task) {
-    for (Attempt attempt : task.attempts) {
-      if (attempt.worker.equals(worker)) {
-        return false;
-      }
-    }
-    return worker.acceptsTasksOf(task.stage)
-        && !task.hasFailedOn(worker)
-        && !(worker.isAvoidedForDiskSpace && task.failures != null);
   }
 
   private void startTask(
@@ -307,7 +340,7 @@ final class Dispatcher {
     if (reason == AttemptReason.BACKUP) {
       task.stage.job.backupAttemptCount++;
     }
-    task.stage.workerLimit.addWorker(worker.index);
+    task.stage.placement.addWorker(worker.index);
     attempts.startAttempt(task, worker, reason, assignment, nowMillis);
   }
 

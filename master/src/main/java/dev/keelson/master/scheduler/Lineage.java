@@ -25,7 +25,7 @@ final class Lineage {
     this.outbox = outbox;
   }
 
-  void analyzeJob(ScheduledJob job, int workerCount, double requestSeconds) {
+  void analyzeJob(ScheduledJob job, List<ScheduledWorker> usableWorkers, NetworkCosts costs) {
     job.readyTasks.clear();
     Demand[] demands = new Demand[job.stages.size()];
     Arrays.setAll(demands, _ -> new Demand());
@@ -34,7 +34,7 @@ final class Lineage {
     }
     for (ScheduledStage stage : job.stages) {
       if (stage.outstandingTaskCount > 0) {
-        stage.workerLimit.resetLimit(stage, workerCount, requestSeconds);
+        stage.placement.updatePlacement(usableWorkers, costs);
         for (ScheduledTask task : stage.tasks) {
           job.readyTasks.addTask(task);
         }

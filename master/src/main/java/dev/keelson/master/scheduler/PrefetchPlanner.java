@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,6 +32,8 @@ final class PrefetchPlanner {
   private static final long MIN_REQUEST_BYTES = 128 << 10;
   private static final int MIN_SOURCE_COUNT = 16;
   private static final int MAX_TASKS_PER_SLOT = 64;
+  // A share that is this close to a further task includes it.
+  private static final double SHARE_TOLERANCE_TASKS = 0.25;
   // Each request of a later round lists the missing maps.
   private static final int MAX_MISSING_MAP_COUNT = 4096;
   // Each prefetch for another stage makes a worker count as this much slower.
@@ -111,7 +114,7 @@ final class PrefetchPlanner {
                         && !task.canDownload()
                         && !listShuffleSlices(task).isEmpty())
             .toList();
-    if (!stage.workerLimit.isLimited()) {
+    if (!stage.placement.isLimited()) {
       chooseWorkers(stage, tasks);
     }
     Set<ScheduledWorker> recipients = new LinkedHashSet<>();
@@ -138,7 +141,9 @@ final class PrefetchPlanner {
     }
   }
 
-  /** Leaves the tasks beyond an even share to the workers that finish theirs first. */
+  /**
+   * Leaves the tasks beyond each worker's share, by speed, to the workers that finish theirs first.
+   */
   private void chooseWorkers(ScheduledStage stage, List<ScheduledTask> tasks) {
     Multiset<ScheduledWorker> ownCounts = countPrefetches(List.of(stage));
     Multiset<ScheduledWorker> jobCounts = countPrefetches(stage.job.stages);
@@ -154,8 +159,14 @@ final class PrefetchPlanner {
     workers.getUsableWorkers().stream()
         .filter(worker -> worker.acceptsTasksOf(stage) && !worker.disk.isUnderPressure())
         .forEach(candidates::add);
-    int tasksPerSlot =
-        Math.clamp(tasks.size() / Math.max(1, workers.getSlotCount()), 1, MAX_TASKS_PER_SLOT);
+    double tasksPerSlot =
+        tasks.size()
+            / candidates.stream()
+                .mapToDouble(worker -> worker.getSlotCount() / worker.getSlowdown(stage))
+                .sum();
+    Predicate<ScheduledWorker> hasShare =
+        worker -> ownCounts.count(worker) >= computeShare(worker, stage, tasksPerSlot);
+    candidates.removeIf(hasShare);
     for (ScheduledTask task : tasks) {
       if (task.prefetchWorker != null && task.prefetchWorker.canRunTasks()) {
         continue;
@@ -163,12 +174,20 @@ final class PrefetchPlanner {
       ScheduledWorker worker = candidates.peek();
       if (listShuffleSlices(task).size() < task.getDefinition().getSlicesCount()) {
         task.prefetchWorker = stage.isFinished() ? predictInputHolder(task) : null;
-      } else if (worker != null && ownCounts.count(worker) < tasksPerSlot * worker.getSlotCount()) {
+      } else if (worker != null) {
         task.prefetchWorker = candidates.remove();
         ownCounts.add(worker);
-        candidates.add(worker);
+        if (!hasShare.test(worker)) {
+          candidates.add(worker);
+        }
       }
     }
+  }
+
+  private static int computeShare(
+      ScheduledWorker worker, ScheduledStage stage, double tasksPerSlot) {
+    long count = (long) (tasksPerSlot / worker.getSlowdown(stage) + SHARE_TOLERANCE_TASKS);
+    return worker.getSlotCount() * Math.clamp(count, 1, MAX_TASKS_PER_SLOT);
   }
 
   private static Multiset<ScheduledWorker> countPrefetches(List<ScheduledStage> stages) {

@@ -53,7 +53,7 @@ final class ReadyTasks {
         .computeIfAbsent(new TaskQueue(task.stage, task.getAttemptReason()), queue -> queue)
         .addTask(
             task,
-            isDownload || task.stage.workerLimit.isLimited() ? null : findInputHolder(task),
+            isDownload || task.stage.placement.isLimited() ? null : findInputHolder(task),
             task.stage.getRelativeSize(task) > LARGE_TASK_FACTOR);
   }
 

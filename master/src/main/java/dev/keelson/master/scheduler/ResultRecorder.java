@@ -18,19 +18,19 @@ final class ResultRecorder {
   private final AttemptTracker attempts;
   private final FailurePolicy failurePolicy;
   private final Lineage lineage;
-  private final RequestCost requestCost;
+  private final NetworkCosts networkCosts;
   private final Outbox outbox;
 
   ResultRecorder(
       AttemptTracker attempts,
       FailurePolicy failurePolicy,
       Lineage lineage,
-      RequestCost requestCost,
+      NetworkCosts networkCosts,
       Outbox outbox) {
     this.attempts = attempts;
     this.failurePolicy = failurePolicy;
     this.lineage = lineage;
-    this.requestCost = requestCost;
+    this.networkCosts = networkCosts;
     this.outbox = outbox;
   }
 
@@ -151,10 +151,10 @@ final class ResultRecorder {
     if (task.exchangeRowCounts == null && (holdsOutput || !stage.hasExchanges())) {
       task.exchangeRowCounts = stage.statistics.recordFirstResult(result, nowMillis);
       stage.job.needsPlanning |= stage.isFinished();
-      stage.job.isLineageStale |= stage.workerLimit.isTooLow(stage);
+      stage.job.isLineageStale |= stage.placement.isTooNarrow();
       recordSpeed(task, reported);
       if (stage.isFinished()) {
-        requestCost.recordFinishedStage(stage);
+        networkCosts.recordFinishedStage(stage.statistics);
       }
     }
     if (holdsOutput) {

@@ -29,7 +29,8 @@ final class ScheduledStage {
   final boolean hasSinks;
   final boolean hasScans;
   final StageStatistics statistics;
-  final WorkerLimit workerLimit = new WorkerLimit();
+  final StageInputs inputs;
+  final StagePlacement placement = new StagePlacement(this);
   final List<Integer> producerIds;
   private final long estimatedRowCount;
   final List<ScheduledStage> broadcastProducers = new ArrayList<>();
@@ -122,6 +123,7 @@ final class ScheduledStage {
     this.key =
         StageKey.newBuilder().setJobId(job.id).setStageId(id).setGeneration(generation).build();
     this.producerIds = List.copyOf(producers);
+    this.inputs = new StageInputs(this);
     this.missingSinkResultCount = hasSinks ? tasks.length : 0;
     unavailableOutputs.set(0, tasks.length);
   }
@@ -154,23 +156,12 @@ final class ScheduledStage {
   }
 
   ScheduledStage getProducer(ExchangeSlice slice) {
-    return job.stages.get(getExchange(slice).getStageId());
+    return job.stages.get(getExchange(slice.getNodeIndex()).getStageId());
   }
 
-  /** Returns the number of workers that a task asks for its widest slice. */
-  int countShuffleSources() {
-    return tasks[0].getDefinition().getSlicesList().stream()
-        .mapToInt(
-            slice ->
-                Math.min(
-                    slice.getMapEnd() - slice.getMapStart(),
-                    getProducer(slice).sourceWorkers.cardinality()))
-        .max()
-        .orElse(0);
-  }
-
-  ExchangeId getExchange(ExchangeSlice slice) {
-    return definition.getFragment().getNodes(slice.getNodeIndex()).getExchangeRead().getExchange();
+  /** Returns the exchange that node {@code nodeIndex} of the fragment reads. */
+  ExchangeId getExchange(int nodeIndex) {
+    return definition.getFragment().getNodes(nodeIndex).getExchangeRead().getExchange();
   }
 
   /**

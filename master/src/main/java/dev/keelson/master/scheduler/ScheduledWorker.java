@@ -87,9 +87,25 @@ final class ScheduledWorker {
   boolean acceptsTasksOf(ScheduledStage stage) {
     return acceptsTasks()
         && !(isAvoidedForDiskSpace && stage.hasExchanges())
-        && stage.workerLimit.admitsWorker(index)
+        && stage.placement.admitsWorker(index)
         && stage.broadcastHolders.admitsWorker(index)
         && blockedCounts.getOrDefault(stage, 0) < getSlotCount();
+  }
+
+  boolean isSuitableFor(ScheduledTask task) {
+    for (Attempt attempt : task.attempts) {
+      if (attempt.worker.equals(this)) {
+        return false;
+      }
+    }
+    return acceptsTasksOf(task.stage)
+        && !task.hasFailedOn(this)
+        && !(isAvoidedForDiskSpace && task.failures != null);
+  }
+
+  /** Returns the relative run time of the stage's tasks here. That of a scan depends on storage. */
+  double getSlowdown(ScheduledStage stage) {
+    return stage.hasScans ? 1 : speed.getSlowdown();
   }
 
   boolean hasIdleSlot() {

@@ -46,6 +46,8 @@ final class StageStatistics {
   private long maxRunMicros;
   private int fetchCount;
   private long fetchMicros;
+  private long fetchRequestCount;
+  private long fetchBytes;
   private long minFetchMicros = Long.MAX_VALUE;
   private long spilledBytes;
   private long startMillis = Attempt.NEVER;
@@ -85,6 +87,8 @@ final class StageStatistics {
     // The result of a copy has no fetch time.
     if (result.getFetchTimeMicros() > 0) {
       fetchCount++;
+      fetchRequestCount += result.getFetchRequestCount();
+      fetchBytes += result.getFetchByteCount();
       fetchMicros += result.getFetchTimeMicros();
       minFetchMicros = Math.min(minFetchMicros, result.getFetchTimeMicros());
     }
@@ -159,6 +163,23 @@ final class StageStatistics {
   /** Returns the shortest such wait, which approximates that of a task that fetches alone. */
   double getMinFetchSeconds() {
     return fetchCount == 0 ? 0 : minFetchMicros / 1e6;
+  }
+
+  /** Returns the requests that a task's worker sent during that wait. */
+  double getMeanFetchRequestCount() {
+    return (double) fetchRequestCount / Math.max(1, fetchCount);
+  }
+
+  double getMeanFetchBytes() {
+    return (double) fetchBytes / Math.max(1, fetchCount);
+  }
+
+  long getByteCount(ExchangeId exchange) {
+    return getExchange(exchange.getNodeIndex()).byteCount;
+  }
+
+  int getPartitionCount(ExchangeId exchange) {
+    return getExchange(exchange.getNodeIndex()).partitionCount;
   }
 
   double getRecomputationSeconds() {

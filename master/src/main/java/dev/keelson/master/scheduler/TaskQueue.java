@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,19 @@ final class TaskQueue {
       tasks.addLast(task);
     }
     size++;
+  }
+
+  /** Removes the tasks that can run anywhere. */
+  List<ScheduledTask> removeUnplacedTasks() {
+    List<ScheduledTask> tasks = List.copyOf(unplacedTasks);
+    unplacedTasks.clear();
+    size -= tasks.size();
+    return tasks;
+  }
+
+  int countLocalTasks(ScheduledWorker worker) {
+    Deque<ScheduledTask> tasks = localTasks.get(worker);
+    return tasks == null ? 0 : tasks.size();
   }
 
   /** Returns a worker that holds the input of a task, unless some task can run anywhere. */

@@ -262,7 +262,12 @@ class FaultScenarioSimulationTest {
   @Test
   void confinesCheapShufflesAndSurvivesTheLossOfTheirWorkers() {
     SimulatedCluster cluster = new SimulatedCluster(SEED, 15, 40, 1);
-    SimulatedJob job = cluster.submitJob(JobShape.createChain(4, 2_000, 10));
+    JobShape shape = new JobShape();
+    int stageId = shape.addStage(2_000, 10, 1_000);
+    for (int count = 0; count < 3; count++) {
+      stageId = shape.addStage(2_000, 10, 1_000, JobShape.shuffle(stageId));
+    }
+    SimulatedJob job = cluster.submitJob(shape);
     cluster.waitForProgress(job, 0.55);
     List<SimulatedHost> holders =
         cluster.hosts.stream()

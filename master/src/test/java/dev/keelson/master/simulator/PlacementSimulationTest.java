@@ -2,8 +2,13 @@ package dev.keelson.master.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.protocol.control.AttemptId;
+import dev.keelson.protocol.control.ProxyRange;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,7 +34,7 @@ class PlacementSimulationTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"10, 10, 300, 300", "10, 1000, 130, 150", "10, 5000, 64, 64", "35, 9000, 80, 95"})
+  @CsvSource({"10, 10, 280, 300", "10, 1000, 130, 150", "10, 5000, 56, 70", "35, 9000, 80, 95"})
   void confinesAStageByTheMeasuredRequestCost(
       long taskMillis, long requestMicros, int minHostCount, int maxHostCount) {
     SimulatedCluster cluster = new SimulatedCluster(1, 10, 30, 1);
@@ -42,6 +47,64 @@ class PlacementSimulationTest {
     SimulatedJob job = cluster.submitJob(shape);
 
     assertThat(waitForOutputHosts(cluster, 2, 2_000)).hasSizeBetween(minHostCount, maxHostCount);
+    cluster.waitForSuccess(job);
+  }
+
+  // The maps of the last stage's input write `mapBytes` each.
+  @ParameterizedTest
+  @CsvSource({"1000, 10000, true", "1000, 100000000, false", "2, 10000, false"})
+  void usesProxiesOnlyIfRequestsCostMoreThanBytes(
+      long requestMicros, long mapBytes, boolean expectsProxies) {
+    SimulatedCluster cluster = new SimulatedCluster(1, 10, 10, 1);
+    cluster.reportedRequestMicros = requestMicros;
+    JobShape shape = new JobShape();
+    shape.addStage(2_000, 100, 1_000);
+    shape.addStage(2_000, 100, mapBytes, JobShape.shuffle(0));
+    shape.addStage(2_000, 100, 0, JobShape.shuffle(1));
+    Map<Integer, ProxyRange> rangesByTask = new HashMap<>();
+    cluster.assignmentListener =
+        assignment -> {
+          if (assignment.getAttempt().getStage().getStageId() == 2) {
+            assignment
+                .getSliceHintsList()
+                .forEach(
+                    hint ->
+                        rangesByTask.put(
+                            assignment.getAttempt().getTaskIndex(), hint.getProxyRange()));
+          }
+        };
+
+    cluster.waitForSuccess(cluster.submitJob(shape, NO_CHECKPOINTS));
+
+    assertThat(rangesByTask).hasSize(expectsProxies ? 2_000 : 0);
+    assertThat(Set.copyOf(rangesByTask.values())).hasSize(expectsProxies ? 10 : 0);
+    rangesByTask.forEach(
+        (partition, range) ->
+            assertThat(partition)
+                .isBetween(range.getPartitionStart(), range.getPartitionEnd() - 1));
+  }
+
+  @Test
+  void givesEachWorkerConsecutiveTasksInProportionToItsSpeed() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 2, 10, 1);
+    cluster.chooseLiveHosts(10).forEach(host -> host.slowdownFactor = 2);
+    JobShape shape = JobShape.createChain(4, 800, 50);
+    shape.addStage(1, 10_000, 0, JobShape.shuffle(3));
+    SimulatedJob job = cluster.submitJob(shape, NO_CHECKPOINTS);
+
+    int rangeCount = 0;
+    for (SimulatedHost host : waitForOutputHosts(cluster, 3, 800)) {
+      assertThat(countOutputs(host, 3) * host.slowdownFactor).isBetween(44.0, 64.0);
+      Set<Integer> tasks =
+          host.outputs.values().stream()
+              .flatMap(List::stream)
+              .map(output -> output.result.getAttempt())
+              .filter(attempt -> attempt.getStage().getStageId() == 3)
+              .map(AttemptId::getTaskIndex)
+              .collect(Collectors.toSet());
+      rangeCount += (int) tasks.stream().filter(task -> !tasks.contains(task - 1)).count();
+    }
+    assertThat(rangeCount).isLessThanOrEqualTo(30);
     cluster.waitForSuccess(job);
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.keelson.master.state.ReplicatedState;
+import dev.keelson.protocol.control.Assignment;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.storage.ObjectStore;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Runs the real leader, with batch jobs, stream jobs and commits, against simulated workers,
@@ -35,6 +37,7 @@ final class SimulatedCluster {
   long planReadMillis;
   // Workers report this fetch time per source. A simulated fetch takes no time.
   long reportedRequestMicros;
+  Consumer<Assignment> assignmentListener = _ -> {};
   SimulatedLeader leader;
   private final Map<String, SimulatedTable> tables = new HashMap<>();
   private final Map<String, SimulatedJob> jobs = new LinkedHashMap<>();

@@ -166,7 +166,7 @@ final class SimulatedWorker extends SimulatedProcess {
     if (command.getSourcesCount() > 0) {
       runs.values().stream().filter(Run::isBlocked).toList().forEach(this::fetchInputs);
     }
-    command.getAssignmentsList().forEach(this::addRun);
+    command.getAssignmentsList().forEach(cluster.assignmentListener.andThen(this::addRun));
     prefetches.removeIf(prefetch -> command.getCompletionsList().contains(prefetch.getStage()));
     prefetches.addAll(command.getPrefetchesList());
     startRuns();
@@ -197,6 +197,7 @@ final class SimulatedWorker extends SimulatedProcess {
                     .setWorkerId(host.workerId)
                     .setIncarnation(host.incarnation)
                     .setRack(host.rack)
+                    .setTaskMemoryBytes(1L << 30)
                     .setSlotCount(cluster.slotsPerWorker))
             .setBatchState(state.addAllResults(results.values()))
             .addAllStreamState(streamTasks.getState())
@@ -361,16 +362,17 @@ final class SimulatedWorker extends SimulatedProcess {
     AttemptId id = run.assignment.getAttempt();
     long inputSum = run.inputs.stream().mapToLong(InputFetch::getValueSum).sum();
     long value = getJob(run).finishTask(id, inputSum, durationMillis, cluster.random);
+    int requestCount =
+        run.inputs.stream()
+            .mapToInt(input -> sources.getOrDefault(input.stage, List.of()).size())
+            .sum();
     AttemptResult.Builder result =
         AttemptResult.newBuilder()
             .setAttempt(id)
             .setDigest(value)
             .setRunTimeMicros(durationMillis * 1000)
-            .setFetchTimeMicros(
-                cluster.reportedRequestMicros
-                    * run.inputs.stream()
-                        .mapToInt(input -> sources.getOrDefault(input.stage, List.of()).size())
-                        .sum())
+            .setFetchTimeMicros(cluster.reportedRequestMicros * requestCount)
+            .setFetchRequestCount(requestCount)
             .setHasRunSinks(!run.assignment.getSkipsSinks());
     List<PlanNode> nodes = run.stage.getFragment().getNodesList();
     for (int index = 0; index < nodes.size(); index++) {

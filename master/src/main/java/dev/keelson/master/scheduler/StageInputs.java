@@ -1,0 +1,120 @@
+package dev.keelson.master.scheduler;
+
+import dev.keelson.protocol.control.ProxyRange;
+import dev.keelson.protocol.plan.ExchangeId;
+import dev.keelson.protocol.plan.ExchangeSlice;
+import dev.keelson.protocol.plan.Task;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** The slices that a stage's tasks read. A <em>shuffle</em> is a slice of all of several maps. */
+final class StageInputs {
+  private final ScheduledStage stage;
+  private final Set<Integer> shuffleNodes = new TreeSet<>();
+  private final boolean hasOnlyShuffles;
+
+  StageInputs(ScheduledStage stage) {
+    this.stage = stage;
+    Set<Integer> nodes = new HashSet<>();
+    for (Task task : stage.definition.getTasksList()) {
+      for (ExchangeSlice slice : task.getSlicesList()) {
+        nodes.add(slice.getNodeIndex());
+        if (isShuffle(slice)) {
+          shuffleNodes.add(slice.getNodeIndex());
+        }
+      }
+    }
+    hasOnlyShuffles = !stage.hasScans && !nodes.isEmpty() && nodes.equals(shuffleNodes);
+  }
+
+  /** Returns the indexes of the exchange-read nodes of which some task reads a shuffle. */
+  Set<Integer> getShuffleNodes() {
+    return shuffleNodes;
+  }
+
+  /** Returns whether the stage reads shuffles, and besides them only broadcasts. */
+  boolean hasOnlyShuffles() {
+    return hasOnlyShuffles;
+  }
+
+  boolean isShuffle(ExchangeSlice slice) {
+    int mapCount = slice.getMapEnd() - slice.getMapStart();
+    return mapCount > 1 && mapCount == stage.getProducer(slice).tasks.length;
+  }
+
+  /** Returns the number of workers that hold the shuffle with the most sources. */
+  int countSources() {
+    return shuffleNodes.stream().mapToInt(node -> getShape(node, 1).sourceCount()).max().orElse(0);
+  }
+
+  ExchangeShape getShape(int nodeIndex, int readerCount) {
+    ExchangeId exchange = stage.getExchange(nodeIndex);
+    ScheduledStage producer = stage.job.stages.get(exchange.getStageId());
+    return new ExchangeShape(
+        Math.max(1, producer.sourceWorkers.cardinality()),
+        readerCount,
+        producer.statistics.getByteCount(exchange),
+        (long) producer.tasks.length * producer.statistics.getPartitionCount(exchange));
+  }
+
+  long estimateBytes(ScheduledTask task) {
+    double byteCount = 0;
+    for (ExchangeSlice slice : task.getDefinition().getSlicesList()) {
+      ExchangeId exchange = stage.getExchange(slice.getNodeIndex());
+      ScheduledStage producer = stage.getProducer(slice);
+      byteCount +=
+          (double) producer.statistics.getByteCount(exchange)
+              * (slice.getMapEnd() - slice.getMapStart())
+              / producer.tasks.length
+              * (slice.getPartitionEnd() - slice.getPartitionStart())
+              / producer.statistics.getPartitionCount(exchange);
+    }
+    return 1 + (long) (byteCount * Math.max(1, stage.getRelativeSize(task)));
+  }
+
+  /**
+   * Divides the partitions that the shuffles of a node cover into about {@code sourcesPerProxy}
+   * ranges of similar cost, so that each source is the proxy of one. The key is the first
+   * partition.
+   */
+  NavigableMap<Integer, ProxyRange> divideIntoRanges(int nodeIndex, int sourcesPerProxy) {
+    NavigableMap<ExchangeSlice, Double> sliceCosts =
+        new TreeMap<>(Comparator.comparingInt(ExchangeSlice::getPartitionStart));
+    for (ScheduledTask task : stage.tasks) {
+      for (ExchangeSlice slice : task.getDefinition().getSlicesList()) {
+        if (slice.getNodeIndex() == nodeIndex && isShuffle(slice)) {
+          sliceCosts.merge(slice, 1 + stage.getRelativeSize(task), Double::sum);
+        }
+      }
+    }
+    double totalCost = sliceCosts.values().stream().mapToDouble(Double::doubleValue).sum();
+    List<ProxyRange.Builder> ranges = new ArrayList<>();
+    double precedingCost = 0;
+    for (Map.Entry<ExchangeSlice, Double> entry : sliceCosts.entrySet()) {
+      ExchangeSlice slice = entry.getKey();
+      int rangeIndex = (int) (precedingCost / totalCost * sourcesPerProxy);
+      // A gap is a hot partition, which other tasks read and no proxy should fetch.
+      if (ranges.isEmpty()
+          || ranges.getLast().getRangeIndex() != rangeIndex
+          || ranges.getLast().getPartitionEnd() != slice.getPartitionStart()) {
+        ranges.add(
+            ProxyRange.newBuilder()
+                .setPartitionStart(slice.getPartitionStart())
+                .setRangeIndex(rangeIndex)
+                .setSourcesPerProxy(sourcesPerProxy));
+      }
+      ranges.getLast().setPartitionEnd(slice.getPartitionEnd());
+      precedingCost += entry.getValue();
+    }
+    NavigableMap<Integer, ProxyRange> result = new TreeMap<>();
+    ranges.forEach(range -> result.put(range.getPartitionStart(), range.build()));
+    return result;
+  }
+}

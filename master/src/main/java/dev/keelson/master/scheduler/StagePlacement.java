@@ -1,0 +1,142 @@
+package dev.keelson.master.scheduler;
+
+import dev.keelson.protocol.control.ProxyRange;
+import dev.keelson.protocol.plan.ExchangeSlice;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How many workers run a stage, and how they fetch its input. More workers share the stage's CPU
+ * time and bytes, but cost more requests in its exchanges. See journal/two-level-exchange.md.
+ */
+final class StagePlacement {
+  private static final double MIN_TASK_SECONDS = 0.002;
+  // Tasks that take this many times longer than assumed deserve another placement.
+  private static final double MAX_ESTIMATE_ERROR = 4;
+  private static final int MIN_WORKER_COUNT = 16;
+  private static final double WORKER_COUNT_STEP = 0.9;
+
+  private final ScheduledStage stage;
+  private final BitSet admittedWorkers = new BitSet();
+  // By the index of the exchange-read node, and then by the range's first partition.
+  private final Map<Integer, NavigableMap<Integer, ProxyRange>> proxyRanges = new HashMap<>();
+  private int maxWorkerCount = Integer.MAX_VALUE;
+  private double taskSeconds;
+  private double fetchSeconds;
+
+  StagePlacement(ScheduledStage stage) {
+    this.stage = stage;
+  }
+
+  /** Decides again, and forgets the admitted workers, so that others can replace failed ones. */
+  void updatePlacement(List<ScheduledWorker> workers, NetworkCosts costs) {
+    admittedWorkers.clear();
+    proxyRanges.clear();
+    maxWorkerCount = Integer.MAX_VALUE;
+    taskSeconds = Math.max(stage.getMeanTaskSeconds(), MIN_TASK_SECONDS);
+    if (workers.isEmpty()) {
+      return;
+    }
+    int readerCount = Math.min(workers.size(), stage.tasks.length);
+    // A task that reads a scan or a stored output has a better place, or needs the bandwidth.
+    if (stage.inputs.hasOnlyShuffles()) {
+      double slotsPerWorker =
+          workers.stream().mapToInt(ScheduledWorker::getSlotCount).average().orElse(1);
+      int bestCount = chooseWorkerCount(readerCount, slotsPerWorker, costs);
+      maxWorkerCount = bestCount < readerCount ? bestCount : Integer.MAX_VALUE;
+      readerCount = bestCount;
+    }
+    fetchSeconds = sumShuffleSeconds(readerCount, shape -> shape.estimateSeconds(costs));
+    // A proxy fetches its whole range, which is wasteful for the few tasks of a rerun.
+    if (2 * stage.outstandingTaskCount > stage.tasks.length) {
+      chooseProxies(workers, readerCount, costs);
+    }
+  }
+
+  private int chooseWorkerCount(int maxCount, double slotsPerWorker, NetworkCosts costs) {
+    int bestCount = maxCount;
+    double bestSeconds = Double.POSITIVE_INFINITY;
+    for (int count = maxCount;
+        count >= MIN_WORKER_COUNT;
+        count = (int) (count * WORKER_COUNT_STEP)) {
+      double seconds =
+          taskSeconds * stage.tasks.length / count / slotsPerWorker
+              + sumShuffleSeconds(count, shape -> shape.estimateDirectSeconds(costs));
+      if (stage.hasExchanges()) {
+        seconds += new ExchangeShape(count, count, 0, 0).estimateDirectSeconds(costs) / 2;
+      }
+      if (seconds < bestSeconds) {
+        bestCount = count;
+        bestSeconds = seconds;
+      }
+    }
+    return bestCount;
+  }
+
+  private double sumShuffleSeconds(int readerCount, ToDoubleFunction<ExchangeShape> estimator) {
+    return stage.inputs.getShuffleNodes().stream()
+        .mapToDouble(node -> estimator.applyAsDouble(stage.inputs.getShape(node, readerCount)))
+        .sum();
+  }
+
+  private void chooseProxies(List<ScheduledWorker> workers, int readerCount, NetworkCosts costs) {
+    // This is a third of a worker's memory for fetched input.
+    long maxProxyBytes =
+        workers.stream()
+                .mapToLong(worker -> worker.member.descriptor().getTaskMemoryBytes())
+                .min()
+                .orElse(0)
+            / 9;
+    for (int node : stage.inputs.getShuffleNodes()) {
+      ExchangeShape shape = stage.inputs.getShape(node, readerCount);
+      if (shape.isFasterThroughProxies(costs) && shape.getProxyBytes() <= maxProxyBytes) {
+        proxyRanges.put(node, stage.inputs.divideIntoRanges(node, shape.getSourcesPerProxy()));
+      }
+    }
+  }
+
+  /** Returns the range through whose proxies a task reads {@code slice}, if any. */
+  @Nullable ProxyRange findProxyRange(ExchangeSlice slice) {
+    NavigableMap<Integer, ProxyRange> ranges = proxyRanges.get(slice.getNodeIndex());
+    Map.Entry<Integer, ProxyRange> entry =
+        ranges != null && stage.inputs.isShuffle(slice)
+            ? ranges.floorEntry(slice.getPartitionStart())
+            : null;
+    return entry != null && slice.getPartitionEnd() <= entry.getValue().getPartitionEnd()
+        ? entry.getValue()
+        : null;
+  }
+
+  /** Returns whether the finished tasks show that the stage deserves many more workers. */
+  boolean isTooNarrow() {
+    return isLimited() && stage.getMeanTaskSeconds() > MAX_ESTIMATE_ERROR * taskSeconds;
+  }
+
+  /** Returns the estimated time in which a worker fetches the input of its tasks. */
+  double getFetchSeconds() {
+    return fetchSeconds;
+  }
+
+  boolean isLimited() {
+    return maxWorkerCount != Integer.MAX_VALUE;
+  }
+
+  int getMaxWorkerCount() {
+    return maxWorkerCount;
+  }
+
+  boolean admitsWorker(int workerIndex) {
+    return !isLimited()
+        || admittedWorkers.get(workerIndex)
+        || admittedWorkers.cardinality() < maxWorkerCount;
+  }
+
+  void addWorker(int workerIndex) {
+    admittedWorkers.set(workerIndex);
+  }
+}
