@@ -171,7 +171,8 @@ public final class Joins {
                 })
             .addAllProbeKeyColumns(join.getBuildKeyColumnsList())
             .addAllBuildKeyColumns(join.getProbeKeyColumnsList())
-            .addAllNullsMatch(join.getNullsMatchList());
+            .addAllNullsMatch(join.getNullsMatchList())
+            .setReferencedKeyFraction(join.getReferencedKeyFraction());
     join.getOutputColumnsList()
         .forEach(index -> swapped.addOutputColumns(mapping.applyAsInt(index)));
     if (join.hasResidualCondition()) {

@@ -22,6 +22,7 @@ public final class RowEstimator {
   private static final double GROUPS_PER_ROW = 0.25;
   private static final double EQUALITY_SELECTIVITY = 0.1;
   private static final double DEFAULT_SELECTIVITY = 0.5;
+  private static final double MAX_REFERENCED_SELECTIVITY = 0.2;
   private static final double MAX_ROW_COUNT = 1e15;
   private static final int VARIABLE_WIDTH_BYTES = 24;
 
@@ -146,8 +147,12 @@ public final class RowEstimator {
       return Math.max(probeRows, buildRows);
     }
     int referringInput = findReferringInput(node);
-    return estimateRows(node.getInput(referringInput))
-        * estimateRetainedFraction(node.getInput(1 - referringInput));
+    double fraction = estimateRetainedFraction(node.getInput(1 - referringInput));
+    if (join.getReferencedKeyFraction() > 0) {
+      // A query usually selects keys that occur, such as the dates for which there are sales.
+      fraction = Math.max(fraction, Math.min(MAX_REFERENCED_SELECTIVITY, fraction / join.getReferencedKeyFraction()));
+    }
+    return estimateRows(node.getInput(referringInput)) * fraction;
   }
 
   private int findReferringInput(LogicalNode join) {

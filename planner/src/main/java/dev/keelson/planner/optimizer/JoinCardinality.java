@@ -1,5 +1,9 @@
 package dev.keelson.planner.optimizer;
 
+import dev.keelson.protocol.plan.JoinNode;
+import dev.keelson.planner.logical.Joins;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.ToDoubleFunction;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.RowEstimator;
@@ -10,6 +14,8 @@ import java.util.OptionalLong;
 
 /** Estimates the rows and distinct values of the inputs of joins. */
 final class JoinCardinality {
+  private static final double MAX_ANNOTATED_KEY_FRACTION = 0.1;
+
   private final TableStatistics statistics;
   private final RowEstimator estimator;
 
@@ -27,11 +33,30 @@ final class JoinCardinality {
     return Math.max(1, estimator.estimateUnfilteredRows(node));
   }
 
+  /** Marks a join whose larger input uses only a small part of the other's keys, as of a calendar. */
+  void annotateJoin(LogicalNode node) {
+    JoinNode join = node.getOperator().getJoin();
+    if (join.getProbeKeyColumnsCount() != 1) {
+      return;
+    }
+    int largerIndex = estimateUnfilteredRows(node.getInput(0)) >= estimateUnfilteredRows(node.getInput(1)) ? 0 : 1;
+    IntToDoubleFunction countKeys =
+        index -> findDistinctCount(node.getInput(index), Joins.getKeyColumns(join, index).getFirst(), _ -> Double.NaN);
+    double fraction = countKeys.applyAsDouble(largerIndex) / countKeys.applyAsDouble(1 - largerIndex);
+    if (fraction <= MAX_ANNOTATED_KEY_FRACTION) {
+      node.setOperator(node.getOperator().toBuilder().setJoin(join.toBuilder().setReferencedKeyFraction(fraction)));
+    }
+  }
+
   /** Returns the distinct values of a column before filters, from the scan that it comes from. */
   double estimateDistinctCount(LogicalNode node, int column) {
-    PlanNode operator = node.getOperator();
     // Without statistics a column is assumed not to be a key, because that error costs less.
-    double defaultCount = Math.sqrt(estimateUnfilteredRows(node));
+    return findDistinctCount(node, column, source -> Math.sqrt(estimateUnfilteredRows(source)));
+  }
+
+  private double findDistinctCount(LogicalNode node, int column, ToDoubleFunction<LogicalNode> fallback) {
+    PlanNode operator = node.getOperator();
+    double defaultCount = fallback.applyAsDouble(node);
     double count =
         switch (node.getKind()) {
           case SCAN -> {
@@ -45,24 +70,24 @@ final class JoinCardinality {
                     ? Expressions.getArguments(value).getFirst()
                     : value;
             yield source.hasColumnIndex()
-                ? estimateDistinctCount(node.getInput(0), source.getColumnIndex())
+                ? findDistinctCount(node.getInput(0), source.getColumnIndex(), fallback)
                 : defaultCount;
           }
           case AGGREGATE ->
               column < operator.getAggregate().getKeyColumnsCount()
-                  ? estimateDistinctCount(
-                      node.getInput(0), operator.getAggregate().getKeyColumns(column))
+                  ? findDistinctCount(
+                      node.getInput(0), operator.getAggregate().getKeyColumns(column), fallback)
                   : defaultCount;
           case JOIN -> {
             int source = operator.getJoin().getOutputColumns(column);
             int probeCount = node.getInput(0).getColumnCount();
             yield source < probeCount
-                ? estimateDistinctCount(node.getInput(0), source)
-                : estimateDistinctCount(node.getInput(1), source - probeCount);
+                ? findDistinctCount(node.getInput(0), source, fallback)
+                : findDistinctCount(node.getInput(1), source - probeCount, fallback);
           }
           case SORT, WINDOW, TOP_RANK ->
               column < node.getInput(0).getColumnCount()
-                  ? estimateDistinctCount(node.getInput(0), column)
+                  ? findDistinctCount(node.getInput(0), column, fallback)
                   : defaultCount;
           default -> defaultCount;
         };

@@ -27,11 +27,16 @@ final class JoinGraph {
   /** The cost of gathering a string, relative to that of a probe. */
   private static final double STRING_COST = 0.25;
 
+  private static final double SHUFFLE_COST = 0.5;
+  private static final double MAX_BROADCAST_ROWS = 1_000_000;
+
+  private record Pair(BitSet left, BitSet right) {}
+
   private final JoinCardinality cardinality;
   private final List<LogicalNode> inputs = new ArrayList<>();
   private final List<Integer> inputOfColumn = new ArrayList<>();
   private final List<Expression> conjuncts = new ArrayList<>();
-  private final List<BitSet> writtenJoins = new ArrayList<>();
+  private final List<Pair> writtenJoins = new ArrayList<>();
   private final List<Expression> outputs;
 
   /** The factor by which the conjuncts that read exactly these inputs reduce their product. */
@@ -63,8 +68,10 @@ final class JoinGraph {
       LogicalNode join, LogicalPlan.Consumers consumers, Set<LogicalNode> visitedJoins) {
     visitedJoins.add(join);
     int firstInput = inputs.size();
+    int firstRightInput = firstInput;
     List<Expression> columns = new ArrayList<>();
     for (LogicalNode input : join.getInputs()) {
+      firstRightInput = inputs.size();
       boolean isSelection = Nodes.isColumnSelection(input) && !consumers.isShared(input);
       LogicalNode source = isSelection ? input.getInput(0) : input;
       if (!isReorderable(source) || consumers.isShared(source)) {
@@ -79,9 +86,10 @@ final class JoinGraph {
               : sourceColumns);
     }
     conjuncts.addAll(Expressions.substituteAll(Joins.listConjuncts(join), columns::get));
-    BitSet joinedInputs = new BitSet();
-    joinedInputs.set(firstInput, inputs.size());
-    writtenJoins.add(joinedInputs);
+    Pair pair = new Pair(new BitSet(), new BitSet());
+    pair.left().set(firstInput, firstRightInput);
+    pair.right().set(firstRightInput, inputs.size());
+    writtenJoins.add(pair);
     return join.getOperator().getJoin().getOutputColumnsList().stream().map(columns::get).toList();
   }
 
@@ -106,9 +114,9 @@ final class JoinGraph {
     return outputs;
   }
 
-  /** Returns the inputs of each join in the order that the query gives. */
-  List<BitSet> getWrittenJoins() {
-    return writtenJoins;
+  /** Returns the cost of the joins in the order that the query gives. */
+  double estimateWrittenCost() {
+    return writtenJoins.stream().mapToDouble(pair -> estimateCost(pair.left(), pair.right())).sum();
   }
 
   List<Integer> listColumns(int inputIndex) {
@@ -147,8 +155,18 @@ final class JoinGraph {
     return Math.max(1, Math.exp(logRows));
   }
 
+  /** A join of two large inputs also costs their shuffles. */
+  double estimateCost(BitSet left, BitSet right) {
+    BitSet inputIndexes = (BitSet) left.clone();
+    inputIndexes.or(right);
+    double leftRows = estimateRows(left);
+    double rightRows = estimateRows(right);
+    return estimateResultCost(inputIndexes)
+        + (Math.min(leftRows, rightRows) > MAX_BROADCAST_ROWS ? SHUFFLE_COST * (leftRows + rightRows) : 0);
+  }
+
   /** Returns the rows of a join, weighted by the strings that its smaller inputs add to them. */
-  double estimateCost(BitSet inputIndexes) {
+  double estimateResultCost(BitSet inputIndexes) {
     long stringCount =
         inputIndexes.stream()
             .mapToObj(inputs::get)

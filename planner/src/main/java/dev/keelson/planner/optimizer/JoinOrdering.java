@@ -57,8 +57,8 @@ final class JoinOrdering {
       trees.add(joinTrees(graph, pair.getFirst(), pair.getLast(), conjuncts, root.getName()));
     }
     Tree tree = trees.getFirst();
-    double resultCost = graph.estimateCost(tree.inputs());
-    double writtenCost = graph.getWrittenJoins().stream().mapToDouble(graph::estimateCost).sum();
+    double resultCost = graph.estimateResultCost(tree.inputs());
+    double writtenCost = graph.estimateWrittenCost();
     if (tree.cost() - resultCost < MAX_COST_RATIO * (writtenCost - resultCost)) {
       root.replaceWith(
           tree.node().addProject(List.of(), mapColumns(graph.getOutputs(), tree.columns())));
@@ -77,7 +77,7 @@ final class JoinOrdering {
           continue;
         }
         double rows =
-            graph.estimateCost(combineInputs(left, right))
+            graph.estimateCost(left.inputs(), right.inputs())
                 + Math.min(graph.estimateRows(left.inputs()), graph.estimateRows(right.inputs()));
         if (bestPair.isEmpty() || isConnected != isBestConnected || rows < bestRows) {
           bestPair = List.of(left, right);
@@ -115,7 +115,7 @@ final class JoinOrdering {
         Joins.createJoin(
             JoinNode.Type.INNER, left.node(), right.node(), mapColumns(condition, columns));
     JoinKeys.extractKeys(join.setName(name));
-    return new Tree(join, inputs, columns, left.cost() + right.cost() + graph.estimateCost(inputs));
+    return new Tree(join, inputs, columns, left.cost() + right.cost() + graph.estimateCost(left.inputs(), right.inputs()));
   }
 
   private static List<Expression> mapColumns(List<Expression> expressions, List<Integer> columns) {

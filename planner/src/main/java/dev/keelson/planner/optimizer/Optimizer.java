@@ -43,6 +43,7 @@ public final class Optimizer {
       LeftJoinPullUp.pullUpJoins(plan, new JoinCardinality(statistics.get()));
       SemiJoinPushdown.pushSemiJoins(plan, new JoinCardinality(statistics.get()));
       JoinOrdering.orderJoins(plan, new JoinCardinality(statistics.get()));
+      plan.listNodes().forEach(new JoinCardinality(statistics.get())::annotateJoin);
       LeftJoinBypass.bypassJoins(plan);
       WindowPushdown.pushWindows(plan, new JoinCardinality(statistics.get()));
       plan.listNodes().forEach(WindowDistances::annotateWindow);

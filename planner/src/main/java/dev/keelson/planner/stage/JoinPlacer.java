@@ -465,9 +465,9 @@ final class JoinPlacer {
     return !Joins.emitsUnmatchedRows(getJoin().getType(), inputIndex)
         && placer.estimateRetainedFraction(other) <= MAX_FILTER_FRACTION
         && estimateRows(1 - inputIndex) <= MAX_FILTER_FRACTION * estimateRows(inputIndex)
-        && sizing.isBroadcastBetter(
+        && sizing.isKeyFilterBetter(
             estimateRows(1 - inputIndex),
-            (double) Long.BYTES * getJoin().getProbeKeyColumnsCount(),
+            getJoin().getProbeKeyColumnsCount(),
             estimateRows(inputIndex));
   }
 

@@ -99,6 +99,9 @@ final class Sizing {
   /** The cost of a chain's round that is shuffled, relative to one within a task. */
   private static final double SHUFFLED_ROUND_COST = 3;
 
+  /** The cost of inserting a lone key, which is usually a bit of a dense set. */
+  private static final double SINGLE_KEY_INSERT_COST = 0.33;
+
   private static final double MAX_TINY_BUILD_ROWS = 1 << 17;
 
   private final ClusterShape cluster;
@@ -272,6 +275,12 @@ final class Sizing {
   int choosePageTaskCount(double rowCount, double rowBytes) {
     double taskRows = getTaskRows(rowCount, Math.min(CACHED_TASK_ROWS, getMemoryRows(rowBytes)));
     return Math.clamp(Math.round(rowCount / taskRows), 2, MAX_PAGE_TASK_COUNT);
+  }
+
+  /** Decides like {@link #isBroadcastBetter} for a table that has only keys. */
+  boolean isKeyFilterBetter(double rowCount, int keyCount, double shuffledRowCount) {
+    double insertCost = keyCount == 1 && !isLargeCluster() ? SINGLE_KEY_INSERT_COST : 1;
+    return isBroadcastBetter(rowCount, (double) Long.BYTES * keyCount, shuffledRowCount / insertCost);
   }
 
   /** Returns whether all workers build this table in less time than a stage takes. */
