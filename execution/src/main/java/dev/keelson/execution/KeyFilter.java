@@ -2,6 +2,7 @@ package dev.keelson.execution;
 
 import dev.keelson.columnar.DataType;
 import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.Call;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
@@ -61,14 +62,21 @@ public record KeyFilter(
   }
 
   /**
-   * Returns this filter on the output of {@code node} as one on its first input, which has {@code
-   * inputColumnCount} columns, or nothing if the rows that it drops there could matter.
+   * Returns this filter on the output of {@code node} as one on its first input (any input of a
+   * union), which has {@code inputColumnCount} columns, or nothing if the rows that it drops there
+   * could matter.
    */
   public Optional<KeyFilter> mapToInput(PlanNode node, int inputColumnCount) {
     JoinNode join = node.getJoin();
     int source = -1;
     if (node.hasProject()) {
       source = findSourceColumn(node.getProject().getProjections(column));
+    } else if (node.hasUnion()) {
+      source = column;
+    } else if (node.getAggregate().getStep() == AggregateNode.Step.PARTIAL
+        && column < node.getAggregate().getKeyColumnsCount()) {
+      // After any other step, an expression could fail on the result of a partly dropped group.
+      source = node.getAggregate().getKeyColumns(column);
     } else if (node.hasJoin() && join.getIsBuildShared()) {
       // A join with a shared build never emits unmatched build rows.
       source = join.getOutputColumns(column);

@@ -90,6 +90,20 @@ class ExplainAnalyzeTest {
   }
 
   @Test
+  void passesJoinKeysToEachInputOfUnion() {
+    String query =
+        """
+        SELECT COUNT(*), SUM(tag) FROM (SELECT id, 1 AS tag FROM events WHERE day = 'day 0'
+          UNION ALL SELECT id, 2 FROM events WHERE day = 'day 2')
+        WHERE id IN (SELECT x FROM (VALUES (5), (300000)) t(x))
+        """;
+
+    assertThat(queryRows(query, PlanConfiguration.BROADCAST_JOINS))
+        .containsExactly(List.of(2L, 3L));
+    assertThat(countRows(query, "SCAN events")).isEqualTo(20_480);
+  }
+
+  @Test
   void stopsScanAtLimitWithSameRowsInEveryPlan() {
     String query = "SELECT id FROM events WHERE id % 1000 = 7 LIMIT 3 OFFSET 1";
 

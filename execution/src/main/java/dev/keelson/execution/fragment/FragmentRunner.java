@@ -398,10 +398,13 @@ public final class FragmentRunner implements AutoCloseable {
 
     /** Returns the filters that the only consumer, or an operator after it, has for the output. */
     List<KeyFilter> listKeyFilters() {
-      if (consumers.size() != 1 || consumers.getFirst().inputIndex() != 0) {
+      if (consumers.size() != 1) {
         return List.of();
       }
       RunningNode consumer = consumers.getFirst().consumer();
+      if (consumers.getFirst().inputIndex() != 0 && !consumer.plan.hasUnion()) {
+        return List.of();
+      }
       List<KeyFilter> filters = new ArrayList<>(consumers.getFirst().operator().getKeyFilters());
       for (KeyFilter filter : consumer.listKeyFilters()) {
         filter.mapToInput(consumer.plan, outputTypes.size()).ifPresent(filters::add);

@@ -25,6 +25,10 @@ final class KeyBitmap {
   /** A join with more build rows is rarely selective enough to repay setting their bits. */
   private static final int MAX_ROW_COUNT = 1 << 22;
 
+  /** Keys that fill little of their range probably remain after a selective filter. */
+  private static final int MAX_SPARSE_ROW_COUNT = 1 << 23;
+
+  private static final int MIN_SPARSE_BITS_PER_ROW = 16;
   private static final int MAX_DENSE_BITS_PER_ROW = 128;
 
   /** A larger Bloom filter would miss the cache almost as often as the table. */
@@ -87,11 +91,12 @@ final class KeyBitmap {
 
   private static Optional<Layout> createLayout(RowBounds keyBounds, int keyIndex) {
     long rowCount = keyBounds.getRowCount();
-    if (rowCount > MAX_ROW_COUNT) {
+    long span = keyBounds.getSpan(keyIndex);
+    boolean isSparse = Long.compareUnsigned(span, MIN_SPARSE_BITS_PER_ROW * rowCount) >= 0;
+    if (rowCount > (isSparse ? MAX_SPARSE_ROW_COUNT : MAX_ROW_COUNT)) {
       return Optional.empty();
     }
     long maxDenseBitCount = Math.max(MAX_DENSE_BITS_PER_ROW * rowCount, MAX_CACHED_BIT_COUNT);
-    long span = keyBounds.getSpan(keyIndex);
     if (Long.compareUnsigned(span, maxDenseBitCount) < 0) {
       return Optional.of(new Layout(keyIndex, keyBounds.getMinimum(keyIndex), span + 1, false));
     }

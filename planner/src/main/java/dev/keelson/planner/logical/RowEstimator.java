@@ -150,7 +150,10 @@ public final class RowEstimator {
     double fraction = estimateRetainedFraction(node.getInput(1 - referringInput));
     if (join.getReferencedKeyFraction() > 0) {
       // A query usually selects keys that occur, such as the dates for which there are sales.
-      fraction = Math.max(fraction, Math.min(MAX_REFERENCED_SELECTIVITY, fraction / join.getReferencedKeyFraction()));
+      fraction =
+          Math.max(
+              fraction,
+              Math.min(MAX_REFERENCED_SELECTIVITY, fraction / join.getReferencedKeyFraction()));
     }
     return estimateRows(node.getInput(referringInput)) * fraction;
   }

@@ -1,16 +1,16 @@
 package dev.keelson.planner.optimizer;
 
-import dev.keelson.protocol.plan.JoinNode;
-import dev.keelson.planner.logical.Joins;
-import java.util.function.IntToDoubleFunction;
-import java.util.function.ToDoubleFunction;
 import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.RowEstimator;
 import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.spi.function.BuiltInScalar;
 import java.util.OptionalLong;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.ToDoubleFunction;
 
 /** Estimates the rows and distinct values of the inputs of joins. */
 final class JoinCardinality {
@@ -33,18 +33,28 @@ final class JoinCardinality {
     return Math.max(1, estimator.estimateUnfilteredRows(node));
   }
 
-  /** Marks a join whose larger input uses only a small part of the other's keys, as of a calendar. */
+  /**
+   * Marks a join whose larger input uses only a small part of the other's keys, as of a calendar.
+   */
   void annotateJoin(LogicalNode node) {
     JoinNode join = node.getOperator().getJoin();
     if (join.getProbeKeyColumnsCount() != 1) {
       return;
     }
-    int largerIndex = estimateUnfilteredRows(node.getInput(0)) >= estimateUnfilteredRows(node.getInput(1)) ? 0 : 1;
+    int largerIndex =
+        estimateUnfilteredRows(node.getInput(0)) >= estimateUnfilteredRows(node.getInput(1))
+            ? 0
+            : 1;
     IntToDoubleFunction countKeys =
-        index -> findDistinctCount(node.getInput(index), Joins.getKeyColumns(join, index).getFirst(), _ -> Double.NaN);
-    double fraction = countKeys.applyAsDouble(largerIndex) / countKeys.applyAsDouble(1 - largerIndex);
+        index ->
+            findDistinctCount(
+                node.getInput(index), Joins.getKeyColumns(join, index).getFirst(), _ -> Double.NaN);
+    double fraction =
+        countKeys.applyAsDouble(largerIndex) / countKeys.applyAsDouble(1 - largerIndex);
     if (fraction <= MAX_ANNOTATED_KEY_FRACTION) {
-      node.setOperator(node.getOperator().toBuilder().setJoin(join.toBuilder().setReferencedKeyFraction(fraction)));
+      node.setOperator(
+          node.getOperator().toBuilder()
+              .setJoin(join.toBuilder().setReferencedKeyFraction(fraction)));
     }
   }
 
@@ -54,7 +64,8 @@ final class JoinCardinality {
     return findDistinctCount(node, column, source -> Math.sqrt(estimateUnfilteredRows(source)));
   }
 
-  private double findDistinctCount(LogicalNode node, int column, ToDoubleFunction<LogicalNode> fallback) {
+  private double findDistinctCount(
+      LogicalNode node, int column, ToDoubleFunction<LogicalNode> fallback) {
     PlanNode operator = node.getOperator();
     double defaultCount = fallback.applyAsDouble(node);
     double count =

@@ -162,7 +162,9 @@ final class JoinGraph {
     double leftRows = estimateRows(left);
     double rightRows = estimateRows(right);
     return estimateResultCost(inputIndexes)
-        + (Math.min(leftRows, rightRows) > MAX_BROADCAST_ROWS ? SHUFFLE_COST * (leftRows + rightRows) : 0);
+        + (Math.min(leftRows, rightRows) > MAX_BROADCAST_ROWS
+            ? SHUFFLE_COST * (leftRows + rightRows)
+            : 0);
   }
 
   /** Returns the rows of a join, weighted by the strings that its smaller inputs add to them. */

@@ -115,7 +115,11 @@ final class JoinOrdering {
         Joins.createJoin(
             JoinNode.Type.INNER, left.node(), right.node(), mapColumns(condition, columns));
     JoinKeys.extractKeys(join.setName(name));
-    return new Tree(join, inputs, columns, left.cost() + right.cost() + graph.estimateCost(left.inputs(), right.inputs()));
+    return new Tree(
+        join,
+        inputs,
+        columns,
+        left.cost() + right.cost() + graph.estimateCost(left.inputs(), right.inputs()));
   }
 
   private static List<Expression> mapColumns(List<Expression> expressions, List<Integer> columns) {

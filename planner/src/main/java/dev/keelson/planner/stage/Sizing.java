@@ -280,7 +280,8 @@ final class Sizing {
   /** Decides like {@link #isBroadcastBetter} for a table that has only keys. */
   boolean isKeyFilterBetter(double rowCount, int keyCount, double shuffledRowCount) {
     double insertCost = keyCount == 1 && !isLargeCluster() ? SINGLE_KEY_INSERT_COST : 1;
-    return isBroadcastBetter(rowCount, (double) Long.BYTES * keyCount, shuffledRowCount / insertCost);
+    return isBroadcastBetter(
+        rowCount, (double) Long.BYTES * keyCount, shuffledRowCount / insertCost);
   }
 
   /** Returns whether all workers build this table in less time than a stage takes. */
