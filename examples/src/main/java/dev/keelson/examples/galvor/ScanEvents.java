@@ -1,5 +1,8 @@
 package dev.keelson.examples.galvor;
 
+import java.util.Arrays;
+import java.math.RoundingMode;
+import com.google.common.math.LongMath;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.LocalDate;
@@ -24,13 +27,15 @@ public final class ScanEvents {
       IntStream.range(0, DAY_COUNT).mapToObj(day -> FIRST_DATE.plusDays(day).toString()).toList();
   private static final List<String> SCAN_TYPES =
       List.of("PICKUP", "DEPART", "ARRIVE", "DEPART", "ARRIVE", "DEPART", "ARRIVE", "DELIVERED");
-  private static final HexFormat UPPER_CASE_HEX = HexFormat.of().withUpperCase();
+  private static final byte[] HEX_DIGITS = "0123456789ABCDEF".getBytes(UTF_8);
+private static final int MAX_EVENT_BYTES = 256;
 
   private final SplittableRandom retransmissions;
   private final long scanSeed;
   private final long[] scanCounts = new long[(DEPOT_COUNT + 1) * DAY_COUNT];
   private final long[] billedCents = new long[scanCounts.length];
-  private final StringBuilder json = new StringBuilder();
+  private final byte[] json = new byte[MAX_EVENT_BYTES];
+private int jsonLength;
   private final boolean isDeduplicated;
   private final int shardIndex;
   private final int shardCount;
@@ -76,35 +81,30 @@ public final class ScanEvents {
     }
 
     long shipmentId = 1 + scanId / SCAN_TYPES.size();
-    json.setLength(0);
-    json.append("{\"scan_id\":")
-        .append(scanId)
-        .append(",\"shipment_id\":")
-        .append(shipmentId)
-        .append(",\"depot_id\":")
-        .append(depotId);
-    json.append(",\"customer_id\":")
-        .append(drawZipf(random, CUSTOMER_COUNT))
-        .append(",\"scan_time\":\"")
-        .append(DATE_TEXTS.get(day))
-        .append(' ');
-    appendTwoDigits(random.nextInt(24)).append(':');
-    appendTwoDigits(random.nextInt(60)).append(':');
-    appendTwoDigits(random.nextInt(60)).append('.');
-    appendTwoDigits(random.nextInt(100)).append(random.nextInt(10));
-    json.append("\",\"scan_type\":\"")
-        .append(SCAN_TYPES.get((int) (scanIndex % SCAN_TYPES.size())))
-        .append("\",\"weight_grams\":")
-        .append(99 + drawZipf(random, 40_000));
-    json.append(",\"barcode\":\"GV").append(UPPER_CASE_HEX.toHexDigits(random.nextLong()));
-    appendTwoDigits((int) (shipmentId % 97))
-        .append("\",\"fee_cents\":")
-        .append(feeCents)
-        .append('}');
-    return json.toString().getBytes(UTF_8);
-  }
+    jsonLength = 0;
+appendNumber("{\"scan_id\":", scanId);
+appendNumber(",\"shipment_id\":", shipmentId);
+appendNumber(",\"depot_id\":", depotId);
+appendNumber(",\"customer_id\":", drawZipf(random, CUSTOMER_COUNT));
+appendText(",\"scan_time\":\"");
+appendText(DATE_TEXTS.get(day));
+appendTimeField(' ', random.nextInt(24));
+appendTimeField(':', random.nextInt(60));
+appendTimeField(':', random.nextInt(60));
+appendTimeField('.', random.nextInt(100));
+appendDigits(random.nextInt(10), 1);
+appendText("\",\"scan_type\":\"");
+appendText(SCAN_TYPES.get((int) (scanIndex % SCAN_TYPES.size())));
+appendNumber("\",\"weight_grams\":", 99 + drawZipf(random, 40_000));
+appendText(",\"barcode\":\"GV");
+appendHexDigits(random.nextLong());
+appendDigits(shipmentId % 97, 2);
+appendNumber("\",\"fee_cents\":", feeCents);
+json[jsonLength++] = '}';
+return Arrays.copyOf(json, jsonLength);
+}
 
-  /** Returns the count of events that the totals include. */
+/** Returns the count of events that the totals include. */
   public long getCountedEventCount() {
     return countedEventCount;
   }
@@ -123,11 +123,37 @@ public final class ScanEvents {
         .collect(Collectors.toSet());
   }
 
-  private StringBuilder appendTwoDigits(int value) {
-    return json.append((char) ('0' + value / 10)).append((char) ('0' + value % 10));
-  }
+  @SuppressWarnings("deprecation") // The text is ASCII, and the other methods allocate.
+private void appendText(String text) {
+text.getBytes(0, text.length(), json, jsonLength);
+jsonLength += text.length();
+}
 
-  private static int drawZipf(SplittableRandom random, int maxValue) {
+private void appendNumber(String prefix, long value) {
+appendText(prefix);
+appendDigits(value, 1 + LongMath.log10(Math.max(1, value), RoundingMode.FLOOR));
+}
+
+private void appendTimeField(char separator, int value) {
+json[jsonLength++] = (byte) separator;
+json[jsonLength++] = (byte) ('0' + value / 10);
+json[jsonLength++] = (byte) ('0' + value % 10);
+}
+
+private void appendDigits(long value, int digitCount) {
+long rest = value;
+for (int index = jsonLength + digitCount - 1; index >= jsonLength; index--) {
+json[index] = (byte) ('0' + rest % 10);
+rest /= 10;
+}
+jsonLength += digitCount;
+}
+
+private void appendHexDigits(long value) {
+for (int shift = Long.SIZE - 4; shift >= 0; shift -= 4) { json[jsonLength++] = HEX_DIGITS[(int) (value >>> shift) & 0xF]; }
+}
+
+private static int drawZipf(SplittableRandom random, int maxValue) {
     return Math.min(maxValue, (int) Math.pow(maxValue + 1, random.nextDouble()));
   }
 }

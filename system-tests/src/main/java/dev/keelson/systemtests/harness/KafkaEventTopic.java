@@ -1,5 +1,7 @@
 package dev.keelson.systemtests.harness;
 
+import java.util.ArrayList;
+import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,12 +20,13 @@ import org.jspecify.annotations.Nullable;
  * the topic.
  */
 public final class KafkaEventTopic implements AutoCloseable {
-  private final String name = "billing_" + Long.toHexString(new Random().nextLong());
+  private static final int MAX_BATCH_EVENT_COUNT = 2048;
+
+private final String name = "billing_" + Long.toHexString(new Random().nextLong());
   private final String bootstrapServers;
   private final int partitionCount;
   private final Admin admin;
-  private final List<KafkaProducer<byte[], byte[]>> producers;
-  private volatile @Nullable Exception sendFailure;
+  private final List<BatchProducer> producers;
 
   /** Each of the {@code producerCount} producers writes its own share of the partitions. */
   public KafkaEventTopic(String bootstrapServers, int partitionCount, int producerCount) {
@@ -41,26 +44,10 @@ public final class KafkaEventTopic implements AutoCloseable {
         .toCompletionStage()
         .toCompletableFuture()
         .join();
-    producers = Stream.generate(this::createProducer).limit(producerCount).toList();
-  }
+    producers = Stream.generate(() -> new BatchProducer(admin, name)).limit(producerCount).toList();
+}
 
-  private KafkaProducer<byte[], byte[]> createProducer() {
-    // One request in flight: with more, a new partition that rejects the first batch can stall the
-    // producer.
-    return new KafkaProducer<>(
-        Map.ofEntries(
-            Map.entry("bootstrap.servers", bootstrapServers),
-            Map.entry("compression.type", "lz4"),
-            Map.entry("batch.size", 512 << 10),
-            Map.entry("linger.ms", 5),
-            Map.entry("buffer.memory", 64L << 20),
-            Map.entry("max.request.size", 8 << 20),
-            Map.entry("max.in.flight.requests.per.connection", 1)),
-        new ByteArraySerializer(),
-        new ByteArraySerializer());
-  }
-
-  public String getName() {
+public String getName() {
     return name;
   }
 
@@ -81,32 +68,20 @@ public final class KafkaEventTopic implements AutoCloseable {
    * them.
    */
   public void appendEvents(int producerIndex, List<byte[]> events) throws Exception {
-    Callback callback =
-        (_, exception) -> {
-          if (exception != null) {
-            sendFailure = exception;
-          }
-        };
-    KafkaProducer<byte[], byte[]> producer = producers.get(producerIndex);
     int firstPartition = producerIndex * partitionCount / producers.size();
     int ownPartitionCount =
         (producerIndex + 1) * partitionCount / producers.size() - firstPartition;
-    for (int index = 0; index < events.size(); index++) {
-      int partition = firstPartition + index % ownPartitionCount;
-      var _ =
-          producer.send(new ProducerRecord<>(name, partition, null, events.get(index)), callback);
-    }
-    producer.flush();
-    Exception failure = sendFailure;
-    if (failure != null) {
-      throw failure;
-    }
-  }
+    for (List<byte[]> part : Lists.partition(events, ownPartitionCount * MAX_BATCH_EVENT_COUNT)) {
+List<List<byte[]>> batches = Stream.<List<byte[]>>generate(ArrayList::new).limit(Math.min(ownPartitionCount, part.size())).toList();
+for (int index = 0; index < part.size(); index++) { batches.get(index % ownPartitionCount).add(part.get(index)); }
+producers.get(producerIndex).appendBatches(firstPartition, batches);
+}
+}
 
-  @Override
+@Override
   public void close() {
     try (admin) {
-      producers.forEach(KafkaProducer::close);
+      producers.forEach(BatchProducer::close);
       admin.deleteTopics(List.of(name));
     }
   }
