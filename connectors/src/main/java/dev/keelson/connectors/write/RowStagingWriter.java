@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Stages rows for a sink whose committer sends them: inline if small, otherwise in storage. */
 public final class RowStagingWriter implements SinkWriter {
   private static final int MAX_INLINE_BYTES = 512 * 1024;
-  private static final int MAX_FILE_BYTES = 4 << 20;
+  public static final int MAX_FILE_BYTES = 4 << 20;
   private static final int VERIFICATION_GROUP_SIZE = 32;
 
   private final ObjectStore store;

@@ -1,5 +1,10 @@
 package dev.keelson.connectors.kafka.publish;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.Future;
+import java.util.Iterator;
+import dev.keelson.formats.io.ParallelRequests;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -27,7 +32,12 @@ record StagedRecords(ConnectorContext context, KafkaTable table) {
   /** A staged file is in memory as its content, as decoded rows and in the producer's buffer. */
   private static final int COPY_COUNT = 3;
 
-  /** Emits every record, or throws {@code ROW_REJECTED}. */
+  /** This many staged files are downloaded while the records of an earlier one are sent. */
+private static final int MAX_DOWNLOAD_COUNT = 3;
+
+private static final long DOWNLOAD_BYTES = RowStagingWriter.MAX_FILE_BYTES;
+
+/** Emits every record, or throws {@code ROW_REJECTED}. */
   void readAllRecords(
       Iterable<ByteString> pendingWrites, Consumer<ProducerRecord<byte[], byte[]>> output) {
     readRecords(
@@ -53,17 +63,27 @@ record StagedRecords(ConnectorContext context, KafkaTable table) {
       Iterable<ByteString> pendingWrites,
       Consumer<ProducerRecord<byte[], byte[]>> output,
       BiConsumer<String, String> rejectionListener) {
-    try (MemoryReservation memory = context.createMemoryReservation()) {
-      for (ByteString write : pendingWrites) {
-        byte[] content = RowStagingWriter.readContent(context.objectStore(), write);
-        memory.resize((long) COPY_COUNT * content.length);
-        new ResultFile.Reader(new ByteArrayInputStream(content))
-            .readBatches(batch -> emitRecords(batch, output, rejectionListener));
-      }
-    }
-  }
+    Deque<Future<byte[]>> downloads = new ArrayDeque<>();
+try (MemoryReservation memory = context.createMemoryReservation()) {
+Iterator<ByteString> writes = pendingWrites.iterator();
+while (writes.hasNext() || !downloads.isEmpty()) {
+byte[] content = downloads.isEmpty() ? readContent(writes.next()) : ParallelRequests.getResult(downloads.remove());
+long usedBytes = (long) COPY_COUNT * content.length;
+memory.resize(usedBytes + downloads.size() * DOWNLOAD_BYTES);
+while (writes.hasNext() && downloads.size() < MAX_DOWNLOAD_COUNT && memory.tryResize(usedBytes + (downloads.size() + 1) * DOWNLOAD_BYTES)) {
+ByteString write = writes.next();
+downloads.add(ParallelRequests.startRequest(() -> readContent(write)));
+}
+new ResultFile.Reader(new ByteArrayInputStream(content)).readBatches(batch -> emitRecords(batch, output, rejectionListener));
+}
+} finally {
+downloads.forEach(download -> download.cancel(true));
+}
+}
 
-  private void emitRecords(
+private byte[] readContent(ByteString write) { return RowStagingWriter.readContent(context.objectStore(), write); }
+
+private void emitRecords(
       RowBatch batch,
       Consumer<ProducerRecord<byte[], byte[]>> output,
       BiConsumer<String, String> rejectionListener) {
