@@ -34,7 +34,7 @@ record PostgresSink(PostgresSinkDefinition definition) implements TableSink {
 
   @Override
   public SinkWriter createWriter(String jobId, String writerName) {
-    return new RowStagingWriter(definition.context(), jobId, writerName, UnaryOperator.identity());
+    return new RowStagingWriter(definition.context(), jobId, writerName);
   }
 
   @Override

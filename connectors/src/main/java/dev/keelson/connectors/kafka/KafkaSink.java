@@ -47,7 +47,7 @@ final class KafkaSink implements TableSink {
 
   @Override
   public SinkWriter createWriter(String jobId, String writerName) {
-    return new RowStagingWriter(context, jobId, writerName, encoder::encodeRecords);
+    return RowStagingWriter.createForText(context, jobId, writerName, encoder::encodeRecords);
   }
 
   @Override

@@ -23,7 +23,7 @@ public final class DeltaWriterFactory {
 
   public static SinkWriter createWriter(DeltaTarget target, String jobId, String writerName) {
     if (target.mode() == Mode.UPSERT) {
-      return new RowStagingWriter(target.context(), jobId, writerName, UnaryOperator.identity());
+      return new RowStagingWriter(target.context(), jobId, writerName);
     }
     PartitionedWriter writer =
         createFileWriter(target, target.layout(), target.getStagingUri(jobId), writerName);

@@ -29,7 +29,10 @@ record StagedRecords(ConnectorContext context, KafkaTable table) {
   /** Covers the headers of a batch and of a record. */
   private static final int RECORD_OVERHEAD_BYTES = 128;
 
-  /** A staged file is in memory as its content, as decoded rows and in the producer's buffer. */
+  /** Compression adds at most one byte to this many incompressible ones. */
+private static final int BYTES_PER_FRAMING_BYTE = 2048;
+
+/** A staged file is in memory as its content, as decoded rows and in the producer's buffer. */
   private static final int COPY_COUNT = 3;
 
   /** This many staged files are downloaded while the records of an earlier one are sent. */
@@ -87,7 +90,8 @@ private void emitRecords(
       RowBatch batch,
       Consumer<ProducerRecord<byte[], byte[]>> output,
       BiConsumer<String, String> rejectionListener) {
-    int maxRecordBytes = table.getMaxRequestBytes() - RECORD_OVERHEAD_BYTES;
+    int maxRequestBytes = table.getMaxRequestBytes();
+int maxRecordBytes = maxRequestBytes - RECORD_OVERHEAD_BYTES - maxRequestBytes / BYTES_PER_FRAMING_BYTE;
     BytesColumn keys = batch.getBytesColumn(0);
     BytesColumn values = batch.getBytesColumn(1);
     for (int row = 0; row < batch.getRowCount(); row++) {
