@@ -1,5 +1,6 @@
 package dev.keelson.execution.stream.state;
 
+import java.util.concurrent.atomic.AtomicLong;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.control.StateFile;
@@ -33,7 +34,13 @@ final class RunSet implements AutoCloseable {
   /** More runs than this are merged whatever their sizes. */
   private static final int MAX_MERGE_WIDTH = 32;
 
-  /** A run that may still be in progress. */
+  /** A merge is written, and then uploaded, at this multiple of the rate of new runs. All tasks merge at about the same time, and at full speed they would delay the uploads that checkpoints wait for. */
+private static final int MERGE_RATE_FACTOR = 3;
+
+/** The slowest pace of a merge: 10 MB/s. */
+private static final double MAX_MERGE_NANOS_PER_BYTE = 100;
+
+/** A run that may still be in progress. */
   private static final class Member {
     final CompletableFuture<SortedRun> written;
     final CompletableFuture<SortedRun> uploaded;
@@ -70,7 +77,9 @@ final class RunSet implements AutoCloseable {
   /** Runs that the previous snapshot dropped. A restart needs them until that one is decided. */
   private final List<SortedRun> replacedRuns = new ArrayList<>();
 
-  private volatile boolean isClosed;
+  private final long openTimeNanos = System.nanoTime();
+private final AtomicLong flushedBytes = new AtomicLong();
+private volatile boolean isClosed;
 
   RunSet(StateFiles files, KeyGroupRange keyGroups, Executor executor) {
     this.files = files;
@@ -91,7 +100,7 @@ final class RunSet implements AutoCloseable {
       if (!file.getContent().isEmpty()) {
         members.add(
             startUpload(
-                CompletableFuture.supplyAsync(() -> files.copyInlineRun(file, range), executor)));
+                CompletableFuture.supplyAsync(() -> files.copyInlineRun(file, range), executor), 0));
       } else {
         CompletableFuture<SortedRun> run =
             CompletableFuture.supplyAsync(() -> files.restoreRun(file, range, executor), executor);
@@ -104,7 +113,8 @@ final class RunSet implements AutoCloseable {
     RunLayout layout =
         RunLayout.planLayout(
             keyGroups, entries.getKeyRanges(), entries.getEntryCount(), entries.getByteCount());
-    Member member = startWrite(layout, () -> entries);
+    Member member = startWrite(layout, () -> entries, 0);
+var _ = member.written.thenAccept(run -> flushedBytes.addAndGet(run.getByteCount()));
     member.isInMemory = true;
     members.add(member);
   }
@@ -196,7 +206,9 @@ final class RunSet implements AutoCloseable {
     List<SortedRun> runs = inputs.reversed().stream().map(input -> input.written.join()).toList();
     RunLayout layout = RunLayout.planMerge(keyGroups, runs, Long::sum);
     Predicate<Entry> isDropped = startIndex == 0 ? isAbsent.or(isExpired) : isExpired;
-    merges.add(new Merge(inputs, startWrite(layout, () -> mergeRuns(runs, isDropped))));
+    double flushNanosPerByte = (System.nanoTime() - openTimeNanos) / (flushedBytes.get() + 1.0);
+double nanosPerByte = Math.min(MAX_MERGE_NANOS_PER_BYTE, flushNanosPerByte / MERGE_RATE_FACTOR);
+merges.add(new Merge(inputs, startWrite(layout, () -> mergeRuns(runs, isDropped), nanosPerByte)));
   }
 
   private KeyRanges getKeyRanges(int memberIndex) {
@@ -211,17 +223,17 @@ final class RunSet implements AutoCloseable {
     return member.uploaded.isDone() && !member.uploaded.isCompletedExceptionally();
   }
 
-  private Member startWrite(RunLayout layout, Supplier<EntryCursor> entries) {
+  private Member startWrite(RunLayout layout, Supplier<EntryCursor> entries, double nanosPerByte) {
     return startUpload(
         CompletableFuture.supplyAsync(
-            () -> files.writeRun(layout, entries.get(), this::checkOpen), executor));
+            () -> files.writeRun(layout, entries.get(), new WritePacer(nanosPerByte, this::checkOpen)), executor), nanosPerByte);
   }
 
-  private Member startUpload(CompletableFuture<SortedRun> written) {
+  private Member startUpload(CompletableFuture<SortedRun> written, double nanosPerByte) {
     CompletableFuture<SortedRun> uploaded =
         written.thenApplyAsync(
             run -> {
-              files.uploadRun(run, this::checkOpen);
+              files.uploadRun(run, new WritePacer(nanosPerByte, this::checkOpen));
               return run;
             },
             executor);

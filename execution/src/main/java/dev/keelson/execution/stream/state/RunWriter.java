@@ -1,5 +1,6 @@
 package dev.keelson.execution.stream.state;
 
+import java.util.function.IntConsumer;
 import dev.keelson.columnar.BatchCodec;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.LittleEndian;
@@ -16,7 +17,7 @@ final class RunWriter {
 
   private final FileChannel channel;
   private final RunLayout layout;
-  private final Runnable cancellationCheck;
+  private final IntConsumer pacer;
   private final HashScale filterScale;
   private final HashScale bucketScale;
   private final Section filter;
@@ -33,10 +34,10 @@ final class RunWriter {
   /** The offset of the open bucket in the buffer of {@code buckets}, or -1. */
   private int bucketStart = -1;
 
-  RunWriter(FileChannel channel, RunLayout layout, Runnable cancellationCheck) {
+  RunWriter(FileChannel channel, RunLayout layout, IntConsumer pacer) {
     this.channel = channel;
     this.layout = layout;
-    this.cancellationCheck = cancellationCheck;
+    this.pacer = pacer;
     this.filterScale = layout.createFilterScale();
     this.bucketScale = layout.createBucketScale();
     this.filter = new Section(RunLayout.HEADER_BYTES);
@@ -137,7 +138,7 @@ final class RunWriter {
     }
 
     void flushBuffer() throws IOException {
-      cancellationCheck.run();
+      pacer.accept(buffer.getSize());
       checksum.update(buffer.getArray(), 0, buffer.getSize());
       writeFully(ByteBuffer.wrap(buffer.getArray(), 0, buffer.getSize()), filePosition);
       filePosition += buffer.getSize();

@@ -129,7 +129,7 @@ final class SnapshotDescriber {
     // reads.
     RunLayout layout = RunLayout.planMerge(keyGroups, runs, Math::max);
     try (SortedRun merged =
-        files.writeRun(layout, RunSet.mergeRuns(runs.reversed(), _ -> false), () -> {})) {
+        files.writeRun(layout, RunSet.mergeRuns(runs.reversed(), _ -> false), _ -> {})) {
       Optional<StateFile> file = describeIfSmall(merged, maxBytes);
       StateFiles.deleteLocalFile(merged.getPath());
       return file;

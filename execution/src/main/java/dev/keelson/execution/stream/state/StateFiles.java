@@ -1,5 +1,6 @@
 package dev.keelson.execution.stream.state;
 
+import java.util.function.IntConsumer;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
@@ -39,10 +40,10 @@ public record StateFiles(
     return uri.substring(uri.lastIndexOf('/') + 1);
   }
 
-  SortedRun writeRun(RunLayout layout, EntryCursor entries, Runnable cancellationCheck) {
+  SortedRun writeRun(RunLayout layout, EntryCursor entries, IntConsumer pacer) {
     return createRun(
         layout.keyGroups(),
-        channel -> new RunWriter(channel, layout, cancellationCheck).writeEntries(entries));
+        channel -> new RunWriter(channel, layout, pacer).writeEntries(entries));
   }
 
   /** Makes a new run, which is not yet uploaded, of a file that a checkpoint includes. */
@@ -73,13 +74,13 @@ public record StateFiles(
     }
   }
 
-  void uploadRun(SortedRun run, Runnable cancellationCheck) {
+  void uploadRun(SortedRun run, IntConsumer pacer) {
     try (ObjectUpload upload = objectStore.createUpload(run.describeFile().getUri())) {
       run.readRange(
           0,
           run.getByteCount(),
           (data, length) -> {
-            cancellationCheck.run();
+            pacer.accept(length);
             upload.write(data, 0, length);
           });
       run.verifyChecksums();

@@ -308,7 +308,7 @@ final class KeyedStateStoreTest {
       objectStore.deleteObject(file.getUri());
       flipLocalBit(file, offset);
 
-      assertThatThrownBy(() -> stateFiles.uploadRun(run, () -> {}))
+      assertThatThrownBy(() -> stateFiles.uploadRun(run, _ -> {}))
           .isInstanceOf(KeelsonException.class);
     }
     assertThat(objectStore.getMetadata(file.getUri())).isEmpty();
