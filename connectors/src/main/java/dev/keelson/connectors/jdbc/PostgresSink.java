@@ -12,7 +12,6 @@ import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommitter;
 import dev.keelson.spi.write.SinkWriter;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
 
 /** Writes a PostgreSQL table. Tasks stage rows, and one transaction applies each commit. */
 record PostgresSink(PostgresSinkDefinition definition) implements TableSink {

@@ -1,7 +1,7 @@
 package dev.keelson.connectors.write;
 
-import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
@@ -30,26 +30,36 @@ public final class RowStagingWriter implements SinkWriter {
   private static final int MAX_INLINE_BYTES = 512 * 1024;
   public static final int MAX_FILE_BYTES = 4 << 20;
   private static final int COMPRESSION_LEVEL = 1;
-private static final int VERIFICATION_GROUP_SIZE = 32;
+  private static final int VERIFICATION_GROUP_SIZE = 32;
 
   private final ObjectStore store;
   private final String uriPrefix;
   private final UnaryOperator<RowBatch> preparer;
-private final boolean isCompressed;
+  private final boolean isCompressed;
   private final List<ByteString> pendingWrites = new ArrayList<>();
   private MemoryReservation memory = new FixedReservation();
   private ByteArrayOutputStream buffer = new ByteArrayOutputStream();
   private ResultFile.@Nullable Writer encoder;
 
   /** Creates a writer that stages rows as they are. */
-public RowStagingWriter(ConnectorContext context, String jobId, String writerName) { this(context, jobId, writerName, UnaryOperator.identity(), false); }
+  public RowStagingWriter(ConnectorContext context, String jobId, String writerName) {
+    this(context, jobId, writerName, UnaryOperator.identity(), false);
+  }
 
-/** Creates a writer that converts rows to text with {@code encoder}, and compresses its files. */
-public static RowStagingWriter createForText(ConnectorContext context, String jobId, String writerName, UnaryOperator<RowBatch> encoder) { return new RowStagingWriter(context, jobId, writerName, encoder, true); }
+  /** Creates a writer that converts rows to text with {@code encoder}, and compresses its files. */
+  public static RowStagingWriter createForText(
+      ConnectorContext context, String jobId, String writerName, UnaryOperator<RowBatch> encoder) {
+    return new RowStagingWriter(context, jobId, writerName, encoder, true);
+  }
 
-private RowStagingWriter(ConnectorContext context, String jobId, String writerName, UnaryOperator<RowBatch> preparer, boolean isCompressed) {
-this.isCompressed = isCompressed;
-this.store = context.objectStore();
+  private RowStagingWriter(
+      ConnectorContext context,
+      String jobId,
+      String writerName,
+      UnaryOperator<RowBatch> preparer,
+      boolean isCompressed) {
+    this.isCompressed = isCompressed;
+    this.store = context.objectStore();
     this.uriPrefix = "%s/staged-rows/%s-".formatted(context.getJobDirectory(jobId), writerName);
     this.preparer = preparer;
   }
@@ -66,12 +76,21 @@ this.store = context.objectStore();
   /** Returns the {@link ResultFile} that {@code pendingWrite} holds or refers to. */
   public static byte[] readContent(ObjectStore store, ByteString pendingWrite) {
     StagedRows rows = Messages.parseMessage(StagedRows.parser(), pendingWrite);
-    byte[] bytes = rows.hasUri() ? store.readObject(rows.getUri()).orElseThrow(() -> createMissingError(rows.getUri()))
-        : rows.getContent().toByteArray();
-if (rows.getUncompressedByteCount() == 0) { return bytes; }
-try { return Zstd.decompress(bytes, rows.getUncompressedByteCount()); } catch (ZstdException e) {
-throw new KeelsonException(ErrorCode.CORRUPT_DATA, "Staged rows %s are corrupt: %s".formatted(rows.getUri(), e.getMessage()), e);
-}
+    byte[] bytes =
+        rows.hasUri()
+            ? store.readObject(rows.getUri()).orElseThrow(() -> createMissingError(rows.getUri()))
+            : rows.getContent().toByteArray();
+    if (rows.getUncompressedByteCount() == 0) {
+      return bytes;
+    }
+    try {
+      return Zstd.decompress(bytes, rows.getUncompressedByteCount());
+    } catch (ZstdException e) {
+      throw new KeelsonException(
+          ErrorCode.CORRUPT_DATA,
+          "Staged rows %s are corrupt: %s".formatted(rows.getUri(), e.getMessage()),
+          e);
+    }
   }
 
   /** Throws if a file that {@code pendingWrites} refer to is missing. */
@@ -142,8 +161,9 @@ throw new KeelsonException(ErrorCode.CORRUPT_DATA, "Staged rows %s are corrupt: 
     } else {
       rows.setUri(uriPrefix + UUID.randomUUID());
       byte[] content = buffer.toByteArray();
-rows.setUncompressedByteCount(isCompressed ? content.length : 0);
-store.writeObject(rows.getUri(), isCompressed ? Zstd.compress(content, COMPRESSION_LEVEL) : content);
+      rows.setUncompressedByteCount(isCompressed ? content.length : 0);
+      store.writeObject(
+          rows.getUri(), isCompressed ? Zstd.compress(content, COMPRESSION_LEVEL) : content);
     }
     buffer = new ByteArrayOutputStream();
     memory.resize(0);

@@ -1,12 +1,11 @@
 package dev.keelson.examples.galvor;
 
-import java.util.Arrays;
-import java.math.RoundingMode;
-import com.google.common.math.LongMath;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.math.LongMath;
+import java.math.RoundingMode;
 import java.time.LocalDate;
-import java.util.HexFormat;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -28,14 +27,14 @@ public final class ScanEvents {
   private static final List<String> SCAN_TYPES =
       List.of("PICKUP", "DEPART", "ARRIVE", "DEPART", "ARRIVE", "DEPART", "ARRIVE", "DELIVERED");
   private static final byte[] HEX_DIGITS = "0123456789ABCDEF".getBytes(UTF_8);
-private static final int MAX_EVENT_BYTES = 256;
+  private static final int MAX_EVENT_BYTES = 256;
 
   private final SplittableRandom retransmissions;
   private final long scanSeed;
   private final long[] scanCounts = new long[(DEPOT_COUNT + 1) * DAY_COUNT];
   private final long[] billedCents = new long[scanCounts.length];
   private final byte[] json = new byte[MAX_EVENT_BYTES];
-private int jsonLength;
+  private int jsonLength;
   private final boolean isDeduplicated;
   private final int shardIndex;
   private final int shardCount;
@@ -82,29 +81,29 @@ private int jsonLength;
 
     long shipmentId = 1 + scanId / SCAN_TYPES.size();
     jsonLength = 0;
-appendNumber("{\"scan_id\":", scanId);
-appendNumber(",\"shipment_id\":", shipmentId);
-appendNumber(",\"depot_id\":", depotId);
-appendNumber(",\"customer_id\":", drawZipf(random, CUSTOMER_COUNT));
-appendText(",\"scan_time\":\"");
-appendText(DATE_TEXTS.get(day));
-appendTimeField(' ', random.nextInt(24));
-appendTimeField(':', random.nextInt(60));
-appendTimeField(':', random.nextInt(60));
-appendTimeField('.', random.nextInt(100));
-appendDigits(random.nextInt(10), 1);
-appendText("\",\"scan_type\":\"");
-appendText(SCAN_TYPES.get((int) (scanIndex % SCAN_TYPES.size())));
-appendNumber("\",\"weight_grams\":", 99 + drawZipf(random, 40_000));
-appendText(",\"barcode\":\"GV");
-appendHexDigits(random.nextLong());
-appendDigits(shipmentId % 97, 2);
-appendNumber("\",\"fee_cents\":", feeCents);
-json[jsonLength++] = '}';
-return Arrays.copyOf(json, jsonLength);
-}
+    appendNumber("{\"scan_id\":", scanId);
+    appendNumber(",\"shipment_id\":", shipmentId);
+    appendNumber(",\"depot_id\":", depotId);
+    appendNumber(",\"customer_id\":", drawZipf(random, CUSTOMER_COUNT));
+    appendText(",\"scan_time\":\"");
+    appendText(DATE_TEXTS.get(day));
+    appendTimeField(' ', random.nextInt(24));
+    appendTimeField(':', random.nextInt(60));
+    appendTimeField(':', random.nextInt(60));
+    appendTimeField('.', random.nextInt(100));
+    appendDigits(random.nextInt(10), 1);
+    appendText("\",\"scan_type\":\"");
+    appendText(SCAN_TYPES.get((int) (scanIndex % SCAN_TYPES.size())));
+    appendNumber("\",\"weight_grams\":", 99 + drawZipf(random, 40_000));
+    appendText(",\"barcode\":\"GV");
+    appendHexDigits(random.nextLong());
+    appendDigits(shipmentId % 97, 2);
+    appendNumber("\",\"fee_cents\":", feeCents);
+    json[jsonLength++] = '}';
+    return Arrays.copyOf(json, jsonLength);
+  }
 
-/** Returns the count of events that the totals include. */
+  /** Returns the count of events that the totals include. */
   public long getCountedEventCount() {
     return countedEventCount;
   }
@@ -124,36 +123,38 @@ return Arrays.copyOf(json, jsonLength);
   }
 
   @SuppressWarnings("deprecation") // The text is ASCII, and the other methods allocate.
-private void appendText(String text) {
-text.getBytes(0, text.length(), json, jsonLength);
-jsonLength += text.length();
-}
+  private void appendText(String text) {
+    text.getBytes(0, text.length(), json, jsonLength);
+    jsonLength += text.length();
+  }
 
-private void appendNumber(String prefix, long value) {
-appendText(prefix);
-appendDigits(value, 1 + LongMath.log10(Math.max(1, value), RoundingMode.FLOOR));
-}
+  private void appendNumber(String prefix, long value) {
+    appendText(prefix);
+    appendDigits(value, 1 + LongMath.log10(Math.max(1, value), RoundingMode.FLOOR));
+  }
 
-private void appendTimeField(char separator, int value) {
-json[jsonLength++] = (byte) separator;
-json[jsonLength++] = (byte) ('0' + value / 10);
-json[jsonLength++] = (byte) ('0' + value % 10);
-}
+  private void appendTimeField(char separator, int value) {
+    json[jsonLength++] = (byte) separator;
+    json[jsonLength++] = (byte) ('0' + value / 10);
+    json[jsonLength++] = (byte) ('0' + value % 10);
+  }
 
-private void appendDigits(long value, int digitCount) {
-long rest = value;
-for (int index = jsonLength + digitCount - 1; index >= jsonLength; index--) {
-json[index] = (byte) ('0' + rest % 10);
-rest /= 10;
-}
-jsonLength += digitCount;
-}
+  private void appendDigits(long value, int digitCount) {
+    long rest = value;
+    for (int index = jsonLength + digitCount - 1; index >= jsonLength; index--) {
+      json[index] = (byte) ('0' + rest % 10);
+      rest /= 10;
+    }
+    jsonLength += digitCount;
+  }
 
-private void appendHexDigits(long value) {
-for (int shift = Long.SIZE - 4; shift >= 0; shift -= 4) { json[jsonLength++] = HEX_DIGITS[(int) (value >>> shift) & 0xF]; }
-}
+  private void appendHexDigits(long value) {
+    for (int shift = Long.SIZE - 4; shift >= 0; shift -= 4) {
+      json[jsonLength++] = HEX_DIGITS[(int) (value >>> shift) & 0xF];
+    }
+  }
 
-private static int drawZipf(SplittableRandom random, int maxValue) {
+  private static int drawZipf(SplittableRandom random, int maxValue) {
     return Math.min(maxValue, (int) Math.pow(maxValue + 1, random.nextDouble()));
   }
 }

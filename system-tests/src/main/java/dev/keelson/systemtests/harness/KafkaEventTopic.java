@@ -1,7 +1,7 @@
 package dev.keelson.systemtests.harness;
 
-import java.util.ArrayList;
 import com.google.common.collect.Lists;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -9,11 +9,6 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.producer.Callback;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A new topic with the brokers' default replication factor, and its producers. Closing it deletes
@@ -22,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class KafkaEventTopic implements AutoCloseable {
   private static final int MAX_BATCH_EVENT_COUNT = 2048;
 
-private final String name = "billing_" + Long.toHexString(new Random().nextLong());
+  private final String name = "billing_" + Long.toHexString(new Random().nextLong());
   private final String bootstrapServers;
   private final int partitionCount;
   private final Admin admin;
@@ -45,9 +40,9 @@ private final String name = "billing_" + Long.toHexString(new Random().nextLong(
         .toCompletableFuture()
         .join();
     producers = Stream.generate(() -> new BatchProducer(admin, name)).limit(producerCount).toList();
-}
+  }
 
-public String getName() {
+  public String getName() {
     return name;
   }
 
@@ -72,13 +67,18 @@ public String getName() {
     int ownPartitionCount =
         (producerIndex + 1) * partitionCount / producers.size() - firstPartition;
     for (List<byte[]> part : Lists.partition(events, ownPartitionCount * MAX_BATCH_EVENT_COUNT)) {
-List<List<byte[]>> batches = Stream.<List<byte[]>>generate(ArrayList::new).limit(Math.min(ownPartitionCount, part.size())).toList();
-for (int index = 0; index < part.size(); index++) { batches.get(index % ownPartitionCount).add(part.get(index)); }
-producers.get(producerIndex).appendBatches(firstPartition, batches);
-}
-}
+      List<List<byte[]>> batches =
+          Stream.<List<byte[]>>generate(ArrayList::new)
+              .limit(Math.min(ownPartitionCount, part.size()))
+              .toList();
+      for (int index = 0; index < part.size(); index++) {
+        batches.get(index % ownPartitionCount).add(part.get(index));
+      }
+      producers.get(producerIndex).appendBatches(firstPartition, batches);
+    }
+  }
 
-@Override
+  @Override
   public void close() {
     try (admin) {
       producers.forEach(BatchProducer::close);

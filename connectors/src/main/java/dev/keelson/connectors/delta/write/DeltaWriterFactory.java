@@ -9,7 +9,6 @@ import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.spi.write.SinkWriter;
 import java.util.List;
-import java.util.function.UnaryOperator;
 
 /**
  * Creates the writers of tasks. They stage Parquet files in a directory of the table that belongs

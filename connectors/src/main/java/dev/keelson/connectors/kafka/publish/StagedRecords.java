@@ -1,10 +1,5 @@
 package dev.keelson.connectors.kafka.publish;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.concurrent.Future;
-import java.util.Iterator;
-import dev.keelson.formats.io.ParallelRequests;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -17,9 +12,14 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.publish.RejectedRows;
 import dev.keelson.connectors.write.RowStagingWriter;
+import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.publish.RejectedRowHandler;
 import java.io.ByteArrayInputStream;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -30,17 +30,17 @@ record StagedRecords(ConnectorContext context, KafkaTable table) {
   private static final int RECORD_OVERHEAD_BYTES = 128;
 
   /** Compression adds at most one byte to this many incompressible ones. */
-private static final int BYTES_PER_FRAMING_BYTE = 2048;
+  private static final int BYTES_PER_FRAMING_BYTE = 2048;
 
-/** A staged file is in memory as its content, as decoded rows and in the producer's buffer. */
+  /** A staged file is in memory as its content, as decoded rows and in the producer's buffer. */
   private static final int COPY_COUNT = 3;
 
   /** This many staged files are downloaded while the records of an earlier one are sent. */
-private static final int MAX_DOWNLOAD_COUNT = 3;
+  private static final int MAX_DOWNLOAD_COUNT = 3;
 
-private static final long DOWNLOAD_BYTES = RowStagingWriter.MAX_FILE_BYTES;
+  private static final long DOWNLOAD_BYTES = RowStagingWriter.MAX_FILE_BYTES;
 
-/** Emits every record, or throws {@code ROW_REJECTED}. */
+  /** Emits every record, or throws {@code ROW_REJECTED}. */
   void readAllRecords(
       Iterable<ByteString> pendingWrites, Consumer<ProducerRecord<byte[], byte[]>> output) {
     readRecords(
@@ -67,31 +67,40 @@ private static final long DOWNLOAD_BYTES = RowStagingWriter.MAX_FILE_BYTES;
       Consumer<ProducerRecord<byte[], byte[]>> output,
       BiConsumer<String, String> rejectionListener) {
     Deque<Future<byte[]>> downloads = new ArrayDeque<>();
-try (MemoryReservation memory = context.createMemoryReservation()) {
-Iterator<ByteString> writes = pendingWrites.iterator();
-while (writes.hasNext() || !downloads.isEmpty()) {
-byte[] content = downloads.isEmpty() ? readContent(writes.next()) : ParallelRequests.getResult(downloads.remove());
-long usedBytes = (long) COPY_COUNT * content.length;
-memory.resize(usedBytes + downloads.size() * DOWNLOAD_BYTES);
-while (writes.hasNext() && downloads.size() < MAX_DOWNLOAD_COUNT && memory.tryResize(usedBytes + (downloads.size() + 1) * DOWNLOAD_BYTES)) {
-ByteString write = writes.next();
-downloads.add(ParallelRequests.startRequest(() -> readContent(write)));
-}
-new ResultFile.Reader(new ByteArrayInputStream(content)).readBatches(batch -> emitRecords(batch, output, rejectionListener));
-}
-} finally {
-downloads.forEach(download -> download.cancel(true));
-}
-}
+    try (MemoryReservation memory = context.createMemoryReservation()) {
+      Iterator<ByteString> writes = pendingWrites.iterator();
+      while (writes.hasNext() || !downloads.isEmpty()) {
+        byte[] content =
+            downloads.isEmpty()
+                ? readContent(writes.next())
+                : ParallelRequests.getResult(downloads.remove());
+        long usedBytes = (long) COPY_COUNT * content.length;
+        memory.resize(usedBytes + downloads.size() * DOWNLOAD_BYTES);
+        while (writes.hasNext()
+            && downloads.size() < MAX_DOWNLOAD_COUNT
+            && memory.tryResize(usedBytes + (downloads.size() + 1) * DOWNLOAD_BYTES)) {
+          ByteString write = writes.next();
+          downloads.add(ParallelRequests.startRequest(() -> readContent(write)));
+        }
+        new ResultFile.Reader(new ByteArrayInputStream(content))
+            .readBatches(batch -> emitRecords(batch, output, rejectionListener));
+      }
+    } finally {
+      downloads.forEach(download -> download.cancel(true));
+    }
+  }
 
-private byte[] readContent(ByteString write) { return RowStagingWriter.readContent(context.objectStore(), write); }
+  private byte[] readContent(ByteString write) {
+    return RowStagingWriter.readContent(context.objectStore(), write);
+  }
 
-private void emitRecords(
+  private void emitRecords(
       RowBatch batch,
       Consumer<ProducerRecord<byte[], byte[]>> output,
       BiConsumer<String, String> rejectionListener) {
     int maxRequestBytes = table.getMaxRequestBytes();
-int maxRecordBytes = maxRequestBytes - RECORD_OVERHEAD_BYTES - maxRequestBytes / BYTES_PER_FRAMING_BYTE;
+    int maxRecordBytes =
+        maxRequestBytes - RECORD_OVERHEAD_BYTES - maxRequestBytes / BYTES_PER_FRAMING_BYTE;
     BytesColumn keys = batch.getBytesColumn(0);
     BytesColumn values = batch.getBytesColumn(1);
     for (int row = 0; row < batch.getRowCount(); row++) {

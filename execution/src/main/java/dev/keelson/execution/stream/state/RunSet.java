@@ -1,6 +1,5 @@
 package dev.keelson.execution.stream.state;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.control.StateFile;
@@ -10,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,13 +34,17 @@ final class RunSet implements AutoCloseable {
   /** More runs than this are merged whatever their sizes. */
   private static final int MAX_MERGE_WIDTH = 32;
 
-  /** A merge is written, and then uploaded, at this multiple of the rate of new runs. All tasks merge at about the same time, and at full speed they would delay the uploads that checkpoints wait for. */
-private static final int MERGE_RATE_FACTOR = 3;
+  /**
+   * A merge is written, and then uploaded, at this multiple of the rate of new runs. All tasks
+   * merge at about the same time, and at full speed they would delay the uploads that checkpoints
+   * wait for.
+   */
+  private static final int MERGE_RATE_FACTOR = 3;
 
-/** The slowest pace of a merge: 10 MB/s. */
-private static final double MAX_MERGE_NANOS_PER_BYTE = 100;
+  /** The slowest pace of a merge: 10 MB/s. */
+  private static final double MAX_MERGE_NANOS_PER_BYTE = 100;
 
-/** A run that may still be in progress. */
+  /** A run that may still be in progress. */
   private static final class Member {
     final CompletableFuture<SortedRun> written;
     final CompletableFuture<SortedRun> uploaded;
@@ -78,8 +82,8 @@ private static final double MAX_MERGE_NANOS_PER_BYTE = 100;
   private final List<SortedRun> replacedRuns = new ArrayList<>();
 
   private final long openTimeNanos = System.nanoTime();
-private final AtomicLong flushedBytes = new AtomicLong();
-private volatile boolean isClosed;
+  private final AtomicLong flushedBytes = new AtomicLong();
+  private volatile boolean isClosed;
 
   RunSet(StateFiles files, KeyGroupRange keyGroups, Executor executor) {
     this.files = files;
@@ -100,7 +104,8 @@ private volatile boolean isClosed;
       if (!file.getContent().isEmpty()) {
         members.add(
             startUpload(
-                CompletableFuture.supplyAsync(() -> files.copyInlineRun(file, range), executor), 0));
+                CompletableFuture.supplyAsync(() -> files.copyInlineRun(file, range), executor),
+                0));
       } else {
         CompletableFuture<SortedRun> run =
             CompletableFuture.supplyAsync(() -> files.restoreRun(file, range, executor), executor);
@@ -114,7 +119,7 @@ private volatile boolean isClosed;
         RunLayout.planLayout(
             keyGroups, entries.getKeyRanges(), entries.getEntryCount(), entries.getByteCount());
     Member member = startWrite(layout, () -> entries, 0);
-var _ = member.written.thenAccept(run -> flushedBytes.addAndGet(run.getByteCount()));
+    var _ = member.written.thenAccept(run -> flushedBytes.addAndGet(run.getByteCount()));
     member.isInMemory = true;
     members.add(member);
   }
@@ -207,8 +212,9 @@ var _ = member.written.thenAccept(run -> flushedBytes.addAndGet(run.getByteCount
     RunLayout layout = RunLayout.planMerge(keyGroups, runs, Long::sum);
     Predicate<Entry> isDropped = startIndex == 0 ? isAbsent.or(isExpired) : isExpired;
     double flushNanosPerByte = (System.nanoTime() - openTimeNanos) / (flushedBytes.get() + 1.0);
-double nanosPerByte = Math.min(MAX_MERGE_NANOS_PER_BYTE, flushNanosPerByte / MERGE_RATE_FACTOR);
-merges.add(new Merge(inputs, startWrite(layout, () -> mergeRuns(runs, isDropped), nanosPerByte)));
+    double nanosPerByte = Math.min(MAX_MERGE_NANOS_PER_BYTE, flushNanosPerByte / MERGE_RATE_FACTOR);
+    merges.add(
+        new Merge(inputs, startWrite(layout, () -> mergeRuns(runs, isDropped), nanosPerByte)));
   }
 
   private KeyRanges getKeyRanges(int memberIndex) {
@@ -226,7 +232,11 @@ merges.add(new Merge(inputs, startWrite(layout, () -> mergeRuns(runs, isDropped)
   private Member startWrite(RunLayout layout, Supplier<EntryCursor> entries, double nanosPerByte) {
     return startUpload(
         CompletableFuture.supplyAsync(
-            () -> files.writeRun(layout, entries.get(), new WritePacer(nanosPerByte, this::checkOpen)), executor), nanosPerByte);
+            () ->
+                files.writeRun(
+                    layout, entries.get(), new WritePacer(nanosPerByte, this::checkOpen)),
+            executor),
+        nanosPerByte);
   }
 
   private Member startUpload(CompletableFuture<SortedRun> written, double nanosPerByte) {

@@ -1,6 +1,5 @@
 package dev.keelson.execution.stream.state;
 
-import java.util.function.IntConsumer;
 import dev.keelson.columnar.BatchCodec;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.LittleEndian;
@@ -9,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 
 /** Writes one file in the format of {@link RunLayout}. */

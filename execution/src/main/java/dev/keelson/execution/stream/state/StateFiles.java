@@ -1,6 +1,5 @@
 package dev.keelson.execution.stream.state;
 
-import java.util.function.IntConsumer;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
@@ -21,6 +20,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Executor;
+import java.util.function.IntConsumer;
 
 /**
  * Creates state files on the local disk, and copies them to and from durable storage. A file has
@@ -42,8 +42,7 @@ public record StateFiles(
 
   SortedRun writeRun(RunLayout layout, EntryCursor entries, IntConsumer pacer) {
     return createRun(
-        layout.keyGroups(),
-        channel -> new RunWriter(channel, layout, pacer).writeEntries(entries));
+        layout.keyGroups(), channel -> new RunWriter(channel, layout, pacer).writeEntries(entries));
   }
 
   /** Makes a new run, which is not yet uploaded, of a file that a checkpoint includes. */
