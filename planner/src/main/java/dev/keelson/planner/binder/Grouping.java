@@ -1,5 +1,6 @@
 package dev.keelson.planner.binder;
 
+import dev.keelson.planner.logical.IndexedList;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.parser.SyntaxOperators;
 import dev.keelson.planner.logical.Nodes;
@@ -31,7 +32,7 @@ final class Grouping {
   private final List<Column> outputs;
   private final ExpressionBinder expressions;
   private final List<RexNode> keys = new ArrayList<>();
-  private final List<RexCall> calls = new ArrayList<>();
+  private final List<RexCall> calls = new IndexedList<>(List.of());
   private final List<ImmutableBitSet> groupingSets;
 
   /** Binds the elements of GROUP BY. Without any, all rows form one group. */

@@ -1,5 +1,6 @@
 package dev.keelson.planner.sql;
 
+import dev.keelson.planner.logical.IndexedList;
 import dev.keelson.execution.aggregation.AggregateFunctions;
 import dev.keelson.planner.expression.Coercions;
 import dev.keelson.planner.expression.TypeMapping;
@@ -46,11 +47,11 @@ final class AggregateTranslator {
     this.aggregate = aggregate;
     this.domain = domain;
     RowScope scope = translator.createScope(aggregate.input(), domain);
-    this.operands = new ArrayList<>(aggregate.keys());
+    this.operands = new IndexedList<>(aggregate.keys());
     aggregate
         .calls()
         .forEach(call -> call.getOperands().forEach(operand -> Nodes.findOrAdd(operands, operand)));
-    this.fields = new ArrayList<>(scope.translateExpressions(operands));
+    this.fields = new IndexedList<>(scope.translateExpressions(operands));
     this.keyColumns = Nodes.listRange(0, aggregate.keys().size());
     for (RexCall call : aggregate.calls()) {
       if (!isGroupingCall(call)) {
