@@ -43,7 +43,7 @@ public final class BytesColumnBuilder extends ColumnBuilder {
   public void appendBytes(byte[] source, int start, int end) {
     reserveRows(1);
     int position = reserveBytes(end - start);
-    System.arraycopy(source, start, data, position, end - start);
+    ShortCopy.appendBytes(source, start, data, position, end - start);
     indexes[++rowCount] = position + end - start;
   }
 
@@ -222,7 +222,7 @@ public final class BytesColumnBuilder extends ColumnBuilder {
     for (int index = offset; index < offset + count; index++) {
       int start = offsets[entries[index]];
       int length = offsets[entries[index] + 1] - start;
-      System.arraycopy(source, start, data, position, length);
+      ShortCopy.appendBytes(source, start, data, position, length);
       position += length;
       indexes[++rowCount] = position;
     }

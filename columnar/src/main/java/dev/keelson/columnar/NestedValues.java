@@ -48,9 +48,18 @@ public final class NestedValues {
 
   /** Writes {@code data[offset..offset + length)} as a component with the BYTES layout. */
   public static void writeBytesComponent(byte[] data, int offset, int length, ByteWriter output) {
+    if (length > Byte.MAX_VALUE) {
     output.writeByte(1);
     output.writeVarint(length);
     output.writeBytes(data, offset, length);
+    return;
+    }
+    byte[] target = output.reserve(2L + length);
+    int position = output.getSize();
+    target[position] = 1;
+    target[position + 1] = (byte) length;
+    ShortCopy.appendBytes(data, offset, target, position + 2, length);
+    output.setSize(position + 2 + length);
   }
 
   /** Reads one component and appends it to {@code builder}. */
@@ -68,6 +77,42 @@ public final class NestedValues {
         strings.appendBytes(input.getArray(), start, input.getPosition());
       }
     }
+  }
+
+  /**
+   * Returns the elements of all {@code arrays}, whose element type has the BYTES layout.
+   *
+   * @param byteCount the total length of the arrays
+   * @param rowOffsets receives at {@code rowIndex + 1} the end of that row's elements
+   */
+  public static BytesColumn readBytesElements(BytesColumn arrays, int byteCount, int[] rowOffsets) {
+    byte[] source = arrays.getData();
+    byte[] data = new byte[byteCount];
+    int[] offsets = new int[(int) Math.min(byteCount / 6, 16L * arrays.getRowCount()) + 1];
+    boolean[] nulls = new boolean[offsets.length];
+    boolean hasNull = false;
+    int elementCount = 0;
+    int size = 0;
+    for (int rowIndex = 0; rowIndex < arrays.getRowCount(); rowIndex++) {
+      ByteReader input = new ByteReader(source, arrays.getStart(rowIndex), arrays.getEnd(rowIndex));
+      while (input.hasRemaining()) {
+        if (elementCount + 1 == offsets.length) {
+          offsets = Arrays.copyOf(offsets, 2 * offsets.length);
+          nulls = Arrays.copyOf(nulls, offsets.length);
+        }
+        if (input.readUnsignedByte() == 0) {
+          nulls[elementCount] = true;
+          hasNull = true;
+        } else {
+          int start = input.skipBytes(input.readVarint());
+          ShortCopy.appendBytes(source, start, data, size, input.getPosition() - start);
+          size += input.getPosition() - start;
+        }
+        offsets[++elementCount] = size;
+      }
+      rowOffsets[rowIndex + 1] = elementCount;
+    }
+    return new BytesColumn(elementCount, data, offsets, hasNull ? nulls : null);
   }
 
   /** Counts the elements of an ARRAY or the entries of a MAP without decoding them. */

@@ -259,6 +259,10 @@ final class ArrayFunctions {
                 return;
               }
               separator.readRow(arguments[1], row);
+              if (separator.getLength() == 1) {
+                splitAtByte(text, separator.data[separator.start], output);
+                return;
+              }
               int start = text.start;
               int end = separator.getLength() == 0 ? -1 : text.findSlice(separator, start);
               for (; end >= 0; end = text.findSlice(separator, start)) {
@@ -267,6 +271,20 @@ final class ArrayFunctions {
               }
               NestedValues.writeBytesComponent(text.data, start, text.end - start, output);
             }));
+  }
+
+  /** Finds many separators at once, because a search for each ends in a mispredicted branch. */
+  private static void splitAtByte(Slice text, byte separator, ByteWriter output) {
+    int start = text.start;
+    for (int blockStart = text.start; blockStart < text.end; blockStart += Math.min(Long.SIZE, text.end - blockStart)) {
+      long matches = Utf8.matchBytes(text.data, blockStart, text.end, separator);
+      for (; matches != 0; matches &= matches - 1) {
+        int end = blockStart + Long.numberOfTrailingZeros(matches);
+        NestedValues.writeBytesComponent(text.data, start, end - start, output);
+        start = end + 1;
+      }
+    }
+    NestedValues.writeBytesComponent(text.data, start, text.end - start, output);
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.keelson.execution.expression.function;
 
+import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.ByteReader;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.BytesColumn;
@@ -16,6 +17,9 @@ import java.util.List;
  */
 public final class NestedColumn {
   private static final int ENTRIES_PER_RESERVATION = 1 << 16;
+
+  /** The offsets of the elements in this many bytes are too small to need a reservation. */
+  private static final int MAX_UNRESERVED_ELEMENT_BYTES = 1 << 20;
 
   private final int[] offsets;
   private final Column[] fields;
@@ -50,8 +54,12 @@ public final class NestedColumn {
     }
     ExpressionMemory.reserveRowBuffer(byteCount);
     ExpressionMemory.reserveBytes(byteCount);
-    RowBatchBuilder entries = RowBatchBuilder.forTypes(fieldTypes, rowCount);
     int[] offsets = new int[rowCount + 1];
+    if (fieldTypes.size() == 1 && fieldTypes.getFirst().getLayout() == ColumnLayout.BYTES && byteCount <= MAX_UNRESERVED_ELEMENT_BYTES) {
+      Column elements = NestedValues.readBytesElements(bytes, (int) byteCount, offsets);
+      return new NestedColumn(offsets, new Column[] {elements}, -1);
+    }
+    RowBatchBuilder entries = RowBatchBuilder.forTypes(fieldTypes, rowCount);
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
 
       ByteReader input =

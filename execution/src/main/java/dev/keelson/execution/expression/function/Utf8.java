@@ -8,6 +8,9 @@ final class Utf8 {
   private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
   private static final long LOW_BITS = 0x0101_0101_0101_0101L;
 
+  /** A product with this factor has the high bits of a word's eight bytes in its top byte. */
+  private static final long HIGH_BIT_COLLECTOR = 0x0002_0408_1020_4081L;
+
   private Utf8() {}
 
   static boolean isAscii(byte[] data, int start, int end) {
@@ -72,13 +75,27 @@ final class Utf8 {
           hits != 0;
           hits &= hits - 1) {
         int candidate = position + Long.numberOfTrailingZeros(hits) / Byte.SIZE;
+        // The first hit of a word is exact, so a needle without inner bytes needs no comparison.
         if (candidate <= lastPosition
-            && Arrays.equals(data, candidate, candidate + length, needle, needleStart, needleEnd)) {
+            && (length <= 2 || Arrays.equals(data, candidate, candidate + length, needle, needleStart, needleEnd))) {
           return candidate;
         }
       }
     }
     return -1;
+  }
+
+  /** Returns one bit for each of the first 64 bytes of the range, set if it equals {@code value}. */
+  static long matchBytes(byte[] data, int start, int end, byte value) {
+    int length = Math.min(end - start, Long.SIZE);
+    long values = (value & 0xFFL) * LOW_BITS;
+    long matches = 0;
+    for (int offset = 0; offset < length; offset += Long.BYTES) {
+      long differences = loadWord(data, start + offset) ^ values;
+      long hits = ~(((differences & ~HIGH_BITS) + ~HIGH_BITS) | differences) & HIGH_BITS;
+      matches |= ((hits * HIGH_BIT_COLLECTOR) >>> (Long.SIZE - Byte.SIZE)) << offset;
+    }
+    return length == Long.SIZE ? matches : matches & ((1L << length) - 1);
   }
 
   private static long loadWord(byte[] data, int position) {
