@@ -1,5 +1,7 @@
 package dev.keelson.systemtests;
 
+import java.util.ArrayList;
+import com.google.common.io.MoreFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Resources;
@@ -77,6 +79,24 @@ class BatchSqlTest {
                 WHERE d.exponent IN (0, 5) GROUP BY d.exponent ORDER BY 1"""
                     .formatted(BUCKET_URI)))
         .containsExactly(List.of("0", "28500000"), List.of("5", "28500000"));
+  }
+
+  @Test
+  void deletesNativeLibrariesOfKilledWorker() throws IOException {
+    List<String> workerIds = List.of("worker-1", "worker-2");
+    String script =
+        NUMBERS + "CREATE TABLE compressed WITH ('connector' = 'delta', 'path' = '%s/compressed') AS SELECT * FROM numbers".formatted(BUCKET_URI);
+    cluster.getClient().waitForJob(cluster.getClient().submitJob(SubmitJobRequest.forScript(script)), _ -> {});
+    cluster.killNodes(workerIds);
+    List<Path> libraries = new ArrayList<>();
+    for (String workerId : workerIds) {
+      Path workerDirectory = cluster.getLocalCluster().getProcess(workerId).getDataDirectory();
+      libraries.addAll(MoreFiles.listFiles(workerDirectory.resolve("jvm-temporary")));
+    }
+
+    cluster.restoreAllNodes();
+
+    assertThat(libraries).isNotEmpty().noneMatch(Files::exists);
   }
 
   /** If one of them fails, the build continues without the JVM start-up caches. */

@@ -1,5 +1,6 @@
 package dev.keelson.cli.cluster;
 
+import dev.keelson.cli.node.JvmTemporaryDirectory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -94,7 +95,7 @@ public final class NodeProcess {
                 Files.isExecutable(SETSID)
                     ? Stream.concat(Stream.of(SETSID.toString()), commandPrefix.stream()).toList()
                     : commandPrefix,
-                jvmOptions,
+                Stream.concat(Stream.of(new JvmTemporaryDirectory(dataDirectory).prepareJvmOption()), jvmOptions.stream()).toList(),
                 nodeArguments)
             .directory(requireNonNull(logFile.getParent()).toFile())
             .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));

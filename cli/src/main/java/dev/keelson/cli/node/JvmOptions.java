@@ -1,5 +1,6 @@
 package dev.keelson.cli.node;
 
+import java.io.IOException;
 import dev.keelson.api.client.NodeStatus;
 import dev.keelson.protocol.transport.NodeAddress;
 import java.nio.file.Files;
@@ -86,8 +87,10 @@ public final class JvmOptions {
           .registerConverter(MemorySize.class, MemorySize::parse)
           .registerConverter(NodeAddress.class, NodeAddress::parse)
           .parseArgs(arguments);
-      command.createJvmOptions().forEach(System.out::println);
-    } catch (ParameterException | IllegalArgumentException e) {
+      List<String> options = command.createJvmOptions();
+      System.out.println(new JvmTemporaryDirectory(command.directory).prepareJvmOption());
+      options.forEach(System.out::println);
+    } catch (ParameterException | IllegalArgumentException | IOException e) {
       // The command itself parses the arguments again and reports the error.
       System.out.println("-Xshare:auto");
     }

@@ -100,6 +100,7 @@ abstract class NodeLauncher implements Callable<Integer> {
           "--id is '%s'; expected 1 to 63 letters, digits, '_', '.' or '-'".formatted(nodeId));
     }
     Files.createDirectories(directory);
+    new JvmTemporaryDirectory(directory).deleteContents();
     AutoCloseable node = startNode();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> closeNode(node), "node-shutdown"));
     if (readyFile != null) {
