@@ -1,5 +1,7 @@
 package dev.keelson.cli;
 
+import dev.keelson.columnar.VectorModule;
+import dev.keelson.cli.node.TrainedClasses;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Throwables;
@@ -35,7 +37,7 @@ import picocli.CommandLine.Spec;
 
 /**
  * {@code keelson optimize}: records which classes and methods a master, a worker and a client use
- * in a training run, and stores them in the JDK's AOT caches. journal/jvm-settings.md has the
+ * in a training run, and stores them in the JDK's AOT caches. journal/cold-start.md has the
  * gains.
  */
 @Command(
@@ -44,11 +46,17 @@ import picocli.CommandLine.Spec;
         "Creates caches that shorten the start-up and warm-up of nodes and commands. Run it once per installation and JDK.")
 public final class OptimizeCommand implements Callable<Integer> {
   private static final String CLIENT_ROLE = "client";
-  private static final String RECORD_OPTION = "-XX:AOTMode=record";
   private static final MemorySize NODE_MEMORY = MemorySize.parse("1g");
   private static final MemorySize SMALL_WORKER_MEMORY = MemorySize.parse("300m");
-  private static final int SLOT_COUNT = 2;
-  private static final int TRAINING_APPEND_COUNT = 600;
+
+  /** The cache has profiles only of methods that were optimized, which takes more than one job. */
+  private static final int LARGE_JOB_COUNT = 2;
+
+  /** Most code of a master runs a few times per job, so only many jobs get it compiled. */
+  private static final int SMALL_JOB_COUNT = 16;
+
+  private static final int LARGE_ROW_COUNT = 3_000_000;
+  private static final int SMALL_ROW_COUNT = 5_000;
 
   /** A cache is valid only with the same module options, so these are as in {@code bin/keelson}. */
   private static final List<String> CLIENT_OPTIONS =
@@ -79,69 +87,37 @@ public final class OptimizeCommand implements Callable<Integer> {
   }
 
   private static void createRegularCaches() throws IOException {
-    try (TemporaryCluster temporaryCluster = startRecordingCluster(3, NODE_MEMORY)) {
-      LocalCluster cluster = temporaryCluster.getCluster();
-      trainLog(cluster);
-      NodeProcess leader = runTraining(cluster);
+    try (TrainingCluster cluster = new TrainingCluster(3, NODE_MEMORY)) {
+      cluster.trainLog();
+      cluster.runJobs(LARGE_ROW_COUNT, LARGE_JOB_COUNT);
       Path clientRecording = cluster.getDirectory().resolve("client.recording");
       runJvm(
           CLIENT_OPTIONS,
-          List.of(RECORD_OPTION, "-XX:AOTConfiguration=" + clientRecording),
+          List.of(TrainingCluster.RECORD_OPTION, "-XX:AOTConfiguration=" + clientRecording),
           List.of("sql", "--cluster", cluster.getDirectory().toString(), "-c", "SELECT 1"));
       runConcurrently(
           () -> createCache(CLIENT_ROLE, CLIENT_OPTIONS, clientRecording),
-          () ->
-              createCache(
-                  NodeStatus.MASTER_ROLE,
-                  JvmOptions.createMasterOptions(NODE_MEMORY),
-                  finishRecording(leader)),
-          () -> createWorkerCache(NodeStatus.WORKER_ROLE, cluster, NODE_MEMORY));
+          () -> {
+            Path recording = cluster.finishWorkerRecording();
+            TrainedClasses.writeList(TrainingCluster.getClassLog(recording), JvmCommands.getAotCacheFile(NodeStatus.WORKER_ROLE));
+            createWorkerCache(NodeStatus.WORKER_ROLE, NODE_MEMORY, recording);
+          },
+          () -> {
+            cluster.runJobs(SMALL_ROW_COUNT, SMALL_JOB_COUNT);
+            createCache(NodeStatus.MASTER_ROLE, JvmOptions.createMasterOptions(NODE_MEMORY), cluster.finishLeaderRecording());
+          });
     }
   }
 
   private static void createSmallWorkerCache() throws IOException {
-    try (TemporaryCluster temporaryCluster = startRecordingCluster(1, SMALL_WORKER_MEMORY)) {
-      runTraining(temporaryCluster.getCluster());
-      createWorkerCache(
-          JvmOptions.SMALL_WORKER_CACHE_NAME, temporaryCluster.getCluster(), SMALL_WORKER_MEMORY);
+    try (TrainingCluster cluster = new TrainingCluster(1, SMALL_WORKER_MEMORY)) {
+      cluster.runJobs(LARGE_ROW_COUNT / 4, 1);
+      createWorkerCache(JvmOptions.SMALL_WORKER_CACHE_NAME, SMALL_WORKER_MEMORY, cluster.finishWorkerRecording());
     }
   }
 
-  private static TemporaryCluster startRecordingCluster(int masterCount, MemorySize workerMemory)
-      throws IOException {
-    // Each node writes its recording to its working directory when it exits.
-    Map<String, String> environment =
-        Map.of("JDK_JAVA_OPTIONS", RECORD_OPTION + " -XX:AOTConfiguration=%p.recording");
-    return new TemporaryCluster(
-        ClusterSettings.create(masterCount, 2).withWorkerSize(SLOT_COUNT, workerMemory),
-        new LocalCluster.LaunchOptions(environment, true, NodeNetwork.DIRECT));
-  }
-
-  /** Makes the next leader run the log's code often, first as a follower and then as the leader. */
-  private static void trainLog(LocalCluster cluster) throws IOException {
-    try (KeelsonClient client = cluster.createClient(KeelsonClient.DEFAULT_RETRY_TIMEOUT)) {
-      for (int appendIndex = 0; appendIndex < TRAINING_APPEND_COUNT; appendIndex++) {
-        if (appendIndex == TRAINING_APPEND_COUNT / 2) {
-          NodeProcess.killAll(List.of(cluster.getProcess(client.getCluster().getLeaderId())));
-        }
-        var _ = client.listJobs(); // Appends an empty entry to confirm the leadership.
-      }
-    }
-  }
-
-  /** Runs the training scripts and returns the leader's process. */
-  private static NodeProcess runTraining(LocalCluster cluster) throws IOException {
-    try (KeelsonClient client = cluster.createClient(KeelsonClient.DEFAULT_RETRY_TIMEOUT)) {
-      runTrainingScript(client, "training-write.sql", cluster.getDirectory());
-      runTrainingScript(client, "training-read.sql", cluster.getDirectory());
-      return cluster.getProcess(client.getCluster().getLeaderId());
-    }
-  }
-
-  private static void createWorkerCache(String name, LocalCluster cluster, MemorySize memory)
-      throws IOException {
-    NodeProcess worker = cluster.getProcess(cluster.getDefinition().listWorkers().getFirst().id());
-    createCache(name, JvmOptions.createWorkerOptions(memory, SLOT_COUNT), finishRecording(worker));
+  private static void createWorkerCache(String name, MemorySize memory, Path recording) throws IOException {
+    createCache(name, JvmOptions.createWorkerOptions(memory, TrainingCluster.SLOT_COUNT), recording);
   }
 
   private interface Step {
@@ -167,25 +143,6 @@ public final class OptimizeCommand implements Callable<Integer> {
         throw new IOException(result.exceptionNow().getMessage(), result.exceptionNow());
       }
     }
-  }
-
-  private static void runTrainingScript(KeelsonClient client, String scriptName, Path directory)
-      throws IOException {
-    String script =
-        Resources.toString(Resources.getResource(OptimizeCommand.class, scriptName), UTF_8);
-    ClientSession.requireSuccess(
-        client.waitForJob(
-            client.submitJob(
-                SubmitJobRequest.forScript(script)
-                    .withOptions(Map.of("directory", directory.toString()))),
-            _ -> {}));
-  }
-
-  private static Path finishRecording(NodeProcess node) {
-    ProcessHandle process = node.findProcess().orElseThrow();
-    process.destroy();
-    process.onExit().orTimeout(2, TimeUnit.MINUTES).join();
-    return node.getLogFile().resolveSibling("pid" + process.pid() + ".recording");
   }
 
   private static void createCache(String name, List<String> jvmOptions, Path recording)

@@ -1,5 +1,6 @@
--- The second job of the AOT cache's training run: scans, shuffles, joins, aggregations, windows and a sort.
+-- The second job of the AOT cache's training run: each common operator, with each kind of key.
 CREATE TABLE readings WITH ('connector' = 'filesystem', 'path' = '${directory}/readings', 'format' = 'parquet');
+CREATE TABLE sensors WITH ('connector' = 'delta', 'path' = '${directory}/sensors');
 CREATE TABLE sites WITH ('connector' = 'delta', 'path' = '${directory}/sites');
 
 CREATE VIEW ranked AS
@@ -26,3 +27,35 @@ JOIN daily d ON r.site_id = d.site_id AND CAST(r.reading_time AS DATE) = d.readi
 LEFT JOIN sites s ON r.site_id = s.site_id
 WHERE r.sensor_id IN (SELECT sensor_id FROM readings WHERE amount > 0)
 GROUP BY s.site_name ORDER BY score DESC LIMIT 100;
+
+-- Deduplication, a join of two large inputs, and arithmetic on each numeric type.
+CREATE VIEW enriched AS
+SELECT r.sensor_id, r.site_id, r.reading_time, r.amount, r.cost, s.owner_id, s.model, s.serial_number,
+       r.cost * (1 - r.cost / 1000) + 2.5 AS net_cost, ABS(r.site_id - s.owner_id) * 3 + r.id AS score,
+       CAST(FLOOR(CAST(r.id AS DOUBLE) / (r.site_id + 1)) AS INTEGER) AS bucket, CAST(r.cost * 10 AS BIGINT) AS cost_units,
+       GREATEST(LEAST(r.amount, 5000), r.site_id) AS clamped_amount, YEAR(s.installation_date) AS installation_year,
+       TIMESTAMPDIFF(MINUTE, CAST(s.installation_date AS TIMESTAMP), r.reading_time) AS age_minutes,
+       CASE WHEN r.category = 'high' THEN r.reading_time END AS alarm_time
+FROM (SELECT r.*, ROW_NUMBER() OVER (PARTITION BY MOD(HASH64(id), 50000000) ORDER BY reading_time DESC) AS version
+      FROM readings r WHERE id < CAST('${row_count}' AS BIGINT)) r
+JOIN sensors s ON r.sensor_id = s.sensor_id
+WHERE r.version = 1 AND (s.is_active OR r.label LIKE '%a%');
+
+CREATE VIEW sensor_totals AS
+SELECT serial_number, owner_id, model, COUNT(*) AS reading_count, COUNT(amount) AS amount_count, COUNT(DISTINCT site_id) AS site_count,
+       SUM(cost) AS total_cost, SUM(score) AS total_score, MIN(clamped_amount) AS min_amount, MAX(alarm_time) AS last_alarm_time
+FROM enriched GROUP BY serial_number, owner_id, model;
+
+CREATE OR REPLACE TABLE sensor_ranks WITH ('connector' = 'delta', 'path' = '${directory}/ranks') AS
+SELECT t.*, s.sensor_name, RANK() OVER (PARTITION BY t.model ORDER BY t.total_score DESC) AS score_rank,
+       MAX(t.min_amount) OVER (PARTITION BY t.owner_id) AS owner_amount
+FROM sensor_totals t LEFT JOIN sensors s ON t.serial_number = s.serial_number AND t.model = s.model;
+
+CREATE OR REPLACE TABLE model_totals WITH ('connector' = 'delta', 'path' = '${directory}/models') AS
+SELECT e.model, e.installation_year, SUM(e.net_cost) AS net_cost, AVG(e.cost) AS mean_cost,
+       SUM(CASE WHEN e.age_minutes * p.reading_count >= p.total_minutes THEN e.bucket ELSE e.cost_units END) AS total_units
+FROM enriched e
+JOIN (SELECT owner_id, site_id, COUNT(*) AS reading_count, SUM(age_minutes) AS total_minutes FROM enriched GROUP BY owner_id, site_id) p
+  ON e.owner_id = p.owner_id AND e.site_id = p.site_id
+WHERE NOT EXISTS (SELECT 1 FROM sites s WHERE s.site_id = e.site_id AND s.price BETWEEN 10 AND 12)
+GROUP BY ROLLUP (e.model, e.installation_year);

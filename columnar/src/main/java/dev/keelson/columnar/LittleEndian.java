@@ -12,6 +12,14 @@ public final class LittleEndian {
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, LITTLE_ENDIAN);
 
+  static {
+    // Links each access mode. A caller that is compiled from a cached profile before the first
+    // access would otherwise keep an indirect call, which is many times slower.
+    byte[] bytes = new byte[Long.BYTES];
+    setLong(bytes, 0, getLong(bytes, 0));
+    setInt(bytes, 0, getInt(bytes, 0));
+  }
+
   private LittleEndian() {}
 
   public static long getLong(byte[] bytes, int offset) {

@@ -59,8 +59,8 @@ public final class VectorWarmUp {
   }
 
   private void runRounds() {
-    if (ModuleLayer.boot().findModule("jdk.incubator.vector").isEmpty()
-        || !HAS_VECTORIZING_COMPILER
+    if (!HAS_VECTORIZING_COMPILER
+        || !VectorModule.tryLoadModule()
         || !VectorBitPacking.isSupported()
         || !(ManagementFactory.getThreadMXBean() instanceof ThreadMXBean threads)) {
       return;

@@ -111,7 +111,7 @@ class BatchSqlTest {
               .getClient()
               .submitJob(
                   SubmitJobRequest.forScript(script)
-                      .withOptions(Map.of("directory", directory.resolve("training").toString())));
+                      .withOptions(Map.of("directory", directory.resolve("training").toString(), "row_count", "1500000")));
 
       assertThat(cluster.getClient().waitForJob(jobId, _ -> {}).state())
           .as(name)

@@ -1,5 +1,6 @@
 package dev.keelson.cli.node;
 
+import dev.keelson.columnar.VectorModule;
 import java.io.IOException;
 import dev.keelson.api.client.NodeStatus;
 import dev.keelson.protocol.transport.NodeAddress;
@@ -71,6 +72,16 @@ public final class JvmOptions {
           "-XX:Tier3InvocationThreshold=16",
           "-XX:Tier3MinInvocationThreshold=8");
 
+  /**
+   * A method of the training run is compiled at the interpreter's first notification, so frequent
+   * notifications would queue thousands at once. It is profiled again only if it is very hot.
+   */
+  private static final List<String> TRAINED_MASTER_OPTIONS =
+      List.of("-XX:Tier0InvokeNotifyFreqLog=7", "-XX:+UnlockDiagnosticVMOptions", "-XX:Tier2ProfileDelayFactor=3000");
+
+  /** Experimental and diagnostic options may differ in another JDK, which would then not start. */
+  private static final int PROFILE_OPTIONS_JDK_VERSION = 25;
+
   private JvmOptions() {}
 
   /**
@@ -134,13 +145,24 @@ public final class JvmOptions {
     } else {
       options.addAll(BATCH_COMPILER_OPTIONS);
       options.add("-XX:+UseTransparentHugePages");
-      // This module disables class linking in the AOT cache.
-      options.add("--add-modules=jdk.incubator.vector");
+      options.add(VectorModule.JVM_OPTION);
     }
     return appendRoleOptions(
         options,
         NodeStatus.WORKER_ROLE,
         isSmall ? SMALL_WORKER_CACHE_NAME : NodeStatus.WORKER_ROLE);
+  }
+
+  /** Returns the options that determine when a node compiles from the profiles in its cache. */
+  private static List<String> createProfileOptions(String cacheName, Path cacheFile) {
+    if (Runtime.version().feature() != PROFILE_OPTIONS_JDK_VERSION) {
+      return List.of();
+    }
+    return switch (cacheName) {
+      case NodeStatus.WORKER_ROLE -> TrainedClasses.createJvmOptions(cacheFile);
+      case NodeStatus.MASTER_ROLE -> TRAINED_MASTER_OPTIONS;
+      default -> List.of();
+    };
   }
 
   private static long requireMemory(MemorySize memory, long minMebibytes, String role) {
@@ -171,6 +193,7 @@ public final class JvmOptions {
     Path cacheFile = JvmCommands.getAotCacheFile(cacheName);
     if (Files.exists(cacheFile)) {
       options.add("-XX:AOTCache=" + cacheFile);
+      options.addAll(createProfileOptions(cacheName, cacheFile));
     }
     String variableName = "KEELSON_" + role.toUpperCase(Locale.ROOT) + "_JVM_OPTIONS";
     Pattern.compile("\\s+")

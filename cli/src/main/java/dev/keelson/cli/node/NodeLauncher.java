@@ -106,6 +106,7 @@ abstract class NodeLauncher implements Callable<Integer> {
     if (readyFile != null) {
       Files.writeString(readyFile, "");
     }
+    TrainedClasses.startInitialization();
     if (ownerPid != null) {
       ProcessHandle.of(ownerPid)
           .ifPresentOrElse(
