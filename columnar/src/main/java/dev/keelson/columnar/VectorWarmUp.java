@@ -1,5 +1,6 @@
 package dev.keelson.columnar;
 
+import java.time.Duration;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +24,11 @@ public final class VectorWarmUp {
 
   /** The compiler drops a queued method that has not run for 50 ms. */
   private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+
+  private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(250);
+
+  /** A process that is never idle starts the warm-up after this much further CPU time. */
+  private static final Duration MAX_BUSY_CPU_TIME = Duration.ofSeconds(40);
 
   private final long minScalarValueCount;
   private final Supplier<Runnable> sampleCallFactory;
@@ -58,9 +64,29 @@ public final class VectorWarmUp {
     return false;
   }
 
+  /** The warm-up would cost a running job more than that job gains, unless it is a long one. */
+  private static void waitUntilIdle() {
+    Duration startCpuTime = getProcessCpuTime();
+    Duration cpuTime = startCpuTime;
+    Duration previousCpuTime;
+    do {
+      previousCpuTime = cpuTime;
+      LockSupport.parkNanos(IDLE_POLL_INTERVAL.toNanos());
+      cpuTime = getProcessCpuTime();
+    } while (cpuTime.minus(previousCpuTime).compareTo(IDLE_POLL_INTERVAL.dividedBy(8)) > 0
+        && cpuTime.minus(startCpuTime).compareTo(MAX_BUSY_CPU_TIME) < 0);
+  }
+
+  private static Duration getProcessCpuTime() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+  }
+
   private void runRounds() {
-    if (!HAS_VECTORIZING_COMPILER
-        || !VectorModule.tryLoadModule()
+    if (!HAS_VECTORIZING_COMPILER) {
+      return;
+    }
+    waitUntilIdle();
+    if (!VectorModule.tryLoadModule()
         || !VectorBitPacking.isSupported()
         || !(ManagementFactory.getThreadMXBean() instanceof ThreadMXBean threads)) {
       return;
