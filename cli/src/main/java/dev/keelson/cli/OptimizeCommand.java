@@ -1,35 +1,23 @@
 package dev.keelson.cli;
 
-import dev.keelson.columnar.VectorModule;
-import dev.keelson.cli.node.TrainedClasses;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Throwables;
-import com.google.common.io.Resources;
-import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.api.client.NodeStatus;
-import dev.keelson.api.client.SubmitJobRequest;
-import dev.keelson.cli.client.ClientSession;
-import dev.keelson.cli.cluster.ClusterSettings;
-import dev.keelson.cli.cluster.LocalCluster;
-import dev.keelson.cli.cluster.NodeNetwork;
-import dev.keelson.cli.cluster.NodeProcess;
-import dev.keelson.cli.cluster.TemporaryCluster;
 import dev.keelson.cli.node.JvmCommands;
 import dev.keelson.cli.node.JvmOptions;
 import dev.keelson.cli.node.MemorySize;
+import dev.keelson.cli.node.TrainedClasses;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -37,8 +25,7 @@ import picocli.CommandLine.Spec;
 
 /**
  * {@code keelson optimize}: records which classes and methods a master, a worker and a client use
- * in a training run, and stores them in the JDK's AOT caches. journal/cold-start.md has the
- * gains.
+ * in a training run, and stores them in the JDK's AOT caches. journal/cold-start.md has the gains.
  */
 @Command(
     name = "optimize",
@@ -99,12 +86,17 @@ public final class OptimizeCommand implements Callable<Integer> {
           () -> createCache(CLIENT_ROLE, CLIENT_OPTIONS, clientRecording),
           () -> {
             Path recording = cluster.finishWorkerRecording();
-            TrainedClasses.writeList(TrainingCluster.getClassLog(recording), JvmCommands.getAotCacheFile(NodeStatus.WORKER_ROLE));
+            TrainedClasses.writeList(
+                TrainingCluster.getClassLog(recording),
+                JvmCommands.getAotCacheFile(NodeStatus.WORKER_ROLE));
             createWorkerCache(NodeStatus.WORKER_ROLE, NODE_MEMORY, recording);
           },
           () -> {
             cluster.runJobs(SMALL_ROW_COUNT, SMALL_JOB_COUNT);
-            createCache(NodeStatus.MASTER_ROLE, JvmOptions.createMasterOptions(NODE_MEMORY), cluster.finishLeaderRecording());
+            createCache(
+                NodeStatus.MASTER_ROLE,
+                JvmOptions.createMasterOptions(NODE_MEMORY),
+                cluster.finishLeaderRecording());
           });
     }
   }
@@ -112,12 +104,15 @@ public final class OptimizeCommand implements Callable<Integer> {
   private static void createSmallWorkerCache() throws IOException {
     try (TrainingCluster cluster = new TrainingCluster(1, SMALL_WORKER_MEMORY)) {
       cluster.runJobs(LARGE_ROW_COUNT / 4, 1);
-      createWorkerCache(JvmOptions.SMALL_WORKER_CACHE_NAME, SMALL_WORKER_MEMORY, cluster.finishWorkerRecording());
+      createWorkerCache(
+          JvmOptions.SMALL_WORKER_CACHE_NAME, SMALL_WORKER_MEMORY, cluster.finishWorkerRecording());
     }
   }
 
-  private static void createWorkerCache(String name, MemorySize memory, Path recording) throws IOException {
-    createCache(name, JvmOptions.createWorkerOptions(memory, TrainingCluster.SLOT_COUNT), recording);
+  private static void createWorkerCache(String name, MemorySize memory, Path recording)
+      throws IOException {
+    createCache(
+        name, JvmOptions.createWorkerOptions(memory, TrainingCluster.SLOT_COUNT), recording);
   }
 
   private interface Step {

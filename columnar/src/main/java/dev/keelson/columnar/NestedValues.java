@@ -49,10 +49,10 @@ public final class NestedValues {
   /** Writes {@code data[offset..offset + length)} as a component with the BYTES layout. */
   public static void writeBytesComponent(byte[] data, int offset, int length, ByteWriter output) {
     if (length > Byte.MAX_VALUE) {
-    output.writeByte(1);
-    output.writeVarint(length);
-    output.writeBytes(data, offset, length);
-    return;
+      output.writeByte(1);
+      output.writeVarint(length);
+      output.writeBytes(data, offset, length);
+      return;
     }
     byte[] target = output.reserve(2L + length);
     int position = output.getSize();

@@ -34,16 +34,19 @@ class ShortCopyTest {
         NestedValues.readComponent(input, builder);
       }
 
-      BytesColumn array = new BytesColumn(1, components.toByteArray(), new int[] {0, components.getSize()}, null);
+      BytesColumn array =
+          new BytesColumn(1, components.toByteArray(), new int[] {0, components.getSize()}, null);
       int[] rowOffsets = new int[2];
-      BytesColumn elements = NestedValues.readBytesElements(array, components.getSize(), rowOffsets);
+      BytesColumn elements =
+          NestedValues.readBytesElements(array, components.getSize(), rowOffsets);
 
       assertThat(rowOffsets).containsExactly(0, expectedValues.size());
       for (BytesColumn column : List.of(builder.build(), elements)) {
-      assertThat(column.getRowCount()).isEqualTo(expectedValues.size());
-      for (int rowIndex = 0; rowIndex < expectedValues.size(); rowIndex++) {
-        assertThat(column.isNull(rowIndex) ? null : column.getBytes(rowIndex)).isEqualTo(expectedValues.get(rowIndex));
-      }
+        assertThat(column.getRowCount()).isEqualTo(expectedValues.size());
+        for (int rowIndex = 0; rowIndex < expectedValues.size(); rowIndex++) {
+          assertThat(column.isNull(rowIndex) ? null : column.getBytes(rowIndex))
+              .isEqualTo(expectedValues.get(rowIndex));
+        }
       }
     }
   }

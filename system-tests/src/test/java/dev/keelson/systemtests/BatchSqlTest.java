@@ -1,9 +1,8 @@
 package dev.keelson.systemtests;
 
-import java.util.ArrayList;
-import com.google.common.io.MoreFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
 import com.google.common.io.Resources;
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.SubmitJobRequest;
@@ -18,6 +17,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -85,8 +85,12 @@ class BatchSqlTest {
   void deletesNativeLibrariesOfKilledWorker() throws IOException {
     List<String> workerIds = List.of("worker-1", "worker-2");
     String script =
-        NUMBERS + "CREATE TABLE compressed WITH ('connector' = 'delta', 'path' = '%s/compressed') AS SELECT * FROM numbers".formatted(BUCKET_URI);
-    cluster.getClient().waitForJob(cluster.getClient().submitJob(SubmitJobRequest.forScript(script)), _ -> {});
+        NUMBERS
+            + "CREATE TABLE compressed WITH ('connector' = 'delta', 'path' = '%s/compressed') AS SELECT * FROM numbers"
+                .formatted(BUCKET_URI);
+    cluster
+        .getClient()
+        .waitForJob(cluster.getClient().submitJob(SubmitJobRequest.forScript(script)), _ -> {});
     cluster.killNodes(workerIds);
     List<Path> libraries = new ArrayList<>();
     for (String workerId : workerIds) {
@@ -111,7 +115,12 @@ class BatchSqlTest {
               .getClient()
               .submitJob(
                   SubmitJobRequest.forScript(script)
-                      .withOptions(Map.of("directory", directory.resolve("training").toString(), "row_count", "1500000")));
+                      .withOptions(
+                          Map.of(
+                              "directory",
+                              directory.resolve("training").toString(),
+                              "row_count",
+                              "1500000")));
 
       assertThat(cluster.getClient().waitForJob(jobId, _ -> {}).state())
           .as(name)

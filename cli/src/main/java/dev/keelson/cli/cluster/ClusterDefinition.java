@@ -3,6 +3,7 @@ package dev.keelson.cli.cluster;
 import dev.keelson.api.client.ApiJson;
 import dev.keelson.api.client.NodeStatus;
 import dev.keelson.cli.error.CommandException;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;
@@ -31,6 +32,9 @@ public record ClusterDefinition(
   // master.
   private static final int MIN_PORT = 10_000;
   private static final int MAX_PORT = 32_000;
+  private static final int MIN_PORT_COUNT = 1_000;
+  private static final Path EPHEMERAL_RANGE_FILE =
+      Path.of("/proc/sys/net/ipv4/ip_local_port_range");
 
   // The UDP ports with the numbers of the chosen TCP ports. They keep a concurrently created
   // cluster from choosing a port that a master has not bound yet.
@@ -40,7 +44,7 @@ public record ClusterDefinition(
   static ClusterDefinition create(ClusterSettings settings) {
     Iterator<Integer> ports =
         new SplittableRandom()
-            .ints(MIN_PORT, MAX_PORT)
+            .ints(MIN_PORT, findPortLimit())
             .distinct()
             .filter(ClusterDefinition::reservePort)
             .limit(2L * settings.masterCount())
@@ -52,6 +56,16 @@ public record ClusterDefinition(
               "master-" + number, NodeStatus.MASTER_ROLE, null, ports.next(), ports.next()));
     }
     return addWorkers(masters, settings);
+  }
+
+  /** Returns {@link #MAX_PORT}, or less if this machine's ephemeral range starts below it. */
+  private static int findPortLimit() {
+    try (BufferedReader reader = Files.newBufferedReader(EPHEMERAL_RANGE_FILE)) {
+      int firstPort = Integer.parseInt(String.valueOf(reader.readLine()).replaceFirst("\\s.*", ""));
+      return firstPort < MIN_PORT + MIN_PORT_COUNT ? MAX_PORT : Math.min(firstPort, MAX_PORT);
+    } catch (IOException | NumberFormatException _) {
+      return MAX_PORT;
+    }
   }
 
   /** Returns the definition with the same masters, and workers as in {@code newSettings}. */

@@ -1,11 +1,11 @@
 package dev.keelson.cli.cluster;
 
-import dev.keelson.cli.node.JvmTemporaryDirectory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cli.error.CommandException;
 import dev.keelson.cli.node.JvmCommands;
+import dev.keelson.cli.node.JvmTemporaryDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -95,7 +95,10 @@ public final class NodeProcess {
                 Files.isExecutable(SETSID)
                     ? Stream.concat(Stream.of(SETSID.toString()), commandPrefix.stream()).toList()
                     : commandPrefix,
-                Stream.concat(Stream.of(new JvmTemporaryDirectory(dataDirectory).prepareJvmOption()), jvmOptions.stream()).toList(),
+                Stream.concat(
+                        Stream.of(new JvmTemporaryDirectory(dataDirectory).prepareJvmOption()),
+                        jvmOptions.stream())
+                    .toList(),
                 nodeArguments)
             .directory(requireNonNull(logFile.getParent()).toFile())
             .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));

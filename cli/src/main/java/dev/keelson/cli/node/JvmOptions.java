@@ -1,9 +1,9 @@
 package dev.keelson.cli.node;
 
-import dev.keelson.columnar.VectorModule;
-import java.io.IOException;
 import dev.keelson.api.client.NodeStatus;
+import dev.keelson.columnar.VectorModule;
 import dev.keelson.protocol.transport.NodeAddress;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -77,7 +77,10 @@ public final class JvmOptions {
    * notifications would queue thousands at once. It is profiled again only if it is very hot.
    */
   private static final List<String> TRAINED_MASTER_OPTIONS =
-      List.of("-XX:Tier0InvokeNotifyFreqLog=7", "-XX:+UnlockDiagnosticVMOptions", "-XX:Tier2ProfileDelayFactor=3000");
+      List.of(
+          "-XX:Tier0InvokeNotifyFreqLog=7",
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:Tier2ProfileDelayFactor=3000");
 
   /** Experimental and diagnostic options may differ in another JDK, which would then not start. */
   private static final int PROFILE_OPTIONS_JDK_VERSION = 25;

@@ -1,15 +1,15 @@
 package dev.keelson.cli.node;
 
-import java.time.Duration;
-import java.util.List;
 import com.google.common.collect.Lists;
-import java.util.concurrent.locks.LockSupport;
-import java.lang.management.ManagementFactory;
 import java.io.IOException;
 import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -42,8 +42,12 @@ public final class TrainedClasses {
 
   /** Returns the JVM options that make a node with {@code cacheFile} compile at its start. */
   static List<String> createJvmOptions(Path cacheFile) {
-    return List.of("-D" + LIST_PROPERTY + "=" + getListFile(cacheFile),
-        "-XX:+UnlockExperimentalVMOptions", "-XX:+AOTCompileEagerly", "-XX:+UnlockDiagnosticVMOptions", "-XX:+SkipTier2IfPossible");
+    return List.of(
+        "-D" + LIST_PROPERTY + "=" + getListFile(cacheFile),
+        "-XX:+UnlockExperimentalVMOptions",
+        "-XX:+AOTCompileEagerly",
+        "-XX:+UnlockDiagnosticVMOptions",
+        "-XX:+SkipTier2IfPossible");
   }
 
   private static Path getListFile(Path cacheFile) {
@@ -76,7 +80,8 @@ public final class TrainedClasses {
 
   private static void initializeClasses(Path listFile) {
     try {
-      for (List<String> classNames : Lists.partition(Files.readAllLines(listFile), CLASSES_PER_ROUND)) {
+      for (List<String> classNames :
+          Lists.partition(Files.readAllLines(listFile), CLASSES_PER_ROUND)) {
         classNames.forEach(TrainedClasses::initializeClass);
         waitForCompilers();
       }

@@ -1,8 +1,8 @@
 package dev.keelson.planner.binder;
 
-import dev.keelson.planner.logical.IndexedList;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.parser.SyntaxOperators;
+import dev.keelson.planner.logical.IndexedList;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.relational.BoundRelation;
 import dev.keelson.planner.relational.Operation;

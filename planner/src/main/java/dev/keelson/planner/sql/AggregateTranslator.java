@@ -1,10 +1,10 @@
 package dev.keelson.planner.sql;
 
-import dev.keelson.planner.logical.IndexedList;
 import dev.keelson.execution.aggregation.AggregateFunctions;
 import dev.keelson.planner.expression.Coercions;
 import dev.keelson.planner.expression.TypeMapping;
 import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.logical.IndexedList;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;

@@ -276,7 +276,9 @@ final class ArrayFunctions {
   /** Finds many separators at once, because a search for each ends in a mispredicted branch. */
   private static void splitAtByte(Slice text, byte separator, ByteWriter output) {
     int start = text.start;
-    for (int blockStart = text.start; blockStart < text.end; blockStart += Math.min(Long.SIZE, text.end - blockStart)) {
+    for (int blockStart = text.start;
+        blockStart < text.end;
+        blockStart += Math.min(Long.SIZE, text.end - blockStart)) {
       long matches = Utf8.matchBytes(text.data, blockStart, text.end, separator);
       for (; matches != 0; matches &= matches - 1) {
         int end = blockStart + Long.numberOfTrailingZeros(matches);

@@ -1,10 +1,10 @@
 package dev.keelson.execution.expression.function;
 
-import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.ByteReader;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.NestedValues;
@@ -55,7 +55,9 @@ public final class NestedColumn {
     ExpressionMemory.reserveRowBuffer(byteCount);
     ExpressionMemory.reserveBytes(byteCount);
     int[] offsets = new int[rowCount + 1];
-    if (fieldTypes.size() == 1 && fieldTypes.getFirst().getLayout() == ColumnLayout.BYTES && byteCount <= MAX_UNRESERVED_ELEMENT_BYTES) {
+    if (fieldTypes.size() == 1
+        && fieldTypes.getFirst().getLayout() == ColumnLayout.BYTES
+        && byteCount <= MAX_UNRESERVED_ELEMENT_BYTES) {
       Column elements = NestedValues.readBytesElements(bytes, (int) byteCount, offsets);
       return new NestedColumn(offsets, new Column[] {elements}, -1);
     }

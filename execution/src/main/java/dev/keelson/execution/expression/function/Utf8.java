@@ -77,7 +77,9 @@ final class Utf8 {
         int candidate = position + Long.numberOfTrailingZeros(hits) / Byte.SIZE;
         // The first hit of a word is exact, so a needle without inner bytes needs no comparison.
         if (candidate <= lastPosition
-            && (length <= 2 || Arrays.equals(data, candidate, candidate + length, needle, needleStart, needleEnd))) {
+            && (length <= 2
+                || Arrays.equals(
+                    data, candidate, candidate + length, needle, needleStart, needleEnd))) {
           return candidate;
         }
       }
@@ -85,7 +87,9 @@ final class Utf8 {
     return -1;
   }
 
-  /** Returns one bit for each of the first 64 bytes of the range, set if it equals {@code value}. */
+  /**
+   * Returns one bit for each of the first 64 bytes of the range, set if it equals {@code value}.
+   */
   static long matchBytes(byte[] data, int start, int end, byte value) {
     int length = Math.min(end - start, Long.SIZE);
     long values = (value & 0xFFL) * LOW_BITS;

@@ -16,7 +16,9 @@ class Utf8Test {
       int end = random.nextInt(text.length() + 1);
       int start = random.nextInt(end + 1);
 
-      assertThat(Utf8.findBytes(text.getBytes(UTF_8), start, end, needle.getBytes(UTF_8), 0, needle.length()))
+      assertThat(
+              Utf8.findBytes(
+                  text.getBytes(UTF_8), start, end, needle.getBytes(UTF_8), 0, needle.length()))
           .as("'%s' in '%s'[%d..%d)", needle, text, start, end)
           .isEqualTo(text.indexOf(needle, start, end));
     }
