@@ -56,6 +56,7 @@ final class ReportHandler {
     worker.member = member;
     worker.registrationNumber++;
     workers.recordChange();
+    workers.getUploadRate().recordUpload(state.getSlowUpload(), nowMillis);
     outbox.discardWorkerCommands(worker.index);
     for (ScheduledJob job : jobs.values()) {
       for (ScheduledStage stage : job.stages) {

@@ -110,6 +110,22 @@ class LineageCheckpointSimulationTest {
   }
 
   @Test
+  void keepsTheMeasuredUploadRateAfterAFailover() {
+    JobShape shape = new JobShape();
+    shape.addStage(20, 30_000, 0, JobShape.shuffle(shape.addStage(200, 10_000, 20_000_000)));
+    SimulatedJob firstJob = cluster.submitJob(shape);
+    firstJob.copyBytesPerMilli = 10_000;
+    cluster.waitForSuccess(firstJob);
+    cluster.killLeader();
+    cluster.advanceTime(5_000);
+    SimulatedJob secondJob = cluster.submitJob(shape);
+    cluster.waitForSuccess(secondJob);
+
+    assertThat(firstJob.hasUploads()).isTrue();
+    assertThat(secondJob.hasUploads()).isFalse();
+  }
+
+  @Test
   void resumesACheckpointThatARescanHasInterrupted() {
     JobShape shape = new JobShape();
     shape.addStage(200, 10_000, 0, JobShape.shuffle(shape.addStage(200, 10_000, 20_000_000)));

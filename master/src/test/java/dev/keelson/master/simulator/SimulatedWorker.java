@@ -69,6 +69,7 @@ final class SimulatedWorker extends SimulatedProcess {
   private final Map<StageKey, List<Integer>> sources = new HashMap<>();
   private final Set<Prefetch> prefetches = new HashSet<>();
   private final Map<StageKey, InputFetch> broadcasts = new HashMap<>();
+  private AttemptResult lastUpload = AttemptResult.getDefaultInstance();
   private Connection connection;
   private int knownWorkerCount;
 
@@ -184,7 +185,7 @@ final class SimulatedWorker extends SimulatedProcess {
     stages.clear();
     sources.clear();
     publishers.closePublishers();
-    BatchReport.Builder state = BatchReport.newBuilder();
+    BatchReport.Builder state = BatchReport.newBuilder().setSlowUpload(lastUpload);
     runs.values().forEach(run -> state.addStatuses(run.status));
     Map<AttemptId, AttemptResult> results = new LinkedHashMap<>(host.sinkResults);
     host.outputs.values().stream()
@@ -407,6 +408,7 @@ final class SimulatedWorker extends SimulatedProcess {
     if (result.getStoredOutputsCount() == 0) {
       reportFailure(id, ErrorCode.PATH_NOT_FOUND);
     } else {
+      lastUpload = result.build();
       sendReport(BatchReport.newBuilder().addResults(result));
     }
   }

@@ -1,5 +1,8 @@
 package dev.keelson.worker.batch;
 
+import dev.keelson.protocol.control.Assignment;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.control.AttemptFailure;
@@ -26,6 +29,8 @@ import java.util.stream.Collectors;
 /** Collects what the leader must learn, and sends it as one report. Belongs to the event loop. */
 final class BatchReporter {
   private static final int MAX_RESULT_BYTES = Transport.MAX_FRAME_BYTES / 8;
+  private static final long MIN_SLOW_UPLOAD_MICROS = 1_000_000;
+  private static final Duration MAX_SLOW_UPLOAD_AGE = Duration.ofMinutes(10);
 
   private final WorkerDirectory workers;
   private final EventLoop eventLoop;
@@ -35,6 +40,8 @@ final class BatchReporter {
   // A new leader needs these even after the task's exchanges are deleted.
   private final Map<AttemptId, AttemptResult> sinkResults = new HashMap<>();
   private long pendingResultBytes;
+  private @Nullable AttemptResult slowUpload;
+  private long slowUploadNanos;
 
   BatchReporter(WorkerDirectory workers, EventLoop eventLoop, Consumer<BatchReport> sender) {
     this.workers = workers;
@@ -59,6 +66,10 @@ final class BatchReporter {
     pendingResultBytes += result.getSerializedSize();
     pendingReport.addResults(result);
     retainSinkResult(result);
+    if (result.getKind() == Assignment.Kind.UPLOAD && result.getRunTimeMicros() >= MIN_SLOW_UPLOAD_MICROS) {
+      slowUpload = result;
+      slowUploadNanos = System.nanoTime();
+    }
   }
 
   void retainSinkResult(AttemptResult result) {
@@ -115,6 +126,9 @@ final class BatchReporter {
   BatchReport createState(Collection<Attempt> attempts, List<AttemptResult> storedOutputs) {
     pendingReport.clear();
     BatchReport.Builder state = BatchReport.newBuilder();
+    if (slowUpload != null && System.nanoTime() - slowUploadNanos < MAX_SLOW_UPLOAD_AGE.toNanos()) {
+      state.setSlowUpload(slowUpload);
+    }
     for (Attempt attempt : attempts) {
       // BLOCKED names workers by index, so it is reported once the new directory has arrived.
       attempt.reportedStatus = attempt.createActiveStatus();
