@@ -113,8 +113,13 @@ final class S3Upload extends ObjectUpload {
     pendingParts.forEach(part -> part.response().cancel(true));
     pendingParts.clear();
     if (uploadId != null) {
+      // A cancelled writer's thread is interrupted, and the client would then send no request.
+      boolean isInterrupted = Thread.interrupted();
       abortUpload(client, location, uploadId);
       uploadId = null;
+      if (isInterrupted) {
+        Thread.currentThread().interrupt();
+      }
     }
   }
 
