@@ -95,6 +95,32 @@ final class JobShape {
     return shape;
   }
 
+  /**
+   * Returns the stages of the nightly job that a loss at 75% affects, with the task times and sizes
+   * of 6 billion scans on 600 one-core workers.
+   */
+  static JobShape createMeasuredNightly() {
+    JobShape shape = new JobShape();
+    int scans = shape.addStage(6_000, 3_000, 17_000_000);
+    int shipments = shape.addStage(1_800, 300, 4_000_000);
+    int unique = shape.addStage(2_000, 800, 40_000_000, shuffle(scans));
+    shape.sinkStageIds.add(unique);
+    int ordered = shape.addStage(2_000, 1_000, 46_000_000, shuffle(unique));
+    int laneDays = shape.addStage(64, 400, 1_000_000, shuffle(ordered));
+    int rated =
+        shape.addStage(
+            2_000, 1_200, 20_000_000, forward(ordered), broadcast(laneDays), shuffle(shipments));
+    int discounts = shape.addStage(64, 200, 500_000, shuffle(rated));
+    int priced = shape.addStage(2_000, 400, 7_000_000, forward(rated), broadcast(discounts));
+    int overhead = priced;
+    for (int round = 0; round < 15; round++) {
+      overhead = shape.addStage(64, 200, 100_000, shuffle(overhead));
+    }
+    int lines = shape.addStage(2_000, 100, 4_000_000, forward(priced), broadcast(overhead));
+    shape.addStage(2_000, 700, 0, shuffle(lines));
+    return shape;
+  }
+
   static JobShape createRandom(SplittableRandom random, int maxTaskCount) {
     JobShape shape = new JobShape();
     int stageCount = random.nextInt(1, 9);

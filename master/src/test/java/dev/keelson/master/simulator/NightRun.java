@@ -8,13 +8,13 @@ final class NightRun {
   final SimulatedCluster cluster;
   final SimulatedJob job;
 
-  NightRun(long seed, Map<String, String> options) {
+  NightRun(long seed, JobShape shape, Map<String, String> options) {
     cluster = new SimulatedCluster(seed, 15, 40, 1);
-    job = cluster.submitJob(JobShape.createNightly(2_000), options);
+    job = cluster.submitJob(shape, options);
   }
 
   NightRun(long seed) {
-    this(seed, Map.of());
+    this(seed, JobShape.createNightly(2_000), Map.of());
   }
 
   /** Runs to the end, and returns the job's duration. */

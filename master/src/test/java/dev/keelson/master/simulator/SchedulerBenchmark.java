@@ -25,14 +25,22 @@ public final class SchedulerBenchmark {
     scenarios.put("no fault", _ -> {});
     scenarios.put("fault schedule", NightRun::injectFaultSchedule);
     scenarios.put("rack pause at 25%", atProgress(0.25, run -> run.pauseRack(20_000)));
+    scenarios.put("rack pause at 70%", atProgress(0.7, run -> run.pauseRack(20_000)));
     scenarios.put("1 lost at 75%", atProgress(0.75, run -> run.destroyWorkers(1)));
     scenarios.put("60 lost at 75%", atProgress(0.75, run -> run.destroyWorkers(60)));
+    // The real job reports 75% at about this share of its task time.
+    scenarios.put("1 lost at 92%", atProgress(0.92, run -> run.destroyWorkers(1)));
+    scenarios.put("60 lost at 92%", atProgress(0.92, run -> run.destroyWorkers(60)));
     scenarios.put("60 lost at 96%", atProgress(0.96, run -> run.destroyWorkers(60)));
     scenarios.put("1 path broken", atProgress(0.4, run -> run.breakPaths(1)));
     scenarios.put("90 paths broken", atProgress(0.4, run -> run.breakPaths(90)));
     scenarios.forEach(
         (name, scenario) -> {
-          NightRun run = new NightRun(1, Map.of("batch.lineage-checkpoint.mode", mode));
+          NightRun run =
+              new NightRun(
+                  1,
+                  JobShape.createMeasuredNightly(),
+                  Map.of("batch.lineage-checkpoint.mode", mode));
           scenario.accept(run);
           System.out.printf(
               "checkpoints %-8s %-18s %6.1f s, reruns %5.2f%% of task time, %d leader messages%n",

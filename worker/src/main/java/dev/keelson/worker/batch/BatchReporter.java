@@ -1,10 +1,8 @@
 package dev.keelson.worker.batch;
 
-import dev.keelson.protocol.control.Assignment;
-import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.protocol.FailureCodec;
+import dev.keelson.protocol.control.Assignment;
 import dev.keelson.protocol.control.AttemptFailure;
 import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.AttemptResult;
@@ -16,6 +14,7 @@ import dev.keelson.protocol.transport.Transport;
 import dev.keelson.worker.runtime.EventLoop;
 import dev.keelson.worker.runtime.WorkerDirectory;
 import dev.keelson.worker.shuffle.ExchangeInput;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Comparator;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Collects what the leader must learn, and sends it as one report. Belongs to the event loop. */
 final class BatchReporter {
@@ -66,7 +66,8 @@ final class BatchReporter {
     pendingResultBytes += result.getSerializedSize();
     pendingReport.addResults(result);
     retainSinkResult(result);
-    if (result.getKind() == Assignment.Kind.UPLOAD && result.getRunTimeMicros() >= MIN_SLOW_UPLOAD_MICROS) {
+    if (result.getKind() == Assignment.Kind.UPLOAD
+        && result.getRunTimeMicros() >= MIN_SLOW_UPLOAD_MICROS) {
       slowUpload = result;
       slowUploadNanos = System.nanoTime();
     }
