@@ -198,7 +198,7 @@ public final class Membership {
           Rack rack = Objects.requireNonNull(racks.get(entry.member.descriptor().getRack()));
           return !rack.isSilenceCorrelated()
               && Math.abs(lastExitMillis - entry.lastContactMillis)
-                  > settings.getCorrelatedTimeoutMillis();
+                  > settings.suspectTimeoutMillis();
         });
     return silentEntries;
   }

@@ -45,7 +45,8 @@ class MembershipTest {
     advanceTime(1_500, Set.of(4));
     assertThat(listSuspectIndexes()).containsExactly(0, 4);
 
-    advanceTime(2_000, Set.of(4, 8));
+    advanceTime(2_000, Set.of(4));
+    advanceTime(1_400, Set.of(4, 8));
     assertThat(listSuspectIndexes()).containsExactly(0, 4);
   }
 
