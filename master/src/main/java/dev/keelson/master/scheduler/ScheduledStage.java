@@ -63,6 +63,8 @@ final class ScheduledStage {
   int @Nullable [] prefetchMissingCounts;
   CheckpointState checkpointState = CheckpointState.NONE;
   boolean hasHadCheckpoint;
+  // Whether the planner gets the stage's size before all tasks have finished.
+  boolean hasExtrapolatedSize;
 
   // Whether an output was deleted for lack of disk space although a recovery could read it.
   boolean hasEvictedOutputs;
@@ -139,6 +141,10 @@ final class ScheduledStage {
 
   boolean isFinished() {
     return statistics.getFinishedTaskCount() == tasks.length;
+  }
+
+  boolean isMeasured() {
+    return isFinished() || hasExtrapolatedSize;
   }
 
   /** Estimates the size of {@code taskCount} outputs from those of the finished tasks. */

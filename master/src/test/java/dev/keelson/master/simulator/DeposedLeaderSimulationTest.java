@@ -20,7 +20,9 @@ class DeposedLeaderSimulationTest {
   void finishesWhileWorkersObeyTheDeposedLeader(int confinedCount) {
     NightRun run =
         new NightRun(
-            confinedCount, JobShape.createNightly(2_000), Map.of("batch.lineage-checkpoint.min-recomputation-seconds", "0"));
+            confinedCount,
+            JobShape.createNightly(2_000),
+            Map.of("batch.lineage-checkpoint.min-recomputation-seconds", "0"));
     run.cluster.waitForProgress(run.job, 0.5);
     run.cluster.confineHosts(
         run.cluster.hosts.subList(0, confinedCount), run.cluster.leader, PARTITION_MILLIS);
