@@ -171,6 +171,25 @@ class StagePlannerTest {
   }
 
   @Test
+  void shufflesAStoredInputWhileAWindowBlocksTheOther() {
+    JobResult job =
+        runScript(
+            NO_BROADCAST
+                + """
+                SET 'batch.shuffle.partitions' = '4';
+                CREATE VIEW lines AS SELECT account + 1 AS account, digit * digit AS amount FROM events WHERE digit > 0;
+                CREATE VIEW labels AS
+                SELECT account, CAST(COUNT(*) OVER (PARTITION BY account % 7) + COUNT(*) OVER (PARTITION BY account % 11) AS VARCHAR) AS label
+                FROM (SELECT DISTINCT account FROM lines);
+                SELECT CAST(SUM(amount * LENGTH(label)) AS BIGINT) FROM lines JOIN labels USING (account)
+                """);
+
+    assertThat(job.stages().subList(0, findStage(job, KindCase.JOIN).getStageId() - 1))
+        .anyMatch(stage -> stage.getFragment().getNodesCount() == 2);
+    assertThat(job.getRows()).containsExactly(List.of(60_000L * 285 * 5));
+  }
+
+  @Test
   void shufflesOnceForWindowAggregateAndJoinOnOneKey() {
     JobResult job =
         runScript(

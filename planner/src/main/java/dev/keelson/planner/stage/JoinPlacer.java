@@ -51,6 +51,7 @@ final class JoinPlacer {
     if (node.getInputs().stream().anyMatch(input -> placer.placeNode(input).isEmpty())) {
       storeSmallInput();
       shuffleTableEarly();
+      shuffleStoredInputEarly();
       return Optional.empty();
     }
     if (isColocated()) {
@@ -171,6 +172,37 @@ final class JoinPlacer {
             estimateRows(inputIndex), input, estimateRows(1 - inputIndex))) {
       addExchange(inputIndex, List.of(0), choosePartitionCount());
     }
+  }
+
+  /**
+   * Shuffles the larger input while the smaller one is blocked, if that one is already known to be
+   * too large for a broadcast, and a wrong guess would cost less than a stage.
+   */
+  private void shuffleStoredInputEarly() {
+    int smallerIndex = getSmallerInput();
+    int inputIndex = 1 - smallerIndex;
+    LogicalNode smaller = node.getInput(smallerIndex);
+    if (sizing.hasFixedPartitionCount()
+        && getJoin().getProbeKeyColumnsCount() == 1
+        && isMeasured(inputIndex)
+        && !getPlacement(inputIndex).keys().isKnown()
+        && sizing.isShuffleCheaperThanStage(estimateRows(inputIndex))
+        // Rows of fixed width may still be broadcast as pages.
+        && !hasFixedWidthRows(smaller)
+        && hasRowsOfMeasuredInputs(smaller)
+        && !sizing.isLikelyBroadcast(estimateRows(smallerIndex), smaller, estimateRows(inputIndex))) {
+      addExchange(inputIndex, List.of(0), choosePartitionCount());
+    }
+  }
+
+  /** Returns whether only filters make the row count of {@code input} uncertain. */
+  private boolean hasRowsOfMeasuredInputs(LogicalNode input) {
+    return switch (input.getKind()) {
+      case EXCHANGE_READ -> plan.isMeasured(input);
+      case PROJECT, WINDOW, RANGE_INDEX, EXCHANGE_WRITE -> hasRowsOfMeasuredInputs(input.getInput(0));
+      case UNION -> input.getInputs().stream().allMatch(this::hasRowsOfMeasuredInputs);
+      default -> false;
+    };
   }
 
   private boolean isColocated() {

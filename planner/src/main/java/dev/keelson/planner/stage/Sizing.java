@@ -187,6 +187,10 @@ final class Sizing {
     return SHUFFLED_ROUND_COST * rowCount / cluster.slotCount() + getStageCostRows();
   }
 
+  boolean isShuffleCheaperThanStage(double rowCount) {
+    return SHUFFLED_ROUND_COST * rowCount / cluster.slotCount() <= getStageCostRows();
+  }
+
   private double getStageCostRows() {
     return STAGE_COST_ROWS
         + STAGE_COST_ROWS_PER_WORKER * cluster.workerCount()
