@@ -1,5 +1,7 @@
 package dev.keelson.execution.join;
 
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ErrorCode;
@@ -103,7 +105,16 @@ final class JoinProber {
   private void findGroups(RowBatch probe) {
     int rowCount = probe.getRowCount();
     groupIndexes = ArrayGrowth.ensureLength(groupIndexes, rowCount);
-    finder.findGroups(probe.selectColumns(schema.probe.keyColumns), groupIndexes);
+    Column[] keys = new Column[schema.probe.keyColumns.length];
+    for (int index = 0; index < keys.length; index++) {
+      Column key = probe.getColumn(schema.probe.keyColumns[index]);
+      // The lookup is vectorized only without NULL flags, and these rows are rejected below.
+      keys[index] =
+          key instanceof LongColumn longs && !schema.matchesNulls(index)
+              ? new LongColumn(rowCount, longs.getValues(), null)
+              : key;
+    }
+    finder.findGroups(new RowBatch(rowCount, keys), groupIndexes);
     for (int column : schema.nullRejectingColumns) {
       boolean[] nulls = probe.getColumn(column).getNulls();
       for (int row = 0; nulls != null && row < rowCount; row++) {

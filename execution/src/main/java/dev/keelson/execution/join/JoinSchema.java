@@ -67,12 +67,14 @@ final class JoinSchema {
   /** The reduced probe columns in which a NULL matches no row. */
   final int[] nullRejectingColumns;
 
+  private final List<Boolean> nullsMatch;
   private final int probeInputColumnCount;
   private final List<Integer> probePayload = new ArrayList<>();
   private final List<Integer> buildPayload = new ArrayList<>();
 
   JoinSchema(JoinNode node, List<DataType> probeTypes, List<DataType> buildTypes) {
     type = node.getType();
+    nullsMatch = node.getNullsMatchList();
     probeInputColumnCount = probeTypes.size();
     List<Integer> outputSources = new ArrayList<>();
     for (int column : node.getOutputColumnsList()) {
@@ -94,7 +96,7 @@ final class JoinSchema {
         new ColumnSelection(residualSources, fixedWidthBuildColumns, bytesBuildColumns);
     List<Integer> columns = new ArrayList<>();
     for (int index = 0; index < probe.keyColumns.length; index++) {
-      if (node.getNullsMatchCount() == 0 || !node.getNullsMatch(index)) {
+      if (!matchesNulls(index)) {
         columns.add(probe.keyColumns[index]);
       }
     }
@@ -125,6 +127,10 @@ final class JoinSchema {
       values.add(value);
     }
     return values.indexOf(value);
+  }
+
+  boolean matchesNulls(int keyIndex) {
+    return !nullsMatch.isEmpty() && nullsMatch.get(keyIndex);
   }
 
   /** Returns whether the output has probe rows only, each at most once. */
