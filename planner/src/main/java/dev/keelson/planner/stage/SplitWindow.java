@@ -180,8 +180,10 @@ final class SplitWindow {
       outputs.add(
           Expressions.createCast(result, window.getCalls(index).getFunction().getResultType()));
     }
-    return results.addProject(
-        List.of(Expressions.compareWithInteger(BuiltInScalar.EQUAL, side, 0)), outputs);
+    Expression.Builder isOwnRow = Expressions.compareWithInteger(BuiltInScalar.EQUAL, side, 0).toBuilder();
+    // The estimates do not count the context rows that this drops.
+    isOwnRow.getCallBuilder().setSelectivity(1);
+    return results.addProject(List.of(isOwnRow.build()), outputs);
   }
 
   /**
