@@ -127,7 +127,7 @@ public final class BatchScheduler {
     }
   }
 
-  /** Adds a step that is in the log. */
+  /** Adds a step, which is logged before any later decision or commit of its job. */
   public void addPlanStep(String jobId, PlanStep step) {
     ScheduledJob job = jobs.get(jobId);
     if (job != null) {
