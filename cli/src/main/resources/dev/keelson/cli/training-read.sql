@@ -59,3 +59,11 @@ JOIN (SELECT owner_id, site_id, COUNT(*) AS reading_count, SUM(age_minutes) AS t
   ON e.owner_id = p.owner_id AND e.site_id = p.site_id
 WHERE NOT EXISTS (SELECT 1 FROM sites s WHERE s.site_id = e.site_id AND s.price BETWEEN 10 AND 12)
 GROUP BY ROLLUP (e.model, e.installation_year);
+
+-- A large table with dense keys, and a larger input that probes it.
+CREATE OR REPLACE TABLE neighbor_totals WITH ('connector' = 'delta', 'path' = '${directory}/neighbors') AS
+SELECT p.site_id, SUM(n.amount) AS total_amount, MAX(n.site_id) AS max_site_id
+FROM (SELECT site_id, sensor_id * 3 AS neighbor_id FROM readings WHERE amount IS NOT NULL
+      UNION ALL SELECT site_id, sensor_id * 4 - site_id FROM readings) p
+LEFT JOIN (SELECT id, amount, site_id FROM readings WHERE id < 1800000 AND site_id > 20) n ON p.neighbor_id = n.id
+GROUP BY p.site_id;
