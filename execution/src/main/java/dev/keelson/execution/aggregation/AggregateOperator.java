@@ -45,9 +45,9 @@ public final class AggregateOperator implements Operator {
         || node.getStep() == AggregateNode.Step.PARTIAL_MERGE) {
       return new PartialAggregateOperator(node, inputTypes, context, output);
     }
-    return node.getKeyColumnsCount() == 0
-        ? new AggregateOperator(node, inputTypes, 0, context, output)
-        : new PartitionedAggregateOperator(node, inputTypes, context, output);
+    return PartitionedAggregateOperator.isSupported(node, inputTypes)
+        ? new PartitionedAggregateOperator(node, inputTypes, context, output)
+        : new AggregateOperator(node, inputTypes, 0, context, output);
   }
 
   AggregateOperator(

@@ -1,5 +1,8 @@
 package dev.keelson.execution.aggregation;
 
+import java.util.Arrays;
+import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.LongRanges;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
@@ -22,13 +25,21 @@ import org.jspecify.annotations.Nullable;
  * Aggregates many groups in tables that fit the CPU cache. It buffers its input in hash buckets,
  * and runs an {@link AggregateOperator} on each of them.
  *
- * <p>Buffering does not pay for few rows, few groups, or rows that arrive clustered by their keys.
+ * <p>Buffering does not pay for few rows, few or dense groups, or rows that arrive clustered by their keys.
  * Once a sketch of the keys shows that, one operator receives all rows directly.
  */
 final class PartitionedAggregateOperator implements Operator {
   private static final int MIN_PARTITIONED_ROW_COUNT = 1 << 16;
   private static final int BUCKET_ROW_COUNT = 1 << 14;
   private static final long MAX_OPEN_RUN_BYTES = 32L << 20;
+  private static final int MIN_SAMPLE_ROW_COUNT = RowBatch.TARGET_ROW_COUNT / 2;
+
+  // One table indexes dense keys by an array, whereas the keys of a bucket would be sparse.
+  private static final int MAX_DENSE_KEY_COUNT = 1 << 19;
+  private static final int MAX_DENSE_KEYS_PER_GROUP = 16;
+
+  /** Moving more strings than this to a bucket costs more than a table's cache misses. */
+  private static final int MAX_STRING_KEY_COUNT = 3;
 
   /**
    * When one table is faster than buffering.
@@ -51,6 +62,10 @@ final class PartitionedAggregateOperator implements Operator {
   private final BatchConsumer output;
   private final DirectLimits limits;
   private final DistinctCounter groupCounter = new DistinctCounter();
+
+  /** The minimum and maximum of each key in the first batches. */
+  private final long[][] keyRanges;
+
   private final MemoryReservation reservation;
   private long[] hashes = {};
   private long rowCount;
@@ -68,6 +83,8 @@ final class PartitionedAggregateOperator implements Operator {
     this.node = node;
     this.inputTypes = inputTypes;
     this.keyColumns = ColumnIndexes.toArray(node.getKeyColumnsList());
+    this.keyRanges = new long[keyColumns.length][];
+    Arrays.setAll(keyRanges, _ -> new long[] {Long.MAX_VALUE, Long.MIN_VALUE});
     this.context = context;
     this.output = output;
     this.limits = chooseLimits(node, inputTypes);
@@ -78,6 +95,14 @@ final class PartitionedAggregateOperator implements Operator {
             startDirectOperator();
           }
         });
+  }
+
+  static boolean isSupported(AggregateNode node, List<DataType> inputTypes) {
+    return node.getKeyColumnsCount() > 0
+        && node.getKeyColumnsList().stream()
+                .filter(column -> inputTypes.get(column).getLayout() == ColumnLayout.BYTES)
+                .count()
+            <= MAX_STRING_KEY_COUNT;
   }
 
   private static DirectLimits chooseLimits(AggregateNode node, List<DataType> inputTypes) {
@@ -102,6 +127,9 @@ final class PartitionedAggregateOperator implements Operator {
     }
     rowCount += batch.getRowCount();
     groupCounter.addHashes(hashKeys(batch), batch.getRowCount());
+    if (buckets == null) {
+      extendKeyRanges(batch);
+    }
     if (isOneTableFaster()) {
       passBatch(batch, startDirectOperator());
     } else if (buckets != null) {
@@ -123,9 +151,29 @@ final class PartitionedAggregateOperator implements Operator {
   }
 
   private boolean isOneTableFaster() {
+    if (rowCount < MIN_SAMPLE_ROW_COUNT) {
+      return false;
+    }
     double groupCount = groupCounter.estimateCount();
-    return rowCount
+    return (buckets == null && countPossibleKeys() <= Math.min(MAX_DENSE_KEY_COUNT, MAX_DENSE_KEYS_PER_GROUP * groupCount)) || rowCount
         > groupCount * (groupCount <= limits.cachedGroupCount() ? 2 : limits.rowsPerGroup());
+  }
+
+  private void extendKeyRanges(RowBatch batch) {
+    for (int key = 0; key < keyColumns.length; key++) {
+      if (batch.getColumn(keyColumns[key]) instanceof LongColumn longs) {
+        LongRanges.extendRange(longs.getValues(), 0, batch.getRowCount(), keyRanges[key]);
+      }
+    }
+  }
+
+  /** Returns the product of the keys' ranges, which is infinite unless all keys have 64 bits. */
+  private double countPossibleKeys() {
+    double count = 1;
+    for (long[] range : keyRanges) {
+      count *= range[0] > range[1] ? Double.POSITIVE_INFINITY : (double) range[1] - (double) range[0] + 1;
+    }
+    return count;
   }
 
   private static void passBatch(RowBatch batch, Operator operator) {
