@@ -146,11 +146,12 @@ public final class OrderedStage implements CallStage {
 
   private void aggregateRows(RowBatch rows, BatchConsumer output) {
     RowBatch arguments = StateColumns.sliceColumns(rows, keyCount, call.getArgumentColumnsCount());
+    boolean isOneGroup = keyOrder.compareRows(rows, 0, rows, rows.getRowCount() - 1) == 0;
     for (int row = 0; row < rows.getRowCount(); row++) {
       RowBatch previous = row > 0 ? rows : previousRows;
       if (previous != null) {
         int previousRow = (row > 0 ? row : previous.getRowCount()) - 1;
-        if (keyOrder.compareRows(previous, previousRow, rows, row) != 0) {
+        if ((row == 0 || !isOneGroup) && keyOrder.compareRows(previous, previousRow, rows, row) != 0) {
           finishGroup(previous, previousRow);
         } else if (call.getIsDistinct()
             && rowOrder.compareRows(previous, previousRow, rows, row) == 0) {
