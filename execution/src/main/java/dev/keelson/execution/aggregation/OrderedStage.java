@@ -151,7 +151,8 @@ public final class OrderedStage implements CallStage {
       RowBatch previous = row > 0 ? rows : previousRows;
       if (previous != null) {
         int previousRow = (row > 0 ? row : previous.getRowCount()) - 1;
-        if ((row == 0 || !isOneGroup) && keyOrder.compareRows(previous, previousRow, rows, row) != 0) {
+        if ((row == 0 || !isOneGroup)
+            && keyOrder.compareRows(previous, previousRow, rows, row) != 0) {
           finishGroup(previous, previousRow);
         } else if (call.getIsDistinct()
             && rowOrder.compareRows(previous, previousRow, rows, row) == 0) {

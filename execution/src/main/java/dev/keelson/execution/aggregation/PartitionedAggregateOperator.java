@@ -1,11 +1,10 @@
 package dev.keelson.execution.aggregation;
 
-import java.util.Arrays;
-import dev.keelson.columnar.LongColumn;
-import dev.keelson.columnar.LongRanges;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.LongRanges;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowHasher;
@@ -17,6 +16,7 @@ import dev.keelson.execution.hash.DistinctCounter;
 import dev.keelson.execution.sort.BucketBuffer;
 import dev.keelson.protocol.plan.AggregateNode;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * Aggregates many groups in tables that fit the CPU cache. It buffers its input in hash buckets,
  * and runs an {@link AggregateOperator} on each of them.
  *
- * <p>Buffering does not pay for few rows, few or dense groups, or rows that arrive clustered by their keys.
- * Once a sketch of the keys shows that, one operator receives all rows directly.
+ * <p>Buffering does not pay for few rows, few or dense groups, or rows that arrive clustered by
+ * their keys. Once a sketch of the keys shows that, one operator receives all rows directly.
  */
 final class PartitionedAggregateOperator implements Operator {
   private static final int MIN_PARTITIONED_ROW_COUNT = 1 << 16;
@@ -155,8 +155,11 @@ final class PartitionedAggregateOperator implements Operator {
       return false;
     }
     double groupCount = groupCounter.estimateCount();
-    return (buckets == null && countPossibleKeys() <= Math.min(MAX_DENSE_KEY_COUNT, MAX_DENSE_KEYS_PER_GROUP * groupCount)) || rowCount
-        > groupCount * (groupCount <= limits.cachedGroupCount() ? 2 : limits.rowsPerGroup());
+    return (buckets == null
+            && countPossibleKeys()
+                <= Math.min(MAX_DENSE_KEY_COUNT, MAX_DENSE_KEYS_PER_GROUP * groupCount))
+        || rowCount
+            > groupCount * (groupCount <= limits.cachedGroupCount() ? 2 : limits.rowsPerGroup());
   }
 
   private void extendKeyRanges(RowBatch batch) {
@@ -171,7 +174,10 @@ final class PartitionedAggregateOperator implements Operator {
   private double countPossibleKeys() {
     double count = 1;
     for (long[] range : keyRanges) {
-      count *= range[0] > range[1] ? Double.POSITIVE_INFINITY : (double) range[1] - (double) range[0] + 1;
+      count *=
+          range[0] > range[1]
+              ? Double.POSITIVE_INFINITY
+              : (double) range[1] - (double) range[0] + 1;
     }
     return count;
   }

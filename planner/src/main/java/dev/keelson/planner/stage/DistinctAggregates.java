@@ -7,19 +7,16 @@ import dev.keelson.planner.logical.Nodes;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.AggregateNode;
-import dev.keelson.protocol.plan.ExpandNode;
 import dev.keelson.protocol.plan.Expression;
-import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.spi.function.BuiltInAggregate;
 import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
- * Rewrites an aggregation with DISTINCT calls into a grouping by its keys and their arguments, and
- * an aggregation of those groups. Both have a partial step, so few or hot keys still use all slots.
+ * Rewrites an aggregation with DISTINCT calls into a grouping by its keys and each set of their
+ * arguments, and an aggregation of those groups. Both have a partial step, so few or hot keys still
+ * use all slots.
  */
 final class DistinctAggregates {
   private DistinctAggregates() {}
@@ -35,18 +32,8 @@ final class DistinctAggregates {
    */
   static boolean splitAggregate(LogicalNode node) {
     AggregateNode aggregate = node.getOperator().getAggregate();
-    List<AggregateCall> calls = aggregate.getCallsList();
     if (!canSplit(aggregate) || aggregate.getHighCardinalityKeysCount() > 0) {
       return false;
-    }
-    List<AggregateCall> distinctSets =
-        calls.stream()
-            .filter(AggregateCall::getIsDistinct)
-            .map(DistinctAggregates::getArgumentSet)
-            .distinct()
-            .toList();
-    if (distinctSets.size() > 1 || distinctSets.getFirst().hasFilterColumn()) {
-      expandRows(node, distinctSets);
     }
     aggregateTwice(node);
     return true;
@@ -58,48 +45,44 @@ final class DistinctAggregates {
   }
 
   /**
-   * Repeats each row once per argument set, with NULL for the other sets and where a FILTER fails.
-   * The first copy also has the arguments of the calls without DISTINCT.
+   * Returns the groups of the keys and one set of arguments, with the results of {@code calls}. The
+   * arguments are NULL where the set's FILTER fails.
    */
-  private static void expandRows(LogicalNode node, List<AggregateCall> sets) {
-    AggregateNode aggregate = node.getOperator().getAggregate();
+  private static LogicalNode groupByArguments(
+      LogicalNode node, AggregateCall set, List<AggregateCall> calls) {
     LogicalNode input = node.getInput(0);
-    List<List<Expression>> copies = new ArrayList<>();
-    sets.forEach(_ -> copies.add(input.getColumns()));
-    Map<AggregateCall, List<Integer>> setColumns = new HashMap<>();
-    List<AggregateCall> calls = new ArrayList<>();
-    for (AggregateCall call : aggregate.getCallsList()) {
-      Expression filter =
-          call.hasFilterColumn() ? input.getColumn(call.getFilterColumn()) : Expressions.TRUE;
-      AggregateCall.Builder copy = call.toBuilder();
-      if (call.getIsDistinct()) {
-        copy.clearFilterColumn()
-            .clearArgumentColumns()
-            .addAllArgumentColumns(
-                setColumns.computeIfAbsent(
-                    getArgumentSet(call),
-                    set ->
-                        set.getArgumentColumnsList().stream()
-                            .map(
-                                column ->
-                                    addColumn(
-                                        copies,
-                                        sets.indexOf(set),
-                                        maskValue(input.getColumn(column), filter)))
-                            .toList()));
-      } else {
-        copy.setFilterColumn(addColumn(copies, 0, filter));
-      }
-      calls.add(copy.build());
+    List<Expression> columns = input.getColumns();
+    List<Integer> groupColumns =
+        new ArrayList<>(node.getOperator().getAggregate().getKeyColumnsList());
+    List<Integer> outputs = new ArrayList<>(Nodes.listRange(0, groupColumns.size()));
+    Expression filter =
+        set.hasFilterColumn() ? input.getColumn(set.getFilterColumn()) : Expressions.TRUE;
+    for (int argument : set.getArgumentColumnsList()) {
+      int column = Nodes.findOrAdd(columns, maskValue(input.getColumn(argument), filter));
+      outputs.add(Nodes.findOrAdd(groupColumns, column));
     }
-    ExpandNode.Builder expand = ExpandNode.newBuilder();
-    copies.forEach(copy -> expand.addProjectionsBuilder().addAllProjections(copy));
-    LogicalNode rows =
-        LogicalNode.create(
-            PlanNode.newBuilder().setExpand(expand),
-            Expressions.getTypes(copies.getFirst()),
-            input);
-    node.replaceWith(Nodes.createAggregate(rows, aggregate.getKeyColumnsList(), calls));
+    outputs.addAll(Nodes.listRange(groupColumns.size(), groupColumns.size() + calls.size()));
+    return Nodes.createAggregate(input.addProject(columns), groupColumns, calls)
+        .setName(node.getName())
+        .selectColumns(outputs);
+  }
+
+  /**
+   * Returns the rows of all groupings: the keys, then each one's columns, which are NULL in the
+   * others.
+   */
+  private static LogicalNode combineGroupings(List<LogicalNode> groupings, int keyCount) {
+    List<LogicalNode> inputs = new ArrayList<>();
+    for (LogicalNode grouping : groupings) {
+      List<Expression> outputs = new ArrayList<>(grouping.getColumns().subList(0, keyCount));
+      for (LogicalNode other : groupings) {
+        for (Expression column : other.getColumns().subList(keyCount, other.getColumnCount())) {
+          outputs.add(other.equals(grouping) ? column : Expressions.createNull(column.getType()));
+        }
+      }
+      inputs.add(grouping.addProject(outputs));
+    }
+    return Nodes.createUnion(inputs);
   }
 
   private static Expression maskValue(Expression value, Expression filter) {
@@ -113,47 +96,55 @@ final class DistinctAggregates {
             Expressions.createNull(value.getType()));
   }
 
-  /** Appends a column that is NULL except in one copy, and returns its index. */
-  private static int addColumn(List<List<Expression>> copies, int copyIndex, Expression value) {
-    for (int index = 0; index < copies.size(); index++) {
-      copies.get(index).add(index == copyIndex ? value : Expressions.createNull(value.getType()));
-    }
-    return copies.getFirst().size() - 1;
-  }
-
-  /** Expects that in each row the arguments of at most one DISTINCT set are not NULL. */
   private static void aggregateTwice(LogicalNode node) {
     AggregateNode aggregate = node.getOperator().getAggregate();
-    List<Integer> groupColumns = new ArrayList<>(aggregate.getKeyColumnsList());
-    aggregate.getCallsList().stream()
-        .filter(AggregateCall::getIsDistinct)
-        .flatMap(call -> call.getArgumentColumnsList().stream())
-        .forEach(column -> Nodes.findOrAdd(groupColumns, column));
-    List<AggregateCall> innerCalls = new ArrayList<>();
+    int keyCount = aggregate.getKeyColumnsCount();
+    List<AggregateCall> innerCalls =
+        aggregate.getCallsList().stream().filter(call -> !call.getIsDistinct()).toList();
+    List<AggregateCall> sets =
+        aggregate.getCallsList().stream()
+            .filter(AggregateCall::getIsDistinct)
+            .map(DistinctAggregates::getArgumentSet)
+            .distinct()
+            .toList();
+    // The last grouping also computes the calls without DISTINCT.
+    LogicalNode groups =
+        combineGroupings(
+                sets.stream()
+                    .map(
+                        set ->
+                            groupByArguments(
+                                node, set, set.equals(sets.getLast()) ? innerCalls : List.of()))
+                    .toList(),
+                keyCount)
+            .setName(node.getName());
     List<AggregateCall> outerCalls = new ArrayList<>();
+    int innerColumn = groups.getColumnCount() - innerCalls.size();
     for (AggregateCall call : aggregate.getCallsList()) {
       if (call.getIsDistinct()) {
+        int start =
+            keyCount
+                + sets.subList(0, sets.indexOf(getArgumentSet(call))).stream()
+                    .mapToInt(AggregateCall::getArgumentColumnsCount)
+                    .sum();
         outerCalls.add(
             call.toBuilder()
                 .clearIsDistinct()
+                .clearFilterColumn()
                 .clearArgumentColumns()
                 .addAllArgumentColumns(
-                    call.getArgumentColumnsList().stream().map(groupColumns::indexOf).toList())
+                    Nodes.listRange(start, start + call.getArgumentColumnsCount()))
                 .build());
       } else {
-        Expression innerResult =
-            Expressions.createColumn(groupColumns.size() + innerCalls.size(), call.getResultType());
         BuiltInAggregate function =
             BuiltInAggregate.getFunction(call) == BuiltInAggregate.COUNT
                 ? BuiltInAggregate.SUM
                 : BuiltInAggregate.getFunction(call);
-        innerCalls.add(call);
         outerCalls.add(
-            Nodes.createAggregateCall(function, call.getResultType(), List.of(innerResult)));
+            Nodes.createAggregateCall(
+                function, call.getResultType(), List.of(groups.getColumn(innerColumn++))));
       }
     }
-    LogicalNode groups =
-        Nodes.createAggregate(node.getInput(0), groupColumns, innerCalls).setName(node.getName());
     LogicalNode outer =
         Nodes.createAggregate(
             groups, Nodes.listRange(0, aggregate.getKeyColumnsCount()), outerCalls);
