@@ -63,3 +63,7 @@ JOIN customers c ON r.id IS NOT DISTINCT FROM c.region_id WHERE c.id IN (1, 6);
 SELECT o.id, SUBSTR(r.name, 2, 3), CASE WHEN r.name = 'south' THEN o.price END, r.name IS NULL, r.name < o.status, o.status = ''
 FROM orders o JOIN regions r ON o.quantity = r.id;
 SELECT o.id, COALESCE(r.name, 'none'), SUBSTRING(r.name FROM 1 FOR 3 - r.id) FROM regions r JOIN orders o ON o.quantity = r.id;
+SELECT o.id, c.name FROM orders o LEFT JOIN regions r ON o.quantity = r.id
+JOIN customers c ON o.customer_id = c.id WHERE r.name IS NULL AND c.region_id = 1;
+SELECT o.id, r.name, c.name FROM orders o LEFT JOIN regions r ON o.quantity = r.id AND o.is_urgent JOIN customers c ON r.id = c.region_id;
+SELECT o.id, c.name FROM orders o LEFT JOIN regions r ON o.quantity = r.id JOIN customers c ON COALESCE(r.id, 3) = c.region_id;

@@ -91,7 +91,8 @@ public final class Predicates {
           digits.getSum() <= resultDigits
               && call.getType().getPrecision() < DataType.MAX_DECIMAL_PRECISION;
       case DIVIDE ->
-          arguments.getLast().getType().equals(Expressions.INTEGER)
+          digits.getMax() < Integer.MAX_VALUE
+              && arguments.getLast().getType().getScale() == 0
               && arguments.getLast().getLiteral().getLongValue() > 1
               && countIntegerDigits(arguments.getFirst().getType()) <= resultDigits;
       default -> false;

@@ -28,7 +28,7 @@ final class JoinGraph {
   private static final double STRING_COST = 0.25;
 
   private static final double SHUFFLE_COST = 0.5;
-  private static final double MAX_BROADCAST_ROWS = 1_000_000;
+  static final double MAX_BROADCAST_ROWS = 1_000_000;
 
   private record Pair(BitSet left, BitSet right) {}
 

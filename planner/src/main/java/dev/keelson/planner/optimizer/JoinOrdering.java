@@ -10,9 +10,12 @@ import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Reorders inner joins greedily: the connected pair with the fewest estimated result and build rows
@@ -44,6 +47,23 @@ final class JoinOrdering {
   }
 
   private static void reorderGraph(LogicalNode root, JoinGraph graph) {
+    Tree tree = buildTree(graph, false, root.getName());
+    Tree starTree = buildTree(graph, true, root.getName());
+    double resultCost = graph.estimateResultCost(tree.inputs());
+    if (starTree.cost() - resultCost < MAX_COST_RATIO * (tree.cost() - resultCost)) {
+      tree = starTree;
+    }
+    if (tree.cost() - resultCost < MAX_COST_RATIO * (graph.estimateWrittenCost() - resultCost)) {
+      root.replaceWith(
+          tree.node().addProject(List.of(), mapColumns(graph.getOutputs(), tree.columns())));
+    }
+  }
+
+  /**
+   * With {@code extendsLargestInput}, no two smaller inputs are joined with each other. Such a join
+   * is cheap, but on columns that are no keys it makes later ones expensive.
+   */
+  private static Tree buildTree(JoinGraph graph, boolean extendsLargestInput, String name) {
     List<Tree> trees = new ArrayList<>();
     for (LogicalNode input : graph.getInputs()) {
       BitSet inputs = new BitSet();
@@ -51,27 +71,32 @@ final class JoinOrdering {
       trees.add(new Tree(input, inputs, graph.listColumns(trees.size()), 0));
     }
     List<Expression> conjuncts = new ArrayList<>(graph.getConjuncts());
+    Tree largest =
+        Collections.max(
+            trees, Comparator.comparingDouble(tree -> graph.estimateRows(tree.inputs())));
     while (trees.size() > 1) {
-      List<Tree> pair = findBestPair(graph, trees);
+      List<Tree> pair =
+          findBestPair(
+              graph,
+              trees,
+              tree -> !extendsLargestInput || tree.inputs().intersects(largest.inputs()));
       trees.removeAll(pair);
-      trees.add(joinTrees(graph, pair.getFirst(), pair.getLast(), conjuncts, root.getName()));
+      trees.add(joinTrees(graph, pair.getFirst(), pair.getLast(), conjuncts, name));
     }
-    Tree tree = trees.getFirst();
-    double resultCost = graph.estimateResultCost(tree.inputs());
-    double writtenCost = graph.estimateWrittenCost();
-    if (tree.cost() - resultCost < MAX_COST_RATIO * (writtenCost - resultCost)) {
-      root.replaceWith(
-          tree.node().addProject(List.of(), mapColumns(graph.getOutputs(), tree.columns())));
-    }
+    return trees.getFirst();
   }
 
-  private static List<Tree> findBestPair(JoinGraph graph, List<Tree> trees) {
+  private static List<Tree> findBestPair(
+      JoinGraph graph, List<Tree> trees, Predicate<Tree> isExtensible) {
     List<Tree> bestPair = List.of();
     boolean isBestConnected = false;
     double bestRows = 0;
     for (int leftIndex = 0; leftIndex < trees.size(); leftIndex++) {
       Tree left = trees.get(leftIndex);
       for (Tree right : trees.subList(leftIndex + 1, trees.size())) {
+        if (!isExtensible.test(left) && !isExtensible.test(right)) {
+          continue;
+        }
         boolean isConnected = graph.isConnected(left.inputs(), right.inputs());
         if (isBestConnected && !isConnected) {
           continue;

@@ -8,12 +8,14 @@ import dev.keelson.planner.logical.LogicalPlan.Edge;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
+import dev.keelson.protocol.plan.ProjectNode;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 
 /**
  * Rewrites {@code (a LEFT JOIN b) JOIN c} to {@code (a JOIN c) LEFT JOIN b}, if the inner join does
- * not read {@code b}, and it or a following one drops many rows.
+ * not read {@code b}, and it or a following one drops many rows. A filter between the two moves
+ * above both. If a key of the inner join comes from {@code b}, the left join becomes inner.
  */
 final class LeftJoinPullUp {
   private static final double MAX_RETAINED_FRACTION = 0.5;
@@ -33,13 +35,15 @@ final class LeftJoinPullUp {
 
   private void pullUpJoin(LogicalNode node) {
     LogicalNode input = node.getInput(0);
-    LogicalNode leftJoin = Nodes.isColumnSelection(input) ? input.getInput(0) : input;
+    ProjectNode project = input.getOperator().getProject();
+    LogicalNode leftJoin = input.getOperator().hasProject() ? input.getInput(0) : input;
     JoinNode join = leftJoin.getOperator().getJoin();
     if (join.getType() != JoinNode.Type.LEFT
         || consumers.isShared(input)
         || consumers.isShared(leftJoin)
         || !Nodes.isDeterministic(leftJoin.getOperator())
-        || !startsSelectiveLookups(node)) {
+        || !Nodes.isDeterministic(input.getOperator())
+        || !project.getProjectionsList().stream().allMatch(Expression::hasColumnIndex)) {
       return;
     }
     LogicalNode preserved = leftJoin.getInput(0);
@@ -49,17 +53,28 @@ final class LeftJoinPullUp {
     IntUnaryOperator leftMapping =
         column -> column < preservedCount ? column : column + lookup.getColumnCount();
     List<Expression> selection =
-        input.equals(leftJoin)
-            ? input.getColumns()
-            : input.getOperator().getProject().getProjectionsList();
+        input.equals(leftJoin) ? input.getColumns() : project.getProjectionsList();
     IntUnaryOperator innerMapping =
         column ->
             column < selection.size()
                 ? leftMapping.applyAsInt(
                     join.getOutputColumns(selection.get(column).getColumnIndex()))
                 : column - selection.size() + preservedCount;
+    int innerCount = preservedCount + lookup.getColumnCount();
+    JoinNode innerJoin = node.getOperator().getJoin();
+    for (int key = 0; key < innerJoin.getProbeKeyColumnsCount(); key++) {
+      if (!Joins.matchesNulls(innerJoin, key)
+          && innerMapping.applyAsInt(innerJoin.getProbeKeyColumns(key)) >= innerCount) {
+        leftJoin.setOperator(
+            leftJoin.getOperator().toBuilder()
+                .setJoin(join.toBuilder().setType(JoinNode.Type.INNER)));
+      }
+    }
     List<Expression> conjuncts = remapConjuncts(node, innerMapping);
-    if (Expressions.findColumns(conjuncts).length() > preservedCount + lookup.getColumnCount()) {
+    // The filter between the joins may be what keeps the residual condition from failing.
+    if (Expressions.findColumns(conjuncts).length() > innerCount
+        || (project.hasCondition() && innerJoin.hasResidualCondition())
+        || !startsSelectiveLookups(node)) {
       return;
     }
     LogicalNode inner = Joins.createJoin(JoinNode.Type.INNER, preserved, lookup, conjuncts);
@@ -70,7 +85,9 @@ final class LeftJoinPullUp {
     JoinKeys.extractKeys(outer.setName(leftJoin.getName()));
     node.replaceWith(
         outer.addProject(
-            List.of(),
+            Expressions.substituteAll(
+                Nodes.listConjuncts(project),
+                column -> outer.getColumn(leftMapping.applyAsInt(join.getOutputColumns(column)))),
             node.getOperator().getJoin().getOutputColumnsList().stream()
                 .map(column -> outer.getColumn(innerMapping.applyAsInt(column)))
                 .toList()));

@@ -34,7 +34,10 @@ final class SemiJoinPushdown {
   private void pushSemiJoin(LogicalNode node) {
     JoinNode join = node.getOperator().getJoin();
     LogicalNode probe = node.getInput(0);
-    if (pushBelow(probe, join.getProbeKeyColumnsList(), node)) {
+    // The joins may reduce the rows so far that their keys can filter a large build input.
+    double maxBuildRows = Math.max(JoinGraph.MAX_BROADCAST_ROWS, cardinality.estimateRows(probe));
+    if (cardinality.estimateRows(node.getInput(1)) <= maxBuildRows
+        && pushBelow(probe, join.getProbeKeyColumnsList(), node)) {
       node.replaceWith(
           probe.addProject(
               List.of(), join.getOutputColumnsList().stream().map(probe::getColumn).toList()));
