@@ -4,7 +4,6 @@ import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
 import dev.keelson.execution.hash.RowBounds;
 import dev.keelson.execution.join.page.PageFormat;
-import dev.keelson.execution.join.page.PageTable;
 import dev.keelson.planner.expression.Coercions;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
@@ -23,7 +22,6 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalDouble;
-import java.util.OptionalLong;
 
 /**
  * Plans the encoding of a join's measured build input as the pages of {@link PageFormat}. A few
@@ -38,8 +36,8 @@ final class JoinPages {
   /** With fewer values of the minor key, a page is too small to repay its own row. */
   private static final long MIN_MINOR_KEY_SPAN = 127;
 
-  /** The directory entry, key bits and header of a block, divided among its possible keys. */
-  private static final double BYTES_PER_POSSIBLE_KEY = 0.45;
+  /** The directory entry and header of a block, divided among its possible keys. */
+  private static final double BYTES_PER_POSSIBLE_KEY = 0.32;
 
   /** Blocks need fewer bits than the whole range, if the values are skewed or follow the keys. */
   private static final double MIN_WIDTH_FRACTION = 0.3;
@@ -181,13 +179,5 @@ final class JoinPages {
             .clearProbeKeyColumns()
             .addAllProbeKeyColumns(keyOrder.stream().map(join::getProbeKeyColumns).toList());
     return Joins.createJoin(pagedJoin, probe, decoder);
-  }
-
-  /** Returns the size of the table of measured pages, or nothing if they cannot form one. */
-  static OptionalLong computeTableBytes(LogicalNode decoder, ExchangeStatistics statistics) {
-    int keyCount = decoder.getOperator().getPageDecode().getKeyCount();
-    RowBounds pageBounds =
-        RowBounds.decodeBounds(PageFormat.listPageTypes(keyCount), statistics.getValueBounds(), 0);
-    return PageTable.computeTableBytes(pageBounds, keyCount, statistics.getByteCount());
   }
 }

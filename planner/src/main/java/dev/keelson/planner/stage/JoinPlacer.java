@@ -2,6 +2,7 @@ package dev.keelson.planner.stage;
 
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.execution.join.JoinTableSize;
+import dev.keelson.execution.join.page.PageTable;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
@@ -443,7 +444,9 @@ final class JoinPlacer {
       return false;
     }
     OptionalLong tableBytes =
-        JoinPages.computeTableBytes(decoder, plan.getStatistics(decoder.getInput(0)));
+        PageTable.estimateTableBytes(
+            plan.getStatistics(decoder.getInput(0)),
+            decoder.getOperator().getPageDecode().getKeyCount());
     if (tableBytes.isEmpty()
         || !sizing.isPageBroadcastBetter(
             (double) tableBytes.getAsLong(), countShuffledRows(1, estimateRows(1)))) {

@@ -63,6 +63,9 @@ final class Sizing {
   /** A measured table gets less, because stream tasks and other tables use the same memory. */
   private static final double MEASURED_BROADCAST_MEMORY_FRACTION = 0.42;
 
+  /** The size of pages does not depend on a sample, so it needs a smaller margin. */
+  private static final double PAGE_TABLE_MEMORY_FRACTION = 0.45;
+
   /** A join table's peak memory per row, besides its values, if its keys are sparse. */
   private static final double HASH_ENTRY_BYTES = 40;
 
@@ -271,7 +274,7 @@ final class Sizing {
   /** Decides like {@link #isBroadcastBetter} for a build input that is encoded as pages. */
   boolean isPageBroadcastBetter(double tableBytes, double shuffledRowCount) {
     double requestRows = MIN_ROWS_PER_REQUEST * cluster.workerCount();
-    return tableBytes <= cluster.getTaskMemoryBytesPerWorker() * MEASURED_BROADCAST_MEMORY_FRACTION
+    return tableBytes <= cluster.getTaskMemoryBytesPerWorker() * PAGE_TABLE_MEMORY_FRACTION
         && tableBytes / PAGE_BYTES_PER_SHUFFLED_ROW
             <= shuffledRowCount / cluster.slotCount() + requestRows;
   }

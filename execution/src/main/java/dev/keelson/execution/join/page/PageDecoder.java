@@ -38,7 +38,7 @@ public final class PageDecoder implements Operator {
 
   @Override
   public void addBatch(int inputIndex, RowBatch pages) {
-    long byteCount = format.getContents(pages).computeValueBytes() + PageFormat.PADDING_BYTES;
+    long byteCount = format.countPayloadBytes(pages) + PageFormat.PADDING_BYTES;
     byte[] bytes = new byte[Math.toIntExact(byteCount)];
     int offset = 0;
     for (int page = 0; page < pages.getRowCount(); page++) {

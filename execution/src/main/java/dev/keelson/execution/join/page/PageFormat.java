@@ -102,32 +102,47 @@ public final class PageFormat {
     return rowTypes.size();
   }
 
-  BytesColumn getContents(RowBatch pages) {
+  private BytesColumn getContents(RowBatch pages) {
     return pages.getBytesColumn(keyCount + 2);
   }
 
+  /** Returns the bytes that {@link #copyBlocks} copies of all {@code pages}. */
+  long countPayloadBytes(RowBatch pages) {
+    long byteCount = getContents(pages).computeValueBytes();
+    for (int page = 0; page < pages.getRowCount(); page++) {
+      long firstBlock = pages.getLongColumn(keyCount - 1).getLong(page) >> BLOCK_SHIFT;
+      long lastBlock = pages.getLongColumn(keyCount).getLong(page) >> BLOCK_SHIFT;
+      byteCount -= Integer.BYTES * (lastBlock - firstBlock + 1);
+    }
+    return byteCount;
+  }
+
   /**
-   * Copies the content of row {@code page} of {@code pages} to {@code bytes} at {@code offset}, and
-   * reports its blocks there. Returns the offset after the content.
+   * Copies the headers and rows of row {@code page} of {@code pages} to {@code bytes} at {@code
+   * offset}, and reports its blocks there. Returns the offset after them.
    */
   int copyBlocks(RowBatch pages, int page, byte[] bytes, int offset, BlockConsumer consumer) {
     BytesColumn contents = getContents(pages);
-    int end = offset + contents.getLength(page);
-    System.arraycopy(contents.getData(), contents.getStart(page), bytes, offset, end - offset);
+    byte[] content = contents.getData();
+    int end = contents.getEnd(page);
+    int targetOffset = offset;
     long firstKey = pages.getLongColumn(keyCount - 1).getLong(page) & -BLOCK_KEY_COUNT;
-    for (int position = offset; position < end; firstKey += BLOCK_KEY_COUNT) {
-      int keyBits = LittleEndian.getInt(bytes, position);
+    for (int position = contents.getStart(page); position < end; firstKey += BLOCK_KEY_COUNT) {
+      int keyBits = LittleEndian.getInt(content, position);
       position += Integer.BYTES;
       if (keyBits != 0) {
-        consumer.addBlock(firstKey, keyBits, position);
         int rowBitCount = 0;
         for (int word = 0; word < wordCount; word++) {
-          rowBitCount += (int) getFieldBitCount(bytes[position++]);
+          rowBitCount += (int) getFieldBitCount(content[position + word]);
         }
-        position += Math.ceilDiv(Integer.bitCount(keyBits) * rowBitCount, Byte.SIZE);
+        int length = wordCount + Math.ceilDiv(Integer.bitCount(keyBits) * rowBitCount, Byte.SIZE);
+        System.arraycopy(content, position, bytes, targetOffset, length);
+        consumer.addBlock(firstKey, keyBits, targetOffset);
+        position += length;
+        targetOffset += length;
       }
     }
-    return end;
+    return targetOffset;
   }
 
   /** Returns the bits of a value and its NULL bit, given their header in the low byte. */

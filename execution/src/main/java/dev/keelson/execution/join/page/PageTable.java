@@ -10,6 +10,7 @@ import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.BatchSource;
 import dev.keelson.execution.hash.RowBounds;
+import dev.keelson.protocol.plan.ExchangeStatistics;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PageTable {
   private static final double MAX_KEY_COUNT = 1 << 30;
-  private static final long MAX_CONTENT_BYTES = Integer.MAX_VALUE - 1024;
+  private static final long MAX_PAYLOAD_BYTES = Integer.MAX_VALUE - 1024;
 
   /** The values {@code [minimum, minimum + span]} of one key. The span is unsigned. */
   private record KeyRange(long minimum, long span) {
@@ -44,12 +45,12 @@ public final class PageTable {
   private int byteCount = PageFormat.MAX_WORD_COUNT;
   private boolean hasOverlappingPages;
 
-  private PageTable(PageFormat format, RowBounds pageBounds, long contentBytes) {
+  private PageTable(PageFormat format, RowBounds pageBounds, long payloadBytes) {
     this.format = format;
     this.ranges = listKeyRanges(pageBounds, format.keyCount);
     this.directory =
         new long[(int) countPossibleKeys(pageBounds, format.keyCount) / BLOCK_KEY_COUNT + 1];
-    this.bytes = new byte[byteCount + (int) contentBytes + PageFormat.PADDING_BYTES];
+    this.bytes = new byte[byteCount + (int) payloadBytes + PageFormat.PADDING_BYTES];
   }
 
   /**
@@ -59,32 +60,48 @@ public final class PageTable {
   public static @Nullable PageTable tryLoadTable(
       PageFormat format, BatchSource pages, MemoryReservation reservation) {
     RowBounds pageBounds = new RowBounds(PageFormat.listPageTypes(format.keyCount));
-    long[] contentBytes = {0};
+    long[] payloadBytes = {0};
     pages.emitBatches(
         batch -> {
           pageBounds.addBatch(batch);
-          contentBytes[0] += format.getContents(batch).computeValueBytes();
+          payloadBytes[0] += format.countPayloadBytes(batch);
         });
-    OptionalLong tableBytes = computeTableBytes(pageBounds, format.keyCount, contentBytes[0]);
+    OptionalLong tableBytes = computeTableBytes(pageBounds, format.keyCount, payloadBytes[0]);
     if (tableBytes.isEmpty() || !reservation.tryResize(tableBytes.getAsLong())) {
       return null;
     }
-    PageTable table = new PageTable(format, pageBounds, contentBytes[0]);
+    PageTable table = new PageTable(format, pageBounds, payloadBytes[0]);
     pages.emitBatches(table::addPages);
     return table.hasOverlappingPages ? null : table;
   }
 
-  /** Returns the size of the table of some pages, or nothing if they cannot form one. */
-  public static OptionalLong computeTableBytes(
-      RowBounds pageBounds, int keyCount, long contentBytes) {
+  /**
+   * Estimates the size of the table of measured pages, or returns nothing if they cannot form one.
+   */
+  public static OptionalLong estimateTableBytes(ExchangeStatistics statistics, int keyCount) {
+    RowBounds pageBounds =
+        RowBounds.decodeBounds(PageFormat.listPageTypes(keyCount), statistics.getValueBounds(), 0);
+    double keysPerPage =
+        Math.min(
+            1 << PageFormat.PAGE_SHIFT,
+            listKeyRanges(pageBounds, keyCount).getLast().countValues());
+    // The table has the key bits only in its directory. Short pages have fewer of them.
+    double keyBytes = (double) statistics.getRowCount() * keysPerPage / Byte.SIZE;
+    long byteCount = statistics.getByteCount();
+    return computeTableBytes(
+        pageBounds, keyCount, byteCount - Math.min((long) keyBytes, byteCount / 5));
+  }
+
+  private static OptionalLong computeTableBytes(
+      RowBounds pageBounds, int keyCount, long payloadBytes) {
     if (!pageBounds.hasValues(0)
         || PageFormat.hasRepeatedKey(pageBounds, keyCount)
         || countPossibleKeys(pageBounds, keyCount) > MAX_KEY_COUNT
-        || contentBytes > MAX_CONTENT_BYTES) {
+        || payloadBytes > MAX_PAYLOAD_BYTES) {
       return OptionalLong.empty();
     }
     long blockCount = (long) countPossibleKeys(pageBounds, keyCount) / BLOCK_KEY_COUNT;
-    return OptionalLong.of(contentBytes + Long.BYTES * blockCount);
+    return OptionalLong.of(payloadBytes + Long.BYTES * blockCount);
   }
 
   private static double countPossibleKeys(RowBounds pageBounds, int keyCount) {
