@@ -327,6 +327,22 @@ class StagePlannerTest {
   }
 
   @Test
+  void keepsTheOrderOfAResultThatRoundsAlsoRead() {
+    String script =
+        createDailyRounds(3000, "id % 3")
+                .replace("FROM ids;", "FROM ids ORDER BY 1, 2, 3, 4 LIMIT 3000;")
+            + "; SELECT id % 101, id * id % 97, id % 3, id % 13 FROM ids ORDER BY 1, 2, 3, 4 LIMIT 3000";
+
+    JobResult job = runScript("SET 'batch.shuffle.partitions' = '8';" + script);
+
+    assertThat(job.getRows()).containsExactly(List.of(computeDailyRounds(3000, id -> id % 3)));
+    assertThat(job.results().get(1))
+        .hasSize(3000)
+        .extracting(row -> (long) row.getFirst())
+        .isSorted();
+  }
+
+  @Test
   void computesRoundsThatShareAKeyInEveryPlan() {
     String script = createDailyRounds(3000, "id % 3");
     for (PlanConfiguration configuration : PlanConfiguration.ALL) {

@@ -123,6 +123,11 @@ public final class FragmentRunner implements AutoCloseable {
       runLeaf(leafReader, leaf);
       runDeferredReads(leafReader, deferredReads);
     }
+    if (!deferredReads.isEmpty()) {
+      throw new IllegalStateException(
+          "The build input of node %d has not ended"
+              .formatted(deferredReads.getFirst().join().index));
+    }
     nodes.stream().filter(node -> node.plan.hasProfile()).forEach(this::emitProfile);
   }
 

@@ -68,9 +68,22 @@ final class JoinChains {
               sizing.chooseChainPartitionCount(
                   estimator.estimateRows(view), RowEstimator.estimateRowBytes(view)));
       consumers.getEdges(view).stream()
-          .filter(edge -> edge.getInput().equals(view))
+          .filter(edge -> edge.getInput().equals(view) && !dependsOnTasks(edge))
           .forEach(edge -> edge.setInput(exchange));
     }
+  }
+
+  /**
+   * Returns whether a consumer relies on the order of the rows, or on each task having them all.
+   */
+  private boolean dependsOnTasks(Edge edge) {
+    LogicalNode consumer = edge.consumer();
+    return switch (consumer.getKind()) {
+      case HEAD, RESULT -> true;
+      case JOIN -> edge.inputIndex() == 1 && consumer.getOperator().getJoin().getIsBuildShared();
+      case PROJECT -> consumers.getEdges(consumer).stream().anyMatch(this::dependsOnTasks);
+      default -> false;
+    };
   }
 
   /**
