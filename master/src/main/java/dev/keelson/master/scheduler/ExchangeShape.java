@@ -27,7 +27,7 @@ record ExchangeShape(int sourceCount, int readerCount, long byteCount, long bloc
     return Math.min(estimateDirectSeconds(costs), estimateProxiedSeconds(costs));
   }
 
-  double estimateDirectSeconds(NetworkCosts costs) {
+  private double estimateDirectSeconds(NetworkCosts costs) {
     return (sourceCount + readerCount) / 2.0 * costs.getRequestSeconds()
         + estimateByteSeconds(costs);
   }

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +50,7 @@ final class StagePlacement {
       maxWorkerCount = bestCount < readerCount ? bestCount : Integer.MAX_VALUE;
       readerCount = bestCount;
     }
-    fetchSeconds = sumShuffleSeconds(readerCount, shape -> shape.estimateSeconds(costs));
+    fetchSeconds = estimateFetchSeconds(readerCount, costs);
     // A proxy fetches its whole range, which is wasteful for the few tasks of a rerun.
     if (2 * stage.outstandingTaskCount > stage.tasks.length) {
       chooseProxies(workers, readerCount, costs);
@@ -66,9 +65,9 @@ final class StagePlacement {
         count = (int) (count * WORKER_COUNT_STEP)) {
       double seconds =
           taskSeconds * stage.tasks.length / count / slotsPerWorker
-              + sumShuffleSeconds(count, shape -> shape.estimateDirectSeconds(costs));
+              + estimateFetchSeconds(count, costs);
       if (stage.hasExchanges()) {
-        seconds += new ExchangeShape(count, count, 0, 0).estimateDirectSeconds(costs) / 2;
+        seconds += new ExchangeShape(count, count, 0, 0).estimateSeconds(costs);
       }
       if (seconds < bestSeconds) {
         bestCount = count;
@@ -78,9 +77,9 @@ final class StagePlacement {
     return bestCount;
   }
 
-  private double sumShuffleSeconds(int readerCount, ToDoubleFunction<ExchangeShape> estimator) {
+  private double estimateFetchSeconds(int readerCount, NetworkCosts costs) {
     return stage.inputs.getShuffleNodes().stream()
-        .mapToDouble(node -> estimator.applyAsDouble(stage.inputs.getShape(node, readerCount)))
+        .mapToDouble(node -> stage.inputs.getShape(node, readerCount).estimateSeconds(costs))
         .sum();
   }
 

@@ -263,9 +263,9 @@ class FaultScenarioSimulationTest {
   void confinesCheapShufflesAndSurvivesTheLossOfTheirWorkers() {
     SimulatedCluster cluster = new SimulatedCluster(SEED, 15, 40, 1);
     JobShape shape = new JobShape();
-    int stageId = shape.addStage(2_000, 10, 1_000);
+    int stageId = shape.addStage(2_000, 2, 1_000);
     for (int count = 0; count < 3; count++) {
-      stageId = shape.addStage(2_000, 10, 1_000, JobShape.shuffle(stageId));
+      stageId = shape.addStage(2_000, 2, 1_000, JobShape.shuffle(stageId));
     }
     SimulatedJob job = cluster.submitJob(shape);
     cluster.waitForProgress(job, 0.55);

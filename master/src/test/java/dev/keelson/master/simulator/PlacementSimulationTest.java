@@ -34,7 +34,7 @@ class PlacementSimulationTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"10, 10, 280, 300", "10, 1000, 130, 150", "10, 5000, 56, 70", "35, 9000, 80, 95"})
+  @CsvSource({"10, 10, 280, 300", "10, 5000, 170, 220", "2, 5000, 45, 90"})
   void confinesAStageByTheMeasuredRequestCost(
       long taskMillis, long requestMicros, int minHostCount, int maxHostCount) {
     SimulatedCluster cluster = new SimulatedCluster(1, 10, 30, 1);
