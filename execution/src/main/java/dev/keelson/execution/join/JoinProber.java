@@ -1,11 +1,11 @@
 package dev.keelson.execution.join;
 
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BatchConsumer;
-import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.OperatorContext;
@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class JoinProber {
   /** After a batch in which the bitmap drops less than half of the rows, this many skip it. */
   private static final int UNFILTERED_BATCH_COUNT = 16;
-
-  private static final int SHORT_RANGE_ROW_COUNT = 4;
 
   private final JoinSchema schema;
   private final JoinTable table;
@@ -203,16 +201,6 @@ final class JoinProber {
     for (int row = 0; row < probe.getRowCount(); row++) {
       int buildRow = buildStarts[row];
       int end = buildEnds[row];
-      if (end - buildRow <= SHORT_RANGE_ROW_COUNT
-          && pairCount + SHORT_RANGE_ROW_COUNT < maxPairCount) {
-        // Writing surplus pairs costs less than a loop whose length is mispredicted.
-        for (int offset = 0; offset < SHORT_RANGE_ROW_COUNT; offset++) {
-          probeRows[pairCount + offset] = row;
-          buildRows[pairCount + offset] = buildRow + offset;
-        }
-        pairCount += end - buildRow;
-        continue;
-      }
       while (buildRow < end && !(needsOneMatch && isMatched[row])) {
         probeRows[pairCount] = row;
         buildRows[pairCount++] = buildRow++;

@@ -191,8 +191,7 @@ final class JoinPlacer {
         // Rows of fixed width may still be broadcast as pages.
         && !hasFixedWidthRows(smaller)
         && hasRowsOfMeasuredInputs(smaller)
-        && !sizing.isLikelyBroadcast(
-            estimateRows(smallerIndex), smaller, estimateRows(inputIndex))) {
+        && !sizing.isLikelyBroadcast(estimateRows(smallerIndex), smaller, estimateRows(inputIndex))) {
       addExchange(inputIndex, List.of(0), choosePartitionCount());
     }
   }
@@ -201,8 +200,7 @@ final class JoinPlacer {
   private boolean hasRowsOfMeasuredInputs(LogicalNode input) {
     return switch (input.getKind()) {
       case EXCHANGE_READ -> plan.isMeasured(input);
-      case PROJECT, WINDOW, RANGE_INDEX, EXCHANGE_WRITE ->
-          hasRowsOfMeasuredInputs(input.getInput(0));
+      case PROJECT, WINDOW, RANGE_INDEX, EXCHANGE_WRITE -> hasRowsOfMeasuredInputs(input.getInput(0));
       case UNION -> input.getInputs().stream().allMatch(this::hasRowsOfMeasuredInputs);
       default -> false;
     };
