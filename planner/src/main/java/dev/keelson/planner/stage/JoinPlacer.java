@@ -30,6 +30,9 @@ final class JoinPlacer {
   /** The factor by which the estimate of a filtered or aggregated input may be too high. */
   private static final double ESTIMATE_ERROR = 16;
 
+  /** A large table of string keys misses the cache this many times as often as one of integers. */
+  private static final double STRING_KEY_COST = 3;
+
   /** Above this fraction of matching rows, a key filter costs more than it saves. */
   private static final double MAX_FILTER_FRACTION = 0.25;
 
@@ -296,7 +299,10 @@ final class JoinPlacer {
       double byteCount = plan.getLeafByteCount(skipColumnSelection(input));
       rowBytes = Math.max(rowBytes, VALUE_BYTES_FACTOR * byteCount / Math.max(1, rowCount));
     }
-    double shuffledRowCount = countShuffledRows(inputIndex, rowCount);
+    boolean hasStringKeys =
+        !hasFixedWidthRows(input.selectColumns(Joins.getKeyColumns(getJoin(), inputIndex)));
+    double shuffledRowCount =
+        countShuffledRows(inputIndex, rowCount) / (hasStringKeys ? STRING_KEY_COST : 1);
     return rowCount <= Math.max(1, estimateRows(1 - inputIndex)) * ESTIMATE_ERROR
         && !(isKeyFilterUseful(inputIndex) && !sizing.fitsSingleTask(rowCount, 0))
         && (isMeasured(inputIndex) && hasFixedWidthRows(input)
