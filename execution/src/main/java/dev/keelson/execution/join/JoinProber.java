@@ -1,11 +1,11 @@
 package dev.keelson.execution.join;
 
-import dev.keelson.columnar.Column;
-import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.OperatorContext;

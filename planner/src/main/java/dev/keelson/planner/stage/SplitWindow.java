@@ -180,7 +180,8 @@ final class SplitWindow {
       outputs.add(
           Expressions.createCast(result, window.getCalls(index).getFunction().getResultType()));
     }
-    Expression.Builder isOwnRow = Expressions.compareWithInteger(BuiltInScalar.EQUAL, side, 0).toBuilder();
+    Expression.Builder isOwnRow =
+        Expressions.compareWithInteger(BuiltInScalar.EQUAL, side, 0).toBuilder();
     // The estimates do not count the context rows that this drops.
     isOwnRow.getCallBuilder().setSelectivity(1);
     return results.addProject(List.of(isOwnRow.build()), outputs);

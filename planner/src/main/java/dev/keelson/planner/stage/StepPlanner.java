@@ -58,7 +58,7 @@ public final class StepPlanner {
   /** Unrolls {@code node} if it is a recursion, for as long as its new rows are measured. */
   private static void advanceRecursion(RemainingPlan plan, LogicalNode node) {
     while (node.getOperator().hasRecursion()) {
-      LogicalNode newRows = JoinPlacer.skipColumnSelection(node.getInput(Recursions.NEW_ROWS));
+      LogicalNode newRows = JoinInputs.skipColumnSelection(node.getInput(Recursions.NEW_ROWS));
       if (!plan.isMeasured(newRows)) {
         return;
       }
