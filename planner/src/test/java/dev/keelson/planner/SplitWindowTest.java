@@ -119,6 +119,20 @@ class SplitWindowTest {
   }
 
   @Test
+  void ignoresHotPartitionsOfShuffleByOtherKeys() {
+    assertSameRowsAsOneTask(
+        """
+        CREATE VIEW joined AS SELECT e.k, e.n, numbers.id
+        FROM (SELECT id, k, DENSE_RANK() OVER (PARTITION BY k ORDER BY t) AS n FROM events) e
+        JOIN numbers ON e.id = numbers.id;
+        SELECT k, DENSE_RANK() OVER (PARTITION BY k ORDER BY id) FROM joined
+        UNION ALL SELECT k, DENSE_RANK() OVER (PARTITION BY k ORDER BY n) FROM joined
+        UNION ALL SELECT k, ROW_NUMBER() OVER (PARTITION BY n ORDER BY id) FROM joined
+        """,
+        0);
+  }
+
+  @Test
   void dividesRowsThatExceedMemory() {
     String script =
         """
