@@ -467,6 +467,22 @@ class ShuffleTest {
   }
 
   @Test
+  void collectsABroadcastFromManySourcesThroughProxies() throws Exception {
+    int sourceCount = 49;
+    TestStages job = new TestStages(sourceCount, 100, 1, true);
+    try (TestWorkers workers = new TestWorkers(directory, sourceCount + 1)) {
+      runMapsWithDuplicates(workers, job, sourceCount);
+      workers.sendSources(0, IntStream.range(0, sourceCount).boxed().toArray(Integer[]::new));
+      StageDefinition stage = job.createReduceStage().toBuilder().setTaskCount(1).build();
+
+      AttemptId reducer = workers.assignTask(0, stage, 0, job.createReduceTask(0, 1));
+
+      assertHasAllRows(workers, List.of(reducer), job);
+      assertThat(workers.leader.waitForResult(reducer).getFetchRequestCount()).isEqualTo(7);
+    }
+  }
+
+  @Test
   void relaysBroadcastFromPeerToPeer() throws Exception {
     int workerCount = 30;
     TestStages job = new TestStages(2, 20_000, 1, true);

@@ -7,6 +7,9 @@ record MovePolicy(NetworkCosts costs, long nowMillis) {
   private static final double MIN_GAIN_SECONDS = 0.02;
   // A worker reports tasks shorter than that in groups, so more of its queue may have finished.
   private static final double MIN_SHORT_TASK_GAIN_SECONDS = 0.08;
+  // Before any task has finished, a fetch that is this much slower than estimated is slow
+  // everywhere.
+  private static final double MAX_FETCH_ESTIMATE_ERROR = 4;
   // Moving a task that may have started discards at most this much work.
   private static final long MAX_DISCARDED_MILLIS = 1_000;
 
@@ -60,7 +63,7 @@ record MovePolicy(NetworkCosts costs, long nowMillis) {
     double fetchSeconds =
         stage.statistics.getFinishedTaskCount() > 0
             ? stage.statistics.getMeanFetchSeconds()
-            : stage.placement.getFetchSeconds();
+            : MAX_FETCH_ESTIMATE_ERROR * stage.placement.getFetchSeconds();
     return head.startMillis == Attempt.NEVER
         ? 0
         : Math.max(
@@ -72,12 +75,16 @@ record MovePolicy(NetworkCosts costs, long nowMillis) {
 
   private double estimateRefetchSeconds(ScheduledTask task) {
     ScheduledStage stage = task.stage;
+    // The sources are mostly idle by now, so only the reader's half of each request takes time.
+    double requestSeconds = stage.placement.countTaskRequests() * costs.getRequestSeconds() / 2;
+    double byteSeconds =
+        costs.isByteCostMeasured() ? stage.inputs.estimateBytes(task) * costs.getByteSeconds() : 0;
     // The shortest fetch so far may have had a local or prefetched input.
     return Math.max(
         stage.statistics.getFinishedTaskCount() > 0
             ? stage.statistics.getMinFetchSeconds()
             : stage.placement.getFetchSeconds(),
-        costs.isByteCostMeasured() ? stage.inputs.estimateBytes(task) * costs.getByteSeconds() : 0);
+        requestSeconds + byteSeconds);
   }
 
   private boolean isMovable(Attempt attempt) {

@@ -1,5 +1,7 @@
 package dev.keelson.master.scheduler;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.keelson.protocol.control.ProxyRange;
 import dev.keelson.protocol.plan.ExchangeId;
 import dev.keelson.protocol.plan.ExchangeSlice;
@@ -85,15 +87,22 @@ final class StageInputs {
    * partition.
    */
   NavigableMap<Integer, ProxyRange> divideIntoRanges(int nodeIndex, int sourcesPerProxy) {
+    Multiset<Integer> readCounts = HashMultiset.create();
     NavigableMap<ExchangeSlice, Double> sliceCosts =
         new TreeMap<>(Comparator.comparingInt(ExchangeSlice::getPartitionStart));
     for (ScheduledTask task : stage.tasks) {
       for (ExchangeSlice slice : task.getDefinition().getSlicesList()) {
         if (slice.getNodeIndex() == nodeIndex && isShuffle(slice)) {
           sliceCosts.merge(slice, 1 + stage.getRelativeSize(task), Double::sum);
+          readCounts.add(slice.getPartitionStart());
         }
       }
     }
+    // The few proxies of a slice that many tasks read would send far more than the other proxies.
+    int maxReadCount = 2 * Math.ceilDiv(readCounts.size(), sourcesPerProxy);
+    sliceCosts
+        .keySet()
+        .removeIf(slice -> readCounts.count(slice.getPartitionStart()) > maxReadCount);
     double totalCost = sliceCosts.values().stream().mapToDouble(Double::doubleValue).sum();
     List<ProxyRange.Builder> ranges = new ArrayList<>();
     double precedingCost = 0;

@@ -19,6 +19,8 @@ final class StagePlacement {
   private static final double MAX_ESTIMATE_ERROR = 4;
   private static final int MIN_WORKER_COUNT = 16;
   private static final double WORKER_COUNT_STEP = 0.9;
+  // This fraction of a worker's task memory is a third of its memory for fetched input.
+  private static final int PROXY_MEMORY_DIVISOR = 9;
 
   private final ScheduledStage stage;
   private final BitSet admittedWorkers = new BitSet();
@@ -42,7 +44,7 @@ final class StagePlacement {
       return;
     }
     int readerCount = Math.min(workers.size(), stage.tasks.length);
-    // A task that reads a scan or a stored output has a better place, or needs the bandwidth.
+    // A scan needs the bandwidth of all workers, and a stored output is best read where it is.
     if (stage.inputs.hasOnlyShuffles()) {
       double slotsPerWorker =
           workers.stream().mapToInt(ScheduledWorker::getSlotCount).average().orElse(1);
@@ -52,7 +54,7 @@ final class StagePlacement {
     }
     fetchSeconds = estimateFetchSeconds(readerCount, costs);
     // A proxy fetches its whole range, which is wasteful for the few tasks of a rerun.
-    if (2 * stage.outstandingTaskCount > stage.tasks.length) {
+    if (!stage.isFinished() || 2 * stage.outstandingTaskCount > stage.tasks.length) {
       chooseProxies(workers, readerCount, costs);
     }
   }
@@ -84,13 +86,12 @@ final class StagePlacement {
   }
 
   private void chooseProxies(List<ScheduledWorker> workers, int readerCount, NetworkCosts costs) {
-    // This is a third of a worker's memory for fetched input.
     long maxProxyBytes =
         workers.stream()
                 .mapToLong(worker -> worker.member.descriptor().getTaskMemoryBytes())
                 .min()
                 .orElse(0)
-            / 9;
+            / PROXY_MEMORY_DIVISOR;
     for (int node : stage.inputs.getShuffleNodes()) {
       ExchangeShape shape = stage.inputs.getShape(node, readerCount);
       if (shape.isFasterThroughProxies(costs) && shape.getProxyBytes() <= maxProxyBytes) {
@@ -119,6 +120,16 @@ final class StagePlacement {
   /** Returns the estimated time in which a worker fetches the input of its tasks. */
   double getFetchSeconds() {
     return fetchSeconds;
+  }
+
+  /** Returns the number of requests with which a task fetches its shuffles alone. */
+  int countTaskRequests() {
+    int requestCount = 0;
+    for (int node : stage.inputs.getShuffleNodes()) {
+      int sourceCount = stage.inputs.getShape(node, 1).sourceCount();
+      requestCount += proxyRanges.containsKey(node) ? (int) Math.sqrt(sourceCount) : sourceCount;
+    }
+    return requestCount;
   }
 
   boolean isLimited() {

@@ -33,9 +33,9 @@ public final class ExchangeInput {
   /** The input's part in a two-level exchange; see {@link ShuffleProxy}. */
   enum ProxyRole {
     /** Asks some sources once, and is then complete with the maps that it has. */
-    PROXY(Duration.ofMillis(1500)),
+    PROXY(Duration.ofSeconds(3)),
     /** Asks the proxies once, and then follows its plan for the missing maps. */
-    READER(Duration.ofMillis(3000));
+    READER(Duration.ofSeconds(5));
 
     /** The silence after which the input no longer waits for an answer. */
     final Duration timeout;

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class ShuffleProxy {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(500);
 
-  // A range is dropped after this many ticks without a read.
+  // A fetched range is dropped after this many ticks without a read.
   private static final int MAX_IDLE_TICKS = 20;
   // Once all its partitions have been read, it is kept only for tasks that the leader moves.
   private static final int MAX_CONSUMED_IDLE_TICKS = 4;
@@ -145,7 +145,9 @@ public final class ShuffleProxy {
   }
 
   private void handleTick() {
-    ranges.values().forEach(range -> range.idleTickCount++);
+    ranges.values().stream()
+        .filter(range -> !range.input.isIncomplete())
+        .forEach(range -> range.idleTickCount++);
     removeRanges(CachedRange::isExpired);
   }
 
