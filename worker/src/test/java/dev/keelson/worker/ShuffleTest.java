@@ -478,7 +478,8 @@ class ShuffleTest {
       AttemptId reducer = workers.assignTask(0, stage, 0, job.createReduceTask(0, 1));
 
       assertHasAllRows(workers, List.of(reducer), job);
-      assertThat(workers.leader.waitForResult(reducer).getFetchRequestCount()).isEqualTo(7);
+      // The reader asks 7 proxies. It is one of them itself, and as such asks 6 other sources.
+      assertThat(workers.leader.waitForResult(reducer).getFetchRequestCount()).isEqualTo(13);
     }
   }
 
