@@ -1,5 +1,6 @@
 package dev.keelson.storage;
 
+import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -272,6 +273,26 @@ class S3ServerFaultsTest {
         .hasFieldOrPropertyWithValue("errorCode", ErrorCode.ACCESS_DENIED);
 
     assertThat(requests).contains("DELETE uploadId=7").doesNotContain("POST uploadId=7");
+  }
+
+  @Test
+  void abortsUploadOfInterruptedThread() throws IOException {
+    CompletableFuture<String> deletion = new CompletableFuture<>();
+    startServer(
+        exchange -> {
+          if (exchange.getRequestMethod().equals("DELETE")) {
+            deletion.complete(exchange.getRequestURI().getQuery());
+          }
+          sendResponse(exchange, 200, "<InitiateMultipartUploadResult><UploadId>7</UploadId></InitiateMultipartUploadResult>");
+        });
+
+    try (ObjectUpload upload = store.createUpload("s3://bucket/key")) {
+      upload.write(new byte[7 << 20], 0, 7 << 20);
+      Thread.currentThread().interrupt();
+    }
+
+    assertThat(Thread.interrupted()).isTrue();
+    assertThat(deletion).succeedsWithin(Duration.ofSeconds(30)).isEqualTo("uploadId=7");
   }
 
   private static void sendError(HttpExchange exchange, int status, String errorName)
