@@ -37,9 +37,11 @@ public final class ArrayPool<A> {
   @SuppressWarnings("ThreadLocalUsage") // All instances of this class are static.
   private final ThreadLocal<ArrayDeque<A>> threadArrays = ThreadLocal.withInitial(ArrayDeque::new);
 
-  // The most recently released first. Its monitor also guards elementCount.
+  // The most recently released first. Its monitor also guards the next two fields.
   private final Deque<A> arrays = new ArrayDeque<>();
-  private long elementCount;
+  private final EvictedArrays<A> evictedArrays = new EvictedArrays<>();
+private long elementCount;
+ 
 
   private ArrayPool(IntFunction<A> allocator, int elementBytes, long capacityBytes) {
     this.allocator = allocator;
@@ -69,6 +71,10 @@ public final class ArrayPool<A> {
           return array;
         }
       }
+ A evictedArray = evictedArrays.pollArray(length);
+ if (evictedArray != null) {
+ return evictedArray;
+}
     }
     // Lengths are rounded up, so that the array also serves slightly larger requests.
     int step = Math.max(RowBatch.TARGET_ROW_COUNT, Integer.highestOneBit(length) / 8);
@@ -95,7 +101,8 @@ public final class ArrayPool<A> {
         arrays.addFirst(array);
         elementCount += capacity;
         while (elementCount > maxElementCount) {
-          elementCount -= Array.getLength(arrays.removeLast());
+          elementCount -= Array.getLength(arrays.getLast());
+  evictedArrays.addArray(arrays.removeLast());
         }
       }
     }

@@ -1,5 +1,6 @@
 package dev.keelson.worker;
 
+import java.time.Duration;
 import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.execution.memory.MemoryManager;
 import dev.keelson.protocol.control.MasterMessage;
@@ -27,6 +28,7 @@ import dev.keelson.worker.stream.StreamRuntime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import dev.keelson.formats.io.BufferPool;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
@@ -42,6 +44,9 @@ public final class WorkerNode implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(WorkerNode.class);
   private static final int CORES_PER_SHUFFLE_THREAD = 2;
   private static final int CORES_PER_STREAM_THREAD = 4;
+
+ /** After a scan, its buffers would fill an eighth of a small worker's old generation. */
+ private static final Duration IDLE_BUFFER_TIMEOUT = Duration.ofSeconds(1);
 
   private final Deque<AutoCloseable> resources;
   private final WorkerServices services;
@@ -125,7 +130,8 @@ public final class WorkerNode implements AutoCloseable {
                   session::isRegistered,
                   this::addMetrics));
     }
-    session.startSession(new ControlHandler());
+    services.eventLoop().scheduleRepeatedly(IDLE_BUFFER_TIMEOUT, BufferPool::evictIdleBuffers);
+session.startSession(new ControlHandler());
   }
 
   /**

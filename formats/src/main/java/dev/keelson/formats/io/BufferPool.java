@@ -23,6 +23,7 @@ public final class BufferPool {
   // Ordered from the least to the most recently released. Guarded by the class's monitor.
   private static final List<byte[]> FREE_BUFFERS = new ArrayList<>();
   private static long freeByteCount;
+ private static boolean wasRecentlyUsed;
 
   private BufferPool() {}
 
@@ -65,7 +66,17 @@ public final class BufferPool {
     }
   }
 
+  /** Frees all buffers if none has been requested since the previous call. */
+  public static synchronized void evictIdleBuffers() {
+    if (!wasRecentlyUsed) {
+      FREE_BUFFERS.clear();
+      freeByteCount = 0;
+    }
+    wasRecentlyUsed = false;
+  }
+
   private static synchronized byte @Nullable [] removeBuffer(int minLength) {
+ wasRecentlyUsed = true;
     for (int index = FREE_BUFFERS.size() - 1; index >= 0; index--) {
       int length = FREE_BUFFERS.get(index).length;
       if (length >= minLength && length / 2 <= minLength) {
