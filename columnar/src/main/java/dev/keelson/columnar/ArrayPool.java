@@ -40,8 +40,7 @@ public final class ArrayPool<A> {
   // The most recently released first. Its monitor also guards the next two fields.
   private final Deque<A> arrays = new ArrayDeque<>();
   private final EvictedArrays<A> evictedArrays = new EvictedArrays<>();
-private long elementCount;
- 
+  private long elementCount;
 
   private ArrayPool(IntFunction<A> allocator, int elementBytes, long capacityBytes) {
     this.allocator = allocator;
@@ -71,10 +70,10 @@ private long elementCount;
           return array;
         }
       }
- A evictedArray = evictedArrays.pollArray(length);
- if (evictedArray != null) {
- return evictedArray;
-}
+      A evictedArray = evictedArrays.pollArray(length);
+      if (evictedArray != null) {
+        return evictedArray;
+      }
     }
     // Lengths are rounded up, so that the array also serves slightly larger requests.
     int step = Math.max(RowBatch.TARGET_ROW_COUNT, Integer.highestOneBit(length) / 8);
@@ -102,7 +101,7 @@ private long elementCount;
         elementCount += capacity;
         while (elementCount > maxElementCount) {
           elementCount -= Array.getLength(arrays.getLast());
-  evictedArrays.addArray(arrays.removeLast());
+          evictedArrays.addArray(arrays.removeLast());
         }
       }
     }

@@ -30,7 +30,8 @@ final class EvictedArrays<A> {
   /** Removes and returns an array of {@code minLength} to twice as many elements. */
   @Nullable A pollArray(int minLength) {
     while (true) {
-      Map.Entry<Integer, Deque<WeakReference<A>>> entry = referencesByLength.ceilingEntry(minLength);
+      Map.Entry<Integer, Deque<WeakReference<A>>> entry =
+          referencesByLength.ceilingEntry(minLength);
       if (entry == null || entry.getKey() / 2 > minLength) {
         return null;
       }

@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
@@ -65,42 +64,14 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   @Override
   public void visitObjects(String directoryUri, Consumer<ObjectMetadata> visitor) {
-    visitKeys(S3Location.parseUri(directoryUri), null, visitor);
+    new S3Listing(client, S3Location.parseUri(directoryUri)).visitObjects(null, visitor);
   }
 
   private List<ObjectMetadata> listKeys(S3Location location, @Nullable String startKey) {
     List<ObjectMetadata> objects = new ArrayList<>();
-    visitKeys(location, startKey, objects::add);
+    new S3Listing(client, location).visitObjects(startKey, objects::add);
     objects.sort(Comparator.comparing(ObjectMetadata::uri));
     return objects;
-  }
-
-  /** Without URL encoding, a key with a control character would make the XML response invalid. */
-  private void visitKeys(
-      S3Location location, @Nullable String startKey, Consumer<ObjectMetadata> visitor) {
-    location.executeRequest(
-        "list",
-        () -> {
-          client
-              .listObjectsV2Paginator(
-                  request ->
-                      request
-                          .bucket(location.bucket())
-                          .prefix(location.getDirectoryPrefix())
-                          .startAfter(startKey)
-                          .encodingType(EncodingType.URL))
-              .contents()
-              .stream()
-              .filter(object -> !object.key().endsWith("/"))
-              .map(
-                  object ->
-                      new ObjectMetadata(
-                          new S3Location(location.bucket(), object.key()).getUri(),
-                          object.size(),
-                          object.eTag()))
-              .forEach(visitor);
-          return location;
-        });
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.keelson.storage;
 
-import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -283,7 +283,10 @@ class S3ServerFaultsTest {
           if (exchange.getRequestMethod().equals("DELETE")) {
             deletion.complete(exchange.getRequestURI().getQuery());
           }
-          sendResponse(exchange, 200, "<InitiateMultipartUploadResult><UploadId>7</UploadId></InitiateMultipartUploadResult>");
+          sendResponse(
+              exchange,
+              200,
+              "<InitiateMultipartUploadResult><UploadId>7</UploadId></InitiateMultipartUploadResult>");
         });
 
     try (ObjectUpload upload = store.createUpload("s3://bucket/key")) {
@@ -293,6 +296,34 @@ class S3ServerFaultsTest {
 
     assertThat(Thread.interrupted()).isTrue();
     assertThat(deletion).succeedsWithin(Duration.ofSeconds(30)).isEqualTo("uploadId=7");
+  }
+
+  @Test
+  void restartsListingWhoseContinuationIsNeverAnswered() throws IOException {
+    String page =
+        "<ListBucketResult><Contents><Key>table/%s</Key><Size>1</Size><ETag>tag</ETag></Contents>%s</ListBucketResult>";
+    startServer(
+        exchange -> {
+          String query = exchange.getRequestURI().getQuery();
+          if (query.contains("start-after=table/a")) {
+            sendResponse(exchange, 200, page.formatted("b", ""));
+          } else if (!query.contains("continuation-token")) {
+            sendResponse(
+                exchange,
+                200,
+                page.formatted("a", "<NextContinuationToken>next</NextContinuationToken>"));
+          }
+        });
+
+    CompletableFuture<List<String>> uris =
+        CompletableFuture.supplyAsync(
+            () ->
+                store.listObjects("s3://bucket/table").stream().map(ObjectMetadata::uri).toList());
+
+    // The socket timeout of 30 s must not be what ends the request.
+    assertThat(uris)
+        .succeedsWithin(Duration.ofSeconds(25))
+        .isEqualTo(List.of("s3://bucket/table/a", "s3://bucket/table/b"));
   }
 
   private static void sendError(HttpExchange exchange, int status, String errorName)

@@ -1,8 +1,8 @@
 package dev.keelson.worker;
 
-import java.time.Duration;
 import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.execution.memory.MemoryManager;
+import dev.keelson.formats.io.BufferPool;
 import dev.keelson.protocol.control.MasterMessage;
 import dev.keelson.protocol.control.Registration;
 import dev.keelson.protocol.control.WorkerDescriptor;
@@ -28,7 +28,7 @@ import dev.keelson.worker.stream.StreamRuntime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import dev.keelson.formats.io.BufferPool;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
@@ -45,8 +45,8 @@ public final class WorkerNode implements AutoCloseable {
   private static final int CORES_PER_SHUFFLE_THREAD = 2;
   private static final int CORES_PER_STREAM_THREAD = 4;
 
- /** After a scan, its buffers would fill an eighth of a small worker's old generation. */
- private static final Duration IDLE_BUFFER_TIMEOUT = Duration.ofSeconds(1);
+  /** After a scan, its buffers would fill an eighth of a small worker's old generation. */
+  private static final Duration IDLE_BUFFER_TIMEOUT = Duration.ofSeconds(1);
 
   private final Deque<AutoCloseable> resources;
   private final WorkerServices services;
@@ -131,7 +131,7 @@ public final class WorkerNode implements AutoCloseable {
                   this::addMetrics));
     }
     services.eventLoop().scheduleRepeatedly(IDLE_BUFFER_TIMEOUT, BufferPool::evictIdleBuffers);
-session.startSession(new ControlHandler());
+    session.startSession(new ControlHandler());
   }
 
   /**

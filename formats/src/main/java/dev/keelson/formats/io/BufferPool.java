@@ -23,7 +23,7 @@ public final class BufferPool {
   // Ordered from the least to the most recently released. Guarded by the class's monitor.
   private static final List<byte[]> FREE_BUFFERS = new ArrayList<>();
   private static long freeByteCount;
- private static boolean wasRecentlyUsed;
+  private static boolean wasRecentlyUsed;
 
   private BufferPool() {}
 
@@ -76,7 +76,7 @@ public final class BufferPool {
   }
 
   private static synchronized byte @Nullable [] removeBuffer(int minLength) {
- wasRecentlyUsed = true;
+    wasRecentlyUsed = true;
     for (int index = FREE_BUFFERS.size() - 1; index >= 0; index--) {
       int length = FREE_BUFFERS.get(index).length;
       if (length >= minLength && length / 2 <= minLength) {
