@@ -332,7 +332,7 @@ public final class BatchScheduler {
     job.isPlanning = true;
     List<ExchangeStatistics> statistics = new ArrayList<>();
     for (ScheduledStage stage : job.stages) {
-      if (job.isRetained(stage) && stage.isMeasured()) {
+      if (job.isRetained(stage) && stage.isFinished()) {
         statistics.addAll(stage.statistics.listExchangeStatistics(stage.tasks));
       }
     }

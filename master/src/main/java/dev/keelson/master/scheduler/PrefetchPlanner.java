@@ -55,24 +55,7 @@ final class PrefetchPlanner {
       } else if (isWorthPrefetching(stage) && isRoundDue(stage)) {
         startRound(stage);
       }
-      if (!stage.isMeasured() && isWorthPlanningAhead(stage)) {
-        stage.hasExtrapolatedSize = true;
-        job.needsPlanning = true;
-      }
     }
-  }
-
-  /**
-   * Returns whether the last tasks of {@code stage} wait for a recovery, during which its readers
-   * could prefetch if they were planned.
-   */
-  private boolean isWorthPlanningAhead(ScheduledStage stage) {
-    return stage.job.isRetained(stage)
-        && stage.getProducers().stream()
-            .anyMatch(producer -> producer.isFinished() && producer.outstandingTaskCount > 0)
-        && isMostlyAvailable(stage)
-        && hasLargeAnswers(stage)
-        && stage.statistics.canExtrapolate();
   }
 
   private boolean isWorthPrefetching(ScheduledStage stage) {

@@ -63,8 +63,6 @@ final class ScheduledStage {
   int @Nullable [] prefetchMissingCounts;
   CheckpointState checkpointState = CheckpointState.NONE;
   boolean hasHadCheckpoint;
-  // Whether the planner gets the stage's size before all tasks have finished.
-  boolean hasExtrapolatedSize;
 
   // Whether an output was deleted for lack of disk space although a recovery could read it.
   boolean hasEvictedOutputs;
@@ -146,10 +144,6 @@ final class ScheduledStage {
 
   boolean isFinished() {
     return statistics.getFinishedTaskCount() == tasks.length;
-  }
-
-  boolean isMeasured() {
-    return isFinished() || hasExtrapolatedSize;
   }
 
   /** Estimates the size of {@code taskCount} outputs from those of the finished tasks. */

@@ -118,30 +118,16 @@ final class StageStatistics {
     }
   }
 
-  /**
-   * Returns whether the finished tasks describe the whole stage well enough for the planner: it
-   * writes one shuffle, which is not empty and most of whose rows are in the histogram.
-   */
-  boolean canExtrapolate() {
-    return getExchangeCount() == 1
-        && exchangesByNodeIndex.values().stream()
-            .allMatch(
-                exchange ->
-                    exchange.rowCount > 0 && 2 * exchange.histogramRowCount > exchange.rowCount);
-  }
-
-  /** Extrapolates the sizes if some {@code tasks} have not finished. */
   List<ExchangeStatistics> listExchangeStatistics(ScheduledTask[] tasks) {
-    double scale = (double) tasks.length / Math.max(1, finishedTaskCount);
     List<ExchangeStatistics> result = new ArrayList<>();
     exchangesByNodeIndex.forEach(
         (nodeIndex, exchange) -> {
           ExchangeStatistics.Builder builder =
               ExchangeStatistics.newBuilder()
                   .setExchange(ExchangeId.newBuilder().setStageId(stageId).setNodeIndex(nodeIndex))
-                  .setRowCount(Math.round(exchange.rowCount * scale))
+                  .setRowCount(exchange.rowCount)
                   .setValueBounds(exchange.valueBounds)
-                  .setByteCount(Math.round(exchange.byteCount * scale));
+                  .setByteCount(exchange.byteCount);
           if (exchange.partitionCount == 1) {
             for (ScheduledTask task : tasks) {
               builder.addMapRowCounts(getRowCount(task, exchange));
@@ -149,8 +135,7 @@ final class StageStatistics {
           }
           if (exchange.histogramRowCount > 0) {
             for (int partition = 0; partition < exchange.partitionCount; partition++) {
-              builder.addPartitionRowCounts(
-                  Math.round(exchange.estimateRowCount(partition) * scale));
+              builder.addPartitionRowCounts(exchange.estimateRowCount(partition));
             }
           }
           result.add(builder.build());

@@ -53,21 +53,6 @@ class RecoverySimulationTest {
     cluster.waitForSuccess(job);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void plansTheReadersOfAStalledShuffleOnlyIfItsSkewIsKnown(boolean reportsHistograms) {
-    SimulatedJob job = cluster.submitJob(JobShape.createChain(3, 120, 2_000), NO_CHECKPOINTS);
-    job.reportsHistograms = reportsHistograms;
-    cluster.waitForProgress(job, 0.55);
-    cluster.listRackHosts(0).forEach(host -> host.worker.pauseProcess(20_000));
-
-    cluster.waitUntil(() -> job.plannedRowCounts.containsKey(1));
-
-    assertThat(job.finishedRunCounts.size() < 240).isEqualTo(reportsHistograms);
-    assertThat(job.plannedRowCounts).containsEntry(1, 120L);
-    cluster.waitForSuccess(job);
-  }
-
   private SimulatedJob submitBroadcastJob() {
     JobShape shape = new JobShape();
     int build = shape.addStage(400, 1_000, 1_000);

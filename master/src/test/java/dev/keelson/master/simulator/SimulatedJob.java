@@ -61,9 +61,6 @@ final class SimulatedJob {
   // Whether a task that crashes its worker does so at its start, before any cancellation.
   boolean crashesAtStart;
   boolean writesSharedTable;
-  boolean reportsHistograms;
-  // The row count that the planner first got for each stage.
-  final Map<Integer, Long> plannedRowCounts = new HashMap<>();
   double copyBytesPerMilli = 80_000;
   int poisonedStartCount;
   long firstRunMillis;
@@ -117,10 +114,6 @@ final class SimulatedJob {
   Optional<PlanStep> planNextStep(List<ExchangeStatistics> statistics) {
     Set<Integer> measuredIds = new HashSet<>();
     statistics.forEach(exchange -> measuredIds.add(exchange.getExchange().getStageId()));
-    statistics.forEach(
-        exchange ->
-            plannedRowCounts.putIfAbsent(
-                exchange.getExchange().getStageId(), exchange.getRowCount()));
     int start = loggedSteps.stream().mapToInt(PlanStep::getStagesCount).sum();
     int end = start;
     while (end < stages.size()

@@ -15,7 +15,6 @@ import dev.keelson.protocol.control.BatchReport;
 import dev.keelson.protocol.control.ExchangeSize;
 import dev.keelson.protocol.control.InputStage;
 import dev.keelson.protocol.control.MasterMessage;
-import dev.keelson.protocol.control.PartitionHistogram;
 import dev.keelson.protocol.control.Prefetch;
 import dev.keelson.protocol.control.Registration;
 import dev.keelson.protocol.control.StageDefinition;
@@ -382,15 +381,6 @@ final class SimulatedWorker extends SimulatedProcess {
         long byteCount = getJob(run).getOutputBytes(id.getStage().getStageId());
         result.addExchanges(
             ExchangeSize.newBuilder().setNodeIndex(index).setRowCount(1).setByteCount(byteCount));
-        if (getJob(run).reportsHistograms) {
-          sendReport(
-              BatchReport.newBuilder()
-                  .addHistograms(
-                      PartitionHistogram.newBuilder()
-                          .setStage(id.getStage())
-                          .setNodeIndex(index)
-                          .addRowCounts(1)));
-        }
       } else if (nodes.get(index).hasSink() && result.getHasRunSinks()) {
         result.addSinkOutputs(SimulatedJob.createSinkOutput(id, value));
       }
