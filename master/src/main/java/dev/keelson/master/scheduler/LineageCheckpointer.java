@@ -76,9 +76,7 @@ final class LineageCheckpointer {
   private void chooseCheckpoints(ScheduledJob job, long nowMillis) {
     // Uploads would take the store's bandwidth from the scan for which the whole job waits.
     boolean isRescanning =
-        job.stages.stream()
-            .anyMatch(
-                stage -> stage.hasScans && stage.isFinished() && stage.outstandingTaskCount > 0);
+        job.stages.stream().anyMatch(stage -> stage.hasScans && stage.hasReruns());
     List<ScheduledStage> copyingStages =
         job.stages.stream()
             .filter(
@@ -94,7 +92,9 @@ final class LineageCheckpointer {
       }
     }
     List<ScheduledStage> cut = findCut(job);
-    if (!isRescanning && isWorthCheckpointing(job, cut, nowMillis)) {
+    // During a recovery, the cut has only those inputs of the reruns that happen to be complete.
+    if (job.stages.stream().noneMatch(ScheduledStage::hasReruns)
+        && isWorthCheckpointing(job, cut, nowMillis)) {
       cut.forEach(stage -> stage.checkpointState = CheckpointState.COPYING);
     }
   }

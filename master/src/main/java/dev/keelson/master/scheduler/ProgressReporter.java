@@ -68,7 +68,7 @@ final class ProgressReporter {
                       .collect(Collectors.joining(", "))));
     }
     for (ScheduledStage stage : job.stages) {
-      if (stage.isFinished() && stage.outstandingTaskCount > 0) {
+      if (stage.hasReruns()) {
         causes.add(
             "Recovering %d outputs of stage %d%s"
                 .formatted(

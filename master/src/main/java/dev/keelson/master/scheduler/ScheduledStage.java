@@ -146,6 +146,11 @@ final class ScheduledStage {
     return statistics.getFinishedTaskCount() == tasks.length;
   }
 
+  /** Returns whether the stage had finished, and some of its outputs are being recovered. */
+  boolean hasReruns() {
+    return isFinished() && outstandingTaskCount > 0;
+  }
+
   /** Estimates the size of {@code taskCount} outputs from those of the finished tasks. */
   long estimateOutputBytes(long taskCount) {
     return statistics.getByteCount() / Math.max(1, statistics.getFinishedTaskCount()) * taskCount;
