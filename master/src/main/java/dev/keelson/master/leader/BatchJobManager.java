@@ -188,36 +188,31 @@ final class BatchJobManager {
             request.workerCount(), request.slotCount(), request.taskMemoryBytesPerSlot());
     long startMillis = loop.getNowMillis();
     Optional<PlanStep> step =
-        executor
-            .getPlanner()
-            .planNextStep(plannerState, request.statistics(), shape)
-            .map(this::setPlanningEpoch);
+        executor.getPlanner().planNextStep(plannerState, request.statistics(), shape);
     if (step.isEmpty()) {
       loop.execute(() -> scheduler.skipPlanStep(jobId));
       return;
     }
     long plannedMillis = loop.getNowMillis();
-    Blob blob = retryWrite(jobId, () -> context.blobs().writeEncryptedBlob(jobId, step.get()));
-    // The stages run during the append. The job's later records wait for it, in the executor.
-    loop.execute(
-        () -> {
-          job.plannerState = step.get().getPlannerState();
-          scheduler.addPlanStep(jobId, step.get());
-        });
-    context.log().appendRecord(LogRecord.newBuilder().setJobId(jobId).setPlanStep(blob));
+    context
+        .log()
+        .appendRecord(
+            LogRecord.newBuilder()
+                .setJobId(jobId)
+                .setPlanStep(
+                    retryWrite(
+                        jobId, () -> context.blobs().writeEncryptedBlob(jobId, step.get()))));
     logger.debug(
         "Job {}: a step of {} bytes was planned in {} ms and logged in {} ms",
         jobId,
         step.get().getSerializedSize(),
         plannedMillis - startMillis,
         loop.getNowMillis() - plannedMillis);
-  }
-
-  /** Lets the next leader reject the outputs of {@code step} if it never reaches the log. */
-  private PlanStep setPlanningEpoch(PlanStep step) {
-    PlanStep.Builder result = step.toBuilder();
-    result.getStagesBuilderList().forEach(stage -> stage.setPlanningEpoch(context.epoch()));
-    return result.build();
+    loop.execute(
+        () -> {
+          job.plannerState = step.get().getPlannerState();
+          scheduler.addPlanStep(jobId, step.get());
+        });
   }
 
   private void logDecision(SchedulerCommand.LogDecision request) throws InterruptedException {

@@ -127,7 +127,7 @@ public final class BatchScheduler {
     }
   }
 
-  /** Adds a step, which is logged before any later decision or commit of its job. */
+  /** Adds a step that is in the log. */
   public void addPlanStep(String jobId, PlanStep step) {
     ScheduledJob job = jobs.get(jobId);
     if (job != null) {

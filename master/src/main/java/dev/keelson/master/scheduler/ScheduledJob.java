@@ -66,10 +66,9 @@ final class ScheduledJob {
     isLineageStale = true;
   }
 
-  /** Returns the stage of {@code key}, unless its step was lost or it has a later generation. */
+  /** Returns the stage of {@code key}, unless a later generation has replaced it. */
   @Nullable ScheduledStage findStage(StageKey key) {
-    ScheduledStage stage = findStage(key.getStageId(), key.getGeneration());
-    return stage != null && stage.key.getPlanningEpoch() == key.getPlanningEpoch() ? stage : null;
+    return findStage(key.getStageId(), key.getGeneration());
   }
 
   @Nullable ScheduledStage findStage(int stageId, int generation) {

@@ -121,12 +121,7 @@ final class ScheduledStage {
       }
     }
     this.key =
-        StageKey.newBuilder()
-            .setJobId(job.id)
-            .setStageId(id)
-            .setGeneration(generation)
-            .setPlanningEpoch(definition.getPlanningEpoch())
-            .build();
+        StageKey.newBuilder().setJobId(job.id).setStageId(id).setGeneration(generation).build();
     this.producerIds = List.copyOf(producers);
     this.inputs = new StageInputs(this);
     this.missingSinkResultCount = hasSinks ? tasks.length : 0;

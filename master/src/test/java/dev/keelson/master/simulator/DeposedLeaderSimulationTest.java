@@ -34,29 +34,6 @@ class DeposedLeaderSimulationTest {
     assertThat(run.getRerunShare()).isLessThan(2.0 * confinedCount / 600);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 10})
-  void repeatsOnlyTheStageWhoseStepWasNotLogged(int lateWorkerCount) {
-    SimulatedCluster cluster = new SimulatedCluster(1, 4, 10, 1);
-    SimulatedJob job = cluster.submitJob(JobShape.createChain(4, 200, 1_000));
-    cluster.waitUntil(() -> job.loggedSteps.size() == 2);
-    cluster.leader.losesQuorumAtPlanStep = true;
-    cluster.waitUntil(() -> job.finishedRunCounts.size() == 600);
-    cluster.advanceTime(1_000);
-    // These workers report the old outputs after the new leader has planned the stage again.
-    cluster.confineHosts(cluster.hosts.subList(0, lateWorkerCount), cluster.leader, 15_000);
-    cluster.electLeader();
-
-    cluster.waitForSuccess(job);
-
-    assertThat(job.finishedRunCounts)
-        .allSatisfy(
-            (task, runCount) -> {
-              int minRunCount = task.stageId() == 2 ? 2 : 1;
-              assertThat(runCount).isBetween(minRunCount, lateWorkerCount == 0 ? minRunCount : 3);
-            });
-  }
-
   @Test
   void commitsOnceAfterTheDeposedLeaderHasFinishedAllTasks() {
     SimulatedCluster cluster = new SimulatedCluster(1, 15, 40, 1);

@@ -56,8 +56,6 @@ final class SimulatedLeader extends SimulatedProcess {
 
   final long epoch;
   final ReplicatedState state = new ReplicatedState();
-  boolean losesQuorumAtPlanStep;
-  private boolean hasLostQuorum;
   private final long clockOffsetMillis;
   private final double clockRate;
   private final LeaderContext context;
@@ -126,13 +124,8 @@ final class SimulatedLeader extends SimulatedProcess {
             mainThread.loop,
             streamThread.loop,
             task -> postAction(blockingCallMillis, task),
-            (plannerState, statistics, _) -> {
-              // The simulated planner continues from the log, which only this leader may extend.
-              if (!canAppend()) {
-                throw new LeadershipLostException(epoch);
-              }
-              return cluster.getJob(plannerState.toStringUtf8()).planNextStep(statistics);
-            },
+            (plannerState, statistics, _) ->
+                cluster.getJob(plannerState.toStringUtf8()).planNextStep(statistics),
             this::probeWorker);
     core =
         new LeaderCore(context, SETTINGS, environment, new ReadIsolation(Duration.ZERO), _ -> {});
@@ -235,18 +228,13 @@ final class SimulatedLeader extends SimulatedProcess {
         (int) members.stream().filter(member -> member.state() == WorkerState.ALIVE).count();
   }
 
-  private boolean canAppend() {
-    return equals(cluster.leader) && !hasLostQuorum;
-  }
-
   /** Commits unless a later epoch has begun. The leader may die before its loops learn of it. */
   private CompletableFuture<Void> appendRecord(ByteString content) {
-    LogRecord record = Messages.parseMessage(LogRecord.parser(), content);
-    hasLostQuorum |= losesQuorumAtPlanStep && record.hasPlanStep();
-    if (!canAppend()) {
+    if (!equals(cluster.leader)) {
       cluster.metrics.rejectedAppendCount++;
       return CompletableFuture.failedFuture(new LeadershipLostException(epoch));
     }
+    LogRecord record = Messages.parseMessage(LogRecord.parser(), content);
     state.applyRecord(content);
     SimulatedJob job = cluster.getJob(record.getJobId());
     if (job != null) {
