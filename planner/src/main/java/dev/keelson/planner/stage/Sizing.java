@@ -63,8 +63,8 @@ final class Sizing {
   /** A measured table gets less, because stream tasks and other tables use the same memory. */
   private static final double MEASURED_BROADCAST_MEMORY_FRACTION = 0.42;
 
-  /** The size of pages does not depend on a sample, so it needs a smaller margin. */
-  private static final double PAGE_TABLE_MEMORY_FRACTION = 0.45;
+  /** A larger table makes the tasks that probe it spill. See journal/join-pages.md. */
+  private static final double PAGE_TABLE_MEMORY_FRACTION = 0.35;
 
   /** A join table's peak memory per row, besides its values, if its keys are sparse. */
   private static final double HASH_ENTRY_BYTES = 40;
