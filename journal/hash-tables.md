@@ -172,6 +172,20 @@ takes 0.4 ns per row for one group, 0.5 for runs of 8, and 0.7 to 1.0 for random
 hand gained at most 0.35 ns. In the nightly job the same loop takes about 4 ns, so the rest is cache misses in tables that each task
 allocates anew. Its aggregations and probes, at about 190 ns per scan, did not measurably change with any of the above.
 
+## Range joins, and keys with few rows
+
+A range join tested every pair. `IntervalIndex` sorts the rows of each key by the lower bound and keeps the running maximum of the upper bound,
+so two binary searches give the candidates. An interval tree would also handle a few very long intervals, but its candidates are not one range.
+The `range-join` feature query at scale 5, on 8 cores and alternating, took 0.31, 0.31 and 0.32 s after and 0.96, 1.07 and 1.12 s before. DuckDB took 1.0 to 1.4 s.
+
+**Failure:** in `hot-key`, the loop that lists a key's pairs had 3% of the samples. "List the pairs of a key with few rows without a branch" always wrote
+four. The third job took 4.0, 4.1 and 4.5 s with it and 3.9, 4.3 and 4.2 s without, so "Remove the branch-free listing of a key's pairs" reverts it. A loop
+that only loads the states of 100,000 groups before three accumulators update them also lost, in isolation: 5.5 against 3.3 ns per row. That workload's profile is flat:
+aggregation 19%, probes 17%, exchanges 18%, builds 8%, input 13%.
+
+Two changes have no timing of their own. Keys that reject NULLs are looked up without their flags, whose loops had 1% of the TPC-DS samples.
+A broadcast on string keys is weighed three times, after one run in which 2M such rows took 9.9 task-seconds broadcast and 5.9 shuffled.
+
 ## Not tried
 
 - Reusing an aggregation's table, or its final size, in the next task of the stage.
