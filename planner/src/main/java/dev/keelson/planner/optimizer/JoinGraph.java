@@ -159,12 +159,18 @@ final class JoinGraph {
   double estimateCost(BitSet left, BitSet right) {
     BitSet inputIndexes = (BitSet) left.clone();
     inputIndexes.or(right);
-    double leftRows = estimateRows(left);
-    double rightRows = estimateRows(right);
+    boolean isShuffled = Math.min(estimateRows(left), estimateRows(right)) > MAX_BROADCAST_ROWS;
     return estimateResultCost(inputIndexes)
-        + (Math.min(leftRows, rightRows) > MAX_BROADCAST_ROWS
-            ? SHUFFLE_COST * (leftRows + rightRows)
-            : 0);
+        + (isShuffled ? estimateShuffleCost(left) + estimateShuffleCost(right) : 0);
+  }
+
+  private double estimateShuffleCost(BitSet inputIndexes) {
+    int stringCount = inputIndexes.stream().map(index -> countStrings(inputs.get(index))).sum();
+    return SHUFFLE_COST * estimateRows(inputIndexes) * (1 + stringCount);
+  }
+
+  private static int countStrings(LogicalNode input) {
+    return Collections.frequency(input.getTypes(), Expressions.VARCHAR);
   }
 
   /** Returns the rows of a join, weighted by the strings that its smaller inputs add to them. */
@@ -174,7 +180,7 @@ final class JoinGraph {
             .mapToObj(inputs::get)
             .sorted(Comparator.comparingDouble(cardinality::estimateRows).reversed())
             .skip(1)
-            .mapToLong(input -> Collections.frequency(input.getTypes(), Expressions.VARCHAR))
+            .mapToLong(JoinGraph::countStrings)
             .sum();
     return estimateRows(inputIndexes) * (1 + STRING_COST * (double) stringCount);
   }

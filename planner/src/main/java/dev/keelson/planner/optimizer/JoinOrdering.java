@@ -15,7 +15,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /**
  * Reorders inner joins greedily: the connected pair with the fewest estimated result and build rows
@@ -75,11 +74,7 @@ final class JoinOrdering {
         Collections.max(
             trees, Comparator.comparingDouble(tree -> graph.estimateRows(tree.inputs())));
     while (trees.size() > 1) {
-      List<Tree> pair =
-          findBestPair(
-              graph,
-              trees,
-              tree -> !extendsLargestInput || tree.inputs().intersects(largest.inputs()));
+      List<Tree> pair = findBestPair(graph, trees, extendsLargestInput ? largest.inputs() : new BitSet());
       trees.removeAll(pair);
       trees.add(joinTrees(graph, pair.getFirst(), pair.getLast(), conjuncts, name));
     }
@@ -87,22 +82,23 @@ final class JoinOrdering {
   }
 
   private static List<Tree> findBestPair(
-      JoinGraph graph, List<Tree> trees, Predicate<Tree> isExtensible) {
+      JoinGraph graph, List<Tree> trees, BitSet requiredInputs) {
     List<Tree> bestPair = List.of();
     boolean isBestConnected = false;
     double bestRows = 0;
     for (int leftIndex = 0; leftIndex < trees.size(); leftIndex++) {
       Tree left = trees.get(leftIndex);
       for (Tree right : trees.subList(leftIndex + 1, trees.size())) {
-        if (!isExtensible.test(left) && !isExtensible.test(right)) {
+        if (!JoinGraph.containsAll(combineInputs(left, right), requiredInputs)) {
           continue;
         }
         boolean isConnected = graph.isConnected(left.inputs(), right.inputs());
         if (isBestConnected && !isConnected) {
           continue;
         }
+        // Among all pairs, counting shuffles would only postpone the most selective large join.
         double rows =
-            graph.estimateCost(left.inputs(), right.inputs())
+            (requiredInputs.isEmpty() ? graph.estimateResultCost(combineInputs(left, right)) : graph.estimateCost(left.inputs(), right.inputs()))
                 + Math.min(graph.estimateRows(left.inputs()), graph.estimateRows(right.inputs()));
         if (bestPair.isEmpty() || isConnected != isBestConnected || rows < bestRows) {
           bestPair = List.of(left, right);

@@ -262,7 +262,7 @@ final class NodePlacer {
     if (!groups.stream().allMatch(TaskGroup::isSingle)) {
       double rowCount =
           Math.max(
-              groups.stream().mapToDouble(TaskGroup::getRowCount).sum(),
+              groups.stream().mapToDouble(this::countWeightedRows).sum(),
               nodes.stream().mapToDouble(this::estimateRows).sum());
       if (!groups.stream().allMatch(TaskGroup::canBecomeSingle)
           || !sizing.fitsSingleTask(
@@ -273,6 +273,11 @@ final class NodePlacer {
     groups.forEach(TaskGroup::makeSingle);
     groups.forEach(groups.getFirst()::mergeGroup);
     return true;
+  }
+
+  private double countWeightedRows(TaskGroup group) {
+    boolean hasScan = group.getLeaves().stream().anyMatch(leaf -> leaf.getOperator().hasScan());
+    return group.getRowCount() * (hasScan ? 1 : sizing.getExchangeRowWeight());
   }
 
   private List<TaskGroup> listGroups(List<LogicalNode> nodes) {

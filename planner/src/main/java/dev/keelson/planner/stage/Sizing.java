@@ -102,9 +102,7 @@ final class Sizing {
   /** The cost of a chain's round that is shuffled, relative to one within a task. */
   private static final double SHUFFLED_ROUND_COST = 3;
 
-  /** The cost of inserting a lone key, which is usually a bit of a dense set. */
-  private static final double SINGLE_KEY_INSERT_COST = 0.33;
-
+  private static final double EXCHANGE_ROW_WEIGHT = 4;
   private static final double MAX_TINY_BUILD_ROWS = 1 << 17;
 
   private final ClusterShape cluster;
@@ -131,7 +129,7 @@ final class Sizing {
     }
     // Twice as many partitions as tasks let the reader balance uneven partitions.
     double parallelCount = 2.0 * TASKS_PER_SLOT * cluster.slotCount();
-    double count = Math.min(parallelCount, 2 * rowCount / MIN_TASK_ROWS);
+    double count = Math.min(parallelCount, 2 * rowCount / getMinShuffleTaskRows());
     count = Math.max(count, Math.min(MAX_CACHE_PARTITION_COUNT, rowCount / CACHED_TASK_ROWS));
     double memoryRows = getMemoryRows(rowBytes);
     count = Math.max(count, Math.min(rowCount / memoryRows, memoryRows / MIN_BLOCK_ROWS));
@@ -147,13 +145,13 @@ final class Sizing {
     double maxTaskRows =
         Math.min(CACHED_TASK_ROWS * (mergesRows ? MERGE_FACTOR : 1), getMemoryRows(rowBytes));
     double requestRows = MIN_ROWS_PER_REQUEST * Math.min(mapCount, cluster.workerCount());
-    return Math.max(Math.min(requestRows, maxTaskRows), getTaskRows(rowCount, maxTaskRows));
+    return Math.max(Math.min(requestRows, maxTaskRows), getTaskRows(rowCount, getMinShuffleTaskRows(), maxTaskRows));
   }
 
   double getScanTaskRows(double rowCount, double byteCount) {
     // Wide rows count as several, so that a few large values are still read in parallel.
     double rowWeight = Math.max(1, byteCount / Math.max(1, rowCount) / 256);
-    return getTaskRows(rowCount * rowWeight, getMaxScanTaskRows(rowCount * rowWeight)) / rowWeight;
+    return getTaskRows(rowCount * rowWeight, MIN_TASK_ROWS, getMaxScanTaskRows(rowCount * rowWeight)) / rowWeight;
   }
 
   boolean isLongScanOnLargeCluster(double rowCount) {
@@ -205,14 +203,26 @@ final class Sizing {
   }
 
   /** Aims at whole waves of tasks, so that no slot idles during the last one. */
-  private double getTaskRows(double rowCount, double maxTaskRows) {
+  private double getTaskRows(double rowCount, double minTaskRows, double maxTaskRows) {
     double waveCount =
         Math.max(
             Math.min(
                 TASKS_PER_SLOT, Math.floor(rowCount / cluster.slotCount() / MIN_TASK_ROWS / 4)),
             Math.ceil(rowCount / cluster.slotCount() / maxTaskRows));
     double taskRows = rowCount / cluster.slotCount() / Math.max(1, waveCount);
-    return Math.max(Math.min(MIN_TASK_ROWS, maxTaskRows), taskRows);
+    return Math.max(Math.min(minTaskRows, maxTaskRows), taskRows);
+  }
+
+  private double getMinShuffleTaskRows() {
+    return MIN_TASK_ROWS / getExchangeRowWeight();
+  }
+
+  /**
+   * Returns how many rows of a table cost as much as one of an exchange, which has passed the filters
+   * and is joined or aggregated. In a large cluster, a further task costs more than that saves.
+   */
+  double getExchangeRowWeight() {
+    return isLargeCluster() ? 1 : EXCHANGE_ROW_WEIGHT;
   }
 
   private double getMemoryRows(double rowBytes) {
@@ -280,13 +290,13 @@ final class Sizing {
   }
 
   int choosePageTaskCount(double rowCount, double rowBytes) {
-    double taskRows = getTaskRows(rowCount, Math.min(CACHED_TASK_ROWS, getMemoryRows(rowBytes)));
+    double taskRows = getTaskRows(rowCount, MIN_TASK_ROWS, Math.min(CACHED_TASK_ROWS, getMemoryRows(rowBytes)));
     return Math.clamp(Math.round(rowCount / taskRows), 2, MAX_PAGE_TASK_COUNT);
   }
 
   /** Decides like {@link #isBroadcastBetter} for a table that has only keys. */
   boolean isKeyFilterBetter(double rowCount, int keyCount, double shuffledRowCount) {
-    double insertCost = keyCount == 1 && !isLargeCluster() ? SINGLE_KEY_INSERT_COST : 1;
+    double insertCost = keyCount == 1 && !isLargeCluster() ? DENSE_INSERT_COST : 1;
     return isBroadcastBetter(
         rowCount, (double) Long.BYTES * keyCount, shuffledRowCount / insertCost);
   }
