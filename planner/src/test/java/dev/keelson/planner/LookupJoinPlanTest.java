@@ -6,6 +6,7 @@ import dev.keelson.planner.LocalJobRunner.JobResult;
 import dev.keelson.protocol.plan.AggregateNode.Step;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode.KindCase;
+import dev.keelson.protocol.plan.Stage;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
@@ -71,7 +72,8 @@ class LookupJoinPlanTest {
         runAndVerifyQuery(
             "SELECT COUNT(shop_id) FROM sales WHERE price > (SELECT AVG(price) FROM sales)");
 
-    assertThat(job.stages()).hasSize(3);
+    assertThat(job.stages()).extracting(Stage::getTasksCount).containsExactly(3, 3, 1);
+    assertThat(job.statistics()).allMatch(exchange -> exchange.getRowCount() <= 3);
   }
 
   @Test

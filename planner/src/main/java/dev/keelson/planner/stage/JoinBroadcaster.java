@@ -47,6 +47,8 @@ final class JoinBroadcaster {
       if (placement.isPresent()
           && inputs.canBroadcast(inputIndex)
           && !inputs.isMeasured(inputIndex)
+          // The one row of a scalar subquery will be the build input.
+          && inputs.estimateRows(1 - inputIndex) > 1
           && isStorageLikely(inputIndex)
           && !node.getInput(1 - inputIndex).getOperator().hasExchangeWrite()
           && !JoinInputs.skipColumnSelection(node.getInput(1 - inputIndex))
