@@ -60,6 +60,31 @@ and `scans` as a whole 4%; the commit "Remove the Snappy loop over pairs" remove
 The roofline is the dependent load that finds the next tag: about 6 cycles per element, or an estimated 3 ns for a value of two
 elements. The loop is 2.5 times as slow, and Snappy remains over 40% of TPC-H.
 
+### Parsing with vectors
+
+That roofline assumed that tags are found one at a time. `VectorSnappyDecoder` treats each of 62 bytes as a tag, and pointer jumping
+finds those that are. A prefix sum over 16 elements gives their sources and targets, and a last loop only moves bytes.
+
+The figures are nanoseconds per value of one page, the lower quartile of 31 alternating passes, at a load average of 10.
+
+| Decoder | `l_partkey` | `l_orderkey` | `scan_time` | `barcode` | `l_comment` |
+|---|---|---|---|---|---|
+| Scalar | 5.9 | 6.0 | 6.1 | 18.6 | 20.7 |
+| **Vectors** | 3.3 | 2.8 | 3.5 | 9.5 | 9.0 |
+| Only their two parsing passes | 1.6 | 0.5 | 1.9 | 5.0 | 4.2 |
+| With 8-byte moves (wrong for longer elements) | 3.3 | 2.8 | 3.4 | 9.2 | 8.7 |
+| Clearing the output first, to have it in the cache | 3.5 | 3.0 | 4.0 | 10.1 | 9.9 |
+
+Snappy fell from over 40% of TPC-H's samples to 31%. One load and one store per element would take an estimated 0.6 ns per value, so
+the moves are three times as slow as that. Cache misses are not the cause: touching the output ahead gained nothing with cold buffers either.
+
+Ascending keys were slower with vectors, at 9 to 15 ns, because each copy loads the word that two stores have just written. Three
+move loops that kept this word in a register gained nothing. A scalar loop for exactly that pair of elements takes 2 ns instead of 8.
+
+The vector code is very slow until C2 has compiled it, and its warm-up takes 1.5 CPU-seconds. A worker therefore starts it only after 512 MiB of
+Snappy input, which a worker of the 600-worker nightly job does not reach in one job. Lower compilation thresholds shorten the warm-up. Applying
+them to `VectorBitPacking` too was a mistake: with an immature type profile, one of its loops was never vectorized.
+
 ## Writer
 
 Integers are bit-packed deltas, and strings use a dictionary until it fills. One run of `ConnectorBenchmark files` on

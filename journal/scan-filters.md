@@ -16,8 +16,9 @@ The filters are hints, and the operators evaluate them again. So no plan or othe
 filters by their measured pass ratio and suspend one that passes over 40% of the rows. That threshold was chosen, not tuned.
 Moving the condition into the reader would save the second evaluation, but would fix the order; it was not built.
 
-Conditions on dictionary-encoded strings run once per entry, as in any expression. Integer dictionaries are looked up first and
-then compared. String join keys still only prune row groups, and a scan with several consumers has no filters.
+The first filter of a batch runs once per dictionary entry, unless NULL passes it. A run of a dropped entry is then skipped, without
+a lookup, the insertion of NULLs or a test per row; these had been about 15% of the samples of 17 TPC-DS queries. This came after the
+measurements below, and was not timed alone. String join keys still only prune row groups, and a scan with several consumers has no filters.
 
 The first version had a key set of its own, limited to 131,072 keys because its memory was not reserved. The commit "Filter scans
 with the join table's own key bitmap" removed it.

@@ -74,15 +74,15 @@ final class JoinOrdering {
         Collections.max(
             trees, Comparator.comparingDouble(tree -> graph.estimateRows(tree.inputs())));
     while (trees.size() > 1) {
-      List<Tree> pair = findBestPair(graph, trees, extendsLargestInput ? largest.inputs() : new BitSet());
+      List<Tree> pair =
+          findBestPair(graph, trees, extendsLargestInput ? largest.inputs() : new BitSet());
       trees.removeAll(pair);
       trees.add(joinTrees(graph, pair.getFirst(), pair.getLast(), conjuncts, name));
     }
     return trees.getFirst();
   }
 
-  private static List<Tree> findBestPair(
-      JoinGraph graph, List<Tree> trees, BitSet requiredInputs) {
+  private static List<Tree> findBestPair(JoinGraph graph, List<Tree> trees, BitSet requiredInputs) {
     List<Tree> bestPair = List.of();
     boolean isBestConnected = false;
     double bestRows = 0;
@@ -98,7 +98,9 @@ final class JoinOrdering {
         }
         // Among all pairs, counting shuffles would only postpone the most selective large join.
         double rows =
-            (requiredInputs.isEmpty() ? graph.estimateResultCost(combineInputs(left, right)) : graph.estimateCost(left.inputs(), right.inputs()))
+            (requiredInputs.isEmpty()
+                    ? graph.estimateResultCost(combineInputs(left, right))
+                    : graph.estimateCost(left.inputs(), right.inputs()))
                 + Math.min(graph.estimateRows(left.inputs()), graph.estimateRows(right.inputs()));
         if (bestPair.isEmpty() || isConnected != isBestConnected || rows < bestRows) {
           bestPair = List.of(left, right);

@@ -145,13 +145,17 @@ final class Sizing {
     double maxTaskRows =
         Math.min(CACHED_TASK_ROWS * (mergesRows ? MERGE_FACTOR : 1), getMemoryRows(rowBytes));
     double requestRows = MIN_ROWS_PER_REQUEST * Math.min(mapCount, cluster.workerCount());
-    return Math.max(Math.min(requestRows, maxTaskRows), getTaskRows(rowCount, getMinShuffleTaskRows(), maxTaskRows));
+    return Math.max(
+        Math.min(requestRows, maxTaskRows),
+        getTaskRows(rowCount, getMinShuffleTaskRows(), maxTaskRows));
   }
 
   double getScanTaskRows(double rowCount, double byteCount) {
     // Wide rows count as several, so that a few large values are still read in parallel.
     double rowWeight = Math.max(1, byteCount / Math.max(1, rowCount) / 256);
-    return getTaskRows(rowCount * rowWeight, MIN_TASK_ROWS, getMaxScanTaskRows(rowCount * rowWeight)) / rowWeight;
+    return getTaskRows(
+            rowCount * rowWeight, MIN_TASK_ROWS, getMaxScanTaskRows(rowCount * rowWeight))
+        / rowWeight;
   }
 
   boolean isLongScanOnLargeCluster(double rowCount) {
@@ -218,8 +222,9 @@ final class Sizing {
   }
 
   /**
-   * Returns how many rows of a table cost as much as one of an exchange, which has passed the filters
-   * and is joined or aggregated. In a large cluster, a further task costs more than that saves.
+   * Returns how many rows of a table cost as much as one of an exchange, which has passed the
+   * filters and is joined or aggregated. In a large cluster, a further task costs more than that
+   * saves.
    */
   double getExchangeRowWeight() {
     return isLargeCluster() ? 1 : EXCHANGE_ROW_WEIGHT;
@@ -290,7 +295,8 @@ final class Sizing {
   }
 
   int choosePageTaskCount(double rowCount, double rowBytes) {
-    double taskRows = getTaskRows(rowCount, MIN_TASK_ROWS, Math.min(CACHED_TASK_ROWS, getMemoryRows(rowBytes)));
+    double taskRows =
+        getTaskRows(rowCount, MIN_TASK_ROWS, Math.min(CACHED_TASK_ROWS, getMemoryRows(rowBytes)));
     return Math.clamp(Math.round(rowCount / taskRows), 2, MAX_PAGE_TASK_COUNT);
   }
 
