@@ -76,4 +76,4 @@ that must fetch the `lane_days` broadcast and build its table again. Keeping tha
 
 Earlier checkpoints lose on this store, which accepts about 8 MB/s per worker by the length of the delay below. Checkpointing every stage
 took the job from 68.4 to 84.8 s: the copy of the scan's output delayed the next stage's own files, and that stage took 14.7 s instead of 5.4 s.
-The copy of the window's output cost only about 1 s, but would end about when the loss comes. The policy is unchanged, and still assumes its upload rate.
+The copy of the window's output cost only about 1 s, but would end about when the loss comes. [recovery-latency.md](recovery-latency.md) continues from here.
