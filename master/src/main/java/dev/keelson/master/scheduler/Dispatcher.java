@@ -29,8 +29,7 @@ final class Dispatcher {
   private static final double TINY_STAGE_SECONDS = 0.1;
   private static final double MAX_QUEUED_SECONDS = 4;
   private static final int MAX_QUEUE_DEPTH = 32;
-  // A stage is assigned at once if each slot gets at most this much time or at least this many
-  // tasks.
+  // A stage is assigned at once if each slot gets little time or many tasks.
   private static final double MAX_DIVIDED_SECONDS = 0.75;
   private static final int MIN_DIVIDED_TASKS_PER_SLOT = 32;
   private static final int MAX_DIVIDED_TASKS_PER_SLOT = 512;
@@ -131,7 +130,7 @@ final class Dispatcher {
         busyWorkers.add(worker);
       }
     }
-    MovePolicy policy = new MovePolicy(costs, nowMillis);
+    MovePolicy policy = new MovePolicy(costs, workers.getSlotCount(), nowMillis);
     while (!idleWorkers.isEmpty() && !busyWorkers.isEmpty()) {
       ScheduledWorker source = busyWorkers.remove();
       ScheduledWorker target = idleWorkers.getFirst();

@@ -3,7 +3,7 @@ package dev.keelson.master.scheduler;
 import java.util.List;
 
 /** Decides which queued attempts finish sooner if they move to a worker with an idle slot. */
-record MovePolicy(NetworkCosts costs, long nowMillis) {
+record MovePolicy(NetworkCosts costs, int clusterSlotCount, long nowMillis) {
   private static final double MIN_GAIN_SECONDS = 0.02;
   // A worker reports tasks shorter than that in groups, so more of its queue may have finished.
   private static final double MIN_SHORT_TASK_GAIN_SECONDS = 0.08;
@@ -16,7 +16,10 @@ record MovePolicy(NetworkCosts costs, long nowMillis) {
   /** Returns the attempts to move, from the end of the queue of {@code source}, in their order. */
   List<Attempt> selectAttempts(ScheduledWorker source, ScheduledWorker target) {
     ScheduledTask lastTask = source.slotAttempts.getLast().task;
-    int count = countWorthMoving(lastTask, source, target);
+    // A task moves only once, so the target must not get a queue that needs moves itself.
+    int meanShare =
+        Math.ceilDiv(lastTask.stage.tasks.length, clusterSlotCount) * target.getSlotCount();
+    int count = Math.min(meanShare, countWorthMoving(lastTask, source, target));
     return count == 0
         ? List.of()
         : source.slotAttempts.reversed().stream()

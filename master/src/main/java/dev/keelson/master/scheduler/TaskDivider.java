@@ -29,12 +29,13 @@ final class TaskDivider {
     // When the worker finishes its queue and its large tasks.
     double startTime;
 
-    Share(ScheduledWorker worker, double taskSeconds) {
+    Share(ScheduledWorker worker, double taskSeconds, double maxStartTime) {
       this.worker = worker;
       this.slowdown = worker.speed.getSlowdown();
       for (Attempt attempt : worker.slotAttempts) {
         addCost(getCost(attempt.task) * attempt.task.stage.getMeanTaskSeconds() / taskSeconds);
       }
+      startTime = Math.min(startTime, maxStartTime);
     }
 
     void addCost(double cost) {
@@ -53,13 +54,17 @@ final class TaskDivider {
   static Map<ScheduledWorker, List<ScheduledTask>> divideTasks(
       List<ScheduledTask> tasks, List<ScheduledWorker> workers, int maxWorkerCount) {
     double taskSeconds = Math.max(1e-4, tasks.getFirst().stage.getMeanTaskSeconds());
+    double totalCost = tasks.stream().mapToDouble(TaskDivider::getCost).sum();
+    // A queue counts for at most a mean share. Otherwise a wrong estimate, or another job whose
+    // tasks the worker would suspend, could put nearly all tasks on a few idle workers.
+    double maxStartTime =
+        totalCost / workers.stream().mapToInt(ScheduledWorker::getSlotCount).sum();
     List<Share> shares =
         workers.stream()
-            .map(worker -> new Share(worker, taskSeconds))
+            .map(worker -> new Share(worker, taskSeconds, maxStartTime))
             .sorted(Comparator.comparingDouble(share -> share.getEndTime(1, 1)))
             .limit(maxWorkerCount)
             .toList();
-    double totalCost = tasks.stream().mapToDouble(TaskDivider::getCost).sum();
     int slotCount = shares.stream().mapToInt(share -> share.worker.getSlotCount()).sum();
     double minLargeCost =
         Math.max(MIN_LARGE_TASK_COST, MIN_LARGE_TASK_SHARE * totalCost / slotCount);

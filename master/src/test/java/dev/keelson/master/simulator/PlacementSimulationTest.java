@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.ProxyRange;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -105,6 +106,25 @@ class PlacementSimulationTest {
       rangeCount += (int) tasks.stream().filter(task -> !tasks.contains(task - 1)).count();
     }
     assertThat(rangeCount).isLessThanOrEqualTo(30);
+    cluster.waitForSuccess(job);
+  }
+
+  @Test
+  void spreadsShortTasksOverWorkersThatRunAnotherJob() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 2, 10, 1);
+    cluster.submitJob(JobShape.createChain(1, 19, 60_000));
+    cluster.advanceTime(5_000);
+    JobShape shape = new JobShape();
+    shape.addStage(1, 10, 1_000);
+    shape.addStage(1_000, 50, 0, JobShape.shuffle(0));
+    Set<Integer> assignedTasks = new HashSet<>();
+    cluster.assignmentListener =
+        assignment -> assignedTasks.add(assignment.getAttempt().getTaskIndex());
+
+    SimulatedJob job = cluster.submitJob(shape);
+    cluster.waitUntil(() -> assignedTasks.size() == 1_000);
+
+    assertThat(cluster.hosts).allMatch(host -> host.worker.getRunCount() <= 105);
     cluster.waitForSuccess(job);
   }
 

@@ -121,6 +121,10 @@ final class SimulatedWorker extends SimulatedProcess {
     broadcasts.clear();
   }
 
+  int getRunCount() {
+    return runs.size();
+  }
+
   boolean hasPrefetches() {
     return !prefetches.isEmpty();
   }
