@@ -93,3 +93,20 @@ Each was found by running SQL through the planner, after the kernels had passed 
 `UPPER` first converted ASCII with an arithmetic mask. Over one column of hexadecimal text that took about 7 ns per byte, which
 suggests that C2 compiled the mask to a branch; the assembly was not inspected. `UPPER(s) || '-x'` on 20-byte strings cost 73 ns
 per row with a loop per row, 206 to 247 ns with the mask over the whole column, and 59 ns with a 256-byte table.
+
+## Short strings and wide tables
+
+Single runs on 4 shared cores, third job of one worker. Splitting 7.5M comments into words spent a third of its time in `System.arraycopy`, `Arrays.equals` and a
+search per word.
+
+| Task-seconds | `UNNEST(SPLIT(...))` | A Java table function |
+|---|---|---|
+| Before | 6.3 | 10.1 |
+| Copies of up to 16 bytes as two words; no comparison after a hit of a short separator (under a higher load) | 6.6 | 9.1 |
+| Also a bit mask of the separators in 64 bytes, and one loop that decodes string elements | 4.4 | 6.9 |
+
+The calls were the wrong guess; the gain came with the loops that have no branch per word. `MD5` spends 45% of its time in the JDK's intrinsic, and was left alone.
+
+For 200M cells, `SUM(c + 1)` of 2,000 columns took 4.4 task-seconds against 2.4 for 100 columns, and a window over all columns 12.7 against 7.0. The same
+loops dominate both profiles, and each is slower. Batches of 512 or 256 rows, meant to fit the cache, gained nothing visible on a heavily loaded machine. Half of the planning time of the
+sums was linear searches; with `IndexedList` their submission takes 320 to 450 ms against 785 ms. Selection vectors were not tried.

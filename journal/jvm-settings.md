@@ -12,6 +12,8 @@ runs unless a row lists several.
 
 ## AOT cache
 
+[cold-start.md](cold-start.md) continues this section, and replaces its treatment of the vector module.
+
 3 masters and 8 workers on 16 cores, 5M scans, first job of a new cluster, alternating. The cache in this table was trained on
 the same job, so it is an upper bound.
 
