@@ -2,7 +2,7 @@ package dev.keelson.cli.node;
 
 import com.google.common.collect.Lists;
 import java.io.IOException;
-import java.lang.management.CompilationMXBean;
+import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -104,11 +104,20 @@ public final class TrainedClasses {
    * This also gives the methods of a running job precedence.
    */
   private static void waitForCompilers() {
-    CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
-    long previousMillis = -1;
-    while (compilers != null && compilers.getTotalCompilationTime() != previousMillis) {
-      previousMillis = compilers.getTotalCompilationTime();
+    long codeBytes = getCodeBytes();
+    long previousCodeBytes;
+    do {
+      previousCodeBytes = codeBytes;
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      codeBytes = getCodeBytes();
+    } while (codeBytes != previousCodeBytes);
+  }
+
+  private static long getCodeBytes() {
+    long byteCount = 0;
+    for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
+      byteCount += pool.getName().startsWith("Code") ? pool.getUsage().getUsed() : 0;
     }
+    return byteCount;
   }
 }
