@@ -105,6 +105,9 @@ search per word.
 | Copies of up to 16 bytes as two words; no comparison after a hit of a short separator (under a higher load) | 6.6 | 9.1 |
 | Also a bit mask of the separators in 64 bytes, and one loop that decodes string elements | 4.4 | 6.9 |
 
+On an idle 8-core machine, in three alternating pairs of warm runs, `unnest` took 0.95, 0.94 and 0.95 s against 1.31, 1.27 and 1.18 s, and `java-table` 1.30, 1.44 and 1.55 s against
+1.35, 1.57 and 1.63 s. About 40% of the latter is the function's own `String.split` and the encoding of its strings.
+
 The calls were the wrong guess; the gain came with the loops that have no branch per word. `MD5` spends 45% of its time in the JDK's intrinsic, and was left alone.
 
 For 200M cells, `SUM(c + 1)` of 2,000 columns took 4.4 task-seconds against 2.4 for 100 columns, and a window over all columns 12.7 against 7.0. The same

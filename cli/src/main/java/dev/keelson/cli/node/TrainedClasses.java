@@ -2,8 +2,8 @@ package dev.keelson.cli.node;
 
 import com.google.common.collect.Lists;
 import java.io.IOException;
-import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
