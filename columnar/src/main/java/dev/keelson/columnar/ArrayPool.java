@@ -13,6 +13,9 @@ import java.util.function.IntFunction;
 public final class ArrayPool<A> {
   private static final long CAPACITY_BYTES = MemoryBudget.getProcessBudget().getArrayPoolBytes();
 
+  /** A larger heap has few full collections, and gains nothing; see journal/low-memory.md. */
+  private static final boolean REUSES_EVICTED_ARRAYS = MemoryBudget.getProcessBudget().heapBytes() < 512L << 20;
+
   /** Allocating a shorter array costs less than locking the pool. */
   private static final int MIN_LENGTH = RowBatch.TARGET_ROW_COUNT / 2;
 
@@ -100,8 +103,11 @@ public final class ArrayPool<A> {
         arrays.addFirst(array);
         elementCount += capacity;
         while (elementCount > maxElementCount) {
-          elementCount -= Array.getLength(arrays.getLast());
-          evictedArrays.addArray(arrays.removeLast());
+          A evictedArray = arrays.removeLast();
+ elementCount -= Array.getLength(evictedArray);
+ if (REUSES_EVICTED_ARRAYS) {
+ evictedArrays.addArray(evictedArray);
+ }
         }
       }
     }
