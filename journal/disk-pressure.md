@@ -39,3 +39,12 @@ The estimate covers the stages that are planned and have a finished task, so a l
 
 `FullDiskTest` once saw no failed attempt on a filled disk. The probable cause is that a lineage checkpoint deleted the first stage
 after the disk was filled. The test now waits for that deletion, and lets only the full worker run until a task has failed.
+
+## Evicting less
+
+With 300M scans per worker, the outputs need about 15 of 24 GB. The first policy evicted everything that was not live at 14 GB, and the
+higher cost limit then started checkpoints: about 100 GB went to the store, and some uploads were cancelled unfinished. The stage that ran beside
+them took 123 s, against 72 s in a later build that also has other changes.
+
+Free space only has to cover what tasks write until the leader reacts, so the threshold is now 2 GiB per slot, within 10% to 40% of the
+disk. A worker evicts one stage at a time, the cheapest to recompute per byte first. The same job then peaked at 11 to 19 GB per worker, and copied no large stage.

@@ -64,7 +64,31 @@ use C1 again; d565442 has the C2 variant. Warm runs were not compared. The next 
 
 Two workers of 8 slots and 920 MB, the same total, took 31.9 s, against 18.4 s with 8 GB each (one run).
 
-## Next
+## After packed rows
 
-Fewer collections need less allocation, and most of it is column arrays that die with their batch. Reusing them needs a rule for who
-may keep a batch, which today is anyone. 
+Batches now reuse their arrays (`packed-rows.md`). With 50M scans on four workers and 8 cores, tasks took 153 CPU-seconds against 72 to 80
+with 2 GB each, and the collector 22. Three quarters of that were 255 full collections of 65 ms. A task's rows and hash tables outlive the young
+collections, and the old generation has only about 35 MB free. These are single runs unless several figures are listed; the machine varied by 10%.
+
+| Option | Full collections | Job, s |
+|---|---|---|
+| Unchanged | 253, 253, 257 | 32.6, 28.3, 34.1 |
+| The array pool may use all unreserved memory ("Pool row arrays in the memory that no task has reserved", removed again) | 406, 409, 417 | 35.1, 34.0, 33.9 |
+| A young generation of 20 MB; of 12 MB | 253; 264 | 30.6; 33.9 |
+| A later build, which broadcasts `lane_days` | 386 | 30.9 |
+| That, with C2; with C2 limited to 3 MB per compilation | 383; 372 | 29.7; 29.0, but the process peaks at 250 and 244 MiB |
+| With C2 limited to 6 MB, and a heap of 108 MB | 388 | 28.8, at 233 MiB |
+
+The larger pool lost because its idle arrays filled the old generation. The chosen design holds them by weak references, so they are reused until
+the full collection that would have freed them anyway. A worker also frees the buffers of a finished scan. These two changes were measured together,
+on the idle 32-core machine with 100M scans, alternating and verified:
+
+| Cold job, s | Before | After |
+|---|---|---|
+| 230 MB | 27.6, 25.8, 26.3 | 24.6, 22.8, 23.0 |
+| 2 GB | 11.6, 10.9, 10.3 | 11.8, 11.0, 11.5 |
+
+The large workers lost in each pair, so only heaps under 512 MB now reuse evicted arrays; that restriction was not timed. Small workers then take 2.1 times
+as long as large ones, which **misses** the target of 2. What remains is C1's code, and at this size apparently still the two extra shuffles of all scans:
+their disks peak at 73 to 77 bytes per scan, against 48 with 2 GB.
+ 

@@ -93,3 +93,18 @@ not of one block.
 - The reader unpacks rows that deduplication and the window then pack again. Passing them packed needs equal layouts in all maps,
   and by the profile it would save about 20 ns per scan. It was not built.
 - `ORDER BY` reuses arrays but still buffers columns, and spill files are still columnar.
+
+## On separate machines
+
+The same two builds ran the nightly job on 8 one-core workers and 2 storage nodes, with 48M scans and adaptive partitions. Each run was
+the first job of a new cluster, and the builds alternated. The outputs of these runs were not verified.
+
+| | Columnar | Packed rows |
+|---|---|---|
+| Deduplication stage, s | 7.6, 7.9, 8.2 | 7.1, 7.3, 7.3 |
+| Window stage, s | 9.1, 9.1, 9.6 | 7.2, 7.8, 7.4 |
+| Their outputs, MiB | 660; 783 | 656; 802 |
+| Job, s | 76.6, 75.9, 79.7 | 72.3, 75.7, 77.0 |
+
+The bytes are equal, so packed rows also win where bytes are expensive: by 1.15x in the two stages. The job is a tie within the variation of
+the scan, which the store limits. `correlated-columns.md` then removes a third of the bytes.

@@ -14,7 +14,8 @@ public final class ArrayPool<A> {
   private static final long CAPACITY_BYTES = MemoryBudget.getProcessBudget().getArrayPoolBytes();
 
   /** A larger heap has few full collections, and gains nothing; see journal/low-memory.md. */
-  private static final boolean REUSES_EVICTED_ARRAYS = MemoryBudget.getProcessBudget().heapBytes() < 512L << 20;
+  private static final boolean REUSES_EVICTED_ARRAYS =
+      MemoryBudget.getProcessBudget().heapBytes() < 512L << 20;
 
   /** Allocating a shorter array costs less than locking the pool. */
   private static final int MIN_LENGTH = RowBatch.TARGET_ROW_COUNT / 2;
@@ -104,10 +105,10 @@ public final class ArrayPool<A> {
         elementCount += capacity;
         while (elementCount > maxElementCount) {
           A evictedArray = arrays.removeLast();
- elementCount -= Array.getLength(evictedArray);
- if (REUSES_EVICTED_ARRAYS) {
- evictedArrays.addArray(evictedArray);
- }
+          elementCount -= Array.getLength(evictedArray);
+          if (REUSES_EVICTED_ARRAYS) {
+            evictedArrays.addArray(evictedArray);
+          }
         }
       }
     }
