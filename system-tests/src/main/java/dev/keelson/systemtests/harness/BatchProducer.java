@@ -44,7 +44,7 @@ final class BatchProducer implements AutoCloseable {
   private static final short PRODUCE_VERSION = 8;
   private static final short INIT_PRODUCER_ID_VERSION = 1;
   private static final short ACKS_FROM_ALL_REPLICAS = -1;
-  private static final int INITIAL_BATCH_BYTES = 256 << 10;
+  private static final int INITIAL_BATCH_BYTES = 512 << 10;
 
   private static final class PartitionState {
     final ByteBuffer buffer = ByteBuffer.allocate(INITIAL_BATCH_BYTES);

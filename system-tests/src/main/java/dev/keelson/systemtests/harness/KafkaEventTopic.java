@@ -15,7 +15,7 @@ import org.apache.kafka.clients.admin.NewTopic;
  * the topic.
  */
 public final class KafkaEventTopic implements AutoCloseable {
-  private static final int MAX_BATCH_EVENT_COUNT = 2048;
+  private static final int MAX_BATCH_EVENT_COUNT = 4096;
 
   private final String name = "billing_" + Long.toHexString(new Random().nextLong());
   private final String bootstrapServers;
