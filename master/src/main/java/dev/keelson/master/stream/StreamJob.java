@@ -224,6 +224,14 @@ final class StreamJob {
       restartPolicy.recordProgress();
       avoidedWorkerIds.clear();
     }
+    Execution current = execution;
+    if (current != null) {
+      StandbyPolicy.assignFiles(checkpoints.getCheckpoint(), current.getPlacement())
+          .forEach(
+              (workerId, files) ->
+                  sendCommand(
+                      workerId, current, StreamCommand.newBuilder().setStandbyFiles(files)));
+    }
   }
 
   void handlePublication(long checkpointId, long nowMillis) {
@@ -295,13 +303,16 @@ final class StreamJob {
     Execution started =
         setExecution(
             id,
-            workers.choosePlacement(
-                slotCount,
+            StandbyPolicy.promoteStandbys(
+                workers.choosePlacement(
+                    slotCount,
+                    lastPlacement,
+                    List.of(
+                        avoidedWorkerIds,
+                        readerRelocationPolicy.getAvoidedWorkerIds(),
+                        brokenPathPolicy.listAvoidedWorkerIds(workers, nowMillis))),
                 lastPlacement,
-                List.of(
-                    avoidedWorkerIds,
-                    readerRelocationPolicy.getAvoidedWorkerIds(),
-                    brokenPathPolicy.listAvoidedWorkerIds(workers, nowMillis))));
+                workers));
     broadcastCommand(
         started,
         StreamCommand.newBuilder()

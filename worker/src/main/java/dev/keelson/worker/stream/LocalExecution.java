@@ -1,6 +1,7 @@
 package dev.keelson.worker.stream;
 
 import dev.keelson.columnar.ErrorCode;
+import dev.keelson.execution.stream.state.StandbyCopies;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.control.StreamReport;
 import dev.keelson.protocol.control.StreamTaskId;
@@ -30,10 +31,16 @@ final class LocalExecution implements StreamTask.Listener {
   private final Map<StreamTaskId, TaskSnapshot> snapshots = new LinkedHashMap<>();
   private @Nullable StreamReport failureReport;
   private boolean isStopped;
+  private final StandbyCopies standbyCopies;
 
   LocalExecution(ExecutionContext context, Consumer<StreamReport> reports) {
     this.context = context;
     this.reports = reports;
+    standbyCopies = new StandbyCopies(context.stateFiles(), context.stateExecutor());
+  }
+
+  StandbyCopies getStandbyCopies() {
+    return standbyCopies;
   }
 
   ExecutionContext getContext() {
@@ -120,6 +127,7 @@ final class LocalExecution implements StreamTask.Listener {
   private void stopTasks() {
     if (!isStopped) {
       isStopped = true;
+      standbyCopies.stopCopying();
       tasks.forEach(StreamTask::cancel);
     }
   }
