@@ -224,14 +224,6 @@ final class StreamJob {
       restartPolicy.recordProgress();
       avoidedWorkerIds.clear();
     }
-    Execution current = execution;
-    if (current != null) {
-      StandbyPolicy.assignFiles(checkpoints.getCheckpoint(), current.getPlacement())
-          .forEach(
-              (workerId, files) ->
-                  sendCommand(
-                      workerId, current, StreamCommand.newBuilder().setStandbyFiles(files)));
-    }
   }
 
   void handlePublication(long checkpointId, long nowMillis) {
@@ -303,16 +295,13 @@ final class StreamJob {
     Execution started =
         setExecution(
             id,
-            StandbyPolicy.promoteStandbys(
-                workers.choosePlacement(
-                    slotCount,
-                    lastPlacement,
-                    List.of(
-                        avoidedWorkerIds,
-                        readerRelocationPolicy.getAvoidedWorkerIds(),
-                        brokenPathPolicy.listAvoidedWorkerIds(workers, nowMillis))),
+            workers.choosePlacement(
+                slotCount,
                 lastPlacement,
-                workers));
+                List.of(
+                    avoidedWorkerIds,
+                    readerRelocationPolicy.getAvoidedWorkerIds(),
+                    brokenPathPolicy.listAvoidedWorkerIds(workers, nowMillis))));
     broadcastCommand(
         started,
         StreamCommand.newBuilder()

@@ -195,7 +195,6 @@ public final class SimulatedStreamWorker {
           });
     } else if (execution != null && execution.id.equals(command.getExecution())) {
       switch (command.getKindCase()) {
-        case STANDBY_FILES -> {}
         case IS_CANCELLED -> execution = null;
         case IS_THROTTLED -> isThrottled = command.getIsThrottled();
         default -> emitBarrier(execution, command.getBarrier().getCheckpointId());

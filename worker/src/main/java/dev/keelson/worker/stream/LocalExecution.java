@@ -1,7 +1,6 @@
 package dev.keelson.worker.stream;
 
 import dev.keelson.columnar.ErrorCode;
-import dev.keelson.execution.stream.state.StandbyCopies;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.control.StreamReport;
 import dev.keelson.protocol.control.StreamTaskId;
@@ -31,16 +30,10 @@ final class LocalExecution implements StreamTask.Listener {
   private final Map<StreamTaskId, TaskSnapshot> snapshots = new LinkedHashMap<>();
   private @Nullable StreamReport failureReport;
   private boolean isStopped;
-  private final StandbyCopies standbyCopies;
 
   LocalExecution(ExecutionContext context, Consumer<StreamReport> reports) {
     this.context = context;
     this.reports = reports;
-    standbyCopies = new StandbyCopies(context.stateFiles(), context.stateExecutor());
-  }
-
-  StandbyCopies getStandbyCopies() {
-    return standbyCopies;
   }
 
   ExecutionContext getContext() {
@@ -127,7 +120,6 @@ final class LocalExecution implements StreamTask.Listener {
   private void stopTasks() {
     if (!isStopped) {
       isStopped = true;
-      standbyCopies.stopCopying();
       tasks.forEach(StreamTask::cancel);
     }
   }

@@ -105,8 +105,6 @@ public final class StreamRuntime implements AutoCloseable {
     switch (command.getKindCase()) {
       case BARRIER -> sources.setBarrier(command.getBarrier());
       case IS_THROTTLED -> sources.setThrottled(command.getIsThrottled());
-      case STANDBY_FILES ->
-          execution.getStandbyCopies().setFiles(command.getStandbyFiles().getFilesList());
       case IS_CANCELLED -> cancelExecution(id.getJobId());
       case DEPLOYMENT, KIND_NOT_SET -> {}
     }
