@@ -29,8 +29,11 @@ public final class ScanEvents {
   private static final byte[] HEX_DIGITS = "0123456789ABCDEF".getBytes(UTF_8);
   private static final int MAX_EVENT_BYTES = 256;
 
-/** A shard takes this many consecutive ids, so that its events compress like those of a single generator. */
-private static final int ID_BLOCK_SIZE = 1024;
+  /**
+   * A shard takes this many consecutive ids, so that its events compress like those of a single
+   * generator.
+   */
+  private static final int ID_BLOCK_SIZE = 1024;
 
   private final SplittableRandom retransmissions;
   private final long scanSeed;
@@ -71,7 +74,9 @@ private static final int ID_BLOCK_SIZE = 1024;
                 - 1
                 - retransmissions.nextLong(Math.min(scanCount, MAX_RETRANSMISSION_DISTANCE))
             : scanCount++;
-    long scanId = (scanIndex / ID_BLOCK_SIZE * shardCount + shardIndex) * ID_BLOCK_SIZE + scanIndex % ID_BLOCK_SIZE;
+    long scanId =
+        (scanIndex / ID_BLOCK_SIZE * shardCount + shardIndex) * ID_BLOCK_SIZE
+            + scanIndex % ID_BLOCK_SIZE;
     SplittableRandom random = new SplittableRandom(scanSeed + scanId);
     int depotId = drawZipf(random, DEPOT_COUNT);
     int day = random.nextInt(DAY_COUNT);

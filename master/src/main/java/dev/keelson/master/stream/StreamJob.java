@@ -77,6 +77,7 @@ final class StreamJob {
   private final RestartPolicy restartPolicy = new RestartPolicy();
   private final ReaderRelocationPolicy readerRelocationPolicy = new ReaderRelocationPolicy();
   private final BrokenPathPolicy brokenPathPolicy = new BrokenPathPolicy();
+  private final SpareWarmer spareWarmer;
   private final long adoptionDeadlineMillis;
 
   private State state;
@@ -112,6 +113,7 @@ final class StreamJob {
     this.epoch = epoch;
     this.workers = workers;
     this.actions = actions;
+    this.spareWarmer = new SpareWarmer(workers, actions);
     this.checkpoints = new CheckpointCoordinator(definition, nowMillis);
     this.parallelismPolicy =
         new ParallelismPolicy(settings, definition.checkpoint().getParallelism());
@@ -251,6 +253,7 @@ final class StreamJob {
       execution = null;
       transitionTo(State.WAITING);
     }
+    spareWarmer.cancelWarmUp();
     checkpoints.abortBarrier();
     isThrottled = false;
   }
@@ -286,31 +289,34 @@ final class StreamJob {
       return;
     }
     int slotCount = parallelismPolicy.chooseSlotCount(usableSlotCount);
+    StreamPlacement placement =
+        workers.choosePlacement(
+            slotCount,
+            lastPlacement,
+            List.of(
+                avoidedWorkerIds,
+                readerRelocationPolicy.getAvoidedWorkerIds(),
+                brokenPathPolicy.listAvoidedWorkerIds(workers, nowMillis)),
+            spareWarmer::isWarm);
+    StreamCommand.Builder command = createDeploymentCommand(placement);
+    broadcastCommand(setExecution(command.getExecution(), placement), command);
+  }
+
+  private StreamCommand.Builder createDeploymentCommand(StreamPlacement placement) {
     ExecutionId id =
         ExecutionId.newBuilder()
             .setJobId(definition.jobId())
             .setEpoch(epoch)
             .setSequenceNumber(++executionCount)
             .build();
-    Execution started =
-        setExecution(
-            id,
-            workers.choosePlacement(
-                slotCount,
-                lastPlacement,
-                List.of(
-                    avoidedWorkerIds,
-                    readerRelocationPolicy.getAvoidedWorkerIds(),
-                    brokenPathPolicy.listAvoidedWorkerIds(workers, nowMillis))));
-    broadcastCommand(
-        started,
-        StreamCommand.newBuilder()
-            .setDeployment(
-                checkpoints
-                    .createDeployment(id)
-                    .setSettings(definition.plan().getSettings())
-                    .setPlan(definition.plan().getStream())
-                    .setPlacement(started.getPlacement())));
+    return StreamCommand.newBuilder()
+        .setExecution(id)
+        .setDeployment(
+            checkpoints
+                .createDeployment(id)
+                .setSettings(definition.plan().getSettings())
+                .setPlan(definition.plan().getStream())
+                .setPlacement(placement));
   }
 
   private Execution setExecution(ExecutionId id, StreamPlacement placement) {
@@ -369,6 +375,11 @@ final class StreamJob {
       transitionTo(State.RUNNING);
       checkpoints.handleExecutionStart(nowMillis);
       parallelismPolicy.handleExecutionStart(nowMillis);
+      spareWarmer.handleExecutionStart(current.getPlacement(), nowMillis);
+    }
+    // A warm-up could crash its worker on a record that the tasks do not reach while they wait.
+    if (!checkpoints.isSinkBehind()) {
+      spareWarmer.advanceTime(current, this::createDeploymentCommand, nowMillis);
     }
     if (checkpoints.isIdle()
         && !checkpoints.isSinkBehind()

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** The workers as the stream coordinator sees them, and the slots that executions reserve. */
@@ -113,9 +114,13 @@ final class WorkerPool {
    * least reserved workers, beyond their slot counts if necessary. Requires a usable worker.
    *
    * @param avoidedWorkerIdSets each set, in order, gets no slot unless no other worker remains
+   * @param isWarm selects the workers that come first among equally reserved ones
    */
   StreamPlacement choosePlacement(
-      int slotCount, StreamPlacement previous, List<Set<String>> avoidedWorkerIdSets) {
+      int slotCount,
+      StreamPlacement previous,
+      List<Set<String>> avoidedWorkerIdSets,
+      Predicate<WorkerDescriptor> isWarm) {
     List<WorkerDescriptor> candidates = listUsableWorkers();
     for (Set<String> avoidedWorkerIds : avoidedWorkerIdSets) {
       if (candidates.stream()
@@ -129,7 +134,10 @@ final class WorkerPool {
             .filter(worker -> worker.health == Health.SUSPECT)
             .map(worker -> worker.descriptor.getRack())
             .collect(Collectors.toSet());
-    candidates.sort(Comparator.comparing(worker -> suspectRacks.contains(worker.getRack())));
+    candidates.sort(
+        Comparator.<WorkerDescriptor, Boolean>comparing(
+                worker -> suspectRacks.contains(worker.getRack()))
+            .thenComparing(worker -> !isWarm.test(worker)));
     Map<String, Integer> slotCounts = new HashMap<>(reservedSlotCounts);
     Comparator<WorkerDescriptor> byLoad =
         Comparator.comparingDouble(

@@ -215,7 +215,10 @@ final class SimulatedStreamCluster extends SimulatedStreamEnvironment {
   }
 
   private void sendCommand(String workerId, StreamCommand command) {
-    if (command.hasDeployment()) {
+    // A warm-up continues no checkpoint. SimulatedStreamWorker checks that it gets no barrier.
+    if (command.hasDeployment()
+        && command.getDeployment().getCheckpoint().getCheckpointId()
+            != SpareWarmer.WARM_UP_CHECKPOINT_ID) {
       executionIds.add(command.getExecution());
       assertThat(command.getDeployment().getCheckpoint().getCheckpointId())
           .isEqualTo(log.size() - 1);

@@ -203,6 +203,7 @@ public final class SimulatedStreamWorker {
   }
 
   private void emitBarrier(RunningExecution current, long checkpointId) {
+    assertThat(current.barrierId).isNotEqualTo(SpareWarmer.WARM_UP_CHECKPOINT_ID);
     if (checkpointId <= current.barrierId) {
       return;
     }

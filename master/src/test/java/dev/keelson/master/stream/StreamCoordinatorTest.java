@@ -94,6 +94,54 @@ final class StreamCoordinatorTest {
   }
 
   @Test
+  void movesLostSlotToSpareThatHasRunWarmUp() {
+    SimulatedStreamWorker spare = waitForWarmUp();
+    cluster.runFor(SpareWarmer.WARM_UP_MILLIS + 1000);
+    assertThat(spare.hasTasks()).isFalse();
+    // The restarted spare is cold again, and its id precedes that of the next spare.
+    cluster.killWorker(spare, SpareWarmer.CHECK_INTERVAL_MILLIS + 1000);
+    SimulatedStreamWorker nextSpare = waitForWarmUp();
+    cluster.runFor(2 * SpareWarmer.CHECK_INTERVAL_MILLIS);
+
+    cluster.killWorker(cluster.findBusyWorker(), 60_000);
+    cluster.runFor(2000);
+
+    assertThat(cluster.getStatus().workerIds())
+        .contains(nextSpare.workerId)
+        .doesNotContain(spare.workerId);
+  }
+
+  @Test
+  void doesNotAdoptWarmUpOrCountItsFailure() {
+    SimulatedStreamWorker spare = waitForWarmUp();
+    spare.failTasks(ErrorCode.MALFORMED_INPUT, "");
+    cluster.runFor(500);
+    assertThat(cluster.getStatus().restartCount()).isZero();
+
+    // The spare registers with the new leader first.
+    cluster.workers.stream()
+        .filter(worker -> worker != spare)
+        .forEach(worker -> cluster.pauseWorker(worker, 1500));
+    cluster.replaceLeader();
+    cluster.runFor(5000);
+
+    assertThat(spare.hasTasks()).isFalse();
+    assertThat(cluster.getStatus().workerIds()).hasSize(4).doesNotContain(spare.workerId);
+  }
+
+  private SimulatedStreamWorker waitForWarmUp() {
+    for (int stepCount = 0; stepCount < 300; stepCount++) {
+      cluster.runFor(100);
+      for (SimulatedStreamWorker worker : cluster.workers) {
+        if (worker.hasTasks() && !cluster.getStatus().workerIds().contains(worker.workerId)) {
+          return worker;
+        }
+      }
+    }
+    throw new AssertionError("No spare worker started a warm-up within 30 s");
+  }
+
+  @Test
   void restartsOnOtherWorkerAfterKillAndKeepsSurvivingSlots() {
     SimulatedStreamWorker victim = cluster.findBusyWorker();
     List<SimulatedStreamWorker> survivors =

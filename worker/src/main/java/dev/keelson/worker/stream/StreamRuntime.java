@@ -103,7 +103,10 @@ public final class StreamRuntime implements AutoCloseable {
     }
     SourceControl sources = execution.getContext().sourceControl();
     switch (command.getKindCase()) {
-      case BARRIER -> sources.setBarrier(command.getBarrier());
+      case BARRIER -> {
+        sources.setBarrier(command.getBarrier());
+        SinkWarmer.handleBarrier(execution.getContext(), command.getBarrier());
+      }
       case IS_THROTTLED -> sources.setThrottled(command.getIsThrottled());
       case IS_CANCELLED -> cancelExecution(id.getJobId());
       case DEPLOYMENT, KIND_NOT_SET -> {}
