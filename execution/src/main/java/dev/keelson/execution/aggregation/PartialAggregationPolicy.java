@@ -25,6 +25,9 @@ final class PartialAggregationPolicy {
   /** Finds the keys that repeat in cycles, as those of daily snapshots do. */
   private static final int SECOND_SAMPLE_GROUP_COUNT = 1 << 18;
 
+  /** Random keys repeat a little in any sample, whereas cyclic ones do not. */
+  private static final double MIN_CYCLIC_GROUPS_PER_ROW = 0.9995;
+
   private static final double MAX_GROUPS_PER_ROW = 0.9;
 
   /** From this size, a new group costs about as much as shuffling a row and merging it. */
@@ -32,11 +35,12 @@ final class PartialAggregationPolicy {
 
   private static final double MAX_UNCACHED_GROUPS_PER_ROW = 0.65;
   private static final int SMALL_TABLE_GROUP_COUNT = 3 << 12;
-  private static final int RETRY_FACTOR = 12;
+  private static final int RETRY_FACTOR = 16;
 
   private Mode mode = Mode.LARGE_TABLE;
   private long rowCountUntilRetry;
   private int failedSampleCount;
+  private boolean mayHaveCycles;
 
   /** Returns whether to pass the next {@code rowCount} rows through, and counts them. */
   boolean passesThrough(int rowCount) {
@@ -59,7 +63,7 @@ final class PartialAggregationPolicy {
   boolean shouldEmitTable(long rowCount, int groupCount, long byteCount, boolean exceedsMemory) {
     double groupsPerRow = (double) groupCount / rowCount;
     int sampleGroupCount =
-        failedSampleCount == 1 ? SECOND_SAMPLE_GROUP_COUNT : FIRST_SAMPLE_GROUP_COUNT;
+        failedSampleCount == 1 && mayHaveCycles ? SECOND_SAMPLE_GROUP_COUNT : FIRST_SAMPLE_GROUP_COUNT;
     boolean isFull =
         exceedsMemory
             || byteCount > MAX_TABLE_BYTES
@@ -68,6 +72,7 @@ final class PartialAggregationPolicy {
       return false;
     }
     if (groupsPerRow > MAX_GROUPS_PER_ROW) {
+      mayHaveCycles = groupsPerRow >= MIN_CYCLIC_GROUPS_PER_ROW;
       switchMode(Mode.PASS_THROUGH, rowCount);
       return true;
     }

@@ -35,8 +35,7 @@ final class PartitionedAggregateOperator implements Operator {
   private static final int MIN_SAMPLE_ROW_COUNT = RowBatch.TARGET_ROW_COUNT / 2;
 
   // One table indexes dense keys by an array, whereas the keys of a bucket would be sparse.
-  private static final int MAX_DENSE_KEY_COUNT = 1 << 19;
-  private static final int MAX_DENSE_KEYS_PER_GROUP = 16;
+  private static final int MAX_DENSE_KEY_COUNT = 1 << 22;
 
   /** Moving more strings than this to a bucket costs more than a table's cache misses. */
   private static final int MAX_STRING_KEY_COUNT = 3;
@@ -157,7 +156,7 @@ final class PartitionedAggregateOperator implements Operator {
     double groupCount = groupCounter.estimateCount();
     return (buckets == null
             && countPossibleKeys()
-                <= Math.min(MAX_DENSE_KEY_COUNT, MAX_DENSE_KEYS_PER_GROUP * groupCount))
+                <= MAX_DENSE_KEY_COUNT)
         || rowCount
             > groupCount * (groupCount <= limits.cachedGroupCount() ? 2 : limits.rowsPerGroup());
   }

@@ -181,7 +181,7 @@ class AggregateOperatorTest {
   void keepsBufferedRowsWhenKeysStartToRepeat() {
     List<DataType> types = List.of(DataType.BIGINT);
     List<List<Object>> rows =
-        LongStream.range(0, 150_000).mapToObj(row -> List.<Object>of(row % 50_000)).toList();
+        LongStream.range(0, 150_000).mapToObj(row -> List.<Object>of(row % 50_000 * 1009)).toList();
     Scenario scenario =
         new Scenario(
             new RandomTable(types, rows),
