@@ -13,10 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/**
- * Checks the aggregations and windows that share a key with many values, or that seems to have
- * many.
- */
+/** Checks the aggregations that are shuffled by a key that has, or seems to have, many values. */
 class HighCardinalityKeyTest {
   private static final List<String> QUERIES =
       List.of(
@@ -55,26 +52,6 @@ class HighCardinalityKeyTest {
   @AfterAll
   static void closeOracle() throws SQLException {
     oracle.close();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"page, id", "page, previous", "skewed, id", "token, id DESC", "'page, browser', id"})
-  void processesOutputOfWindowInClusters(String keys, String order) throws SQLException {
-    String query =
-        """
-        SELECT COUNT(*), SUM(n * total), SUM(total * total %% 1009) FROM (
-          SELECT COUNT(DISTINCT browser) AS n, total FROM (
-            SELECT *, SUM(previous %% 7) OVER (PARTITION BY %1$s ORDER BY %2$s) AS total FROM (
-              SELECT *, LAG(visitor) OVER (PARTITION BY %3$s ORDER BY id) AS previous FROM visits) a
-            WHERE id %% 11 > 0) b
-          GROUP BY total, %1$s) c
-        """
-            .formatted(keys, order, keys.split(",", 2)[0]);
-    JobResult job = LocalJobRunner.runScript(oracle.getDeclarations() + query, directory);
-
-    assertThat(job.listNodes(KindCase.WINDOW).getLast().getClusterColumnsList()).hasSize(1);
-    assertThat(job.listNodes(KindCase.AGGREGATE).getFirst().getClusterColumnsList()).isNotEmpty();
-    oracle.assertSameRows(query, PlanConfiguration.ALL);
   }
 
   @ParameterizedTest

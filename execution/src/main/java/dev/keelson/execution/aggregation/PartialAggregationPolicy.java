@@ -63,7 +63,9 @@ final class PartialAggregationPolicy {
   boolean shouldEmitTable(long rowCount, int groupCount, long byteCount, boolean exceedsMemory) {
     double groupsPerRow = (double) groupCount / rowCount;
     int sampleGroupCount =
-        failedSampleCount == 1 && mayHaveCycles ? SECOND_SAMPLE_GROUP_COUNT : FIRST_SAMPLE_GROUP_COUNT;
+        failedSampleCount == 1 && mayHaveCycles
+            ? SECOND_SAMPLE_GROUP_COUNT
+            : FIRST_SAMPLE_GROUP_COUNT;
     boolean isFull =
         exceedsMemory
             || byteCount > MAX_TABLE_BYTES

@@ -154,9 +154,7 @@ final class PartitionedAggregateOperator implements Operator {
       return false;
     }
     double groupCount = groupCounter.estimateCount();
-    return (buckets == null
-            && countPossibleKeys()
-                <= MAX_DENSE_KEY_COUNT)
+    return (buckets == null && countPossibleKeys() <= MAX_DENSE_KEY_COUNT)
         || rowCount
             > groupCount * (groupCount <= limits.cachedGroupCount() ? 2 : limits.rowsPerGroup());
   }

@@ -25,7 +25,6 @@ import dev.keelson.execution.window.WindowOperator;
 import dev.keelson.execution.window.WindowRangeOperator;
 import dev.keelson.protocol.plan.PlanNode;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Instantiates the relational operators of {@code operator.proto}. */
@@ -41,15 +40,6 @@ final class BuiltInOperators {
   }
 
   static Operator createOperator(
-      OperatorSpecification specification, int taskIndex, @Nullable SharedJoinBuilds sharedBuilds) {
-    List<Integer> clusterColumns = specification.node().getClusterColumnsList();
-    Supplier<Operator> factory = () -> instantiateNode(specification, taskIndex, sharedBuilds);
-    return clusterColumns.isEmpty()
-        ? factory.get()
-        : new ClusteredOperator(clusterColumns, specification.inputTypes().getFirst(), factory);
-  }
-
-  private static Operator instantiateNode(
       OperatorSpecification specification, int taskIndex, @Nullable SharedJoinBuilds sharedBuilds) {
     PlanNode node = specification.node();
     List<List<DataType>> inputTypes = specification.inputTypes();
@@ -69,13 +59,7 @@ final class BuiltInOperators {
               new PageFormat(node.getPageDecode(), specification.outputTypes()), output);
       case UNNEST -> new UnnestOperator(node.getUnnest(), inputTypes.getFirst(), context, output);
       case SORT -> new SortOperator(node.getSort(), inputTypes.getFirst(), context, output);
-      case WINDOW ->
-          new WindowOperator(
-              node.getWindow(),
-              node.getClusterColumnsList(),
-              inputTypes.getFirst(),
-              context,
-              output);
+      case WINDOW -> new WindowOperator(node.getWindow(), inputTypes.getFirst(), context, output);
       case TOP_RANK ->
           new TopRankOperator(node.getTopRank(), inputTypes.getFirst(), context, output);
       case RANGE_INDEX ->

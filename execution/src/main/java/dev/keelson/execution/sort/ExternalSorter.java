@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /** Sorts any number of rows: in memory while they fit, otherwise as runs on disk that it merges. */
 public final class ExternalSorter implements BatchConsumer, AutoCloseable {
@@ -80,14 +79,8 @@ public final class ExternalSorter implements BatchConsumer, AutoCloseable {
 
   /** Passes all rows to {@code reader}, which must not keep them, and makes the sorter empty. */
   public void drainRows(Consumer<SortedRows> reader) {
-    drainRows(_ -> false, reader);
-  }
-
-  /** Like {@link #drainRows(Consumer)}, but rows in memory keep their order if {@code isSorted}. */
-  void drainRows(Predicate<RowBatch> isSorted, Consumer<SortedRows> reader) {
     if (runs.isEmpty()) {
-      RowBatch batch = buffer.build();
-      reader.accept(isSorted.test(batch) ? PermutedRows.keepOrder(batch) : sorter.sortRows(batch));
+      reader.accept(sorter.sortRows(buffer.build()));
       return;
     }
     spillBuffer();

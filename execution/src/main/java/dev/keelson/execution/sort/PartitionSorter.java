@@ -1,5 +1,6 @@
 package dev.keelson.execution.sort;
 
+import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowHasher;
@@ -10,11 +11,13 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * A sorter for input in any order. It packs the rows, divides them into buckets by the hash of the
- * partition columns, and sorts one bucket at a time. The sort and the gathers that follow it then
- * stay in the CPU cache, and input that exceeds memory needs no merge unless one bucket does.
+ * Sorts rows within their partitions, leaving the order of the partitions unspecified.
+ *
+ * <p>It packs the rows, divides them into buckets by the hash of the partition columns, and sorts
+ * one bucket at a time. The sort and the gathers that follow it then stay in the CPU cache, and
+ * input that exceeds memory needs no merge unless one bucket does.
  */
-public final class PartitionSorter implements BucketSorter {
+public final class PartitionSorter implements BatchConsumer, AutoCloseable {
   private static final long MAX_OPEN_RUN_BYTES = 256L << 20;
 
   private final int[] partitionColumns;
@@ -53,6 +56,11 @@ public final class PartitionSorter implements BucketSorter {
   }
 
   @Override
+  public boolean retainsBatches() {
+    return false;
+  }
+
+  /** Passes each sorted bucket to {@code reader}, which must not keep it. */
   public void drainBuckets(Consumer<SortedRows> reader) {
     if (partitionColumns.length == 0) {
       externalSorter.drainRows(reader);

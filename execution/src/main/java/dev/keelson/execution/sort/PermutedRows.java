@@ -3,7 +3,6 @@ package dev.keelson.execution.sort;
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
-import dev.keelson.execution.hash.GroupTable;
 import dev.keelson.execution.memory.BatchSizes;
 
 /** Rows of an unsorted batch, and the permutation that sorts them. */
@@ -17,11 +16,6 @@ final class PermutedRows implements SortedRows {
     this.rowCount = rowCount;
     this.batch = batch;
     this.permutation = permutation;
-  }
-
-  static PermutedRows keepOrder(RowBatch batch) {
-    return new PermutedRows(
-        batch, GroupTable.createSequence(0, batch.getRowCount()), batch.getRowCount());
   }
 
   @Override

@@ -90,19 +90,6 @@ public final class SortOrder {
     return 0;
   }
 
-  /** Returns whether every row that precedes its predecessor is one of {@code rangeStarts}. */
-  boolean isEachRangeSorted(RowBatch batch, RowSet rangeStarts) {
-    long[] firstKeys = findFirstKeys(batch);
-    for (int row = 1; row < batch.getRowCount(); row++) {
-      if ((firstKeys == null || firstKeys[row - 1] >= firstKeys[row])
-          && !rangeStarts.containsRow(row)
-          && compareRows(batch, row - 1, batch, row) > 0) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   /**
    * Writes the indexes of the rows that may precede row 0 of {@code bound}, and returns their
    * count. It excludes only what a quick test of the first key can.

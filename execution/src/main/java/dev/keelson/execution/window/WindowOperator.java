@@ -14,8 +14,6 @@ import dev.keelson.execution.aggregation.AggregateFunctions;
 import dev.keelson.execution.hash.GroupTable;
 import dev.keelson.execution.memory.BatchSizes;
 import dev.keelson.execution.memory.PieceSizer;
-import dev.keelson.execution.sort.BucketSorter;
-import dev.keelson.execution.sort.ClusterSorter;
 import dev.keelson.execution.sort.PartitionSorter;
 import dev.keelson.execution.sort.SortOrder;
 import dev.keelson.execution.sort.SortedRows;
@@ -38,7 +36,7 @@ public final class WindowOperator implements Operator {
   private final int[] partitionColumns;
   private final OperatorContext context;
   private final BatchConsumer output;
-  private final BucketSorter sorter;
+  private final PartitionSorter sorter;
   private final ArrayArena arena;
 
   /** Whether a result may be larger than any input value, as that of ARRAY_AGG is. */
@@ -48,19 +46,6 @@ public final class WindowOperator implements Operator {
 
   public WindowOperator(
       WindowNode node, List<DataType> inputTypes, OperatorContext context, BatchConsumer output) {
-    this(node, List.of(), inputTypes, context, output);
-  }
-
-  /**
-   * Creates an operator for one piece of an input that is clustered by {@code clusterColumns}, if
-   * any.
-   */
-  public WindowOperator(
-      WindowNode node,
-      List<Integer> clusterColumns,
-      List<DataType> inputTypes,
-      OperatorContext context,
-      BatchConsumer output) {
     this.node = node;
     this.types = inputTypes;
     this.partitionColumns = ColumnIndexes.toArray(node.getPartitionColumnsList());
@@ -81,10 +66,7 @@ public final class WindowOperator implements Operator {
             node.getOrderList(),
             node.getTieBreakersList(),
             inputTypes);
-    this.sorter =
-        clusterColumns.isEmpty()
-            ? new PartitionSorter("Window", inputTypes, partitionColumns, order, context)
-            : new ClusterSorter(node, clusterColumns, inputTypes, order, context);
+    this.sorter = new PartitionSorter("Window", inputTypes, partitionColumns, order, context);
   }
 
   /** Returns whether {@code function} is a window function and no aggregate. */

@@ -170,9 +170,6 @@ final class StageBuilder {
     TaskLayout tasks = new TaskLayout(plan, sizing, group, nodeIndexes);
     ReplicatedBuilds.listReplicatedNodes(nodes).forEach(tasks::addSplitsToEachTask);
     Fragment.Builder fragment = fragmentPlan.encodeFragment().toBuilder();
-    nodeIndexes.forEach(
-        (node, index) ->
-            fragment.getNodesBuilder(index).addAllClusterColumns(ClusterColumns.findColumns(node)));
     Stage.Builder stage =
         Stage.newBuilder()
             .setStageId(plan.allocateStageId())
