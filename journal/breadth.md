@@ -3,7 +3,7 @@
 ## Problem
 
 Keelson had been tuned on one job. `benchmarks/queries/features.sql` has a query per SQL feature, to find the ones that
-are slow. `docs/performance.md` has the final times beside DuckDB and Spark.
+are slow. `first-release-figures.md` has the final times beside DuckDB and Spark.
 
 ## TPC-H is bound by Snappy
 

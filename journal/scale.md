@@ -1,6 +1,6 @@
 # Scale: the bottleneck at 20, 60, 600 and 1,000 workers
 
-The machines and the resulting figures are in `docs/performance.md`. Every time here is a single run.
+The machines and the resulting figures are in `first-release-figures.md`. Every time here is a single run.
 
 ## The store
 

@@ -46,7 +46,7 @@ queries. The weak case remains: a running sum reads a key's whole history at eac
 ## Beside Flink SQL
 
 `benchmarks/stream-operators`, 2M orders, an idle machine; worker CPU-seconds of three alternating runs of commits dd14143 and 665a7a3.
-`docs/performance.md` has Flink's figures. The host's speed varied by 1.5x between the rounds.
+`first-release-figures.md` has Flink's figures. The host's speed varied by 1.5x between the rounds.
 
 | Query | Before | After | Change |
 |---|---|---|---|
