@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -529,6 +530,44 @@ class ShuffleTest {
       reducers.forEach(reducer -> assertHasAllRows(workers, List.of(reducer), job));
       assertThat(workers.getMetric(2, "keelson_shuffle_served_bytes_total"))
           .isLessThan(workers.getMetric(2, "keelson_shuffle_stored_bytes") * (workerCount - 1));
+    }
+  }
+
+  @Test
+  void dropsBlockedPiecesThatOnlyAChildHasAskedFor() throws Exception {
+    int workerCount = 26;
+    TestStages job = new TestStages(12, 40_000, 1, true);
+    try (TestWorkers workers = new TestWorkers(directory, workerCount)) {
+      // Each of the 7 pieces lacks one map.
+      IntStream.of(1, 3, 6, 8, 10).forEach(map -> workers.runMap(0, job, map));
+      workers.sendSources(1, 0);
+      AttemptId reducer = workers.assignReducer(1, job);
+      workers.leader.waitUntilBlocked(reducer);
+
+      waitForRelayFiles(workerCount, true);
+      waitForRelayFiles(workerCount, false);
+
+      IntStream.of(0, 2, 4, 5, 7, 9, 11).forEach(map -> workers.runMap(0, job, map));
+      workers.sendSources(1, 0);
+      assertHasAllRows(workers, List.of(reducer), job);
+    }
+  }
+
+  /** Waits until some of the workers {@code [2, workerCount)} have fetched files, or none has. */
+  private void waitForRelayFiles(int workerCount, boolean expectsFiles)
+      throws Exception {
+    for (int pollCount = 0; ; pollCount++) {
+      boolean hasFiles = false;
+      for (int index = 2; index < workerCount; index++) {
+        try (Stream<Path> files = Files.list(directory.resolve("worker-" + index + "/temporary"))) {
+          hasFiles |= files.anyMatch(file -> file.getFileName().toString().startsWith("fetch-"));
+        }
+      }
+      if (hasFiles == expectsFiles) {
+        return;
+      }
+      assertThat(pollCount).as("polls with hasFiles=%s", hasFiles).isLessThan(1000);
+      Thread.sleep(50);
     }
   }
 

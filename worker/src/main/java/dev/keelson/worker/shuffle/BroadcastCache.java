@@ -1,5 +1,7 @@
 package dev.keelson.worker.shuffle;
 
+import java.time.Duration;
+import java.util.Objects;
 import dev.keelson.protocol.control.StageKey;
 import dev.keelson.protocol.shuffle.BroadcastPiece;
 import dev.keelson.protocol.shuffle.SliceRead;
@@ -35,6 +37,13 @@ public final class BroadcastCache {
   /** How long a child waits for a blocked piece, whose maps may just have been recomputed. */
   private static final long BLOCKED_PIECE_TIMEOUT_MILLIS = 2000;
 
+  // A child that was paused may ask for a piece after its stage has been released. A piece that no
+  // local task reads is therefore dropped after this many ticks without a read, and sooner if it is
+  // blocked, because it keeps asking all sources.
+  private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
+  private static final int MAX_IDLE_TICKS = 600;
+  private static final int MAX_BLOCKED_IDLE_TICKS = 5;
+
   private record Key(StageKey stage, int nodeIndex, int mapStart, int mapEnd) {
     Key(SliceRead read) {
       this(read.getStage(), read.getNodeIndex(), read.getMapStart(), read.getMapEnd());
@@ -45,11 +54,14 @@ public final class BroadcastCache {
   private final ShuffleFetcher fetcher;
   private final Map<Key, ExchangeInput> broadcasts = new HashMap<>();
   private final Map<Key, ExchangeInput> pieces = new HashMap<>();
+  // Has an entry for each piece that only other workers have read.
+  private final Map<Key, Integer> idleTickCounts = new HashMap<>();
   private @Nullable RelayTree currentTree;
 
   public BroadcastCache(WorkerServices services, ShuffleFetcher fetcher) {
     this.services = services;
     this.fetcher = fetcher;
+    services.eventLoop().scheduleRepeatedly(TICK_INTERVAL, this::removeIdlePieces);
   }
 
   /**
@@ -62,10 +74,12 @@ public final class BroadcastCache {
     ExchangeInput input = broadcasts.get(new Key(slice));
     if (input == null || input.getState() == State.CLOSED) {
       boolean usesRelay = readerCount >= MIN_RELAY_READER_COUNT && !slice.getVerifiesChecksums();
+      List<SliceRead> reads = listPieces(slice, byteCount);
+      reads.forEach(read -> idleTickCounts.remove(new Key(read)));
       input =
           ExchangeInput.combinePieces(
               slice,
-              listPieces(slice, byteCount).stream()
+              reads.stream()
                   .map(read -> getPiece(read, usesRelay))
                   .toList());
       broadcasts.put(new Key(slice), input);
@@ -124,6 +138,20 @@ public final class BroadcastCache {
           .forEach(fetcher::closeInput);
       inputs.values().removeIf(input -> input.getState() == State.CLOSED);
     }
+    idleTickCounts.keySet().retainAll(pieces.keySet());
+  }
+
+  private void removeIdlePieces() {
+    for (Key key : List.copyOf(idleTickCounts.keySet())) {
+      ExchangeInput piece = Objects.requireNonNull(pieces.get(key));
+      int maxTickCount = piece.getState() == State.BLOCKED ? MAX_BLOCKED_IDLE_TICKS : MAX_IDLE_TICKS;
+      if (idleTickCounts.merge(key, 1, Integer::sum) > maxTickCount) {
+        idleTickCounts.remove(key);
+        pieces.remove(key);
+        fetcher.closeInput(piece);
+        fetcher.removeAddedSources(key.stage());
+      }
+    }
   }
 
   /** Answers a child's read with the whole piece, or with no maps. Any thread may call it. */
@@ -134,6 +162,10 @@ public final class BroadcastCache {
 
   private CompletableFuture<SliceData> awaitPiece(SliceRead read) {
     fetcher.addSources(read.getStage(), read.getRelaySourceIdsList());
+    Key key = new Key(read);
+    if (!pieces.containsKey(key) || idleTickCounts.containsKey(key)) {
+      idleTickCounts.put(key, 0);
+    }
     ExchangeInput piece = getPiece(read.toBuilder().clearRelaySourceIds().build(), true);
     CompletableFuture<SliceData> answer = new CompletableFuture<>();
     Runnable sendAnswer =

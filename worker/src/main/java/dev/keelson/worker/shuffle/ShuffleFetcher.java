@@ -133,6 +133,14 @@ public final class ShuffleFetcher {
     }
   }
 
+  /** Forgets the sources of {@code stage} if all came from {@link #addSources} and are unused. */
+  void removeAddedSources(StageKey stage) {
+    if (!getSourceList(stage).isFromLeader()
+        && incompleteInputs.stream().noneMatch(input -> input.getStage().equals(stage))) {
+      sourcesByStage.remove(stage);
+    }
+  }
+
   public void removeSources(Predicate<StageKey> condition) {
     sourcesByStage.keySet().removeIf(condition);
   }

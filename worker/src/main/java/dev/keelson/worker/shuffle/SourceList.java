@@ -30,6 +30,10 @@ record SourceList(List<String> workerIds, Map<String, Integer> versions, boolean
     return new SourceList(List.copyOf(allVersions.keySet()), allVersions, isPartial);
   }
 
+  boolean isFromLeader() {
+    return versions.values().stream().anyMatch(version -> version != UNKNOWN_VERSION);
+  }
+
   /** Returns the workers that have outputs which they lacked in {@code previous}. */
   List<String> listChangedSources(SourceList previous) {
     return workerIds.stream()
