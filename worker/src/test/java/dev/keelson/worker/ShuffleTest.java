@@ -554,8 +554,7 @@ class ShuffleTest {
   }
 
   /** Waits until some of the workers {@code [2, workerCount)} have fetched files, or none has. */
-  private void waitForRelayFiles(int workerCount, boolean expectsFiles)
-      throws Exception {
+  private void waitForRelayFiles(int workerCount, boolean expectsFiles) throws Exception {
     for (int pollCount = 0; ; pollCount++) {
       boolean hasFiles = false;
       for (int index = 2; index < workerCount; index++) {

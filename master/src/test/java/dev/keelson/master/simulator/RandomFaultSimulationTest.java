@@ -16,9 +16,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RandomFaultSimulationTest {
   private static final List<String> CHECKPOINT_MODES = List.of("storage", "storage", "off");
 
-  /** {@code -Dsimulation.seeds=N} runs more seeds. */
+  /** {@code -Dsimulation.seeds=N} runs more seeds, and {@code -Dsimulation.first-seed=N} others. */
   static LongStream generateSeeds() {
-    return LongStream.range(0, Long.getLong("simulation.seeds", 300));
+    long firstSeed = Long.getLong("simulation.first-seed", 0);
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seeds", 300));
+  }
+
+  static LongStream generateFewerSeeds() {
+    return generateSeeds().filter(seed -> seed % 10 == 0);
   }
 
   @ParameterizedTest
@@ -29,6 +34,17 @@ class RandomFaultSimulationTest {
         new SimulatedCluster(
             seed, random.nextInt(2, 5), random.nextInt(1, 6), random.nextInt(1, 4)),
         60);
+  }
+
+  /** Prefetches, divided stages and limited placements need more than 16 workers. */
+  @ParameterizedTest
+  @MethodSource("generateFewerSeeds")
+  void completesJobsOnMediumCluster(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    runJobs(
+        new SimulatedCluster(
+            seed, random.nextInt(3, 7), random.nextInt(7, 16), random.nextInt(1, 3)),
+        300);
   }
 
   @ParameterizedTest

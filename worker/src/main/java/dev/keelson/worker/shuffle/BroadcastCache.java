@@ -1,15 +1,15 @@
 package dev.keelson.worker.shuffle;
 
-import java.time.Duration;
-import java.util.Objects;
 import dev.keelson.protocol.control.StageKey;
 import dev.keelson.protocol.shuffle.BroadcastPiece;
 import dev.keelson.protocol.shuffle.SliceRead;
 import dev.keelson.worker.runtime.WorkerServices;
 import dev.keelson.worker.shuffle.ExchangeInput.State;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -78,10 +78,7 @@ public final class BroadcastCache {
       reads.forEach(read -> idleTickCounts.remove(new Key(read)));
       input =
           ExchangeInput.combinePieces(
-              slice,
-              reads.stream()
-                  .map(read -> getPiece(read, usesRelay))
-                  .toList());
+              slice, reads.stream().map(read -> getPiece(read, usesRelay)).toList());
       broadcasts.put(new Key(slice), input);
     }
     return input;
@@ -144,7 +141,8 @@ public final class BroadcastCache {
   private void removeIdlePieces() {
     for (Key key : List.copyOf(idleTickCounts.keySet())) {
       ExchangeInput piece = Objects.requireNonNull(pieces.get(key));
-      int maxTickCount = piece.getState() == State.BLOCKED ? MAX_BLOCKED_IDLE_TICKS : MAX_IDLE_TICKS;
+      int maxTickCount =
+          piece.getState() == State.BLOCKED ? MAX_BLOCKED_IDLE_TICKS : MAX_IDLE_TICKS;
       if (idleTickCounts.merge(key, 1, Integer::sum) > maxTickCount) {
         idleTickCounts.remove(key);
         pieces.remove(key);
