@@ -14,7 +14,7 @@ The price is a restart for pauses of about 1.5 to 3.5 s, which used to cause non
 | After | 2.69; 2.24; 2.30; 2.18 |
 
 A shorter suspect timeout was rejected, because it also starts the recomputation of batch outputs. A warm standby and a restart
-of only the affected tasks were not built: with this small state, detection is nearly all of the time.
+of only the affected tasks would not help here: with this small state, detection is nearly all of the time. [stream-standby.md](stream-standby.md) has later figures from separate machines.
 
 ## A partition between racks
 
