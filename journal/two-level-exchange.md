@@ -44,13 +44,14 @@ On 60 workers with a machine each, proxies cut the fetch of a nearly empty stage
 about the same. At 600 workers it predicts 0.08 s instead of 0.7 s, and a gain for shuffles of up to about 30 MB per worker. **Neither design ran on more than
 240 workers or 60 machines.**
 
-With 120 workers, 300M scans and the stream, the night run took 51.3 s, and 58.9 s with the fault schedule. Its digests were equal.
+With 120 workers, 300M scans and the stream, the night run took 51.3 s, and 58.9 s with the fault schedule. With 240 workers and 60M scans it took 37.9 and 48.5 s.
+The digests with and without faults were equal in both.
 
 ## What went wrong
 
 The first job on the 240 cold workers took 141 s. Proxies gave up after 1.5 s and expired while they were still fetching, so the readers asked all sources as well, with up
 to 372 requests per worker. The leader took the slow fetches for stuck workers and moved up to 643 of 800 tasks. The timeouts are now 3 and 5 s, only a fetched range
-expires, and a fetch may take four times its estimate before any task has finished.
+expires, and a fetch may take four times its estimate before any task has finished. A later cold job took 107 s, with other changes too.
 
 A moved task can finish on two workers. A reader then drops the second merged answer that has this map, and used to ask all sources again: one stage sent 138 requests
 per worker instead of 59. It now asks only the sources of that answer.
