@@ -46,6 +46,7 @@ sample is now taken only if no key repeated in the first; the two queries were n
 
 - **Buckets for dense keys.** A bucket's keys are sparse, so they lose the direct array. 100,000 dense groups went from 12 to 27 ns per row,
   and the final aggregations of `deep` from 1,028 to 1,767 profile samples. Keys of up to 22 bits now stay in one table.
+  `deep` then took 3.3, 3.2 and 3.2 s against 4.3, 3.9 and 3.7 s at 10b6628f, and `hot-key` 4.5, 5.2 and 4.2 s against 5.5, 5.0 and 4.1 s.
 - **Buckets for seven string keys.** 533 and 549 ns per row against 461. More than three string keys stay in one table, at about 420 ns, of
   which concatenating and splitting are 30%. Keys that others determine are not dropped, because no table declares a unique key.
 - **Clusters.** "Process the output of a window in clusters" ran a second window or an aggregation on pieces of 12,000 rows, and skipped the
