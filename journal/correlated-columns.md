@@ -36,4 +36,4 @@ is widened instead, so a wrong guess costs bytes but little time. The arithmetic
 shipment 22. The last exists because the generator numbers a shipment's scans consecutively; with opaque ids, about half of the gain would remain.
 
 The disks peak at 48 bytes per scan with 100M scans on one machine, and at 49 with 300M scans on each of 12 workers, so the target is **missed**.
-Runs were not timed alone; they should cost about as much CPU time as their bytes save.
+**Neither change was timed alone.** Computing residuals was under 1% of the samples in two profiles, and runs should cost about as much CPU time as their bytes save.

@@ -22,6 +22,15 @@ reference, but no phase is slower per scan at volume. The earlier build lacks, a
 Only the invoice window spilled, 1.1 GiB. The indexes of a shuffle take 16 KB per map, or 1 to 3 MB per worker, and fit their cache. The disks peaked at 49 bytes
 per scan in total, and at 11 to 19 GB each, since faster workers take more tasks.
 
+## Faults
+
+With the fault schedule the job took 955.0 s, within its bound of 1.1 T + 12 s. Its tables had the same digests as without faults, the invoice totals agreed
+with the scans, and the stream's totals were exact. The lag p99 was 1.17 s without faults and 1.12 s with them, and the small jobs' p95 was 0.30 and 0.25 s.
+
+The difference of 20 s understates the faults, because this run was warm and its scan took 38 s less. The loss of one worker at 72% lengthened its stage by
+70 s. In all, 740 task-seconds were recomputed, which is 7.0% or 0.84/N, and **misses** the target of 0.5/N. No large stage had a checkpoint, so the lost worker's share of
+the scan and of every later stage ran again.
+
 ## Where a core's time goes
 
 Over the job, a worker's core was 36% in user mode, 28% in the kernel, 8% stolen by the host and 27% idle.
