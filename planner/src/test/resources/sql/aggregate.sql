@@ -24,3 +24,5 @@ SELECT n, COUNT(*) FROM (SELECT customer_id, status, COUNT(*) AS n FROM orders G
 SELECT status, MAX_BY(weight, quantity), MIN_BY(quantity, CAST(-customer_id AS DOUBLE)) FILTER (WHERE is_urgent), MAX_BY(CAST(-price AS DOUBLE), is_urgent) FROM orders GROUP BY status
 -- DuckDB:
 SELECT status, FIRST(weight ORDER BY quantity DESC, weight) FILTER (WHERE quantity IS NOT NULL), FIRST(quantity ORDER BY -customer_id, quantity) FILTER (WHERE is_urgent AND customer_id IS NOT NULL), FIRST(CAST(-price AS DOUBLE) ORDER BY is_urgent DESC, -price) FILTER (WHERE is_urgent IS NOT NULL) FROM orders GROUP BY status;
+-- The sum for each DISTINCT value overflows BIGINT, and the total does not.
+SELECT COUNT(DISTINCT factor), SUM(factor * 9000000000000000000) FROM orders, (VALUES (1), (-1)) t(factor);

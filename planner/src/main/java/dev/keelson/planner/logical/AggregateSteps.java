@@ -1,10 +1,13 @@
 package dev.keelson.planner.logical;
 
+import dev.keelson.columnar.DataType;
 import dev.keelson.execution.aggregation.AggregateFunctions;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.AggregateNode.Step;
 import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.TypeDescriptor;
+import dev.keelson.spi.function.BuiltInAggregate;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,6 +15,9 @@ import java.util.Set;
 
 /** Builds the steps into which an aggregation of decomposable calls is divided. */
 public final class AggregateSteps {
+  private static final TypeDescriptor WIDE_INTEGER =
+      TypeCodec.encodeType(DataType.ofDecimal(DataType.MAX_DECIMAL_PRECISION, 0));
+
   private AggregateSteps() {}
 
   public static LogicalNode createStep(
@@ -43,6 +49,17 @@ public final class AggregateSteps {
   public static boolean isPartial(LogicalNode node) {
     Step step = node.getOperator().getAggregate().getStep();
     return step == Step.PARTIAL || step == Step.PARTIAL_MERGE;
+  }
+
+  /**
+   * Gives a BIGINT SUM a 128-bit result, because the sum of a subset of its rows may overflow
+   * although that of all rows does not. Returns any other {@code call} unchanged.
+   */
+  public static AggregateCall widenSum(AggregateCall call) {
+    return BuiltInAggregate.getFunction(call) == BuiltInAggregate.SUM
+            && call.getResultType().equals(Expressions.BIGINT)
+        ? call.toBuilder().setResultType(WIDE_INTEGER).build()
+        : call;
   }
 
   /** Returns the distinct argument and filter columns of decomposable {@code calls}. */

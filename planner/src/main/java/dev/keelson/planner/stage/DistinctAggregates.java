@@ -1,6 +1,7 @@
 package dev.keelson.planner.stage;
 
 import dev.keelson.execution.aggregation.AggregateFunctions;
+import dev.keelson.planner.logical.AggregateSteps;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
@@ -100,7 +101,10 @@ final class DistinctAggregates {
     AggregateNode aggregate = node.getOperator().getAggregate();
     int keyCount = aggregate.getKeyColumnsCount();
     List<AggregateCall> innerCalls =
-        aggregate.getCallsList().stream().filter(call -> !call.getIsDistinct()).toList();
+        aggregate.getCallsList().stream()
+            .filter(call -> !call.getIsDistinct())
+            .map(AggregateSteps::widenSum)
+            .toList();
     List<AggregateCall> sets =
         aggregate.getCallsList().stream()
             .filter(AggregateCall::getIsDistinct)

@@ -1,10 +1,9 @@
 package dev.keelson.planner.stage;
 
-import dev.keelson.columnar.DataType;
+import dev.keelson.planner.logical.AggregateSteps;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
-import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.FrameBound;
@@ -25,8 +24,6 @@ import java.util.Optional;
  * represent the rest of its partitions, and which are dropped after the window.
  */
 final class SplitWindow {
-  private static final TypeDescriptor WIDE_INTEGER =
-      TypeCodec.encodeType(DataType.ofDecimal(DataType.MAX_DECIMAL_PRECISION, 0));
   private static final Expression ZERO = Expressions.createLiteral(0, Expressions.BIGINT);
   private static final Expression ONE = Expressions.createLiteral(1, Expressions.BIGINT);
 
@@ -88,7 +85,7 @@ final class SplitWindow {
           .setPrecedingRowCount(Math.max(context.getPrecedingRowCount(), reach.precedingRowCount()))
           .setFollowingRowCount(
               Math.max(context.getFollowingRowCount(), reach.followingRowCount()));
-      AggregateCall function = widenSum(window.getCalls(index).getFunction());
+      AggregateCall function = AggregateSteps.widenSum(window.getCalls(index).getFunction());
       if (reach.kind() == WindowCallReach.Kind.SUMMARY) {
         function = addSummaryColumn(function, columns);
         context.addSummaries(function);
@@ -104,14 +101,6 @@ final class SplitWindow {
     LogicalNode indexed =
         RangePartitioning.addRangeIndex(input.addProject(columns), sample, ranges);
     return computeRanges(indexed, ranges.getRangeCount(), rangeWindow, input.getColumns());
-  }
-
-  /** A sum of some of a frame's rows may overflow a BIGINT although that of all rows does not. */
-  private static AggregateCall widenSum(AggregateCall function) {
-    return BuiltInAggregate.getFunction(function) == BuiltInAggregate.SUM
-            && function.getResultType().equals(Expressions.BIGINT)
-        ? function.toBuilder().setResultType(WIDE_INTEGER).build()
-        : function;
   }
 
   /**
