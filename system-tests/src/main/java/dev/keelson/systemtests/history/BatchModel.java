@@ -30,19 +30,39 @@ final class BatchModel {
       CREATE VIEW keyed AS SELECT k, n, s + drawn.r - shifted.r AS s FROM drawn JOIN shifted ON k = next_k - 1;
       """;
 
+  /** So many short tasks share their reads, and on about 24 workers use proxies. */
+  private static final int LARGE_PARTITION_COUNT = 1000;
+
+  /** The build input is dense and large enough to be broadcast as pages, in several pieces. */
+  private static final String JOINED_NUMBERS =
+      """
+      CREATE TABLE lookup_keys WITH ('connector' = 'range', 'end' = '2400000');
+      CREATE VIEW lookup AS SELECT id AS lookup_key, MOD(id * 7919, 65521) AS v FROM lookup_keys;
+      CREATE VIEW numbers AS SELECT id + v - MOD(MOD(id * 7, 2400000) * 7919, 65521) AS id
+        FROM ids JOIN lookup ON MOD(id * 7, 2400000) = lookup_key;
+      """;
+
+  /** Each window partition is named after its first id. The first is large enough to be split. */
+  private static final String WINDOWED_NUMBERS =
+      """
+      CREATE VIEW numbers AS SELECT COALESCE(LAG(id) OVER (PARTITION BY first_id ORDER BY id) + 1, first_id) AS id
+        FROM (SELECT id, CASE WHEN id < 1600000 THEN 0 ELSE id - MOD(id, 100) END AS first_id FROM ids);
+      """;
+
   private BatchModel() {}
 
   /**
    * Returns statements that define the view {@code results}, which takes at least two shuffles. The
-   * sizes, checkpoint modes and plans alternate with coprime periods.
+   * sizes, partition counts, checkpoint modes and plans alternate with coprime periods.
    */
   static String createViews(long batchNumber) {
     long variant = batchNumber / ROW_COUNTS.length;
     return """
-    SET 'batch.shuffle.partitions' = '12';
+    SET 'batch.shuffle.partitions' = '%d';
     SET 'batch.lineage-checkpoint.mode' = '%s';
     SET 'batch.lineage-checkpoint.min-recomputation-seconds' = '0';
-    CREATE TABLE numbers WITH ('connector' = 'range', 'end' = '%d');
+    CREATE TABLE ids WITH ('connector' = 'range', 'end' = '%d');
+    %s
     CREATE VIEW sums AS SELECT MOD(id * 7919, %d) AS k, COUNT(*) AS n, SUM(id) AS s FROM numbers GROUP BY 1;
     %s
     CREATE VIEW results AS SELECT CAST(%d AS BIGINT) AS batch_number, CAST(MOD(k, %d) AS BIGINT) AS group_id,
@@ -50,12 +70,22 @@ final class BatchModel {
       SUM(CAST(s AS DOUBLE) / CAST(k + 3 AS DOUBLE)) AS quotient_sum FROM keyed GROUP BY 2;
     """
         .formatted(
+            batchNumber % 7 < 2 ? LARGE_PARTITION_COUNT : 12,
             CHECKPOINT_MODES.get((int) (variant % CHECKPOINT_MODES.size())),
             getRowCount(batchNumber),
+            createNumbersView(getRowCount(batchNumber), variant % 2 == 0),
             KEY_COUNT,
             variant % 5 < 2 ? RANDOM_VIEWS : "CREATE VIEW keyed AS SELECT * FROM sums;",
             batchNumber,
             GROUP_COUNT);
+  }
+
+  /** Every variant of the view {@code numbers} has the rows of {@code ids}. */
+  private static String createNumbersView(int rowCount, boolean addsOperator) {
+    if (addsOperator && rowCount >= 2_000_000) {
+      return rowCount >= 12_000_000 ? JOINED_NUMBERS : WINDOWED_NUMBERS;
+    }
+    return "CREATE VIEW numbers AS SELECT id FROM ids;";
   }
 
   /** Returns a row (batch number, digest of the multiset of its rows) for each batch number. */
