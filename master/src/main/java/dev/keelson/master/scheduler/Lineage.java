@@ -1,5 +1,6 @@
 package dev.keelson.master.scheduler;
 
+import dev.keelson.protocol.control.Assignment;
 import dev.keelson.protocol.plan.ExchangeSlice;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -93,6 +94,9 @@ final class Lineage {
       coversAncestors &= task.canDownload();
       if (task.isOutstanding()) {
         stage.outstandingTaskCount++;
+        if (task.canDownload()) {
+          cancelBlockedReruns(task);
+        }
         if (task.needsInputs()) {
           demandInputs(task, demands);
         }
@@ -103,6 +107,13 @@ final class Lineage {
     if (!coversAncestors) {
       stage.producerIds.forEach(producerId -> demands[producerId].isPossible = true);
     }
+  }
+
+  /** A rerun that started before its output's upload ended may wait for inputs that are released. */
+  private void cancelBlockedReruns(ScheduledTask task) {
+    task.attempts.stream()
+        .filter(attempt -> attempt.kind == Assignment.Kind.COMPUTE && attempt.hasBeenBlocked)
+        .forEach(attempts::cancelAttempt);
   }
 
   private static void demandInputs(ScheduledTask task, Demand[] demands) {

@@ -28,6 +28,9 @@ class RandomFaultSimulationTest {
 
   @ParameterizedTest
   @MethodSource("generateSeeds")
+  // With the first seed, a replaced generation of an unread stage never runs again. With the
+  // second, a lineage checkpoint is logged while a rerun of one of its tasks is blocked.
+  @ValueSource(longs = {7001419, 7004709})
   void completesJobsOnSmallCluster(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     runJobs(

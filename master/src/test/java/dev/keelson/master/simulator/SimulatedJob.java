@@ -293,7 +293,7 @@ final class SimulatedJob {
     }
   }
 
-  /** Returns the first logged digest of the latest generation of each task that has one. */
+  /** Returns the first logged digest of each task that has one in the last generation of its stage. */
   private Map<TaskKey, Long> listChosenValues() {
     Map<TaskKey, ChosenOutputs.Entry> entries = new HashMap<>();
     for (SchedulerDecision decision : loggedDecisions) {
@@ -304,8 +304,26 @@ final class SimulatedJob {
             (first, second) -> second.getGeneration() > first.getGeneration() ? second : first);
       }
     }
+    int[] generations = computeGenerations();
     return entries.entrySet().stream()
+        .filter(entry -> entry.getValue().getGeneration() == generations[entry.getKey().stageId()])
         .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().getDigest()));
+  }
+
+  private int[] computeGenerations() {
+    int[] generations = new int[stages.size()];
+    for (SchedulerDecision decision : loggedDecisions) {
+      if (decision.hasNewGenerations()) {
+        generations[decision.getNewGenerations().getRootStageId()] =
+            decision.getNewGenerations().getGeneration();
+      }
+    }
+    for (int stageId = 0; stageId < stages.size(); stageId++) {
+      for (var input : shape.stages.get(stageId).inputs()) {
+        generations[stageId] = Math.max(generations[stageId], generations[input.stageId()]);
+      }
+    }
+    return generations;
   }
 
   private static long sumInputs(Stage stage, int taskIndex, List<long[]> prefixSums) {
