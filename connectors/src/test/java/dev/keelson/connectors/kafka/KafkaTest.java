@@ -48,6 +48,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.UUID;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -880,6 +881,54 @@ class KafkaTest extends SinkContract {
     createCommitter(Mode.APPEND, NEXT_TOKEN).publishCommit(commit);
 
     assertThat(readCommittedRows()).extracting(List::getFirst).containsExactlyInAnyOrder(1L, 2L);
+  }
+
+  @Test
+  @SuppressWarnings("removal")
+  void doesNotRepairMarkerInOpenTransactionOfAnotherCluster() throws Exception {
+    SinkCommitter streamCommitter = createCommitter(Mode.APPEND, TOKEN);
+    streamCommitter.publishCommit(stageAppend("job", 1, 1));
+    SinkCommit commit = stageAppend("job", 2, 2);
+    TestTables otherCluster = new TestTables(directory.resolve("other-storage"));
+    try (KafkaProducer<String, String> producer = beginTransaction("none");
+        SinkCommitter batchCommitter =
+            otherCluster
+                .createSink(table, Mode.APPEND)
+                .createCommitter(new FencingToken("other", 1))) {
+      producer.send(new ProducerRecord<>(topic, 1, null, "{\"id\":2}")).get();
+      producer.sendOffsetsToTransaction(
+          Map.of(
+              new TopicPartition(topic, 0),
+              new OffsetAndMetadata(2, CommitMarker.ofCommit(commit).digest() + " job")),
+          new ConsumerGroupMetadata("keelson-v1-" + topic + "-stream"));
+      batchCommitter.fenceTable();
+      producer.commitTransaction();
+    }
+
+    streamCommitter.publishCommit(commit);
+
+    assertThat(readCommittedRows()).extracting(List::getFirst).containsExactlyInAnyOrder(1L, 2L);
+  }
+
+  /** The broker applies max.message.bytes to a batch again after it has decompressed it. */
+  @Test
+  void sendsEachRecordOnceToTopicThatDecompressesBatches() throws Exception {
+    topic += "-uncompressed";
+    server.createTopic(
+        new NewTopic(topic, 2, (short) 1)
+            .configs(Map.of("compression.type", "uncompressed", "max.message.bytes", "20000")));
+    table =
+        table.toBuilder()
+            .putOptions("topic", topic)
+            .putOptions("properties.max.request.size", "20000")
+            .build();
+
+    createCommitter(Mode.APPEND, TOKEN)
+        .publishCommit(stageAppend("job", 1, LongStream.range(0, 200_000).toArray()));
+
+    assertThat(
+            readCommittedRows().stream().mapToLong(row -> (Long) row.getFirst()).sorted().toArray())
+        .isEqualTo(LongStream.range(0, 200_000).toArray());
   }
 
   @Test

@@ -109,7 +109,9 @@ final class Lineage {
     }
   }
 
-  /** A rerun that started before its output's upload ended may wait for inputs that are released. */
+  /**
+   * A rerun that started before its output's upload ended may wait for inputs that are released.
+   */
   private void cancelBlockedReruns(ScheduledTask task) {
     task.attempts.stream()
         .filter(attempt -> attempt.kind == Assignment.Kind.COMPUTE && attempt.hasBeenBlocked)

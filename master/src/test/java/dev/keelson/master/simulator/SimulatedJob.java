@@ -293,7 +293,9 @@ final class SimulatedJob {
     }
   }
 
-  /** Returns the first logged digest of each task that has one in the last generation of its stage. */
+  /**
+   * Returns the first logged digest of each task that has one in the last generation of its stage.
+   */
   private Map<TaskKey, Long> listChosenValues() {
     Map<TaskKey, ChosenOutputs.Entry> entries = new HashMap<>();
     for (SchedulerDecision decision : loggedDecisions) {

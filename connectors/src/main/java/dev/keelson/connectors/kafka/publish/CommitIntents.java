@@ -115,7 +115,7 @@ record CommitIntents(ObjectStore store, String directoryUri) {
   }
 
   /** Returns 0 if there is no intent. */
-  private long readHighestSequenceNumber() {
+  long readHighestSequenceNumber() {
     return store.listObjects(directoryUri).stream()
         .mapToLong(object -> parseName(object)[0])
         .max()

@@ -77,6 +77,9 @@ public final class KafkaCommitter implements SinkCommitter {
   private long nextRenewalNanos = System.nanoTime();
   private boolean hasDeletedMarkerCopy;
 
+  /** The owner of the stream commits that this committer has been given, if any. */
+  private @Nullable String streamOwnerId;
+
   public KafkaCommitter(
       ConnectorContext context,
       KafkaTable table,
@@ -100,6 +103,7 @@ public final class KafkaCommitter implements SinkCommitter {
 
   @Override
   public void verifyCommit(SinkCommit commit) {
+    recordStreamOwner(commit);
     verifyWritePermission();
     checkToken(false);
     table.verifyTopicConfiguration(getAdmin(), hasKeys);
@@ -123,6 +127,12 @@ public final class KafkaCommitter implements SinkCommitter {
     if (commit.isStream() || !Iterables.isEmpty(commit.pendingWrites()) || !isTransactionOpen()) {
       String group = getMarkerGroup(commit);
       runTransaction(sender -> writeState(sender, group, readState(group, true)));
+    }
+  }
+
+  private void recordStreamOwner(SinkCommit commit) {
+    if (commit.isStream()) {
+      streamOwnerId = commit.ownerId();
     }
   }
 
@@ -176,6 +186,7 @@ public final class KafkaCommitter implements SinkCommitter {
   /** A failed send makes the commit of the transaction fail, so only the last future is needed. */
   private void publishRecords(
       SinkCommit commit, Consumer<Consumer<ProducerRecord<byte[], byte[]>>> recordSource) {
+    recordStreamOwner(commit);
     if (commit.isStream() && !hasDeletedMarkerCopy) {
       // An outdated copy would let an earlier checkpoint be resumed.
       locateMarkerCopy().deleteMarker();
@@ -312,8 +323,11 @@ public final class KafkaCommitter implements SinkCommitter {
     }
     checkToken(false);
     OffsetAndMetadata state = readState(group, false);
+    if (!isMarkerOfThisCluster(state)) {
+      return;
+    }
     if (!state.metadata().isEmpty()) {
-      String ownerId = state.metadata().split(" ", 2)[1];
+      String ownerId = parseOwnerId(state);
       Optional<List<Intent>> intents = locateIntents(ownerId).listIntentsAfter(state.offset());
       if (intents.isEmpty()) {
         return;
@@ -334,6 +348,23 @@ public final class KafkaCommitter implements SinkCommitter {
     sender.beginTransaction();
     writeState(sender, group, state);
     commitTransaction(sender);
+  }
+
+  /**
+   * Another cluster has its own transactional id and intents, so its marker can be pending in a
+   * transaction that is about to commit. Rewriting it would undo the record of that commit.
+   */
+  private boolean isMarkerOfThisCluster(OffsetAndMetadata state) {
+    if (state.metadata().isEmpty()) {
+      return streamOwnerId != null;
+    }
+    String ownerId = parseOwnerId(state);
+    return ownerId.equals(streamOwnerId)
+        || locateIntents(ownerId).readHighestSequenceNumber() >= Math.max(1, state.offset());
+  }
+
+  private static String parseOwnerId(OffsetAndMetadata state) {
+    return state.metadata().split(" ", 2)[1];
   }
 
   private boolean isStreamMarkerPending() {
