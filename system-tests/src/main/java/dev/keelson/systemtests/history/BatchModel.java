@@ -33,11 +33,11 @@ final class BatchModel {
   /** So many short tasks share their reads, and on about 24 workers use proxies. */
   private static final int LARGE_PARTITION_COUNT = 1000;
 
-  /** The build input is dense and large enough to be broadcast as pages, in several pieces. */
+  /** The aggregate makes the planner measure the build input, and broadcast it as pages. */
   private static final String JOINED_NUMBERS =
       """
       CREATE TABLE lookup_keys WITH ('connector' = 'range', 'end' = '2400000');
-      CREATE VIEW lookup AS SELECT id AS lookup_key, MOD(id * 7919, 65521) AS v FROM lookup_keys;
+      CREATE VIEW lookup AS SELECT id AS lookup_key, MAX(MOD(id * 7919, 65521)) AS v FROM lookup_keys GROUP BY 1;
       CREATE VIEW numbers AS SELECT id + v - MOD(MOD(id * 7, 2400000) * 7919, 65521) AS id
         FROM ids JOIN lookup ON MOD(id * 7, 2400000) = lookup_key;
       """;
