@@ -283,6 +283,27 @@ final class KeyedStateStoreTest {
     assertThat(countMissingKeys(files, 501)).isEqualTo(1);
   }
 
+  /** The buckets of {@link #writeFiles} are packed, because their entries have no values. */
+  @Test
+  void detectsCorruptBucketThatIsNotPacked() throws IOException {
+    List<StateFile> files;
+    try (KeyedStateStore store = openStore("local", ALL_KEY_GROUPS, List.of(), Runnable::run)) {
+      store.writeValues(
+          encodeKeys(LongStream.range(0, 500).toArray()),
+          (BytesColumn) ColumnValues.createColumn(DataType.VARCHAR, Collections.nCopies(500, "x")));
+      files = store.takeSnapshot(KeyExpiry.NEVER, ValueExpiry.NEVER).join();
+    }
+    flipLocalBit(files.getFirst(), 5000);
+
+    try (KeyedStateStore store = openStore("local", ALL_KEY_GROUPS, files, Runnable::run)) {
+      assertThatThrownBy(() -> store.readValues(encodeKeys(LongStream.range(0, 500).toArray())))
+          .isInstanceOfSatisfying(
+              KeelsonException.class,
+              e -> assertThat(e.getErrorCode()).isEqualTo(ErrorCode.CORRUPT_DATA));
+    }
+    assertThat(countMissingKeys(files, 501)).isEqualTo(1);
+  }
+
   @Test
   void downloadsCopyWithCorruptHeaderWithoutFailing() throws IOException {
     assertThat(countMissingKeys(writeCorruptCopy(9), 501)).isEqualTo(1);
