@@ -19,6 +19,7 @@ The offsets travel in the shuffle, so the two counting stages and their broadcas
 | Sample the first few maps, without a stage | Not built. Files that are ordered by time would give one huge range. |
 | Sample every window's input while it is shuffled | Chosen up to 2M rows per slot. Beyond that, hashing the rows is estimated to cost more than a stage. |
 | Partial sums as BIGINT | Rejected. A subset of the rows can overflow although the frame does not, so they have 128 bits. |
+| Splitting moving sums of DOUBLE, and moving averages of the widest decimals | Removed. The frame of a context row has rows that are not adjacent, so alternating values of 1e308 and -1e308 failed with an overflow. |
 
 Floating-point sums and averages over unbounded frames would need accumulator states in the context rows, and are not split.
 

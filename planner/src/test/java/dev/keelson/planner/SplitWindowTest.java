@@ -109,6 +109,17 @@ class SplitWindowTest {
     assertThat(assertSameRowsAsOneTask(query, 0).listNodes(KindCase.RANGE_INDEX)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SUM((1 - id % 2 * 2) * 1e308)",
+        "AVG(CAST(SIGN(id) * extreme AS DECIMAL(19, 0)) * 20000000000000)"
+      })
+  void reportsNoOverflowIfEveryFrameIsInRange(String call) {
+    assertSameRowsAsOneTask(
+        "SELECT %s OVER (ORDER BY id ROWS 1 PRECEDING) FROM events".formatted(call), 0);
+  }
+
   @Test
   void addsOneStageForHotPartitions() {
     String query = "SELECT id, %s() OVER (PARTITION BY k ORDER BY id) FROM events";

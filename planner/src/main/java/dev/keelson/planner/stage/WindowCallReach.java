@@ -50,7 +50,8 @@ record WindowCallReach(
       case COUNT, MIN, MAX, BOOL_AND, BOOL_OR ->
           findRowsFrameReach(call).or(() -> findSummaryReach(window, call));
       case SUM -> findSumReach(window, call);
-      case AVG, FIRST_VALUE, LAST_VALUE, NTH_VALUE -> findRowsFrameReach(call);
+      case AVG -> findAverageReach(call);
+      case FIRST_VALUE, LAST_VALUE, NTH_VALUE -> findRowsFrameReach(call);
       default -> Optional.empty();
     };
   }
@@ -64,16 +65,23 @@ record WindowCallReach(
     return findNeighborReach(distance, distance);
   }
 
-  /** A subset of the rows must not overflow, and a floating-point sum must be rounded only once. */
+  /** Summaries and the frames of context rows are arbitrary subsets, which must not overflow. */
   private static Optional<WindowCallReach> findSumReach(WindowNode window, WindowCall call) {
     DataType type = TypeCodec.decodeType(call.getFunction().getArgumentTypes(0));
-    if (type.isFloatingPoint()) {
-      return findRowsFrameReach(call);
-    }
     return Coercions.isInteger(type)
             || (type.kind() == TypeKind.DECIMAL && type.precision() <= MAX_SUM_PRECISION)
         ? findRowsFrameReach(call).or(() -> findSummaryReach(window, call))
         : Optional.empty();
+  }
+
+  /** The frame of a context row may have one value, so every value must fit the result type. */
+  private static Optional<WindowCallReach> findAverageReach(WindowCall call) {
+    DataType type = TypeCodec.decodeType(call.getFunction().getArgumentTypes(0));
+    DataType resultType = TypeCodec.decodeType(call.getFunction().getResultType());
+    boolean canOverflow =
+        type.kind() == TypeKind.DECIMAL
+            && type.precision() - type.scale() > resultType.precision() - resultType.scale();
+    return canOverflow ? Optional.empty() : findRowsFrameReach(call);
   }
 
   private static Optional<WindowCallReach> findRowsFrameReach(WindowCall call) {
