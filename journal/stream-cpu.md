@@ -40,5 +40,31 @@ exactly, so it needs no types, and version 2 is the same format without such buc
 
 Keeping only 32 bits of each hash would have served string keys too. It was rejected by calculation: with 100M keys, 2% of all absent keys would pass every filter.
 
-Packing costs about as much CPU time as the smaller writes save. Runs whose key ranges are disjoint are therefore merged at 16 times their size instead of 6. That gain is
+Packing costs more CPU time than the smaller writes save. Runs whose key ranges are disjoint are therefore merged at 16 times their size instead of 6. That gain is
 larger in a short backlog run than in a long-running job, which still merges at every level.
+
+## Beside Flink
+
+Thousands of events per worker CPU-second in three rounds, on an otherwise idle 32-core virtual machine that ran four such benchmarks at once. Each had
+4 worker cores, a fresh cluster and no AOT cache. Flink 2.2.1 read the same topic, and all totals were verified.
+
+| View | Engine | Second job | Third job | State, MiB |
+|---|---|---|---|---|
+| Totals, 30M events | Before | 1,789; 1,853; 1,620 | 2,235; 1,813; 1,811 | |
+| | After | 2,073; 2,593; 1,961 | 2,406; 2,830; 2,377 | |
+| | Flink DataStream | 1,014; 674; 704 | 1,237; 1,195; 1,047 | |
+| Deduplicated, 15M events | Before | 641; 780; 706 | 682; 1,003; 742 | 434 |
+| | After | 1,072; 958; 686 | 1,097; 943; 836 | 177 |
+| | Flink DataStream | 333; 281; 257 | 448; 339; 390 | 189 to 196 |
+
+The ratios of the medians are 2.9 and 3.4 for the second job, and 2.0 and 2.4 for the third, because Flink is still warming up. The targets of 3 and 4
+are missed, and that of the state's size is met.
+
+| Change by itself, third job | Before | After |
+|---|---|---|
+| JSON by member; totals | 1,949; 1,829; 1,991 | 2,251; 2,023; 1,846 |
+| Packed buckets; deduplicated | 881; 874; 747 | 795; 772; 714 |
+| Rarer merges | 795; 772; 714 | 1,047; 1,053; 733 |
+| Shorter loops for encoding, probing and flushing | 1,047; 1,053; 733 | 991; 948; the third run could not bind a port |
+
+Packing costs about 10%, more than its profile suggested, and the shorter loops show no gain. Hashing by column and the varint change were not measured by themselves.
