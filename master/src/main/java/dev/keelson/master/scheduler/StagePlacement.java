@@ -26,6 +26,8 @@ final class StagePlacement {
   private final BitSet admittedWorkers = new BitSet();
   // By the index of the exchange-read node, and then by the range's first partition.
   private final Map<Integer, NavigableMap<Integer, ProxyRange>> proxyRanges = new HashMap<>();
+  // By node index: the sources when most of the tasks were last waiting for an attempt.
+  private final Map<Integer, BitSet> initialSources = new HashMap<>();
   private int maxWorkerCount = Integer.MAX_VALUE;
   private double taskSeconds;
   private double fetchSeconds;
@@ -94,10 +96,24 @@ final class StagePlacement {
             / PROXY_MEMORY_DIVISOR;
     for (int node : stage.inputs.getShuffleNodes()) {
       ExchangeShape shape = stage.inputs.getShape(node, readerCount);
-      if (shape.isFasterThroughProxies(costs) && shape.getProxyBytes() <= maxProxyBytes) {
+      if (hasInitialSources(node)
+          && shape.isFasterThroughProxies(costs)
+          && shape.getProxyBytes() <= maxProxyBytes) {
         proxyRanges.put(node, stage.inputs.divideIntoRanges(node, shape.getSourcesPerProxy()));
       }
     }
+  }
+
+  /**
+   * Returns whether a further task would share the proxies of the stage's earlier tasks. Other
+   * sources form other groups, whose proxies would fetch a whole range for that one task.
+   */
+  private boolean hasInitialSources(int nodeIndex) {
+    BitSet sources = stage.job.stages.get(stage.getExchange(nodeIndex).getStageId()).sourceWorkers;
+    if (2 * (stage.outstandingTaskCount - stage.attemptCount) > stage.tasks.length) {
+      initialSources.put(nodeIndex, (BitSet) sources.clone());
+    }
+    return sources.equals(initialSources.get(nodeIndex));
   }
 
   /** Returns the range through whose proxies a task reads {@code slice}, if any. */

@@ -2,8 +2,10 @@ package dev.keelson.master.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.protocol.control.Assignment;
 import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.ProxyRange;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -126,6 +128,32 @@ class PlacementSimulationTest {
 
     assertThat(cluster.hosts).allMatch(host -> host.worker.getRunCount() <= 105);
     cluster.waitForSuccess(job);
+  }
+
+  @Test
+  void usesNoNewProxiesForTheFewTasksThatFollowAChangeOfSources() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 10, 10, 1);
+    JobShape shape = new JobShape();
+    shape.addStage(200, 1_000, 1_000);
+    shape.addStage(100, 30_000, 0, JobShape.shuffle(0));
+    List<Assignment> assignments = new ArrayList<>();
+    cluster.assignmentListener =
+        assignment -> {
+          if (assignment.getAttempt().getStage().getStageId() == 1) {
+            assignments.add(assignment);
+          }
+        };
+    SimulatedJob job = cluster.submitJob(shape, NO_CHECKPOINTS);
+    cluster.waitUntil(() -> assignments.size() == 100);
+    assertThat(assignments).allMatch(assignment -> assignment.getSliceHints(0).hasProxyRange());
+    assignments.clear();
+
+    cluster.listRackHosts(0).forEach(host -> cluster.destroyWorker(host, true));
+    cluster.waitForSuccess(job);
+
+    assertThat(assignments)
+        .isNotEmpty()
+        .allMatch(assignment -> assignment.getSliceHintsCount() == 0);
   }
 
   @Test

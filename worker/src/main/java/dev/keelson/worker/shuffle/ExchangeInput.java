@@ -3,7 +3,6 @@ package dev.keelson.worker.shuffle;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.protocol.control.StageKey;
 import dev.keelson.protocol.shuffle.SliceRead;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -33,15 +32,15 @@ public final class ExchangeInput {
   /** The input's part in a two-level exchange; see {@link ShuffleProxy}. */
   enum ProxyRole {
     /** Asks some sources once, and is then complete with the maps that it has. */
-    PROXY(Duration.ofSeconds(3)),
+    PROXY(1),
     /** Asks the proxies once, and then follows its plan for the missing maps. */
-    READER(Duration.ofSeconds(5));
+    READER(2);
 
-    /** The silence after which the input no longer waits for an answer. */
-    final Duration timeout;
+    /** The input waits for an answer for this many peer timeouts. */
+    final int timeoutFactor;
 
-    ProxyRole(Duration timeout) {
-      this.timeout = timeout;
+    ProxyRole(int timeoutFactor) {
+      this.timeoutFactor = timeoutFactor;
     }
   }
 

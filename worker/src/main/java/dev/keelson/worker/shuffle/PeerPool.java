@@ -81,13 +81,12 @@ final class PeerPool {
 
   /** Returns whether an answer from {@code peer} is still worth waiting for. */
   boolean isResponsive(Peer peer) {
-    return services.workers().isAlive(peer.getWorker().getWorkerId())
-        && peer.getSilentTickCount() < computeUnresponsiveTicks();
+    return isResponsive(peer, 1);
   }
 
-  boolean isResponsive(Peer peer, Duration timeout) {
-    return isResponsive(peer)
-        && peer.getSilentTickCount() < timeout.toMillis() / TICK_INTERVAL.toMillis();
+  boolean isResponsive(Peer peer, int timeoutFactor) {
+    return services.workers().isAlive(peer.getWorker().getWorkerId())
+        && peer.getSilentTickCount() < timeoutFactor * computeUnresponsiveTicks();
   }
 
   long getRequestCount() {

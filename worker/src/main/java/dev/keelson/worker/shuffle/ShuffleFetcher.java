@@ -289,7 +289,7 @@ public final class ShuffleFetcher {
   private boolean tryFinishProxyRound(ExchangeInput input, ProxyRole role) {
     if (input.isReadingLocally
         || input.pendingReads.keySet().stream()
-            .anyMatch(peer -> peers.isResponsive(peer, role.timeout))) {
+            .anyMatch(peer -> peers.isResponsive(peer, role.timeoutFactor))) {
       return false;
     }
     cancelReads(input);
