@@ -86,3 +86,35 @@ merging partitions 5%, appending to packs 4%. I had expected the 100 million map
 At 688ddae, with a warm-up job and, after it, an almost idle machine: 317.8 s cold, then 118.7 s without faults and 169.2 s with them. The first run's 369.9 s cold
 and 299.8 s with faults had shared the machine with other clusters, and its second job was still compiling. No task was recomputed without faults, against 7.5
 task-seconds before. Stream lag p99 was 4.5 and 28 s, against 53 and 29 s; the 28 s were not traced.
+
+## 600 workers on 60 one-core machines: a collapse that is not explained
+
+At 0f3a103, each machine ran ten workers of 300 MB, without start-up caches and with the default suspect timeout of 3 s. The job had 60M scans and 2,000 partitions, and
+ran cold beside the stream. **It did not finish.** The scan took 49 s. The first shuffle then completed 19 of its 2,000 tasks in 217 s, and the run was stopped, so there are no figures
+with faults. The same machines had completed the night run with four workers each.
+
+- The machines had no idle time. The leader logged 1,144 false suspicions in 100 s, and later excluded workers as unreachable.
+- The submission of the batch took 47 s, while small jobs were served in 0.1 s. The cause was not found.
+
+These are the timers that add work to a slow cluster, found by reading the code. Which of them caused the collapse is not known.
+
+| Mechanism | State |
+|---|---|
+| Each suspicion changes the list of sources. A task assigned afterwards used new proxies, which fetched 25 times its input with 600 requests. | Fixed: such tasks fetch directly. |
+| Proxies timed out after a fixed 3 and 5 s, and their readers then asked all sources. | They now wait for one and two peer timeouts, which follow the suspect timeout. |
+| A source that is silent for 1 s leaves the window of 32 transfers, so a slow reader keeps adding requests. | Unchanged |
+| A connection that is silent for 15 s is replaced, which discards its reads and repeats the handshake. | Unchanged. With the previous row it could prevent all progress, so it is the next thing to test. |
+| A suspect worker's tasks and outputs get backups, and the leader moves an attempt that is blocked for 26 s. | Unchanged |
+
+An attempt to reproduce it ran three small shuffles on 64 cold workers that shared one core, for 100 s each and once per row.
+
+| Version | Finished tasks, of 624 | False suspicions |
+|---|---|---|
+| f316c2a | 433 | 65 |
+| 0f3a103 | 95 | 165 |
+| With the two changes to proxies | 87 | 188 |
+| Also without the early suspicion of correlated silences under overload; not kept | 30 | 72 |
+
+So **such a cluster is slower than at f316c2a, and neither change helps it**. But this is probably another problem than the collapse. The scan alone took about 70 s, and in a
+further run the shuffle's I/O threads had used 4 of the first 90 CPU-seconds, against 23 for the compiler, 23 for tasks and 20 for the control connections. The early suspicion
+explains the additional false suspicions, but not the time.

@@ -41,7 +41,7 @@ The commit "Place stages by the measured costs of requests and bytes" confines b
 direct exchange" replaces that with the last row.
 
 On 60 workers with a machine each, proxies cut the fetch of a nearly empty stage from about 65 to 30 ms. The model's roofline is 15 requests and two round trips,
-about the same. At 600 workers it predicts 0.08 s instead of 0.7 s, and a gain for shuffles of up to about 30 MB per worker. **Neither design ran on more than
+about the same. At 600 workers it predicts 0.08 s instead of 0.7 s, and a gain for shuffles of up to about 30 MB per worker. **The comparison did not run on more than
 240 workers or 60 machines.**
 
 With 120 workers, 300M scans and the stream, the night run took 51.3 s, and 58.9 s with the fault schedule. With 240 workers and 60M scans it took 37.9 and 48.5 s.
