@@ -211,7 +211,6 @@ public final class KafkaCommitter implements SinkCommitter {
           recordSource.accept(record -> lastSend.setPlain(sender.send(record)));
           // A failure before the intent is written leaves no doubt about the outcome.
           sender.flush();
-          writeMarker(sender, commit, CommitMarker.ofCommit(commit));
           if (commit.isStream()) {
             locateIntents(commit.ownerId())
                 .writeIntent(
@@ -219,6 +218,8 @@ public final class KafkaCommitter implements SinkCommitter {
                         CommitMarker.ofCommit(commit),
                         Optional.ofNullable(lastSend.get()).map(this::awaitPosition)));
           }
+          // The marker follows the intent, which identifies a hanging marker as this cluster's.
+          writeMarker(sender, commit, CommitMarker.ofCommit(commit));
         });
     if (!commit.isStream()) {
       // The broker writes the commit markers after its reply. The next transaction waits for them,
