@@ -47,4 +47,4 @@ Every output of Keelson and Spark equaled DuckDB's. A Keelson entry is the clien
 | DuckDB | 4.54 | 3.65 | |
 
 Empty cells were not run, to limit the benchmark's duration. Equal runs differ by up to 1.8 times. The virtual CPUs waited for the host for 48 s in all during the first round,
-against 4 s and 1 s in the others. With 2,000 partitions the task time is about 16 times the job's time or more, because a sink task that has yielded its slot still counts its wait.
+against 4 s and 1 s in the others. Task time can exceed the 16 slots' time, because a sink task that has yielded its slot still counts its wait.
