@@ -64,3 +64,6 @@ of the master that is never killed: 33, 44, 48 and 53 MB by quarter. Heap dumps 
 cause: the cache of Parquet footers grew from 3.6 to 10.2 and 12.4 MB on that master, and likewise on the workers. Each batch run replaces its tables, so
 the cache kept the footers of deleted files until its size limit, which an hour does not reach. Footers now expire five minutes after their last use. The
 other changes were bounded: the log's open segment, the job history and idle HTTP connections.
+
+With the expiry, a run of 35cae6ea was stopped after 24 minutes, 128 faults and 278 exact batch runs, so the streams' final totals were not compared. The master's heap was 33, 40, 40 and
+41 MiB by quarter. The worker's was 80, 85, 75 and 94 MiB, and storage rose from 42 to 60 MiB. Both are within the tolerances, but a full hour has to show that they level off.
