@@ -37,3 +37,11 @@ began about 4 s later than without faults. The loss of 60 workers lengthened `pr
 - The window's shuffle has no prefetch, and takes 9.5 s for 4.3 s of tasks. The longest task of the window and of `legs` takes 4.2 s, as long as a worker's whole share, so the hot shipment and the slowest machines set both times.
 - Submission and commit take 7.4 s on one machine each.
 - While two machines reached only some of their peers, no task of `legs` finished for about 5 s of the cold job. They were probably relays of its broadcast; this was not traced.
+
+## The history check on 72 machines
+
+Commit 8245f5ce passed one round of 120 s with seed 8842, without TLS, on 60 workers, 3 masters and 8 MinIO nodes. It had 233 acknowledged submissions, about 22,000 table reads, 195 rejected stale
+writes, and epochs 2 to 8. The faults came from outside: a rack cut off for 18 s, a one-way partition between racks, each master isolated once, a paused worker, six workers that died with their disks, a drain, and
+power losses of one worker, of all masters, and of one master whose disk was then emptied.
+
+Two earlier starts were stopped without a verdict, because their drain used the submitter token, which the masters refuse. In the first, the masters had also exited because the bucket did not exist yet.
