@@ -170,9 +170,9 @@ public final class KeyedStateStore implements AutoCloseable {
       KeyExpiry keyExpiry, ValueExpiry valueExpiry) {
     flushMemTable();
     return runs.takeSnapshot(
-        entry -> keyExpiry.isExpired(entry.data, entry.keyStart),
         entry ->
             entry.isTombstone
+                || keyExpiry.isExpired(entry.data, entry.keyStart)
                 || valueExpiry.isExpired(entry.data, entry.keyStart, entry.valueStart, entry.end),
         !keyExpiry.equals(KeyExpiry.NEVER) || !valueExpiry.equals(ValueExpiry.NEVER));
   }

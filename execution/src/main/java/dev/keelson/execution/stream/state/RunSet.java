@@ -149,16 +149,14 @@ final class RunSet implements AutoCloseable {
    * Returns the current runs once each is durable or included. The previous snapshot must be
    * decided.
    *
-   * @param isExpired selects the entries that merges may drop
-   * @param isAbsent selects the entries that only serve to hide older entries of their keys
-   * @param canExpire whether any entry can become expired or absent without a write
+   * @param isDead selects the entries that a merge may drop if it includes the oldest run
+   * @param canExpire whether any entry can become dead without a write
    */
-  CompletableFuture<List<StateFile>> takeSnapshot(
-      Predicate<Entry> isExpired, Predicate<Entry> isAbsent, boolean canExpire) {
+  CompletableFuture<List<StateFile>> takeSnapshot(Predicate<Entry> isDead, boolean canExpire) {
     replacedRuns.forEach(run -> StateFiles.deleteLocalFile(run.getPath()));
     replacedRuns.clear();
     List.copyOf(merges).forEach(this::installIfFinished);
-    startMerge(isExpired, isAbsent, canExpire);
+    startMerge(isDead, canExpire);
     List<Member> snapshot = List.copyOf(members);
     return Futures.combineResults(snapshot.stream().map(member -> member.written).toList())
         .thenCompose(_ -> describer.describeRuns(snapshot.stream().map(Member::toPart).toList()));
@@ -181,8 +179,7 @@ final class RunSet implements AutoCloseable {
   }
 
   /** Merges some of the newest runs. A long merge of older runs does not hold this up. */
-  private void startMerge(
-      Predicate<Entry> isExpired, Predicate<Entry> isAbsent, boolean canExpire) {
+  private void startMerge(Predicate<Entry> isDead, boolean canExpire) {
     int endIndex = 0;
     while (endIndex < members.size() && isDurable(members.get(endIndex))) {
       endIndex++;
@@ -210,7 +207,8 @@ final class RunSet implements AutoCloseable {
     inputs.forEach(member -> member.isMerging = true);
     List<SortedRun> runs = inputs.reversed().stream().map(input -> input.written.join()).toList();
     RunLayout layout = RunLayout.planMerge(keyGroups, runs, Long::sum);
-    Predicate<Entry> isDropped = startIndex == 0 ? isAbsent.or(isExpired) : isExpired;
+    // A tombstone or an expired entry may hide an entry of a run that the merge excludes.
+    Predicate<Entry> isDropped = startIndex == 0 ? isDead : _ -> false;
     double flushNanosPerByte = (System.nanoTime() - openTimeNanos) / (flushedBytes.get() + 1.0);
     double nanosPerByte = Math.min(MAX_MERGE_NANOS_PER_BYTE, flushNanosPerByte / MERGE_RATE_FACTOR);
     merges.add(

@@ -50,6 +50,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class KeyedStateStoreTest {
@@ -243,6 +244,40 @@ final class KeyedStateStoreTest {
       assertThat(uploaded).singleElement().matches(file -> file.getContent().isEmpty());
       assertThat(readValues(restored, keys)).containsOnly("v149");
     }
+  }
+
+  /** The first run is too large to be merged with the small runs that follow it. */
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = "new")
+  void partialMergeKeepsExpiredEntryThatHidesOlderValue(String newValue) {
+    List<StateFile> files = List.of();
+    try (KeyedStateStore store = openStore("local", ALL_KEY_GROUPS, List.of(), Runnable::run)) {
+      writeValues(store, 0, 1000, "x".repeat(4000));
+      var _ = store.takeSnapshot(KeyExpiry.NEVER, ValueExpiry.NEVER);
+      writeValues(store, 0, 1, newValue);
+      for (int key = 1000; key < 1008; key++) {
+        addKeys(store, key, key + 1);
+        files = store.takeSnapshot(createExpiryBelow(1), ValueExpiry.NEVER).join();
+      }
+    }
+
+    assertThat(files).hasSizeBetween(2, 5);
+    try (KeyedStateStore store = openStore("local", ALL_KEY_GROUPS, files, Runnable::run)) {
+      assertThat(readValues(store, new long[] {0})).containsExactly(newValue);
+    }
+  }
+
+  private static void writeValues(KeyedStateStore store, int start, int end, String value) {
+    store.writeValues(
+        encodeKeys(LongStream.range(start, end).toArray()),
+        (BytesColumn)
+            ColumnValues.createColumn(DataType.VARCHAR, Collections.nCopies(end - start, value)));
+  }
+
+  private static KeyExpiry createExpiryBelow(long minLiveKey) {
+    return (data, offset) ->
+        RowCodec.readLong(KEY_TYPES, 0, data, offset).orElseThrow() < minLiveKey;
   }
 
   @Test
