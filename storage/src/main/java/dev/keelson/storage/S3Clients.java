@@ -62,14 +62,16 @@ final class S3Clients {
             .addPlugin(LegacyMd5Plugin.create())
             .overrideConfiguration(
                 configuration ->
-                    configuration.retryStrategy(
-                        AwsRetryStrategy.standardRetryStrategy().toBuilder()
-                            .maxAttempts(MAX_ATTEMPT_COUNT)
-                            // With the breaker, one outage would end all retries until requests
-                            // succeed again.
-                            .circuitBreakerEnabled(false)
-                            .retryOnException(S3Clients::isConditionalWriteConflict)
-                            .build()));
+                    configuration
+                        .addExecutionInterceptor(new S3ResponseVerifier())
+                        .retryStrategy(
+                            AwsRetryStrategy.standardRetryStrategy().toBuilder()
+                                .maxAttempts(MAX_ATTEMPT_COUNT)
+                                // With the breaker, one outage would end all retries until requests
+                                // succeed again.
+                                .circuitBreakerEnabled(false)
+                                .retryOnException(S3Clients::isConditionalWriteConflict)
+                                .build()));
     findVariable(environment, "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL")
         .ifPresentOrElse(
             endpoint -> builder.endpointOverride(URI.create(endpoint)).forcePathStyle(true),

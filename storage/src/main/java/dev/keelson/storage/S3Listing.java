@@ -1,5 +1,7 @@
 package dev.keelson.storage;
 
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,12 @@ final class S3Listing {
         }
       }
       token = page.nextContinuationToken();
+      if (Boolean.TRUE.equals(page.isTruncated()) && (token == null || token.isEmpty())) {
+        throw new KeelsonException(
+            ErrorCode.SERVICE_UNAVAILABLE,
+            "Cannot list %s: a truncated page has no continuation token"
+                .formatted(location.getUri()));
+      }
     } while (token != null && !token.isEmpty());
   }
 

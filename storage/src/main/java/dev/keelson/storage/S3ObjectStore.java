@@ -82,7 +82,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
         () ->
             client.getObject(
                 request -> request.bucket(location.bucket()).key(location.key()),
-                (response, body) -> readAllBytes(body, response.contentLength())));
+                (response, body) -> readAllBytes(uri, response, body)));
   }
 
   @Override
@@ -246,11 +246,22 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
     return entityTag.replace("\"", "");
   }
 
-  /** A chunked response has no {@code length}, and its framing reveals a truncation. */
-  private static byte[] readAllBytes(InputStream body, @Nullable Long length) throws IOException {
-    return length == null
-        ? body.readAllBytes()
-        : readBody(body, ByteBuffer.allocate(Math.toIntExact(length))).array();
+  private byte[] readAllBytes(String uri, GetObjectResponse response, InputStream body) {
+    if (response.contentLength() != null) {
+      return readBody(body, ByteBuffer.allocate(Math.toIntExact(response.contentLength()))).array();
+    }
+    try {
+      byte[] content = body.readAllBytes();
+      // Chunked framing reveals a truncation, but a body that ends with its connection does not.
+      if (response.sdkHttpResponse().firstMatchingHeader("Transfer-Encoding").isEmpty()
+          && getMetadata(uri).filter(object -> object.length() == content.length).isEmpty()) {
+        throw new EOFException(
+            "the response's %d bytes are not the whole object".formatted(content.length));
+      }
+      return content;
+    } catch (IOException e) {
+      throw RetryableException.create("Cannot read the response: " + e, e);
+    }
   }
 
   private static ByteBuffer readBody(InputStream body, ByteBuffer destination) {

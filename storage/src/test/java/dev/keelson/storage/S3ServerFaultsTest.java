@@ -356,4 +356,64 @@ class S3ServerFaultsTest {
             "secret");
     store = new ObjectStores(environment);
   }
+
+  @ParameterizedTest
+  @CsvSource({"0,false", "0,true", "21,false", "60,false", "60,true"})
+  void retriesIncompleteListing(int sentLength, boolean hasContentLength) throws IOException {
+    startTruncatingServer(
+        200,
+        "<?xml version=\"1.0\"?><ListBucketResult><Contents><Key>table/a</Key><Size>1</Size><ETag>tag</ETag></Contents></ListBucketResult>",
+        sentLength,
+        hasContentLength);
+
+    assertThat(store.listObjects("s3://bucket/table")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,false", "15,false", "15,true"})
+  void retriesIncompleteNotFoundResponse(int sentLength, boolean hasContentLength)
+      throws IOException {
+    startTruncatingServer(
+        404, "<Error><Code>NoSuchKey</Code></Error>", sentLength, hasContentLength);
+
+    assertThat(store.readObject("s3://bucket/key")).isEmpty();
+  }
+
+  @Test
+  void reportsOutageIfNoResponseHasBody() throws IOException {
+    startServer(exchange -> sendResponse(exchange, 200, ""));
+
+    assertThatThrownBy(() -> store.deleteObjects(List.of("s3://bucket/a", "s3://bucket/b")))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.SERVICE_UNAVAILABLE);
+  }
+
+  @Test
+  void refusesTruncatedListingWithoutContinuationToken() throws IOException {
+    startServer(
+        exchange ->
+            sendResponse(
+                exchange,
+                200,
+                "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>"));
+
+    assertThatThrownBy(() -> store.listObjects("s3://bucket/table"))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.SERVICE_UNAVAILABLE);
+  }
+
+  /** The first response ends after {@code sentLength} bytes of {@code body}. */
+  private void startTruncatingServer(
+      int status, String body, int sentLength, boolean hasContentLength) throws IOException {
+    AtomicInteger requestCount = new AtomicInteger();
+    startServer(
+        exchange -> {
+          if (requestCount.incrementAndGet() > 1) {
+            sendResponse(exchange, status, body);
+            return;
+          }
+          exchange.sendResponseHeaders(status, hasContentLength ? body.length() : 0);
+          exchange.getResponseBody().write(body.getBytes(UTF_8), 0, sentLength);
+          exchange.getResponseBody().flush();
+          exchange.getResponseBody().close();
+        });
+  }
 }

@@ -1,0 +1,76 @@
+package dev.keelson.storage;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.ByteArrayInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import software.amazon.awssdk.core.SdkRequest;
+import software.amazon.awssdk.core.exception.RetryableException;
+import software.amazon.awssdk.core.interceptor.Context;
+import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
+import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
+import software.amazon.awssdk.http.SdkHttpMethod;
+import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadRequest;
+import software.amazon.awssdk.services.s3.model.CreateMultipartUploadRequest;
+import software.amazon.awssdk.services.s3.model.DeleteObjectsRequest;
+import software.amazon.awssdk.services.s3.model.ListMultipartUploadsRequest;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+
+/**
+ * Makes the SDK retry a response whose XML document is missing or truncated. It would otherwise
+ * parse a missing body as an empty listing, and a truncated error as one without a code.
+ */
+final class S3ResponseVerifier implements ExecutionInterceptor {
+  /** Captures the root element's name, and the slash of an empty element. */
+  private static final Pattern ROOT_TAG =
+      Pattern.compile(
+          "[^<]*(?:<[?!][^>]*>\\s*)*<([\\w:]*(?:Result|Output|Response|Error))(?:\\s[^>]*?)?(/?)>");
+
+  @Override
+  public Optional<InputStream> modifyHttpResponseContent(
+      Context.ModifyHttpResponse context, ExecutionAttributes attributes) {
+    if (!requiresDocument(context)) {
+      return context.responseBody();
+    }
+    try (InputStream body = context.responseBody().orElseGet(InputStream::nullInputStream)) {
+      byte[] content = body.readAllBytes();
+      if (!isCompleteDocument(new String(content, ISO_8859_1))) {
+        throw new EOFException(
+            "the body of %d bytes with status %d is not a complete S3 document"
+                .formatted(content.length, context.httpResponse().statusCode()));
+      }
+      return Optional.of(new ByteArrayInputStream(content));
+    } catch (IOException | UncheckedIOException e) {
+      throw RetryableException.create("Cannot read the response: " + e, e);
+    }
+  }
+
+  private static boolean requiresDocument(Context.ModifyHttpResponse context) {
+    if (!context.httpResponse().isSuccessful()) {
+      // These statuses have several meanings, which only the error code distinguishes.
+      int status = context.httpResponse().statusCode();
+      return context.httpRequest().method() != SdkHttpMethod.HEAD
+          && (status == HttpURLConnection.HTTP_BAD_REQUEST
+              || status == HttpURLConnection.HTTP_NOT_FOUND);
+    }
+    SdkRequest request = context.request();
+    return request instanceof ListObjectsV2Request
+        || request instanceof ListMultipartUploadsRequest
+        || request instanceof DeleteObjectsRequest
+        || request instanceof CreateMultipartUploadRequest
+        || request instanceof CompleteMultipartUploadRequest;
+  }
+
+  private static boolean isCompleteDocument(String text) {
+    Matcher root = ROOT_TAG.matcher(text);
+    return root.lookingAt()
+        && (!root.group(2).isEmpty() || text.stripTrailing().endsWith("</" + root.group(1) + ">"));
+  }
+}
