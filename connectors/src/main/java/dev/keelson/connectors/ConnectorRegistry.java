@@ -18,7 +18,7 @@ import dev.keelson.storage.ObjectUris;
 import java.nio.file.Path;
 import java.util.List;
 
-/** Creates the source or sink that a table's {@code connector} option selects. Performs no I/O. */
+/** Creates the source or sink that a table's {@code connector} option selects, without I/O. */
 public final class ConnectorRegistry {
   private static final List<Connector> CONNECTORS =
       List.of(
@@ -40,6 +40,11 @@ public final class ConnectorRegistry {
 
   public TableSink createSink(SinkDefinition sink) {
     return findConnector(sink.getTable()).createSink(sink, context);
+  }
+
+  /** See {@link Connector#resolveOverlapIdentities}. */
+  public List<String> resolveOverlapIdentities(TableDefinition table) {
+    return findConnector(table).resolveOverlapIdentities(table, context);
   }
 
   /** Returns whether the value of the table option {@code key} is a path or a storage URI. */

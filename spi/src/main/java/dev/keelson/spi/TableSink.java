@@ -9,6 +9,27 @@ import java.util.Optional;
 
 /** A table to write. Tasks stage rows with writers, and only a committer makes them visible. */
 public interface TableSink {
+  /**
+   * When a table is published among those of its job. The more ways an outside change has to make
+   * it refuse a verified commit, the earlier, so that its refusal leaves the others unchanged.
+   */
+  enum PublicationOrder {
+    FIRST(1),
+    EARLY(2),
+    NORMAL(3),
+    LAST(4);
+
+    private final int rank;
+
+    PublicationOrder(int rank) {
+      this.rank = rank;
+    }
+
+    public int getRank() {
+      return rank;
+    }
+  }
+
   /** Returns a name, free of secrets, that is equal for definitions with the same address. */
   String getTableIdentity();
 
@@ -18,6 +39,34 @@ public interface TableSink {
    */
   default String resolveCanonicalIdentity() {
     return getTableIdentity();
+  }
+
+  /**
+   * Returns the canonical identity, and those of the other tables through which this one's rows can
+   * change, for {@link TableIdentities#haveOverlap}. This may ask the server.
+   */
+  default List<String> resolveOverlapIdentities() {
+    return List.of(resolveCanonicalIdentity());
+  }
+
+  /**
+   * Returns a name that is equal for the tables that one transaction can change, if the table has
+   * such transactions. This may ask the server.
+   */
+  default Optional<String> resolveTransactionGroup() {
+    return Optional.empty();
+  }
+
+  /**
+   * Returns the identities of the tables on whose rows this one's constraints depend. This may ask
+   * the server.
+   */
+  default List<String> resolveReferencedIdentities() {
+    return List.of();
+  }
+
+  default PublicationOrder getPublicationOrder() {
+    return PublicationOrder.NORMAL;
   }
 
   /**

@@ -2,6 +2,9 @@ package dev.keelson.storage;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
@@ -10,6 +13,7 @@ import java.util.regex.Pattern;
 public final class ObjectUris {
   static final String FILE_PREFIX = "file://";
   static final String S3_PREFIX = "s3://";
+  private static final int MAX_LINK_COUNT = 40;
   private static final Pattern SCHEME = Pattern.compile("[a-zA-Z][a-zA-Z0-9+.-]*://");
 
   private ObjectUris() {}
@@ -30,6 +34,42 @@ public final class ObjectUris {
       return location.replaceAll("/+$", "");
     }
     return toUri(baseDirectory.resolve(parsePath(location)));
+  }
+
+  /**
+   * Returns {@code uri} without symbolic links, including those whose target does not exist yet. A
+   * path therefore has the same result before and after it is created.
+   */
+  public static String resolveCanonicalUri(String uri) {
+    try {
+      return isFileUri(uri) ? toUri(resolveLinks(toPath(uri), MAX_LINK_COUNT)) : uri;
+    } catch (IOException e) {
+      throw LocalFiles.translateFailure("resolve", uri, e);
+    }
+  }
+
+  private static Path resolveLinks(Path path, int remainingLinkCount) throws IOException {
+    try {
+      return path.toRealPath();
+    } catch (FileSystemException e) {
+      // The path is missing or inaccessible, which the operation that uses it reports.
+      Path parent = path.getParent();
+      if (parent == null) {
+        throw e;
+      }
+      Path resolved = resolveLinks(parent, remainingLinkCount).resolve(path.getFileName());
+      if (!Files.isSymbolicLink(resolved)) {
+        return resolved;
+      }
+      if (remainingLinkCount == 0) {
+        throw new KeelsonException(
+            ErrorCode.PATH_NOT_FOUND,
+            "Cannot resolve %s: its symbolic links form a cycle".formatted(path),
+            e);
+      }
+      return resolveLinks(
+          resolved.resolveSibling(Files.readSymbolicLink(resolved)), remainingLinkCount - 1);
+    }
   }
 
   public static boolean isFileUri(String uri) {

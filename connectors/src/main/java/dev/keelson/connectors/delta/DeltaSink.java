@@ -28,6 +28,11 @@ record DeltaSink(DeltaTarget target) implements TableSink {
   }
 
   @Override
+  public String resolveCanonicalIdentity() {
+    return ObjectUris.resolveCanonicalUri(target.tableUri());
+  }
+
+  @Override
   public SinkWriter createWriter(String jobId, String writerName) {
     return DeltaWriterFactory.createWriter(target, jobId, writerName);
   }

@@ -40,6 +40,11 @@ public final class KafkaConnector implements Connector {
   }
 
   @Override
+  public List<String> resolveOverlapIdentities(TableDefinition table, ConnectorContext context) {
+    return List.of(new KafkaTable(new TableOptions(table, context)).readCanonicalIdentity());
+  }
+
+  @Override
   public TableSink createSink(SinkDefinition sink, ConnectorContext context) {
     TableDefinition table = sink.getTable();
     TableOptions options = new TableOptions(table, context);

@@ -46,6 +46,11 @@ final class KafkaSink implements TableSink {
   }
 
   @Override
+  public PublicationOrder getPublicationOrder() {
+    return PublicationOrder.LAST;
+  }
+
+  @Override
   public SinkWriter createWriter(String jobId, String writerName) {
     return RowStagingWriter.createForText(context, jobId, writerName, encoder::encodeRecords);
   }

@@ -35,6 +35,17 @@ public record CommitMarker(long sequenceNumber, long digest) {
           "%s holds commit %d of job %s; expected commit %d. It was replaced, or restored to an earlier state"
               .formatted(tableName, sequenceNumber, commit.ownerId(), commit.sequenceNumber() - 1));
     }
+    if (sequenceNumber > commit.maxDecidedSequenceNumber()) {
+      throw new KeelsonException(
+          ErrorCode.SINK_CONFLICT,
+          "%s holds commit %d of job %s, but the master log ends at commit %d, so the log was restored or has lost records. Restore the table to commit %d, or start a new job on an empty table"
+              .formatted(
+                  tableName,
+                  sequenceNumber,
+                  commit.ownerId(),
+                  commit.maxDecidedSequenceNumber(),
+                  commit.sequenceNumber() - 1));
+    }
     if (sequenceNumber == commit.sequenceNumber() && !equals(ofCommit(commit))) {
       throw new KeelsonException(
           ErrorCode.SINK_CONFLICT,

@@ -12,6 +12,21 @@ import com.google.protobuf.ByteString;
  * @param pendingWrites what the writers returned, in the same order in every iteration. There may
  *     be millions: each iteration reads them from storage a few at a time, and can fail like any
  *     storage request. A committer that collects them must reserve the memory.
+ * @param maxDecidedSequenceNumber the highest sequence number that the table can hold according to
+ *     the master log. A table with a higher one has commits that the log has lost.
  */
 public record SinkCommit(
-    String ownerId, long sequenceNumber, boolean isStream, Iterable<ByteString> pendingWrites) {}
+    String ownerId,
+    long sequenceNumber,
+    boolean isStream,
+    Iterable<ByteString> pendingWrites,
+    long maxDecidedSequenceNumber,
+    WriteTracker writeTracker) {
+  /**
+   * Creates a commit that any number of decided commits may follow, and whose write is not tracked.
+   */
+  public SinkCommit(
+      String ownerId, long sequenceNumber, boolean isStream, Iterable<ByteString> pendingWrites) {
+    this(ownerId, sequenceNumber, isStream, pendingWrites, Long.MAX_VALUE, WriteTracker.NONE);
+  }
+}

@@ -1,6 +1,9 @@
 package dev.keelson.spi.publish;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import dev.keelson.columnar.ErrorCode;
+import java.util.List;
 
 /**
  * Changes one table on behalf of one publisher, which runs on a worker. One thread at a time calls
@@ -9,22 +12,57 @@ import com.google.protobuf.ByteString;
  * ConnectorContext.createMemoryReservation}, and releases it at the latest in {@link #close}.
  */
 public interface SinkCommitter extends AutoCloseable {
+  /** Returns whether the table itself has refused a commit, so that no worker could apply it. */
+  static boolean isRejection(ErrorCode code) {
+    return switch (code) {
+      case ROW_REJECTED, SINK_CONFLICT, SCHEMA_MISMATCH -> true;
+      default -> false;
+    };
+  }
+
   /** Makes the table reject lower tokens. Never creates the table. */
   void fenceTable();
 
   /**
    * Throws if {@code commit} could not be published: unreachable server, missing file, other
    * schema, no write access, or another stream owner. Changes nothing that a reader sees. It is
-   * called at submission, without pending writes, and before the leader decides a batch commit.
+   * called before the leader decides a batch commit.
    */
   void verifyCommit(SinkCommit commit);
 
   /**
+   * Verifies a job's first commit at the submission, without its pending writes. Other jobs may be
+   * committing to the table.
+   */
+  default void verifySubmission(SinkCommit commit) {
+    verifyCommit(commit);
+  }
+
+  /** Verifies the commits of a transaction group together. This is the first member's committer. */
+  default void verifyGroup(List<GroupMember> members) {
+    verifyCommit(Iterables.getOnlyElement(members).commit());
+  }
+
+  /**
+   * Publishes the commits of a transaction group in one atomic step. This is the first member's
+   * committer.
+   */
+  default void publishGroup(List<GroupMember> members) {
+    GroupMember member = Iterables.getOnlyElement(members);
+    member
+        .rejectedRowHandler()
+        .ifPresentOrElse(
+            handler -> publishAcceptedRows(member.commit(), handler),
+            () -> publishCommit(member.commit()));
+  }
+
+  /**
    * Applies {@code commit} exactly once; repeating the call is harmless. Returning means applied.
-   * An error of the category {@code REQUEST} or {@code DATA} means rejected, and ends the job:
-   * {@code ROW_REJECTED} if the table does not accept one of the rows, or {@code SINK_CONFLICT} if
-   * it does not hold the commit's predecessor. After any other error, such as {@code
-   * SERVICE_UNAVAILABLE}, the outcome is unknown and the call is repeated.
+   * An error of the category {@code REQUEST} or {@code DATA} means rejected: {@code ROW_REJECTED}
+   * if the table does not accept one of the rows, or {@code SINK_CONFLICT} if it does not hold the
+   * commit's predecessor. After any other error, such as {@code SERVICE_UNAVAILABLE}, the call is
+   * repeated. The committer reports its progress to {@link SinkCommit#writeTracker}, from which the
+   * leader learns whether a failed call may have applied the commit.
    */
   void publishCommit(SinkCommit commit);
 
