@@ -17,6 +17,7 @@ import dev.keelson.execution.stream.StreamFragment;
 import dev.keelson.execution.stream.state.InlineLimits;
 import dev.keelson.execution.stream.state.KeyGroupRange;
 import dev.keelson.execution.stream.state.StateFiles;
+import dev.keelson.execution.stream.state.StoreSizes;
 import dev.keelson.protocol.control.Barrier;
 import dev.keelson.protocol.control.PartitionProgress;
 import dev.keelson.protocol.control.StateFile;
@@ -44,6 +45,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -78,8 +80,14 @@ final class LocalStreamRunner implements AutoCloseable {
               InlineLimits.NONE);
       StateEnvironment environment =
           new StateEnvironment(
-              checkpoint, KeyGroupRange.ofTask(taskIndex, taskCount), files, Runnable::run);
-      fragment = new StreamFragment(stage.getFragment(), context, environment, this::createOutput);
+              checkpoint,
+              KeyGroupRange.ofTask(taskIndex, taskCount),
+              files,
+              Runnable::run,
+              storeSizes);
+      fragment =
+          new StreamFragment(
+              plan.getStream(), stage.getStageId(), context, environment, this::createOutput);
       fragment.readBoundedInputs(this::readBoundedTable);
       source = SourceFilter.createIfSource(stage.getFragment(), fragment);
       if (checkpoint.hasEffectiveWatermarkMicros()) {
@@ -127,6 +135,7 @@ final class LocalStreamRunner implements AutoCloseable {
 
   private final Path directory;
   private final Random random;
+  private final StoreSizes storeSizes;
   private final ObjectStores objectStore = new ObjectStores();
   private final ConnectorRegistry connectors =
       new ConnectorRegistry(new ConnectorContext(objectStore, "", Map.of()));
@@ -141,6 +150,11 @@ final class LocalStreamRunner implements AutoCloseable {
   private JobPlan plan;
 
   LocalStreamRunner(JobPlan plan, Path directory, Random random) {
+    this(plan, directory, random, StoreSizes.DEFAULT);
+  }
+
+  LocalStreamRunner(JobPlan plan, Path directory, Random random, StoreSizes storeSizes) {
+    this.storeSizes = storeSizes;
     this.directory = directory;
     this.random = random;
     for (int index = 0; index < plan.getSinksCount(); index++) {
@@ -191,7 +205,7 @@ final class LocalStreamRunner implements AutoCloseable {
    */
   void takeCheckpoint() {
     Barrier.Builder barrier = Barrier.newBuilder();
-    StreamCheckpoint.Builder next = checkpoint.toBuilder().clearOperators();
+    StreamCheckpoint.Builder next = checkpoint.toBuilder().clearOperators().clearTableChecksums();
     if (checkpoint.hasEffectiveWatermarkMicros()) {
       barrier.setEffectiveWatermarkMicros(checkpoint.getEffectiveWatermarkMicros());
     }
@@ -219,13 +233,21 @@ final class LocalStreamRunner implements AutoCloseable {
       }
       deliverBatches(channel -> channel.consumer() == task);
       task.fragment.flushOutput(barrier.build());
-      next.addAllOperators(task.fragment.takeSnapshot().join());
+      next.addAllOperators(task.fragment.takeSnapshot().join())
+          .addAllTableChecksums(task.fragment.getTableChecksums());
     }
     checkpoint = next.build();
     for (int index = 0; index < pendingRows.size(); index++) {
       commitRows(plan.getSinks(index), pendingRows.get(index), committedRows.get(index));
       pendingRows.get(index).clear();
     }
+  }
+
+  /** Changes the checkpoint that the next restart restores. */
+  void editCheckpoint(Consumer<StreamCheckpoint.Builder> edit) {
+    StreamCheckpoint.Builder builder = checkpoint.toBuilder();
+    edit.accept(builder);
+    checkpoint = builder.build();
   }
 
   List<List<Object>> getCommittedRows(int sinkIndex) {

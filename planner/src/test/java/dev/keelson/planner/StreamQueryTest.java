@@ -3,6 +3,7 @@ package dev.keelson.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.stream.state.StoreSizes;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.JobPlan;
 import java.io.IOException;
@@ -24,6 +25,9 @@ final class StreamQueryTest {
   private static final int CHECKPOINT_COUNT = 14;
   private static final long SEED = Long.getLong("keelson.test.seed", 1);
 
+  /** With these sizes, every access evicts the memory table, and most merges are partial. */
+  private static final StoreSizes TINY_SIZES = new StoreSizes(1, 0);
+
   @TempDir Path directory;
 
   private record Input(String tableName, RowBatch rows) {}
@@ -31,10 +35,21 @@ final class StreamQueryTest {
   @ParameterizedTest(name = "{1}")
   @CsvFileSource(resources = "/stream/prefix_queries.txt", delimiter = '|', quoteCharacter = '`')
   void commitsBatchResultOfEachPrefix(String primaryKey, String query) throws IOException {
+    checkPrefixes(primaryKey, query, StoreSizes.DEFAULT);
+  }
+
+  @ParameterizedTest(name = "{1}")
+  @CsvFileSource(resources = "/stream/prefix_queries.txt", delimiter = '|', quoteCharacter = '`')
+  void commitsBatchResultWithEvictedAndPartlyMergedState(String primaryKey, String query)
+      throws IOException {
+    checkPrefixes(primaryKey, query, TINY_SIZES);
+  }
+
+  private void checkPrefixes(String primaryKey, String query, StoreSizes sizes) throws IOException {
     Random random = new Random(SEED + query.hashCode());
     EventTables tables = new EventTables(directory, random);
     JobPlan plan = planStream(tables, primaryKey, query);
-    try (LocalStreamRunner runner = new LocalStreamRunner(plan, directory, random)) {
+    try (LocalStreamRunner runner = new LocalStreamRunner(plan, directory, random, sizes)) {
       runner.takeCheckpoint();
       assertThat(runner.getCommittedRows(0)).isEqualTo(runBatch(tables, query));
       for (int index = 1; index <= CHECKPOINT_COUNT; index++) {
@@ -50,11 +65,22 @@ final class StreamQueryTest {
   @ParameterizedTest(name = "{0}")
   @CsvFileSource(resources = "/stream/final_queries.txt", delimiter = '|', quoteCharacter = '`')
   void appendsEachRowOnceItIsFinal(String query) throws IOException {
+    checkFinalRows(query, StoreSizes.DEFAULT, CHECKPOINT_COUNT);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvFileSource(resources = "/stream/final_queries.txt", delimiter = '|', quoteCharacter = '`')
+  void appendsEachRowOnceWithEvictedAndPartlyMergedState(String query) throws IOException {
+    checkFinalRows(query, TINY_SIZES, 3 * CHECKPOINT_COUNT);
+  }
+
+  private void checkFinalRows(String query, StoreSizes sizes, int checkpointCount)
+      throws IOException {
     Random random = new Random(SEED + query.hashCode());
     EventTables tables = new EventTables(directory, random);
     JobPlan plan = planStream(tables, null, query);
-    try (LocalStreamRunner runner = new LocalStreamRunner(plan, directory, random)) {
-      for (int index = 0; index < CHECKPOINT_COUNT; index++) {
+    try (LocalStreamRunner runner = new LocalStreamRunner(plan, directory, random, sizes)) {
+      for (int index = 0; index < checkpointCount; index++) {
         runCheckpoint(runner, plan, tables, random);
       }
       assertThat(runner.getCommittedRows(0))

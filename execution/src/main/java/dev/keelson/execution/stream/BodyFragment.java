@@ -9,7 +9,10 @@ import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.fragment.FragmentRunner;
 import dev.keelson.protocol.plan.Fragment;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.SortNode;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The batch operators inside a stream operator, which run to completion on each evaluation. */
 final class BodyFragment {
@@ -40,5 +43,21 @@ final class BodyFragment {
             inputs.get(inputIndex).emitRows(batch -> RowBatches.emitInPieces(batch, leaf));
           });
     }
+  }
+
+  boolean hasNode(Predicate<PlanNode> isSelected) {
+    return fragment.getNodesList().stream().anyMatch(isSelected);
+  }
+
+  /** Returns a body whose limit also emits the rows that its offset skips. */
+  BodyFragment removeOffset() {
+    Fragment.Builder result = fragment.toBuilder();
+    for (PlanNode.Builder node : result.getNodesBuilderList()) {
+      SortNode sort = node.getSort();
+      if (sort.hasLimit()) {
+        node.getSortBuilder().setLimit(sort.getOffset() + sort.getLimit()).clearOffset();
+      }
+    }
+    return new BodyFragment(result.build().toByteString(), context);
   }
 }

@@ -4,7 +4,10 @@ import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.BytesColumnBuilder;
 import dev.keelson.columnar.ColumnLayout;
+import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LittleEndian;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
@@ -16,9 +19,13 @@ import dev.keelson.execution.hash.GroupTable;
 import dev.keelson.execution.stream.state.KeyedStateStore;
 import dev.keelson.execution.stream.state.RowCodec;
 import dev.keelson.execution.stream.state.StateKeys;
+import dev.keelson.protocol.plan.StreamSettings;
 import dev.keelson.protocol.plan.TimeBound;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the rows of a changing relation until the effective watermark proves that they cannot
@@ -27,6 +34,7 @@ import java.util.function.LongSupplier;
 final class FinalizeOperator implements Operator {
   private final List<DataType> types;
   private final TimeBound bound;
+  private final OperatorState state;
   private final KeyedStateStore store;
   private final LongSupplier effectiveWatermarkMicros;
   private final BatchConsumer output;
@@ -40,18 +48,60 @@ final class FinalizeOperator implements Operator {
 
   FinalizeOperator(
       OperatorSpecification specification,
-      KeyedStateStore store,
+      OperatorState state,
+      StreamSettings settings,
       LongSupplier effectiveWatermarkMicros) {
     this.types = specification.outputTypes();
     this.bound = specification.node().getStream().getKeyExpiry();
-    this.store = store;
+    this.state = state;
+    this.store = state.openStore(types);
     this.context = specification.context();
     this.effectiveWatermarkMicros = effectiveWatermarkMicros;
     this.output = specification.output();
+    if (state.getRestoredTimes().hasUnverifiedWatermarkMicros()) {
+      discardEmittedRows(state.getRestoredTimes().getUnverifiedWatermarkMicros(), settings);
+    }
+  }
+
+  /**
+   * Repairs a checkpoint of an earlier release. Its {@code watermarkMicros} was yet to take effect,
+   * so only the sink shows whether a row that is final at that time has been emitted.
+   */
+  private void discardEmittedRows(long watermarkMicros, StreamSettings settings) {
+    LongSummaryStatistics finalTimes = new LongSummaryStatistics();
+    long maxMicros =
+        settings.hasLastFinalTimeMicros()
+            ? Math.min(watermarkMicros, settings.getLastFinalTimeMicros())
+            : watermarkMicros;
+    store.scanUncoveredKeys(
+        types,
+        bound.getColumnIndex(),
+        keys -> {
+          RowBatch rows = RowCodec.decodeRows(types, keys);
+          int[] rowIndexes =
+              IntStream.range(0, rows.getRowCount())
+                  .filter(row -> getFinalTimeMicros(rows, row) <= maxMicros)
+                  .toArray();
+          IntStream.of(rowIndexes).forEach(row -> finalTimes.accept(getFinalTimeMicros(rows, row)));
+          deleteKeys(StateKeys.encodeKeys(rows.gather(rowIndexes, 0, rowIndexes.length)));
+        });
+    if (finalTimes.getCount() > 0 && !settings.hasLastFinalTimeMicros()) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_OPTION,
+          ("An earlier release wrote the checkpoint, and may already have appended some of its rows that are final from %s, up to the watermark %s."
+                  + " Resume the job with 'stream.resume.last-final-time' set to the end of the latest window in its sinks; see docs/streaming.md")
+              .formatted(formatTime(finalTimes.getMin()), formatTime(watermarkMicros)));
+    }
+  }
+
+  private static @Nullable String formatTime(long micros) {
+    return ColumnValues.getText(
+        DataType.TIMESTAMP, new LongColumn(1, new long[] {micros}, null), 0);
   }
 
   @Override
   public void addBatch(int inputIndex, RowBatch batch) {
+    state.recordInputTimes(inputIndex, batch);
     GroupTable table = new GroupTable(types);
     int[] groupIndexes = new int[batch.getRowCount()];
     table.findOrAddGroups(Changes.removeWeights(batch), groupIndexes);
@@ -105,8 +155,12 @@ final class FinalizeOperator implements Operator {
       result.addChanges(Changes.addWeights(finalRows, readCounts(keys)));
       result.emitRows(Changes.INSERTION, output);
     }
+    deleteKeys(keys);
+  }
+
+  private void deleteKeys(StateKeys keys) {
     store.writeValues(
-        keys, (BytesColumn) RowBatches.createNullColumn(ColumnLayout.BYTES, finalCount));
+        keys, (BytesColumn) RowBatches.createNullColumn(ColumnLayout.BYTES, keys.getKeyCount()));
   }
 
   private long[] readCounts(StateKeys keys) {

@@ -15,6 +15,7 @@ import dev.keelson.protocol.plan.IncrementalNode;
 import dev.keelson.protocol.plan.TimeBound;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,14 @@ final class IncrementalOperator implements Operator {
   private final OperatorContext context;
   private final MemoryReservation reservation;
   private final LongSupplier effectiveWatermarkMicros;
+  private final OperatorState state;
+  private final @Nullable ListSweeper sweeper;
+
+  /**
+   * That of the previous barrier. Upstream operators emit earlier changes during the flush for the
+   * next one.
+   */
+  private long appliedWatermarkMicros = Long.MIN_VALUE;
 
   /**
    * Without keys, the result for an empty input may have a row, which is emitted once in the life
@@ -69,6 +78,7 @@ final class IncrementalOperator implements Operator {
       OperatorState state,
       LongSupplier effectiveWatermarkMicros) {
     this.effectiveWatermarkMicros = effectiveWatermarkMicros;
+    this.state = state;
     node = specification.node().getStream().getIncremental();
     body = new BodyFragment(node.getBody(), specification.context());
     reducer =
@@ -101,10 +111,19 @@ final class IncrementalOperator implements Operator {
                 state,
                 context)
             : null;
+    sweeper =
+        node.hasListExpiry()
+            ? new ListSweeper(inputs.getFirst().stored, node.getListExpiry(), context)
+            : null;
+  }
+
+  boolean isFallibleJoin() {
+    return body.hasNode(NetChangeJoin::canFail);
   }
 
   @Override
   public void addBatch(int inputIndex, RowBatch batch) {
+    state.recordInputTimes(inputIndex, batch);
     Input input = inputs.get(inputIndex);
     input.pendingBatches.add(batch);
     input.pendingRowCount += batch.getRowCount();
@@ -118,6 +137,10 @@ final class IncrementalOperator implements Operator {
   @Override
   public void flushOutput() {
     inputs.reversed().forEach(this::applyChanges);
+    if (sweeper != null && effectiveWatermarkMicros.getAsLong() > appliedWatermarkMicros) {
+      sweeper.sweepLists(effectiveWatermarkMicros.getAsLong());
+    }
+    appliedWatermarkMicros = effectiveWatermarkMicros.getAsLong();
   }
 
   private long getPendingBytes() {
@@ -148,7 +171,9 @@ final class IncrementalOperator implements Operator {
         insertions = changes.getRows(Changes.INSERTION).collectBatches();
         deletions = changes.getRows(Changes.DELETION).collectBatches();
         if (overflow != null) {
-          deletions = overflow.prepareChange(insertions, deletions, scope);
+          OverflowRows.Change change = overflow.prepareChange(insertions, deletions, scope);
+          insertions = change.insertions();
+          deletions = change.deletions();
         }
       }
     }
@@ -166,17 +191,31 @@ final class IncrementalOperator implements Operator {
     KeySet keys =
         input.stored.collectKeys(
             RowSource.ofBatches(insertions).concatenateRows(RowSource.ofBatches(deletions)));
+    return tryEvaluateKeys(input, keys, insertions, deletions)
+        .orElseGet(
+            () ->
+                evaluateHalf(input, keys, insertions, deletions, true)
+                    + evaluateHalf(input, keys, insertions, deletions, false));
+  }
+
+  /** Returns nothing, and changes nothing, if the stored rows of {@code keys} exceed memory. */
+  private OptionalLong tryEvaluateKeys(
+      Input input, KeySet keys, List<RowBatch> insertions, List<RowBatch> deletions) {
     try (SpillScope scope = new SpillScope(context)) {
       List<Selection> selections =
-          inputs.stream().map(each -> each.stored.selectLists(keys, scope)).toList();
+          inputs.stream()
+              .flatMap(each -> each.stored.trySelectLists(keys, scope).stream())
+              .toList();
+      if (selections.size() < inputs.size()) {
+        return OptionalLong.empty();
+      }
       Selection changed = selections.get(inputs.indexOf(input));
       List<Selection> readSelections =
           selections.stream()
               .filter(each -> each != changed || !input.definition.getIsLinear())
               .toList();
       if (readSelections.stream().anyMatch(Selection::needsSplit)) {
-        return evaluateHalf(input, keys, insertions, deletions, true)
-            + evaluateHalf(input, keys, insertions, deletions, false);
+        return OptionalLong.empty();
       }
       long readRowCount = readSelections.stream().mapToLong(Selection::getRowCount).sum();
       List<RowSource> rows = new ArrayList<>();
@@ -186,7 +225,7 @@ final class IncrementalOperator implements Operator {
         evaluateChange(rows, input, deletions, Changes.DELETION);
         evaluateChange(rows, input, insertions, Changes.INSERTION);
         changed.appendChanges(RowSource.ofBatches(insertions), deletions);
-        return readRowCount;
+        return OptionalLong.of(readRowCount);
       }
       RowSource newRows =
           computeNewRows(input, rows.get(inputs.indexOf(input)), insertions, deletions, scope);
@@ -199,7 +238,7 @@ final class IncrementalOperator implements Operator {
       if (overflow != null) {
         overflow.demoteRows(changed, scope);
       }
-      return readRowCount;
+      return OptionalLong.of(readRowCount);
     }
   }
 
@@ -284,11 +323,12 @@ final class IncrementalOperator implements Operator {
 
   private RowBatch removeExpiredRows(RowBatch rows, TimeBound expiry) {
     long[] times = rows.getLongColumn(expiry.getColumnIndex()).getValues();
-    long effectiveWatermark = effectiveWatermarkMicros.getAsLong();
+
     int[] rowIndexes =
         IntStream.range(0, rows.getRowCount())
             .filter(
-                row -> OperatorState.computeExpiryMicros(expiry, times[row]) > effectiveWatermark)
+                row ->
+                    OperatorState.computeExpiryMicros(expiry, times[row]) > appliedWatermarkMicros)
             .toArray();
     return rows.gather(rowIndexes, 0, rowIndexes.length);
   }

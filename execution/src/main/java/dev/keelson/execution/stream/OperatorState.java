@@ -1,6 +1,8 @@
 package dev.keelson.execution.stream;
 
+import com.google.common.math.LongMath;
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.stream.state.KeyedStateStore;
 import dev.keelson.execution.stream.state.KeyedStateStore.KeyExpiry;
@@ -9,12 +11,14 @@ import dev.keelson.execution.stream.state.RowCodec;
 import dev.keelson.execution.stream.state.RowListState;
 import dev.keelson.protocol.control.OperatorSnapshot;
 import dev.keelson.protocol.control.StateFile;
+import dev.keelson.protocol.control.StateTimes;
 import dev.keelson.protocol.plan.StreamNode;
 import dev.keelson.protocol.plan.TimeBound;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** The stores of one stateful operator in one task, named by the order in which it opens them. */
 final class OperatorState implements AutoCloseable {
@@ -24,19 +28,41 @@ final class OperatorState implements AutoCloseable {
   private final StreamNode node;
   private final StateEnvironment environment;
   private final OperatorContext context;
+  private final StateTimes restoredTimes;
+  private final StateTimeTracker times;
   private final List<NamedStore> stores = new ArrayList<>();
 
   OperatorState(StreamNode node, StateEnvironment environment, OperatorContext context) {
     this.node = node;
     this.environment = environment;
     this.context = context;
+    StateTimes.Builder restored = StateTimes.newBuilder();
+    findSnapshots(node.getOperatorId() + "/0")
+        .forEach(store -> restored.mergeFrom(store.getTimes()));
+    this.restoredTimes = restored.build();
+    this.times = new StateTimeTracker(node, restoredTimes);
+  }
+
+  StateTimes getRestoredTimes() {
+    return restoredTimes;
+  }
+
+  /** Records the event times that the state depends on once it has the rows of {@code batch}. */
+  void recordInputTimes(int inputIndex, RowBatch batch) {
+    times.addRows(inputIndex, batch);
+  }
+
+  private Stream<OperatorSnapshot> findSnapshots(String storeId) {
+    return environment.checkpoint().getOperatorsList().stream()
+        .filter(store -> store.getOperatorId().equals(storeId));
   }
 
   /**
    * Returns the effective watermark from which no change has {@code value} in the bound's column.
    */
   static long computeExpiryMicros(TimeBound bound, long value) {
-    return value * bound.getUnitMicros() + bound.getOffsetMicros();
+    return LongMath.saturatedAdd(
+        LongMath.saturatedMultiply(value, bound.getUnitMicros()), bound.getOffsetMicros());
   }
 
   KeyedStateStore openStore(List<DataType> keyTypes) {
@@ -51,17 +77,15 @@ final class OperatorState implements AutoCloseable {
   private KeyedStateStore openStore(List<DataType> keyTypes, List<DataType> rowTypes) {
     String id = node.getOperatorId() + "/" + stores.size();
     List<StateFile> files =
-        environment.checkpoint().getOperatorsList().stream()
-            .filter(operator -> operator.getOperatorId().equals(id))
-            .flatMap(operator -> operator.getFilesList().stream())
-            .toList();
+        findSnapshots(id).flatMap(operator -> operator.getFilesList().stream()).toList();
     KeyedStateStore store =
         new KeyedStateStore(
             environment.files(),
             environment.keyGroups(),
             files,
             context.createReservation("The state of operator " + id),
-            environment.executor());
+            environment.executor(),
+            environment.sizes());
     stores.add(new NamedStore(id, keyTypes, rowTypes, store));
     return store;
   }
@@ -72,14 +96,16 @@ final class OperatorState implements AutoCloseable {
 
   private CompletableFuture<OperatorSnapshot> takeSnapshot(
       NamedStore named, long effectiveWatermarkMicros) {
+    OperatorSnapshot.Builder snapshot = OperatorSnapshot.newBuilder().setOperatorId(named.id());
+    if (named.equals(stores.getFirst()) && !StateTimeTracker.listBounds(node, 0).isEmpty()) {
+      snapshot.setTimes(times.takeSnapshot(effectiveWatermarkMicros));
+    }
     return named
         .store()
         .takeSnapshot(
             createExpiry(named.keyTypes(), effectiveWatermarkMicros),
             createListExpiry(named, effectiveWatermarkMicros))
-        .thenApply(
-            files ->
-                OperatorSnapshot.newBuilder().setOperatorId(named.id()).addAllFiles(files).build());
+        .thenApply(files -> snapshot.addAllFiles(files).build());
   }
 
   private KeyExpiry createExpiry(List<DataType> keyTypes, long effectiveWatermarkMicros) {

@@ -8,7 +8,10 @@ import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.stream.StoredInput.KeySet;
 import dev.keelson.execution.stream.StoredInput.Selection;
 import dev.keelson.protocol.plan.OverflowPolicy;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Keeps the rows that are far from a top-N result or an extremum out of the evaluations of an
@@ -20,10 +23,20 @@ import java.util.List;
  * method changes that result.
  */
 final class OverflowRows {
+  /** A change of the candidates. */
+  record Change(List<RowBatch> insertions, List<RowBatch> deletions) {}
+
   private record Split(RowSource selected, RowSource remainder) {}
 
   private final OverflowPolicy policy;
+
+  /**
+   * The operator's body without its offset: a row that joins the skipped ones changes the result
+   * too.
+   */
   private final BodyFragment body;
+
+  private final boolean hasOffset;
   private final List<DataType> resultTypes;
   private final List<BodyFragment> candidateSelectors;
   private final List<BodyFragment> boundSelectors;
@@ -39,7 +52,8 @@ final class OverflowRows {
       OperatorState state,
       OperatorContext context) {
     this.policy = policy;
-    this.body = body;
+    this.body = body.removeOffset();
+    this.hasOffset = body.hasNode(node -> node.getSort().getOffset() > 0);
     this.resultTypes = resultTypes;
     this.candidateSelectors = parseBodies(policy.getCandidateSelectorsList(), context);
     this.boundSelectors = parseBodies(policy.getBoundSelectorsList(), context);
@@ -55,21 +69,40 @@ final class OverflowRows {
   /**
    * Applies the deletions of overflow rows, and makes candidates of those that the change may bring
    * into the result.
-   *
-   * @return the deletions of candidates
    */
-  List<RowBatch> prepareChange(
-      List<RowBatch> insertions, List<RowBatch> deletions, SpillScope scope) {
-    if (deletions.isEmpty()) {
-      return deletions;
+  Change prepareChange(List<RowBatch> insertions, List<RowBatch> deletions, SpillScope scope) {
+    // Earlier releases left too few candidates for an offset, which any change repairs.
+    if (deletions.isEmpty() && (!hasOffset || insertions.isEmpty())) {
+      return new Change(insertions, deletions);
     }
     KeySet keys =
         candidates.collectKeys(
             RowSource.ofBatches(insertions).concatenateRows(RowSource.ofBatches(deletions)));
-    Selection keyBounds = bounds.selectLists(keys, scope);
-    if (keyBounds.getRowCount() == 0) {
-      return deletions;
+    Optional<Long> boundCount = bounds.trySelectLists(keys, scope).map(Selection::getRowCount);
+    if (boundCount.equals(Optional.of(0L))) {
+      return new Change(insertions, deletions);
     }
+    if (boundCount.isPresent()
+        && Stream.of(candidates, overflow)
+            .allMatch(rows -> rows.trySelectLists(keys, scope).isPresent())) {
+      return prepareKeys(keys, insertions, deletions, scope);
+    }
+    Change result = new Change(new ArrayList<>(), new ArrayList<>());
+    for (boolean isFirstHalf : new boolean[] {true, false}) {
+      Change half =
+          prepareChange(
+              candidates.selectHalf(keys, insertions, isFirstHalf),
+              candidates.selectHalf(keys, deletions, isFirstHalf),
+              scope);
+      result.insertions().addAll(half.insertions());
+      result.deletions().addAll(half.deletions());
+    }
+    return result;
+  }
+
+  private Change prepareKeys(
+      KeySet keys, List<RowBatch> insertions, List<RowBatch> deletions, SpillScope scope) {
+    Selection keyBounds = bounds.selectLists(keys, scope);
     ChangeBuffer change =
         ChangeBuffer.subtractRows(
             candidates.getTypes(),
@@ -91,25 +124,35 @@ final class OverflowRows {
             output -> body.evaluateBody(List.of(newCandidates), output),
             scope);
     List<RowBatch> results = uncertainResults.getRows(Changes.INSERTION).collectBatches();
+    List<RowBatch> candidateInsertions = new ArrayList<>(insertions);
     if (!results.isEmpty()) {
       int[] keyColumns = ColumnIndexes.toArray(policy.getOutputKeyColumnsList());
-      promoteRows(candidates.collectKeys(RowSource.ofBatches(results), keyColumns), scope);
+      KeySet uncertainKeys = candidates.collectKeys(RowSource.ofBatches(results), keyColumns);
+      RowSource promotedRows = removeFirstRows(uncertainKeys, scope);
+      if (hasOffset) {
+        // As insertions, the rows also correct a result that an earlier release has emitted.
+        promotedRows.emitRows(candidateInsertions::add);
+      } else {
+        candidates.selectLists(uncertainKeys, scope).appendChanges(promotedRows, List.of());
+      }
     }
-    return ChangeBuffer.subtractRows(
-            candidates.getTypes(),
-            RowSource.ofBatches(deletions),
-            RowSource.ofBatches(overflowDeletions),
-            scope)
-        .getRows(Changes.INSERTION)
-        .collectBatches();
+    return new Change(
+        candidateInsertions,
+        ChangeBuffer.subtractRows(
+                candidates.getTypes(),
+                RowSource.ofBatches(deletions),
+                RowSource.ofBatches(overflowDeletions),
+                scope)
+            .getRows(Changes.INSERTION)
+            .collectBatches());
   }
 
-  private void promoteRows(KeySet keys, SpillScope scope) {
+  private RowSource removeFirstRows(KeySet keys, SpillScope scope) {
     Selection rows = overflow.selectLists(keys, scope);
     Split split = splitRows(rows.readRows(), scope);
-    candidates.selectLists(keys, scope).appendChanges(split.selected(), List.of());
     rows.replaceRows(split.remainder());
     bounds.selectLists(keys, scope).replaceRows(selectBounds(split.remainder(), scope));
+    return split.selected();
   }
 
   /** Moves rows to the overflow for those keys of {@code changed} that have too many candidates. */

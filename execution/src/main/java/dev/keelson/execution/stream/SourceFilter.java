@@ -52,6 +52,8 @@ public final class SourceFilter implements MalformedRecordHandler {
   private final RowBatchBuilder deadLetters = RowBatchBuilder.forTypes(DEAD_LETTER_TYPES, 0);
 
   private final WatermarkTracker watermarks;
+  private final TimeRanges expiredTimes;
+  private final boolean hasExpiredTimes;
   private IntFunction<Optional<RecordLocation>> rowLocator = _ -> Optional.empty();
   private long effectiveWatermarkMicros = NO_TIME;
   private long deadLetterCount;
@@ -63,6 +65,8 @@ public final class SourceFilter implements MalformedRecordHandler {
         TypeCodec.decodeFields(
             source.getColumnsList().stream().map(source.getTable()::getColumns).toList());
     this.fragment = fragment;
+    this.expiredTimes = fragment.findExpiredTimes();
+    this.hasExpiredTimes = !expiredTimes.isEmpty();
     this.watermarks = new WatermarkTracker(source, InstantSource.system());
     this.sourceIndex = sourceIndex;
     this.deadLetterIndex = deadLetterIndex;
@@ -131,13 +135,26 @@ public final class SourceFilter implements MalformedRecordHandler {
   }
 
   private boolean isLate(LongColumn times, int rowIndex) {
-    return times.isNull(rowIndex) || times.getLong(rowIndex) < effectiveWatermarkMicros;
+    return times.isNull(rowIndex)
+        || times.getLong(rowIndex) < effectiveWatermarkMicros
+        || (hasExpiredTimes && expiredTimes.findRangeEnd(times.getLong(rowIndex)).isPresent());
+  }
+
+  private Optional<String> describeExpiredRange(long micros) {
+    return expiredTimes
+        .findRangeEnd(micros)
+        .map(
+            end ->
+                "events before %s are late, because their state expired before the watermark was reset"
+                    .formatted(formatTime(end)));
   }
 
   /** Returns why event time cannot advance although the source is readable. */
   public Optional<String> findWaitCause() {
     return source.hasTimeColumn()
-        ? describeFutureWatermark().or(watermarks::findWaitCause)
+        ? describeFutureWatermark()
+            .or(() -> describeExpiredRange(effectiveWatermarkMicros))
+            .or(watermarks::findWaitCause)
         : Optional.empty();
   }
 
@@ -166,8 +183,14 @@ public final class SourceFilter implements MalformedRecordHandler {
                 .formatted(
                     timeColumnName,
                     formatTime(times.getLong(rowIndex)),
-                    formatTime(effectiveWatermarkMicros),
-                    describeFutureWatermark().map(" (%s)"::formatted).orElse(""));
+                    formatTime(
+                        Math.max(
+                            effectiveWatermarkMicros,
+                            expiredTimes.findRangeEnd(times.getLong(rowIndex)).orElse(NO_TIME))),
+                    describeFutureWatermark()
+                        .or(() -> describeExpiredRange(times.getLong(rowIndex)))
+                        .map(" (%s)"::formatted)
+                        .orElse(""));
     StringJoiner record = new StringJoiner(", ");
     for (int index = 0; index < columns.size(); index++) {
       Field column = columns.get(index);

@@ -35,8 +35,10 @@ final class SpillScope implements AutoCloseable {
     return partitions;
   }
 
+  /** Deletes the files so far. The scope stays usable. */
   @Override
   public void close() {
     deletions.forEach(Runnable::run);
+    deletions.clear();
   }
 }

@@ -2,6 +2,7 @@ package dev.keelson.execution.stream;
 
 import dev.keelson.execution.stream.state.KeyGroupRange;
 import dev.keelson.execution.stream.state.StateFiles;
+import dev.keelson.execution.stream.state.StoreSizes;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import java.util.concurrent.Executor;
 
@@ -11,4 +12,8 @@ import java.util.concurrent.Executor;
  * @param executor runs each write, upload and merge on a thread of its own
  */
 public record StateEnvironment(
-    StreamCheckpoint checkpoint, KeyGroupRange keyGroups, StateFiles files, Executor executor) {}
+    StreamCheckpoint checkpoint,
+    KeyGroupRange keyGroups,
+    StateFiles files,
+    Executor executor,
+    StoreSizes sizes) {}

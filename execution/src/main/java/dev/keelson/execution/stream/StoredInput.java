@@ -7,6 +7,7 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.hash.GroupTable;
 import dev.keelson.execution.memory.BatchSizes;
+import dev.keelson.execution.stream.state.KeyGroupRange;
 import dev.keelson.execution.stream.state.RowListState;
 import dev.keelson.execution.stream.state.RowLists;
 import dev.keelson.execution.stream.state.StateKeys;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** The multiset of rows that one input of an {@link IncrementalOperator} holds, by key. */
@@ -68,6 +70,24 @@ final class StoredInput {
 
   Selection selectLists(KeySet keys, SpillScope scope) {
     return new Selection(keys, state.openLists(keys.encoded()), scope);
+  }
+
+  /** Returns nothing if {@code keys} must be divided before their lists can be selected. */
+  Optional<Selection> trySelectLists(KeySet keys, SpillScope scope) {
+    return state.tryOpenLists(keys.encoded()).map(lists -> new Selection(keys, lists, scope));
+  }
+
+  KeyGroupRange getKeyGroups() {
+    return state.store().getKeyGroups();
+  }
+
+  /**
+   * Passes each key of {@code keyGroup} with a long list to {@code output}, and returns the count
+   * of scanned bytes.
+   */
+  long scanChunkedKeys(int keyGroup, Consumer<KeySet> output) {
+    return state.scanChunkedKeys(
+        keyGroup, keyTypes, key -> output.accept(createKeySet(rows -> rows.addBatch(key))));
   }
 
   /** Returns the rows whose keys are in the first half of {@code keys}, or those in the second. */

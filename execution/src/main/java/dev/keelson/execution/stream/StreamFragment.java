@@ -7,12 +7,17 @@ import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.OperatorFactory;
 import dev.keelson.execution.OperatorSpecification;
 import dev.keelson.execution.fragment.FragmentRunner;
+import dev.keelson.execution.join.JoinOperator;
+import dev.keelson.execution.stream.RelationKinds.Kind;
 import dev.keelson.execution.stream.state.Futures;
 import dev.keelson.protocol.control.Barrier;
 import dev.keelson.protocol.control.OperatorSnapshot;
 import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.protocol.plan.StreamNode;
+import dev.keelson.protocol.plan.StreamPlan;
+import dev.keelson.protocol.plan.StreamSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +27,10 @@ public final class StreamFragment implements AutoCloseable {
   private final Fragment fragment;
   private final StateEnvironment environment;
   private final List<OperatorState> states = new ArrayList<>();
+  private final List<TableChecksum> tableChecksums = new ArrayList<>();
+  private final StreamSettings settings;
+  private final RelationKinds kinds;
+  private final int stageId;
   private final FragmentRunner runner;
   private long effectiveWatermarkMicros = Long.MIN_VALUE;
 
@@ -31,11 +40,15 @@ public final class StreamFragment implements AutoCloseable {
    * @param outputs creates the exchange-write and sink operators
    */
   public StreamFragment(
-      Fragment fragment,
+      StreamPlan plan,
+      int stageId,
       OperatorContext context,
       StateEnvironment environment,
       OperatorFactory outputs) {
-    this.fragment = fragment;
+    this.fragment = plan.getStages(stageId).getFragment();
+    this.settings = plan.getSettings();
+    this.kinds = new RelationKinds(plan);
+    this.stageId = stageId;
     this.environment = environment;
     OperatorFactory operators =
         specification ->
@@ -44,29 +57,89 @@ public final class StreamFragment implements AutoCloseable {
                 : outputs.createOperator(specification);
     try {
       // Every task has the whole of each bounded input, so every task is task 0 for VALUES.
-      runner = new FragmentRunner(fragment, 0, context, operators, null);
+      runner = new FragmentRunner(createRunnableFragment(), 0, context, operators, null);
     } catch (RuntimeException | Error e) {
       states.forEach(OperatorState::close);
       throw e;
     }
   }
 
-  private Operator createOperator(OperatorSpecification specification) {
+  /**
+   * Marks the batch operators that need a wrapper as stream nodes, so that the runner lets {@link
+   * #createOperator} create them, and appends a node for each {@link TableChecksum}.
+   */
+  private Fragment createRunnableFragment() {
+    Fragment.Builder result = fragment.toBuilder();
+    for (int nodeIndex = 0; nodeIndex < fragment.getNodesCount(); nodeIndex++) {
+      PlanNode node = fragment.getNodes(nodeIndex);
+      if (kinds.getKind(stageId, nodeIndex) != Kind.CHANGING) {
+        continue;
+      }
+      if (ChangeProjection.isNeeded(node.getProject()) || NetChangeJoin.canFail(node)) {
+        result.getNodesBuilder(nodeIndex).setStream(StreamNode.getDefaultInstance());
+      }
+      if (node.hasJoin()) {
+        result
+            .addNodesBuilder()
+            .addInputNodes(node.getInputNodes(1))
+            .setStream(StreamNode.getDefaultInstance());
+      }
+    }
+    return result.build();
+  }
+
+  private Operator createOperator(OperatorSpecification marked) {
+    if (marked.nodeIndex() >= fragment.getNodesCount()) {
+      tableChecksums.add(new TableChecksum(fragment, marked.node().getInputNodes(0)));
+      return tableChecksums.getLast();
+    }
+    PlanNode node = fragment.getNodes(marked.nodeIndex());
+    OperatorSpecification specification =
+        new OperatorSpecification(
+            marked.nodeIndex(),
+            node,
+            marked.inputTypes(),
+            marked.outputTypes(),
+            marked.context(),
+            marked.output());
+    if (node.hasProject()) {
+      return createProjection(specification);
+    }
+    List<Kind> inputKinds = kinds.listInputKinds(stageId, node);
+    if (node.hasJoin()) {
+      return new NetChangeJoin(specification, inputKinds, new JoinOperator(specification, null));
+    }
+    Operator operator = createStreamOperator(specification);
+    return inputKinds.contains(Kind.CHANGING)
+            && operator instanceof IncrementalOperator incremental
+            && incremental.isFallibleJoin()
+        ? new NetChangeJoin(specification, inputKinds, operator)
+        : operator;
+  }
+
+  private Operator createProjection(OperatorSpecification specification) {
+    ProjectNode project = specification.node().getProject();
+    for (PlanNode consumer : fragment.getNodesList()) {
+      if (consumer.hasAggregate() && consumer.getInputNodes(0) == specification.nodeIndex()) {
+        SignedValues signs =
+            new SignedValues(specification, project, consumer.getAggregate().getKeyColumnsCount());
+        return new ChangeProjection(specification, signs.getUnsignedProjection(), signs);
+      }
+    }
+    return new ChangeProjection(specification, project, specification.output());
+  }
+
+  private Operator createStreamOperator(OperatorSpecification specification) {
     StreamNode node = specification.node().getStream();
     OperatorState state = new OperatorState(node, environment, specification.context());
     states.add(state);
     return switch (node.getKindCase()) {
-      case DISTINCT ->
-          new DistinctOperator(
-              state.openStore(specification.outputTypes()), specification.output());
+      case DISTINCT -> new DistinctOperator(specification, state);
       case INCREMENTAL ->
           new IncrementalOperator(specification, state, () -> effectiveWatermarkMicros);
       case MINI_BATCH -> new MiniBatchOperator(specification);
       case FINALIZE ->
-          new FinalizeOperator(
-              specification,
-              state.openStore(specification.outputTypes()),
-              () -> effectiveWatermarkMicros);
+          new FinalizeOperator(specification, state, settings, () -> effectiveWatermarkMicros);
       case SOURCE, DEAD_LETTER, KIND_NOT_SET ->
           throw new IllegalArgumentException("A %s node has inputs".formatted(node.getKindCase()));
     };
@@ -84,6 +157,25 @@ public final class StreamFragment implements AutoCloseable {
         runner.finishLeaf(leafIndex);
       }
     }
+    tableChecksums.forEach(table -> table.verifyChecksum(settings, environment.checkpoint()));
+  }
+
+  public List<Long> getTableChecksums() {
+    return tableChecksums.stream().map(TableChecksum::getChecksum).toList();
+  }
+
+  /**
+   * Returns the event times whose state has expired, but which a reset has put at or after the
+   * effective watermark.
+   */
+  TimeRanges findExpiredTimes() {
+    TimeRanges times = new TimeRanges();
+    environment
+        .checkpoint()
+        .getOperatorsList()
+        .forEach(store -> times.addRanges(store.getTimes().getExpiredRangesList()));
+    times.removeTimesBefore(environment.checkpoint().getEffectiveWatermarkMicros());
+    return times;
   }
 
   /** Pushes a batch of a source, dead-letter or exchange-read node through the operators. */

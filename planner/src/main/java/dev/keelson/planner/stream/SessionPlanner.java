@@ -124,11 +124,15 @@ final class SessionPlanner {
                 Nodes.listRange(states.getColumnCount(), states.getColumnCount() + 2)),
             mergeCalls);
     List<Integer> keyColumns = listKeys().stream().map(this::findStateColumn).toList();
+    // A partial row has events up to two gaps before its end, and merges with those one gap
+    // earlier.
     timeBound.ifPresent(
         bound ->
             operator
                 .getIncrementalBuilder()
-                .setListExpiry(bound.toBuilder().setColumnIndex(endColumn)));
+                .setListExpiry(
+                    TimeBounds.widenSpan(bound, 3 * getGapMicros(window)).toBuilder()
+                        .setColumnIndex(endColumn)));
     List<Integer> stateKeyColumns = Nodes.listRange(0, partitionColumns.size());
     return Bodies.maintainBody(
         operator,

@@ -1,5 +1,6 @@
 package dev.keelson.planner.stream;
 
+import com.google.common.math.LongMath;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
@@ -16,7 +17,6 @@ import dev.keelson.protocol.plan.WindowCall;
 import dev.keelson.protocol.plan.WindowNode;
 import dev.keelson.spi.function.BuiltInAggregate;
 import dev.keelson.spi.function.BuiltInScalar;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -84,7 +84,7 @@ final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
     return switch (node.getKind()) {
       case SCAN -> {
         OptionalInt column = sources.findTimeColumn(node);
-        yield column.isPresent() ? Map.of(column.getAsInt(), createBound(1, 1)) : Map.of();
+        yield column.isPresent() ? Map.of(column.getAsInt(), createBound(1, 1, 1)) : Map.of();
       }
       case PROJECT -> projectBounds(node.getInput(0), operator.getProject());
       case EXPAND ->
@@ -130,7 +130,7 @@ final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
         .filter(_ -> reachMicros.isPresent())
         .map(
             bound ->
-                bound.toBuilder()
+                widenSpan(bound, 2 * reachMicros.getAsLong()).toBuilder()
                     .setOffsetMicros(bound.getOffsetMicros() + reachMicros.getAsLong())
                     .build());
   }
@@ -140,7 +140,10 @@ final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
     Map<Integer, TimeBound> bounds = retainBounds(node, window.getPartitionColumnsList());
     bounds.putAll(findSessionBounds(node));
     if (window.getCallsList().stream().allMatch(WindowReach::looksOnlyBackward)) {
-      findOrderBound(node).ifPresent(bound -> bounds.put(bound.getColumnIndex(), bound));
+      long lookbackMicros =
+          WindowReach.findLookbackMicros(window.getCallsList()).orElse(Long.MAX_VALUE);
+      findOrderBound(node)
+          .ifPresent(bound -> bounds.put(bound.getColumnIndex(), widenSpan(bound, lookbackMicros)));
     }
     return bounds;
   }
@@ -154,7 +157,11 @@ final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
             .indexOf(BuiltInAggregate.SESSION_END);
     return findOrderBound(node)
         .filter(_ -> callIndex >= 0)
-        .map(bound -> Map.of(node.getInput(0).getColumnCount() + callIndex, bound))
+        .map(
+            bound ->
+                Map.of(
+                    node.getInput(0).getColumnCount() + callIndex,
+                    widenSpan(bound, SessionPlanner.getGapMicros(node))))
         .orElse(Map.of());
   }
 
@@ -172,11 +179,13 @@ final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
   /** A change of a row affects only the ranks of rows that follow it. */
   private Map<Integer, TimeBound> findTopRankBounds(LogicalNode node) {
     TopRankNode topRank = node.getOperator().getTopRank();
-    List<Integer> columns = new ArrayList<>(topRank.getPartitionColumnsList());
+    Map<Integer, TimeBound> bounds = new TreeMap<>();
     if (topRank.getOrderCount() > 0 && !topRank.getOrder(0).getIsDescending()) {
-      columns.add(topRank.getOrder(0).getColumnIndex());
+      retainBounds(node, List.of(topRank.getOrder(0).getColumnIndex()))
+          .forEach((column, bound) -> bounds.put(column, widenSpan(bound, Long.MAX_VALUE)));
     }
-    return retainBounds(node, columns);
+    bounds.putAll(retainBounds(node, topRank.getPartitionColumnsList()));
+    return bounds;
   }
 
   /** Returns bounds by the index of a column among those of both inputs. */
@@ -199,14 +208,23 @@ final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
     findInterval(node)
         .ifPresent(
             interval -> {
-              long probeOffset = getOffsetMicros(node.getInput(0), interval.probeColumn());
-              long buildOffset = getOffsetMicros(node.getInput(1), interval.buildColumn());
+              TimeBound probe = getBound(node.getInput(0), interval.probeColumn());
+              TimeBound build = getBound(node.getInput(1), interval.buildColumn());
+              long probeOffset = probe.getOffsetMicros();
+              long buildOffset = build.getOffsetMicros();
+              long spanMicros =
+                  widenSpan(
+                          combineBounds(probe, build),
+                          Math.max(0, interval.maxMicros()) - Math.min(0, interval.minMicros()))
+                      .getSpanMicros();
               bounds.put(
                   interval.probeColumn(),
-                  createBound(1, Math.max(probeOffset, buildOffset + interval.maxMicros())));
+                  createBound(
+                      1, Math.max(probeOffset, buildOffset + interval.maxMicros()), spanMicros));
               bounds.put(
                   probeCount + interval.buildColumn(),
-                  createBound(1, Math.max(buildOffset, probeOffset - interval.minMicros())));
+                  createBound(
+                      1, Math.max(buildOffset, probeOffset - interval.minMicros()), spanMicros));
             });
     // A column that the join pads with NULL has no bound.
     bounds
@@ -223,8 +241,8 @@ final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
         .findFirst();
   }
 
-  private long getOffsetMicros(LogicalNode node, int column) {
-    return Objects.requireNonNull(getResult(node).get(column)).getOffsetMicros();
+  private TimeBound getBound(LogicalNode node, int column) {
+    return Objects.requireNonNull(getResult(node).get(column));
   }
 
   private Map<Integer, TimeBound> findJoinKeyBounds(LogicalNode node) {
@@ -253,7 +271,9 @@ final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
     TimeShift shift = TimeShift.parseShift(expression);
     if (!shift.operand().equals(expression)) {
       return findBound(input, shift.operand())
-          .map(bound -> createBound(1, bound.getOffsetMicros() - shift.micros()));
+          .map(
+              bound ->
+                  createBound(1, bound.getOffsetMicros() - shift.micros(), bound.getSpanMicros()));
     }
     List<Expression> arguments = Expressions.getArguments(expression);
     if (Expressions.isCall(expression, BuiltInScalar.DATE_BIN)
@@ -292,8 +312,13 @@ final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
   private static Optional<TimeBound> roundDown(
       Map<Integer, TimeBound> input, Expression timestamp, long stepMicros, long unitMicros) {
     return findBound(input, timestamp)
-        .filter(_ -> TimeShift.isTimestamp(timestamp))
-        .map(bound -> createBound(unitMicros, bound.getOffsetMicros() + stepMicros - 1));
+        .filter(bound -> stepMicros >= bound.getUnitMicros())
+        .map(
+            bound ->
+                createBound(
+                    unitMicros,
+                    bound.getOffsetMicros() + stepMicros - bound.getUnitMicros(),
+                    widenSpan(bound, stepMicros - bound.getUnitMicros()).getSpanMicros()));
   }
 
   /** Returns the bounds of the input's {@code columns}, at the same indexes. */
@@ -324,14 +349,34 @@ final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
       result.keySet().retainAll(bounds.keySet());
       bounds.forEach(
           (column, bound) ->
-              result.computeIfPresent(
-                  column,
-                  (_, other) -> bound.getOffsetMicros() > other.getOffsetMicros() ? bound : other));
+              result.computeIfPresent(column, (_, other) -> combineBounds(bound, other)));
     }
     return result;
   }
 
-  private static TimeBound createBound(long unitMicros, long offsetMicros) {
-    return TimeBound.newBuilder().setUnitMicros(unitMicros).setOffsetMicros(offsetMicros).build();
+  /** Returns a bound for a column that has the values of two bounded columns. */
+  private static TimeBound combineBounds(TimeBound first, TimeBound second) {
+    long offsetMicros = Math.max(first.getOffsetMicros(), second.getOffsetMicros());
+    return createBound(
+        first.getUnitMicros(),
+        offsetMicros,
+        Math.max(
+            widenSpan(first, offsetMicros - first.getOffsetMicros()).getSpanMicros(),
+            widenSpan(second, offsetMicros - second.getOffsetMicros()).getSpanMicros()));
+  }
+
+  /** Returns {@code bound} for rows that also depend on events up to {@code micros} earlier. */
+  static TimeBound widenSpan(TimeBound bound, long micros) {
+    return bound.toBuilder()
+        .setSpanMicros(LongMath.saturatedAdd(bound.getSpanMicros(), micros))
+        .build();
+  }
+
+  private static TimeBound createBound(long unitMicros, long offsetMicros, long spanMicros) {
+    return TimeBound.newBuilder()
+        .setUnitMicros(unitMicros)
+        .setOffsetMicros(offsetMicros)
+        .setSpanMicros(spanMicros)
+        .build();
   }
 }

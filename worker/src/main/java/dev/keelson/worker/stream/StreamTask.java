@@ -7,6 +7,7 @@ import dev.keelson.execution.stream.SourceFilter;
 import dev.keelson.execution.stream.StateEnvironment;
 import dev.keelson.execution.stream.StreamFragment;
 import dev.keelson.execution.stream.state.KeyGroupRange;
+import dev.keelson.execution.stream.state.StoreSizes;
 import dev.keelson.protocol.control.Barrier;
 import dev.keelson.protocol.control.StreamTaskId;
 import dev.keelson.protocol.control.StreamTaskStatus;
@@ -105,7 +106,12 @@ final class StreamTask {
     try (TaskContext context = createContext(services);
         TaskOutputs outputs = new TaskOutputs(execution, id);
         StreamFragment fragment =
-            new StreamFragment(stage.getFragment(), context, createStateEnvironment(), outputs);
+            new StreamFragment(
+                execution.deployment().getPlan(),
+                id.getStageId(),
+                context,
+                createStateEnvironment(),
+                outputs);
         TaskInput input = openInput(fragment)) {
       runningContext = context;
       try {
@@ -136,7 +142,8 @@ final class StreamTask {
         execution.deployment().getCheckpoint(),
         KeyGroupRange.ofTask(id.getTaskIndex(), execution.topology().getTaskCount(id.getStageId())),
         execution.stateFiles(),
-        execution.stateExecutor());
+        execution.stateExecutor(),
+        StoreSizes.DEFAULT);
   }
 
   private TaskInput openInput(StreamFragment fragment) {
@@ -176,6 +183,7 @@ final class StreamTask {
     var durableState = fragment.takeSnapshot();
     TaskSnapshot.Builder snapshot =
         TaskSnapshot.newBuilder().setTask(id).setCheckpointId(barrier.getCheckpointId());
+    snapshot.addAllTableChecksums(fragment.getTableChecksums());
     outputs.prepareCommits(snapshot);
     input.addToSnapshot(snapshot);
     snapshot

@@ -48,6 +48,11 @@ final class KeyRanges {
     maximums[column] = maximum;
   }
 
+  /** Returns whether some key may have {@code value} in its 64-bit column {@code column}. */
+  boolean mayContainValue(int column, long value) {
+    return column >= COLUMN_COUNT || (minimums[column] <= value && value <= maximums[column]);
+  }
+
   void addRanges(KeyRanges other) {
     for (int column = 0; column < COLUMN_COUNT; column++) {
       minimums[column] = Math.min(minimums[column], other.minimums[column]);

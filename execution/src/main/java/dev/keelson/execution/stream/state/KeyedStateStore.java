@@ -2,12 +2,14 @@ package dev.keelson.execution.stream.state;
 
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.BytesColumn;
+import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.protocol.control.StateFile;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -20,9 +22,6 @@ import java.util.function.ObjIntConsumer;
  * thread calls the store.
  */
 public final class KeyedStateStore implements AutoCloseable {
-  /** A larger table would lengthen its rehashing, which delays barriers. */
-  private static final long MAX_MEMORY_BYTES = 512L << 20;
-
   private static final long MIN_MEMORY_BYTES = 1 << 20;
   private static final byte[] EMPTY_VALUE = new byte[0];
 
@@ -46,6 +45,8 @@ public final class KeyedStateStore implements AutoCloseable {
   }
 
   private final RunSet runs;
+  private final KeyGroupRange keyGroups;
+  private final long maxMemoryBytes;
   private final MemoryReservation reservation;
   private MemTable memTable = new MemTable();
 
@@ -60,9 +61,12 @@ public final class KeyedStateStore implements AutoCloseable {
       KeyGroupRange keyGroups,
       List<StateFile> checkpointFiles,
       MemoryReservation reservation,
-      Executor executor) {
+      Executor executor,
+      StoreSizes sizes) {
     this.reservation = reservation;
-    this.runs = new RunSet(files, keyGroups, executor);
+    this.keyGroups = keyGroups;
+    this.maxMemoryBytes = sizes.maxMemoryBytes();
+    this.runs = new RunSet(files, keyGroups, executor, sizes.minRunBytes());
     try {
       runs.restoreRuns(checkpointFiles);
       runs.evictRuns();
@@ -101,10 +105,17 @@ public final class KeyedStateStore implements AutoCloseable {
 
   /** Returns the value of each key, or NULL if it is absent. */
   public BytesColumn readValues(StateKeys keys) {
+    return tryReadValues(keys, Long.MAX_VALUE).orElseThrow();
+  }
+
+  /** As {@link #readValues}, but returns nothing if the values exceed {@code maxBytes}. */
+  Optional<BytesColumn> tryReadValues(StateKeys keys, long maxBytes) {
     prepareAccess(keys);
     memTable.prefetchSlots(keys, 0, keys.getKeyCount());
     memTable.prefetchEntries(keys);
-    cacheEntries(keys);
+    if (!tryCacheEntries(keys, maxBytes)) {
+      return Optional.empty();
+    }
     int keyCount = keys.getKeyCount();
     ByteWriter values = new ByteWriter(32 * keyCount);
     int[] offsets = new int[keyCount + 1];
@@ -116,10 +127,13 @@ public final class KeyedStateStore implements AutoCloseable {
         Entry entry = memTable.getEntry(address);
         values.writeBytes(entry.data, entry.valueStart, entry.end - entry.valueStart);
         nulls[keyIndex] = entry.isTombstone;
+        if (values.getSize() > maxBytes) {
+          return Optional.empty();
+        }
       }
       offsets[keyIndex + 1] = values.getSize();
     }
-    return new BytesColumn(keyCount, values.getArray(), offsets, nulls);
+    return Optional.of(new BytesColumn(keyCount, values.getArray(), offsets, nulls));
   }
 
   /** Sets the value of each key. NULL removes the key. */
@@ -147,7 +161,34 @@ public final class KeyedStateStore implements AutoCloseable {
   /** Passes all keys to {@code output} in batches. The consumer may change the store. */
   public void scanKeys(Consumer<BytesColumn> output) {
     flushMemTable();
-    EntryCursor cursor = RunSet.mergeRuns(runs.awaitRuns(), entry -> entry.isTombstone);
+    emitKeys(RunSet.mergeRuns(runs.awaitRuns(), entry -> entry.isTombstone), output);
+  }
+
+  /**
+   * As {@link #scanKeys}, for the keys of a restored store whose tombstones an earlier release may
+   * have dropped; see {@link UncoveredKeyCursor}.
+   */
+  public void scanUncoveredKeys(
+      List<DataType> keyTypes, int timeColumn, Consumer<BytesColumn> output) {
+    emitKeys(new UncoveredKeyCursor(runs.awaitRuns(), keyTypes, timeColumn), output);
+  }
+
+  public KeyGroupRange getKeyGroups() {
+    return keyGroups;
+  }
+
+  /** Returns the entries of {@code keyGroup} in the runs, which may lack the latest writes. */
+  EntryCursor openKeyGroup(int keyGroup) {
+    KeyGroupRange range = new KeyGroupRange(keyGroup, keyGroup + 1);
+    return new MergingCursor(
+        runs.awaitRuns().stream()
+            .filter(run -> !run.getKeyGroups().intersectRange(range).isEmpty())
+            .map(run -> run.openCursor(range))
+            .toList(),
+        entry -> entry.isTombstone);
+  }
+
+  private static void emitKeys(EntryCursor cursor, Consumer<BytesColumn> output) {
     int keyCount;
     do {
       ByteWriter keys = new ByteWriter(32 * RowBatch.TARGET_ROW_COUNT);
@@ -177,10 +218,13 @@ public final class KeyedStateStore implements AutoCloseable {
         !keyExpiry.equals(KeyExpiry.NEVER) || !valueExpiry.equals(ValueExpiry.NEVER));
   }
 
-  /** Copies the entries of {@code keys} that only the runs have into the memory table. */
-  private void cacheEntries(StateKeys keys) {
+  /**
+   * Copies the entries of {@code keys} that only the runs have into the memory table, and returns
+   * false if their values exceed {@code maxBytes}.
+   */
+  private boolean tryCacheEntries(StateKeys keys, long maxBytes) {
     if (runs.listEvictedRuns().isEmpty()) {
-      return;
+      return true;
     }
     int[] missingIndexes = new int[keys.getKeyCount()];
     int missingCount = 0;
@@ -189,16 +233,19 @@ public final class KeyedStateStore implements AutoCloseable {
         missingIndexes[missingCount++] = keyIndex;
       }
     }
+    long[] valueBytes = {0};
     ObjIntConsumer<Entry> cache =
         (entry, keyIndex) -> {
-          if (!entry.isTombstone) {
+          int length = entry.end - entry.valueStart;
+          valueBytes[0] += length;
+          if (!entry.isTombstone && valueBytes[0] <= maxBytes) {
             int slotIndex = memTable.findSlot(keys, keyIndex);
-            int length = entry.end - entry.valueStart;
             memTable.putEntry(
                 slotIndex, keys, keyIndex, entry.data, entry.valueStart, length, false);
           }
         };
     findInRuns(keys, missingIndexes, missingCount, cache);
+    return valueBytes[0] <= maxBytes;
   }
 
   /**
@@ -241,10 +288,9 @@ public final class KeyedStateStore implements AutoCloseable {
 
   private void prepareAccess(StateKeys keys) {
     long byteCount = memTable.getRetainedBytes();
-    if (byteCount > MIN_MEMORY_BYTES
-        && (byteCount > MAX_MEMORY_BYTES
-            || memTable.isNearAddressLimit()
-            || !reservation.tryResize(byteCount))) {
+    if (byteCount > maxMemoryBytes
+        || (byteCount > MIN_MEMORY_BYTES
+            && (memTable.isNearAddressLimit() || !reservation.tryResize(byteCount)))) {
       flushMemTable();
       runs.evictRuns();
       memTable = new MemTable();

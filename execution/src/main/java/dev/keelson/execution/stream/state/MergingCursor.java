@@ -69,6 +69,11 @@ final class MergingCursor implements EntryCursor {
     return inputs[currentInput].getEntry();
   }
 
+  /** Returns the index of the input that has the current entry. */
+  int getInputIndex() {
+    return currentInput;
+  }
+
   private void advanceInput(int inputIndex) {
     EntryCursor input = inputs[inputIndex];
     heads[inputIndex] =

@@ -1,9 +1,13 @@
 package dev.keelson.execution.stream.state;
 
+import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ByteReader;
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.RowBatchBuilder;
 import dev.keelson.execution.stream.state.KeyedStateStore.ValueExpiry;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.LongPredicate;
 
 /**
@@ -13,6 +17,8 @@ import java.util.function.LongPredicate;
  * @param types of the rows; the last is the weight
  */
 public record RowListState(KeyedStateStore store, List<DataType> types) {
+  private static final long MAX_HEAD_BYTES = 4 << 20;
+
   /** The start of a head. */
   record Header(long chunkCount, long rowCount, long retractionCount) {
     static Header readHeader(ByteReader head) {
@@ -22,7 +28,38 @@ public record RowListState(KeyedStateStore store, List<DataType> types) {
 
   /** Reads the heads of {@code keys}, which are distinct. */
   public RowLists openLists(StateKeys keys) {
-    return new RowLists(store, types, keys);
+    return new RowLists(store, types, keys, store.readValues(keys));
+  }
+
+  /**
+   * As {@link #openLists}, but returns nothing if the heads of several keys are too large for
+   * memory.
+   */
+  public Optional<RowLists> tryOpenLists(StateKeys keys) {
+    return store
+        .tryReadValues(keys, keys.getKeyCount() > 1 ? MAX_HEAD_BYTES : Long.MAX_VALUE)
+        .map(heads -> new RowLists(store, types, keys, heads));
+  }
+
+  /**
+   * Passes the key of each list in {@code keyGroup} that had a chunk at the last snapshot to {@code
+   * output}, which may change the store. Returns the count of scanned bytes.
+   */
+  public long scanChunkedKeys(int keyGroup, List<DataType> keyTypes, BatchConsumer output) {
+    long byteCount = 0;
+    for (EntryCursor cursor = store.openKeyGroup(keyGroup); cursor.advance(); ) {
+      Entry entry = cursor.getEntry();
+      byteCount += entry.end - entry.start;
+      ByteReader key = new ByteReader(entry.data, entry.keyStart, entry.valueStart);
+      RowCodec.skipValues(keyTypes, key);
+      int listKeyEnd = key.getPosition();
+      if (key.hasRemaining() && key.readVarint() == 0) {
+        RowBatchBuilder listKey = RowBatchBuilder.forTypes(keyTypes, 1);
+        RowCodec.appendRows(new ByteReader(entry.data, entry.keyStart, listKeyEnd), listKey);
+        output.addBatch(listKey.build());
+      }
+    }
+    return byteCount;
   }
 
   /** Selects the lists without chunks in which every value of {@code timeColumn} has expired. */
@@ -36,8 +73,9 @@ public record RowListState(KeyedStateStore store, List<DataType> types) {
         return false;
       }
       for (; entry.hasRemaining(); RowCodec.skipValues(rowTypes, entry)) {
-        if (!isExpired.test(
-            RowCodec.readLong(rowTypes, timeColumn, data, entry.getPosition()).orElseThrow())) {
+        // A row from before the job had a retention can have a NULL time.
+        OptionalLong time = RowCodec.readLong(rowTypes, timeColumn, data, entry.getPosition());
+        if (time.isEmpty() || !isExpired.test(time.getAsLong())) {
           return false;
         }
       }

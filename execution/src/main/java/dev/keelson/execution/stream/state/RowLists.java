@@ -37,11 +37,11 @@ public final class RowLists {
   /** The sums over all lists. */
   private Header totals;
 
-  RowLists(KeyedStateStore store, List<DataType> types, StateKeys keys) {
+  RowLists(KeyedStateStore store, List<DataType> types, StateKeys keys, BytesColumn heads) {
     this.store = store;
     this.types = types;
     this.keys = keys;
-    this.heads = store.readValues(keys);
+    this.heads = heads;
     this.totals = sumHeaders(heads);
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.execution.stream.state;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.control.StateFile;
@@ -12,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +30,17 @@ final class RunSet implements AutoCloseable {
    */
   private static final int DISJOINT_MERGE_FACTOR = 16;
 
-  /** Smaller runs count as having this size, which bounds the count of tiny files. */
-  private static final long MIN_RUN_BYTES = 256 << 10;
+  /** Each upload holds a thread and buffers for as long as storage stalls. */
+  private static final int MAX_CONCURRENT_UPLOAD_COUNT = 4;
+
+  /** Each run holds an open file. A snapshot with more pending uploads than this waits for one. */
+  private static final int MAX_PENDING_UPLOAD_COUNT = 160;
+
+  /** The fraction of live entries is estimated once in this many snapshots. */
+  private static final int SNAPSHOTS_PER_ESTIMATE = 16;
+
+  /** All runs are merged, whatever their sizes, once less than this fraction of them is live. */
+  private static final double MIN_LIVE_FRACTION = 0.2;
 
   /** More runs than this are merged whatever their sizes. */
   private static final int MAX_MERGE_WIDTH = 32;
@@ -85,7 +96,23 @@ final class RunSet implements AutoCloseable {
   private final AtomicLong flushedBytes = new AtomicLong();
   private volatile boolean isClosed;
 
-  RunSet(StateFiles files, KeyGroupRange keyGroups, Executor executor) {
+  private final long minRunBytes;
+
+  /** Each runs one upload at a time. */
+  private final List<Executor> uploadQueues;
+
+  private int nextQueueIndex;
+  private long snapshotsSinceEstimate;
+
+  /** No merge starts while this estimate reads the runs. */
+  private CompletableFuture<Double> liveFraction = CompletableFuture.completedFuture(1.0);
+
+  RunSet(StateFiles files, KeyGroupRange keyGroups, Executor executor, long minRunBytes) {
+    this.minRunBytes = minRunBytes;
+    this.uploadQueues =
+        Stream.generate(() -> MoreExecutors.newSequentialExecutor(executor))
+            .limit(MAX_CONCURRENT_UPLOAD_COUNT)
+            .toList();
     this.files = files;
     this.keyGroups = keyGroups;
     this.executor = executor;
@@ -127,7 +154,7 @@ final class RunSet implements AutoCloseable {
   /** Waits until every run is readable, so that the memory table can be dropped. */
   void evictRuns() {
     for (Member member : members) {
-      awaitRun(member.written);
+      awaitResult(member.written);
       member.isInMemory = false;
     }
   }
@@ -136,13 +163,13 @@ final class RunSet implements AutoCloseable {
   List<SortedRun> listEvictedRuns() {
     return members.reversed().stream()
         .filter(member -> !member.isInMemory)
-        .map(member -> awaitRun(member.written))
+        .map(member -> awaitResult(member.written))
         .toList();
   }
 
   /** Waits until every run is readable, and returns them, newest first. */
   List<SortedRun> awaitRuns() {
-    return members.reversed().stream().map(member -> awaitRun(member.written)).toList();
+    return members.reversed().stream().map(member -> awaitResult(member.written)).toList();
   }
 
   /**
@@ -156,17 +183,45 @@ final class RunSet implements AutoCloseable {
     replacedRuns.forEach(run -> StateFiles.deleteLocalFile(run.getPath()));
     replacedRuns.clear();
     List.copyOf(merges).forEach(this::installIfFinished);
-    startMerge(isDead, canExpire);
+    if (liveFraction.isDone()) {
+      startMerge(isDead, canExpire);
+      startEstimateIfDue(isDead);
+    }
     List<Member> snapshot = List.copyOf(members);
-    return Futures.combineResults(snapshot.stream().map(member -> member.written).toList())
+    List<Member> pending = snapshot.stream().filter(member -> !member.uploaded.isDone()).toList();
+    return Futures.combineResults(
+            Stream.concat(
+                    snapshot.stream().map(member -> member.written),
+                    pending.reversed().stream()
+                        .skip(MAX_PENDING_UPLOAD_COUNT)
+                        .map(member -> member.uploaded))
+                .toList())
         .thenCompose(_ -> describer.describeRuns(snapshot.stream().map(Member::toPart).toList()));
+  }
+
+  private void startEstimateIfDue(Predicate<Entry> isDead) {
+    if (++snapshotsSinceEstimate < SNAPSHOTS_PER_ESTIMATE || !merges.isEmpty()) {
+      return;
+    }
+    snapshotsSinceEstimate = 0;
+    List<SortedRun> runs =
+        members.stream()
+            .takeWhile(RunSet::isDurable)
+            .map(member -> member.written.join())
+            .toList()
+            .reversed();
+    if (runs.stream().mapToLong(SortedRun::getByteCount).sum() > minRunBytes) {
+      liveFraction =
+          CompletableFuture.supplyAsync(
+              () -> new LiveFractionEstimator().estimateFraction(runs, isDead), executor);
+    }
   }
 
   private void installIfFinished(Merge merge) {
     if (!merge.output().uploaded.isDone()) {
       return;
     }
-    awaitRun(merge.output().uploaded);
+    awaitResult(merge.output().uploaded);
     merges.remove(merge);
     merge.output().isInMemory = merge.inputs().stream().allMatch(input -> input.isInMemory);
     members.add(members.indexOf(merge.inputs().getFirst()), merge.output());
@@ -188,17 +243,22 @@ final class RunSet implements AutoCloseable {
     long totalBytes = 0;
     long largestBytes = 0;
     for (int index = endIndex - 1; index >= 0 && !members.get(index).isMerging; index--) {
-      long byteCount = Math.max(MIN_RUN_BYTES, members.get(index).written.join().getByteCount());
+      long byteCount = Math.max(minRunBytes, members.get(index).written.join().getByteCount());
       totalBytes += byteCount;
       largestBytes = Math.max(largestBytes, byteCount);
       boolean isDisjoint =
           !canExpire
-              && largestBytes > MIN_RUN_BYTES
+              && largestBytes > minRunBytes
               && getKeyRanges(index).isDisjointFrom(getKeyRanges(endIndex - 1));
       if (totalBytes >= (isDisjoint ? DISJOINT_MERGE_FACTOR : MERGE_FACTOR) * largestBytes
           || endIndex - index == MAX_MERGE_WIDTH) {
         startIndex = index;
       }
+    }
+    // Sizes alone would never merge a large run whose entries have expired or been deleted.
+    if (awaitResult(liveFraction) < MIN_LIVE_FRACTION) {
+      startIndex = 0;
+      liveFraction = CompletableFuture.completedFuture(1.0);
     }
     if (startIndex == endIndex) {
       return;
@@ -219,7 +279,7 @@ final class RunSet implements AutoCloseable {
     return members.get(memberIndex).written.join().getKeyRanges();
   }
 
-  static EntryCursor mergeRuns(List<SortedRun> newestFirst, Predicate<Entry> isDropped) {
+  static MergingCursor mergeRuns(List<SortedRun> newestFirst, Predicate<Entry> isDropped) {
     return new MergingCursor(newestFirst.stream().map(SortedRun::openCursor).toList(), isDropped);
   }
 
@@ -238,19 +298,23 @@ final class RunSet implements AutoCloseable {
   }
 
   private Member startUpload(CompletableFuture<SortedRun> written, double nanosPerByte) {
+    nextQueueIndex = (nextQueueIndex + 1) % uploadQueues.size();
+    // A paced merge would delay its queue. It needs uploaded inputs, so merges do not accumulate.
+    Executor uploadExecutor = nanosPerByte > 0 ? executor : uploadQueues.get(nextQueueIndex);
     CompletableFuture<SortedRun> uploaded =
         written.thenApplyAsync(
             run -> {
+              checkOpen();
               files.uploadRun(run, new WritePacer(nanosPerByte, this::checkOpen));
               return run;
             },
-            executor);
+            uploadExecutor);
     return new Member(written, uploaded, false);
   }
 
-  private static SortedRun awaitRun(CompletableFuture<SortedRun> run) {
+  private static <T> T awaitResult(CompletableFuture<T> future) {
     try {
-      return run.get();
+      return future.get();
     } catch (ExecutionException e) {
       throw e.getCause() instanceof KeelsonException cause
           ? cause

@@ -36,6 +36,7 @@ final class SortedRun implements AutoCloseable {
   private final @Nullable StateDownload download;
   private final long byteCount;
   private final KeyGroupRange keyGroups;
+  private volatile boolean isDirectoryVerified;
   private final RunLayout layout;
   private final HashScale filterScale;
   private final HashScale bucketScale;
@@ -105,7 +106,7 @@ final class SortedRun implements AutoCloseable {
     var _ = readHeader();
     verifySection(RunLayout.HEADER_BYTES, layout.getDirectoryOffset(), layout.filterChecksum());
     verifyDirectory();
-    Cursor cursor = new Cursor(layout.getBucketsOffset());
+    Cursor cursor = new Cursor(layout.getBucketsOffset(), keyGroups);
     while (cursor.readBucket()) {
       cursor.offset = cursor.bucketEnd;
     }
@@ -292,11 +293,23 @@ final class SortedRun implements AutoCloseable {
     }
   }
 
+  KeyGroupRange getKeyGroups() {
+    return keyGroups;
+  }
+
   EntryCursor openCursor() {
-    verifyDirectory();
+    return openCursor(keyGroups);
+  }
+
+  /** {@code range} is within the key groups of this run. */
+  EntryCursor openCursor(KeyGroupRange range) {
+    if (!isDirectoryVerified || range.equals(keyGroups)) {
+      verifyDirectory();
+      isDirectoryVerified = true;
+    }
     byte[] offset = new byte[Long.BYTES];
-    readFully(getDirectoryOffset(keyGroups.getFirstHash()), offset, 0, offset.length);
-    return new Cursor(LittleEndian.getLong(offset, 0));
+    readFully(getDirectoryOffset(range.getFirstHash()), offset, 0, offset.length);
+    return new Cursor(LittleEndian.getLong(offset, 0), range);
   }
 
   @Override
@@ -312,6 +325,7 @@ final class SortedRun implements AutoCloseable {
   }
 
   private final class Cursor implements EntryCursor {
+    private final KeyGroupRange range;
     private final Entry current = new Entry();
     private byte[] buffer = new byte[(int) Math.min(READ_BUFFER_BYTES, byteCount)];
 
@@ -324,7 +338,8 @@ final class SortedRun implements AutoCloseable {
     private boolean isBucketPacked;
     private final PackedBucket packedEntries = new PackedBucket();
 
-    Cursor(long position) {
+    Cursor(long position, KeyGroupRange range) {
+      this.range = range;
       bufferPosition = position;
     }
 
@@ -332,8 +347,8 @@ final class SortedRun implements AutoCloseable {
     public boolean advance() {
       while (readEntry()) {
         int keyGroup = KeyGroupRange.getKeyGroup(current.hash);
-        if (keyGroup >= keyGroups.start()) {
-          return keyGroup < keyGroups.end();
+        if (keyGroup >= range.start()) {
+          return keyGroup < range.end();
         }
       }
       return false;

@@ -482,7 +482,8 @@ final class KeyedStateStoreTest {
         keyGroups,
         files,
         TaskContext.createStandalone(2 << 20, directory).createReservation("state"),
-        executor);
+        executor,
+        StoreSizes.DEFAULT);
   }
 
   /**

@@ -47,7 +47,8 @@ final class RowListStateTest {
             KeyGroupRange.ofTask(0, 1),
             List.of(),
             TaskContext.createStandalone(2 << 20, directory).createReservation("state"),
-            Runnable::run);
+            Runnable::run,
+            StoreSizes.DEFAULT);
     lists = new RowListState(store, TYPES);
   }
 
