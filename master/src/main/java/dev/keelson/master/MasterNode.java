@@ -12,6 +12,7 @@ import dev.keelson.protocol.log.LeaderDescriptor;
 import dev.keelson.protocol.transport.ConnectionKind;
 import dev.keelson.protocol.transport.Transport;
 import dev.keelson.spi.ConnectorContext;
+import dev.keelson.storage.GuardedObjectStore;
 import dev.keelson.storage.ObjectStores;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -51,13 +52,19 @@ public final class MasterNode implements AutoCloseable {
       throws IOException {
     String nodeId = configuration.nodeId();
     String clusterId = configuration.credentials().clusterId();
+    EncryptionKey key = new EncryptionKey(configuration.encryptionKey());
+    ReplicatedState state = new ReplicatedState();
+    ObjectStores stores = addResource(new ObjectStores());
+    StorageVerifier storageVerifier =
+        addResource(
+            new StorageVerifier(
+                stores, configuration.storageUri(), clusterId, key, state, termination));
+    storageVerifier.startCheck();
     ConnectorContext connectorContext =
         new ConnectorContext(
-            addResource(new ObjectStores()),
+            new GuardedObjectStore(stores, storageVerifier::guardAccess),
             configuration.storageUri(),
             configuration.environment());
-    EncryptionKey key = new EncryptionKey(configuration.encryptionKey());
-    addResource(new StorageVerifier(connectorContext, clusterId, key, termination));
     Thread.ofPlatform()
         .name("planner-warmup")
         .daemon()
@@ -66,7 +73,6 @@ public final class MasterNode implements AutoCloseable {
     Transport transport =
         addResource(
             new Transport(configuration.credentials(), nodeId, "master-io", IO_THREAD_COUNT));
-    ReplicatedState state = new ReplicatedState();
     RaftConfiguration raftConfiguration =
         new RaftConfiguration(
             clusterId,
@@ -85,6 +91,7 @@ public final class MasterNode implements AutoCloseable {
                 transport,
                 connectorContext,
                 key,
+                storageVerifier,
                 termination));
     addResource(
         transport.listen(

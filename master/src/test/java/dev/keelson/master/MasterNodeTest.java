@@ -241,6 +241,79 @@ class MasterNodeTest {
   }
 
   @Test
+  void masterWithAnotherKeyFailsNoJobEvenWithoutTheKeyDigest() throws Exception {
+    String jobId = submitJob();
+    stopMasterAfterItHasClaimedTheStorage();
+    Files.delete(directory.resolve("storage/key-digests/cluster"));
+    String rightKey = encryptionKey;
+    encryptionKey = "another key";
+
+    assertMasterStops("is unfinished and was stored under another encryption.key");
+
+    encryptionKey = rightKey;
+    startMaster();
+    submitJob();
+    assertThat(client.getJob(jobId).state()).isEqualTo(JobState.RUNNING);
+  }
+
+  @Test
+  void stopsWithAnEmptyLogBesideTheClustersStorage() throws Exception {
+    stopMasterAfterItHasClaimedTheStorage();
+    Files.move(directory.resolve("node"), directory.resolve("volume"));
+
+    assertMasterStops("belongs to another log of this cluster");
+  }
+
+  @Test
+  void stopsWithAnEmptyLogBesideTheStorageOfAnEarlierRelease() throws Exception {
+    Path jobDirectory = Files.createDirectories(directory.resolve("job"));
+    Files.createFile(jobDirectory.resolve("state"));
+    String jobId = submitJob();
+    stopMasterAfterItHasClaimedTheStorage();
+    Files.move(
+        jobDirectory, Files.createDirectories(directory.resolve("storage/jobs")).resolve(jobId));
+    Files.delete(directory.resolve("storage/clusters/cluster/storage-id"));
+    Files.move(directory.resolve("node"), directory.resolve("volume"));
+
+    assertMasterStops("has jobs of this cluster, but the log has none");
+  }
+
+  @Test
+  void stopsWithoutTheStorageMountAndWritesNothing() throws Exception {
+    stopMasterAfterItHasClaimedTheStorage();
+    Files.move(directory.resolve("storage"), directory.resolve("volume"));
+
+    assertMasterStops("storage-id does not exist");
+    assertThat(directory.resolve("storage")).doesNotExist();
+  }
+
+  @Test
+  void stopsIfUnfinishedJobsReferToAnotherStoragePath(@TempDir Path otherDirectory)
+      throws Exception {
+    submitJob();
+    stopMasterAfterItHasClaimedTheStorage();
+    for (String name : List.of("node", "storage")) {
+      Files.move(directory.resolve(name), otherDirectory.resolve(name));
+    }
+    directory = otherDirectory;
+
+    assertMasterStops("unfinished jobs refer to files in");
+  }
+
+  private void stopMasterAfterItHasClaimedTheStorage() throws InterruptedException {
+    while (Files.notExists(directory.resolve("storage/clusters/cluster/log-positions"))) {
+      Thread.sleep(5);
+    }
+    stopMaster();
+  }
+
+  private void assertMasterStops(String expectedMessage) throws IOException {
+    node = MasterNode.start(createConfiguration(directory, List.of(member), OPTIONS));
+    assertThatThrownBy(() -> node.getTermination().get()).hasMessageContaining(expectedMessage);
+    node.close();
+  }
+
+  @Test
   void onlyTheOwnerCanOpenTheLogDirectory() throws IOException {
     assertThat(Files.getPosixFilePermissions(directory.resolve("node/raft")))
         .isEqualTo(PosixFilePermissions.fromString("rwx------"));

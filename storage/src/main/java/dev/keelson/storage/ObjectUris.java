@@ -86,6 +86,18 @@ public final class ObjectUris {
     return parsePath(uri.substring(FILE_PREFIX.length()));
   }
 
+  /** Returns whether two URIs are equal, or are paths of one existing directory on this machine. */
+  public static boolean isSameDirectory(String firstUri, String secondUri) {
+    try {
+      return firstUri.equals(secondUri)
+          || (isFileUri(firstUri)
+              && isFileUri(secondUri)
+              && Files.isSameFile(toPath(firstUri), toPath(secondUri)));
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   public static String getParentUri(String uri) {
     return uri.substring(0, uri.lastIndexOf('/'));
   }

@@ -13,9 +13,13 @@ import dev.keelson.protocol.transport.NodeAddress;
 import dev.keelson.protocol.transport.Transport;
 import dev.keelson.protocol.transport.TransportServer;
 import dev.keelson.spi.ConnectorContext;
+import dev.keelson.storage.GuardedObjectStore;
+import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectStores;
+import dev.keelson.storage.StorageMarker;
 import dev.keelson.worker.batch.BatchRuntime;
 import dev.keelson.worker.control.LeaderSession;
+import dev.keelson.worker.control.StorageCheck;
 import dev.keelson.worker.control.WorkerStateFile;
 import dev.keelson.worker.copy.TableCopyRuntime;
 import dev.keelson.worker.publish.PublishRuntime;
@@ -35,6 +39,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +54,7 @@ public final class WorkerNode implements AutoCloseable {
   private static final Duration IDLE_BUFFER_TIMEOUT = Duration.ofSeconds(1);
 
   private final Deque<AutoCloseable> resources;
+  private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private final WorkerServices services;
   private final LeaderSession session;
   private final TableCopyRuntime copyRuntime;
@@ -67,13 +73,27 @@ public final class WorkerNode implements AutoCloseable {
                 configuration.directory(),
                 configuration.credentials().clusterId(),
                 configuration.nodeId()));
-    services = createServices(configuration, stateFile.getIncarnation());
+    ObjectStores stores = addResource(new ObjectStores());
+    StorageCheck storageCheck =
+        new StorageCheck(
+            configuration.storageUri(),
+            new StorageMarker(
+                stores,
+                configuration.storageUri(),
+                configuration.credentials().clusterId(),
+                termination));
+    services =
+        createServices(
+            configuration,
+            stateFile.getIncarnation(),
+            new GuardedObjectStore(stores, storageCheck::guardAccess));
     session =
         new LeaderSession(
             configuration.nodeId(),
             configuration.credentials(),
             configuration.masters(),
             stateFile,
+            storageCheck,
             services.eventLoop());
     copyRuntime =
         addResource(
@@ -149,6 +169,11 @@ public final class WorkerNode implements AutoCloseable {
     }
   }
 
+  /** Fails if the worker's storage is not the cluster's. The process must then exit. */
+  public CompletableFuture<Void> getTermination() {
+    return termination;
+  }
+
   public WorkerDescriptor getDescriptor() {
     return descriptor;
   }
@@ -179,12 +204,13 @@ public final class WorkerNode implements AutoCloseable {
     batchRuntime.addMetrics(page);
   }
 
-  private WorkerServices createServices(WorkerConfiguration configuration, long incarnation)
+  private WorkerServices createServices(
+      WorkerConfiguration configuration, long incarnation, ObjectStore objectStores)
       throws IOException {
     Path temporaryDirectory = configuration.directory().resolve("temporary");
     LocalDisk.deleteRecursively(temporaryDirectory);
     Files.createDirectories(temporaryDirectory);
-    ObjectStores objectStores = addResource(new ObjectStores());
+
     ConnectorContext connectorContext =
         new ConnectorContext(objectStores, configuration.storageUri(), configuration.environment());
     // Each I/O thread keeps its own direct buffers.

@@ -8,7 +8,9 @@ import dev.keelson.protocol.control.AttemptStatus;
 import dev.keelson.protocol.control.BatchReport;
 import dev.keelson.protocol.control.Heartbeat;
 import dev.keelson.protocol.control.MasterMessage;
+import dev.keelson.protocol.control.Redirect;
 import dev.keelson.protocol.control.Registration;
+import dev.keelson.protocol.control.StorageIdentity;
 import dev.keelson.protocol.control.WorkerMessage;
 import dev.keelson.protocol.transport.ClusterCredentials;
 import dev.keelson.protocol.transport.Connection;
@@ -29,6 +31,7 @@ import java.util.function.Supplier;
 /** A master that a test drives: it records what workers send, and decides nothing. */
 final class FakeLeader implements FrameHandler<WorkerMessage>, AutoCloseable {
   static final ClusterCredentials CREDENTIALS = new ClusterCredentials("cluster", "token");
+  static final String STORAGE_ID = "storage-id";
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   private final Transport transport = new Transport(CREDENTIALS, "master", "fake-leader", 1);
@@ -38,6 +41,7 @@ final class FakeLeader implements FrameHandler<WorkerMessage>, AutoCloseable {
   private final Map<String, Registration> registrations = new HashMap<>();
   private final BatchReport.Builder reports = BatchReport.newBuilder();
   private long epoch;
+  private String storageUri = "";
   private int heartbeatCount;
 
   /** Creates a master that leads {@code epoch}, or a follower if that is 0. */
@@ -50,6 +54,10 @@ final class FakeLeader implements FrameHandler<WorkerMessage>, AutoCloseable {
                 Map.of(ConnectionKind.CONTROL, _ -> this, ConnectionKind.HEARTBEAT, _ -> this))
             .getPort();
     address = NodeAddress.createLoopback(port);
+  }
+
+  synchronized void setStorageUri(String uri) {
+    storageUri = uri;
   }
 
   NodeAddress getAddress() {
@@ -92,7 +100,17 @@ final class FakeLeader implements FrameHandler<WorkerMessage>, AutoCloseable {
     } else if (message.hasHeartbeat()) {
       heartbeatCount++;
       source.send(
-          MasterMessage.newBuilder().setEpoch(epoch).setHeartbeat(message.getHeartbeat()).build());
+          MasterMessage.newBuilder()
+              .setEpoch(epoch)
+              .setHeartbeat(message.getHeartbeat())
+              .setRedirect(
+                  Redirect.newBuilder()
+                      .setStorage(
+                          StorageIdentity.newBuilder()
+                              .setStorageId(STORAGE_ID)
+                              .setIsConfirmed(true)
+                              .setUri(storageUri)))
+              .build());
     } else if (message.hasRegistration()) {
       controlConnections.put(source.getPeerId(), source);
       registrations.put(source.getPeerId(), message.getRegistration());

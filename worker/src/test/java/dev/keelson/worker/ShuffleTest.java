@@ -436,7 +436,7 @@ class ShuffleTest {
       // The worker has no output of map 2.
       List<StoredOutput> uploads = workers.uploadOutputs(0, 0, 2, 1);
       assertThat(uploads).map(StoredOutput::getTaskIndex).containsExactly(0, 1);
-      assertThat(workers.listFiles("storage")).hasSize(1);
+      assertThat(workers.listFiles("storage/jobs")).hasSize(1);
       workers.stopWorker(0);
       workers.leader.waitForResult(workers.assignDownload(1, uploads.getLast()));
 
@@ -452,7 +452,7 @@ class ShuffleTest {
     try (TestWorkers workers = new TestWorkers(directory, 2)) {
       workers.runMap(0, SMALL_JOB, 0);
       StoredOutput stored = workers.uploadOutputs(0, 0).getFirst();
-      Damage.FLIPPED_BIT.applyDamage(workers.listFiles("storage").getFirst());
+      Damage.FLIPPED_BIT.applyDamage(workers.listFiles("storage/jobs").getFirst());
 
       List<AttemptId> copies =
           List.of(

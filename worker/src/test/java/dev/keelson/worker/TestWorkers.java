@@ -53,6 +53,11 @@ final class TestWorkers implements AutoCloseable {
   TestWorkers(Path directory, int workerCount, boolean sharesHost) throws IOException {
     this.sharesHost = sharesHost;
     this.directory = directory;
+    Files.writeString(
+        Files.createDirectories(directory.resolve("storage/clusters/cluster"))
+            .resolve("storage-id"),
+        FakeLeader.STORAGE_ID);
+    leader.setStorageUri(ObjectUris.toUri(directory.resolve("storage")));
     for (int index = 0; index < workerCount; index++) {
       startWorker(index);
     }
@@ -80,6 +85,10 @@ final class TestWorkers implements AutoCloseable {
     if (!sharesHost) {
       Files.delete(Path.of(workers.get(index).getDescriptor().getHostMarkerPath()));
     }
+  }
+
+  WorkerNode getWorker(int index) {
+    return workers.get(index);
   }
 
   void stopWorker(int index) {

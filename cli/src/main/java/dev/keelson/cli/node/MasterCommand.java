@@ -52,14 +52,7 @@ public final class MasterCommand extends NodeLauncher {
                 resolveStorageUri(),
                 readAllowedEnvironment(),
                 options));
-    var _ =
-        node.getTermination()
-            .whenComplete(
-                (_, failure) -> {
-                  if (failure != null) {
-                    exitAfterFailure(failure);
-                  }
-                });
+    exitAfterFailure(node.getTermination());
     return node;
   }
 }

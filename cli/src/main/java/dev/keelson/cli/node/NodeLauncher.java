@@ -118,9 +118,15 @@ abstract class NodeLauncher implements Callable<Integer> {
     return exitStatus.join();
   }
 
-  /** Makes the command fail with {@code cause}. */
-  void exitAfterFailure(Throwable cause) {
-    exitStatus.completeExceptionally(cause);
+  /** Makes the command fail if {@code termination} does. */
+  void exitAfterFailure(CompletableFuture<Void> termination) {
+    var _ =
+        termination.whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                exitStatus.completeExceptionally(failure);
+              }
+            });
   }
 
   List<RaftMember> parseMasters() {

@@ -54,19 +54,22 @@ public final class WorkerCommand extends NodeLauncher {
 
   @Override
   AutoCloseable startNode() throws IOException {
-    return WorkerNode.start(
-        new WorkerConfiguration(
-            nodeId,
-            directory.toAbsolutePath(),
-            rack,
-            bindAddress,
-            Optional.ofNullable(advertisedAddress),
-            Optional.ofNullable(httpAddress),
-            parseMasters().stream().map(RaftMember::address).toList(),
-            readCredentials(bindAddress, Objects.requireNonNullElse(httpAddress, bindAddress)),
-            slotCount,
-            MemoryBudget.getProcessBudget().heapBytes(),
-            resolveStorageUri(),
-            readAllowedEnvironment()));
+    WorkerNode node =
+        WorkerNode.start(
+            new WorkerConfiguration(
+                nodeId,
+                directory.toAbsolutePath(),
+                rack,
+                bindAddress,
+                Optional.ofNullable(advertisedAddress),
+                Optional.ofNullable(httpAddress),
+                parseMasters().stream().map(RaftMember::address).toList(),
+                readCredentials(bindAddress, Objects.requireNonNullElse(httpAddress, bindAddress)),
+                slotCount,
+                MemoryBudget.getProcessBudget().heapBytes(),
+                resolveStorageUri(),
+                readAllowedEnvironment()));
+    exitAfterFailure(node.getTermination());
+    return node;
   }
 }

@@ -9,13 +9,16 @@ import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.Sweep;
 import dev.keelson.storage.ObjectStore;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -25,7 +28,8 @@ import org.slf4j.LoggerFactory;
  * Deletes what the log names as garbage, and bounds the job history. One thread calls it.
  *
  * <p>Invariant: it acts only on applied records, and garbage never becomes live again, so a deposed
- * leader that keeps sweeping deletes nothing that is needed.
+ * leader that keeps sweeping deletes nothing that is needed. It deletes only below this master's
+ * storage root, whatever root the URIs in the log have.
  */
 public final class GarbageCollector {
   private static final Logger logger = LoggerFactory.getLogger(GarbageCollector.class);
@@ -40,11 +44,15 @@ public final class GarbageCollector {
 
   private static final long FIRST_SCAN_DELAY_MILLIS = 20_000;
   private static final long SCAN_INTERVAL_MILLIS = 300_000;
+  // Where sources store what their splits refer to: copies of tables, and long lists of files.
+  private static final List<String> PINNED_INPUT_DIRECTORY_NAMES =
+      List.of("snapshots", "file-groups");
 
   private final LeaderContext context;
   private final ObjectStore objectStore;
   private final int maxHistoryJobCount;
   private final Consumer<JobRecord> stagedDataDeleter;
+  private final LongPredicate deletionGate;
   private final SweepSchedule garbageSweeps;
   private final SweepSchedule jobSweeps;
   private final SweepSchedule expirySweeps;
@@ -57,15 +65,18 @@ public final class GarbageCollector {
    * @param garbageExecutor runs the deletions of garbage entries, which only call the storage
    * @param jobExecutor runs the deletions of finished jobs, which also wait for their sinks
    * @param stagedDataDeleter deletes what a job has staged in its sinks, and blocks
+   * @param deletionGate behaves as {@link LogWitness#allowsDeletions}
    */
   public GarbageCollector(
       LeaderContext context,
       Executor garbageExecutor,
       Executor jobExecutor,
       Consumer<JobRecord> stagedDataDeleter,
+      LongPredicate deletionGate,
       int maxHistoryJobCount,
       long nowMillis) {
     this.stagedDataDeleter = stagedDataDeleter;
+    this.deletionGate = deletionGate;
     this.garbageSweeps = new SweepSchedule(garbageExecutor, Integer.MAX_VALUE);
     this.jobSweeps = new SweepSchedule(jobExecutor, MAX_JOB_FAILURE_COUNT);
     this.expirySweeps = new SweepSchedule(jobExecutor, 1);
@@ -82,8 +93,14 @@ public final class GarbageCollector {
 
   /** Starts the sweeps that are due at {@code nowMillis}, and logs those that are complete. */
   public void collectGarbage(long nowMillis) {
+    List<Garbage> garbageEntries = context.state().listGarbage();
+    List<JobRecord> finishedJobs =
+        context.state().listJobs().stream().filter(JobRecords::isFinished).toList();
+    if (!deletionGate.test(nowMillis)) {
+      return;
+    }
     Sweep.Builder sweep = Sweep.newBuilder();
-    for (Garbage garbage : context.state().listGarbage()) {
+    for (Garbage garbage : garbageEntries) {
       List<Long> delaysMillis =
           garbage.getDirectoryUrisCount() > 0
               ? DIRECTORY_SWEEP_DELAYS_MILLIS
@@ -97,8 +114,7 @@ public final class GarbageCollector {
         sweep.addDeletedGarbageIds(garbage.getGarbageId());
       }
     }
-    List<JobRecord> finishedJobs =
-        context.state().listJobs().stream().filter(JobRecords::isFinished).toList();
+
     resweptJobIds.removeIf(jobId -> context.state().findJob(jobId).isEmpty());
     for (JobRecord job : finishedJobs) {
       if (needsSweep(job)
@@ -156,9 +172,7 @@ public final class GarbageCollector {
   }
 
   private void deleteGarbage(Garbage garbage) {
-    ParallelRequests.runInParallel(garbage.getFileUrisList(), objectStore::deleteObject);
-    Set<String> retainedUris = Set.copyOf(garbage.getRetainedUrisList());
-    garbage.getDirectoryUrisList().forEach(uri -> objectStore.deleteDirectory(uri, retainedUris));
+    readStoredUris(garbage).ifPresent(this::deleteFiles);
     garbage
         .getBlobJobIdsList()
         .forEach(
@@ -171,29 +185,65 @@ public final class GarbageCollector {
                     context.connectorContext().getJobDirectory(jobId), Set.of()));
   }
 
+  /** Returns nothing if the list has been deleted with the other files of its finished job. */
+  private Optional<Garbage> readStoredUris(Garbage garbage) {
+    if (!garbage.hasStoredUris()) {
+      return Optional.of(garbage);
+    }
+    Blob blob =
+        garbage.getStoredUris().toBuilder()
+            .setUri(resolveUri(garbage.getStoredUris().getUri()))
+            .build();
+    return objectStore
+        .getMetadata(blob.getUri())
+        .map(_ -> context.blobs().readBlob(blob, Garbage.parser()));
+  }
+
+  private void deleteFiles(Garbage garbage) {
+    Set<String> retainedUris = resolveUris(garbage.getRetainedUrisList());
+    ParallelRequests.runInParallel(
+        List.copyOf(resolveUris(garbage.getFileUrisList())), objectStore::deleteObject);
+    resolveUris(garbage.getDirectoryUrisList())
+        .forEach(uri -> objectStore.deleteDirectory(uri, retainedUris));
+  }
+
+  private Set<String> resolveUris(Collection<String> uris) {
+    return uris.stream()
+        .filter(uri -> !uri.isEmpty())
+        .map(this::resolveUri)
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  private String resolveUri(String uri) {
+    return StorageKeys.resolveInStorage(context.connectorContext().storageUri(), uri);
+  }
+
   private void deleteJobData(JobRecord job) {
     // The directory of a job with unpublished commits stays for the jobs that resume it.
     if (job.getUnpublishedCommitsCount() == 0) {
       String jobDirectory = context.connectorContext().getJobDirectory(job.getJobId());
       Set<String> retainedUris =
-          new HashSet<>(
+          resolveUris(
               CommitContent.readCommit(
                       context.blobs(), job.getJobId(), job.getSubmission(), job.getLastCommit())
                   .retainedUris());
       if (JobRecords.hasRetainedTables(job)) {
-        objectStore
-            .listObjects(jobDirectory + "/snapshots")
-            .forEach(copy -> retainedUris.add(copy.uri()));
+        for (String name : PINNED_INPUT_DIRECTORY_NAMES) {
+          objectStore
+              .listObjects(jobDirectory + "/" + name)
+              .forEach(file -> retainedUris.add(file.uri()));
+        }
       }
       objectStore.deleteDirectory(jobDirectory, retainedUris);
     }
     objectStore.deleteDirectory(
         context.blobs().getDirectory(job.getJobId()),
-        Stream.concat(
-                Stream.of(job.getSubmission().getPlan()),
-                JobRecords.listRetainedCommits(job).stream().map(Commit::getContent))
-            .map(Blob::getUri)
-            .collect(Collectors.toSet()));
+        resolveUris(
+            Stream.concat(
+                    Stream.of(job.getSubmission().getPlan()),
+                    JobRecords.listRetainedCommits(job).stream().map(Commit::getContent))
+                .map(Blob::getUri)
+                .toList()));
     if (hasStagedData(job)) {
       stagedDataDeleter.accept(job);
     }

@@ -2,6 +2,7 @@ package dev.keelson.master.leader;
 
 import dev.keelson.master.commit.GarbageCollector;
 import dev.keelson.master.commit.LeaderContext;
+import dev.keelson.master.commit.LogWitness;
 import dev.keelson.master.commit.ReadIsolation;
 import dev.keelson.master.planning.PlanningSupervisor;
 import dev.keelson.master.raft.LeadershipLostException;
@@ -86,6 +87,7 @@ public final class Leader {
             garbageDeletionThreads,
             jobDeletionThreads,
             jobs.getCommits()::deleteStagedData,
+            new LogWitness(context)::allowsDeletions,
             settings.maxHistoryJobCount(),
             loop.getNowMillis());
     WorkerManager workers = core.getWorkers();

@@ -1,6 +1,7 @@
 package dev.keelson.master.leader;
 
 import dev.keelson.connectors.ConnectorRegistry;
+import dev.keelson.master.StorageVerifier;
 import dev.keelson.master.commit.JobIds;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.PinnedTables;
@@ -17,6 +18,7 @@ import dev.keelson.protocol.transport.Transport;
 import dev.keelson.spi.ConnectorContext;
 import java.time.InstantSource;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,6 +35,7 @@ public final class LeadershipManager implements LeadershipListener, AutoCloseabl
   private final WorkerGateway gateway;
   private final ConnectorContext connectorContext;
   private final BlobStore blobs;
+  private final StorageVerifier storageVerifier;
   private final Thread prefetchThread;
   private final CompletableFuture<Void> termination;
   private volatile LeaderDescriptor descriptor = LeaderDescriptor.getDefaultInstance();
@@ -46,12 +49,14 @@ public final class LeadershipManager implements LeadershipListener, AutoCloseabl
       Transport transport,
       ConnectorContext connectorContext,
       EncryptionKey key,
+      StorageVerifier storageVerifier,
       CompletableFuture<Void> termination) {
     this.clusterId = clusterId;
     this.settings = settings;
     this.state = state;
     this.transport = transport;
-    this.gateway = new WorkerGateway(state);
+    this.storageVerifier = storageVerifier;
+    this.gateway = new WorkerGateway(state, connectorContext.storageUri());
     this.connectorContext = connectorContext;
     this.blobs = new BlobStore(connectorContext.objectStore(), connectorContext.storageUri(), key);
     this.termination = termination;
@@ -79,6 +84,10 @@ public final class LeadershipManager implements LeadershipListener, AutoCloseabl
   @Override
   public void handleLeadershipGained(LeaderLog leaderLog) {
     DecisionLog log = new DecisionLog(leaderLog::append, InstantSource.system());
+    if (!storageVerifier.beginEpoch(log)) {
+      leaderLog.close();
+      return;
+    }
     PinnedTables pinnedTables = new PinnedTables(state, InstantSource.system());
     LeaderContext context =
         new LeaderContext(
@@ -92,7 +101,11 @@ public final class LeadershipManager implements LeadershipListener, AutoCloseabl
             new WaitCauses(),
             new JobIds(clusterId));
     log.startAppend(
-        LogRecord.newBuilder().setLeader(descriptor.toBuilder().setEpoch(leaderLog.getEpoch())));
+        LogRecord.newBuilder()
+            .setLeader(
+                descriptor.toBuilder()
+                    .setEpoch(leaderLog.getEpoch())
+                    .setEpochId(UUID.randomUUID().toString())));
     Leader newLeader = new Leader(context, settings, transport, leaderLog::close);
     newLeader.start();
     leader = newLeader;
@@ -105,6 +118,7 @@ public final class LeadershipManager implements LeadershipListener, AutoCloseabl
     leader = null;
     previous.ifPresent(Leader::stop);
     gateway.endEpoch();
+    storageVerifier.endEpoch();
   }
 
   @Override

@@ -2,10 +2,10 @@ package dev.keelson.master.leader;
 
 import dev.keelson.api.client.StreamStatus;
 import dev.keelson.api.client.TaskTotals;
+import dev.keelson.master.commit.CheckpointGarbage;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.Retrier;
 import dev.keelson.master.raft.LeaderLog;
-import dev.keelson.master.stream.CheckpointAssembler;
 import dev.keelson.master.stream.StreamAction;
 import dev.keelson.master.stream.StreamCoordinator;
 import dev.keelson.master.stream.StreamJobDefinition;
@@ -202,13 +202,9 @@ final class StreamJobManager {
             .call(
                 "Storing the checkpoint",
                 () -> context.blobs().writeBlob(jobId, checkpoint, MAX_INLINE_CHECKPOINT_BYTES));
-    Garbage.Builder garbage =
-        Garbage.newBuilder()
-            .addAllFileUris(action.garbageFiles())
-            .addAllDirectoryUris(action.garbageDirectories());
-    CheckpointAssembler.listStateFiles(checkpoint).keySet().stream()
-        .filter(uri -> action.garbageDirectories().stream().anyMatch(uri::startsWith))
-        .forEach(garbage::addRetainedUris);
+    Garbage garbage =
+        Retrier.createForOutages(context, jobId)
+            .call("Storing the checkpoint", () -> CheckpointGarbage.createGarbage(context, action));
     Commit.Builder commit =
         Commit.newBuilder().setCheckpointId(checkpoint.getCheckpointId()).setContent(content);
     context

@@ -46,11 +46,13 @@ public final class WorkerGateway {
   }
 
   private final ReplicatedState state;
+  private final String storageUri;
   private final Set<Connection> heartbeatConnections = ConcurrentHashMap.newKeySet();
   private final Set<Connection> controlConnections = ConcurrentHashMap.newKeySet();
   private volatile @Nullable Receiver receiver;
 
-  public WorkerGateway(ReplicatedState state) {
+  public WorkerGateway(ReplicatedState state, String storageUri) {
+    this.storageUri = storageUri;
     this.state = state;
   }
 
@@ -74,6 +76,7 @@ public final class WorkerGateway {
                 Redirect.newBuilder().addAllAddedMasterAddresses(state.listAddedMasterAddresses()));
     if (current != null) {
       reply.setEpoch(current.epoch()).setHeartbeat(heartbeat);
+      reply.getRedirectBuilder().setStorage(state.getStorage().toBuilder().setUri(storageUri));
     }
     connection.send(reply.build());
   }

@@ -92,6 +92,24 @@ public final class BlobStore {
         SinkDefinition.parser());
   }
 
+  /** Returns false if another key has encrypted a part of {@code submission} that is in the log. */
+  public boolean canDecrypt(Submission submission) {
+    ByteString ciphertext =
+        submission.getEncryptedSinksCount() > 0
+            ? submission.getEncryptedSinks(0)
+            : submission.getPlan().getIsEncrypted()
+                ? submission.getPlan().getContent()
+                : ByteString.EMPTY;
+    try {
+      if (!ciphertext.isEmpty()) {
+        var _ = key.decryptBytes(ciphertext.toByteArray());
+      }
+      return true;
+    } catch (KeelsonException _) {
+      return false;
+    }
+  }
+
   private Blob.Builder writeContent(String jobId, byte[] content, int maxInlineBytes) {
     if (content.length <= maxInlineBytes) {
       return Blob.newBuilder().setContent(UnsafeByteOperations.unsafeWrap(content));

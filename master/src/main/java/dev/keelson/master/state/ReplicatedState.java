@@ -6,8 +6,10 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.master.raft.LogApplication;
+import dev.keelson.protocol.control.StorageIdentity;
 import dev.keelson.protocol.log.Blob;
 import dev.keelson.protocol.log.Commit;
+import dev.keelson.protocol.log.EpochProgress;
 import dev.keelson.protocol.log.ExpiredRequest;
 import dev.keelson.protocol.log.Garbage;
 import dev.keelson.protocol.log.JobRecord;
@@ -19,6 +21,8 @@ import dev.keelson.protocol.log.StateSnapshot;
 import dev.keelson.protocol.log.Sweep;
 import dev.keelson.protocol.log.WorkerDrain;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -38,10 +42,11 @@ import java.util.stream.Stream;
  * records in the same way. Thread-safe; all returned values are immutable.
  */
 public final class ReplicatedState implements LogApplication {
-  static final int FORMAT_VERSION = 3;
+  static final int FORMAT_VERSION = 4;
 
   private static final int MIN_FORMAT_VERSION = 2;
   private static final int MAX_LARGE_PLANNING_COUNT = 100;
+  private static final int MAX_EPOCH_COUNT = 10_000;
 
   private final Queue<LargePlanning> largePlannings =
       EvictingQueue.create(MAX_LARGE_PLANNING_COUNT);
@@ -55,6 +60,8 @@ public final class ReplicatedState implements LogApplication {
   // Read for every heartbeat, so it needs no lock.
   private volatile List<String> addedMasterAddressList = List.of();
   private LeaderDescriptor leader = LeaderDescriptor.getDefaultInstance();
+  private volatile StorageIdentity storage = StorageIdentity.getDefaultInstance();
+  private final Deque<EpochProgress> epochs = new ArrayDeque<>();
   // Numbers commits and garbage in log order.
   private long lastSequenceNumber;
   private Consumer<JobRecord> outcomeListener = _ -> {};
@@ -109,6 +116,16 @@ public final class ReplicatedState implements LogApplication {
     return leader;
   }
 
+  /** Needs no lock, because each heartbeat reads it. */
+  public StorageIdentity getStorage() {
+    return storage;
+  }
+
+  /** Returns the most recent epochs, oldest first. */
+  public synchronized List<EpochProgress> listEpochs() {
+    return List.copyOf(epochs);
+  }
+
   /** Returns the node addresses of the masters that joined the group by a replacement. */
   public List<String> listAddedMasterAddresses() {
     return addedMasterAddressList;
@@ -152,13 +169,19 @@ public final class ReplicatedState implements LogApplication {
       throw new IllegalArgumentException("the log record is malformed", e);
     }
     checkFormatVersion(record.getFormatVersion());
+    if ((record.hasSubmission() || record.hasCommitDecision()) && !epochs.isEmpty()) {
+      EpochProgress epoch = epochs.removeLast();
+      epochs.add(epoch.toBuilder().setDecisionCount(epoch.getDecisionCount() + 1).build());
+    }
     switch (record.getKindCase()) {
       case SUBMISSION -> addJob(record);
       case SWEEP -> applySweep(record.getSweep(), record.getTimeMillis());
       case MASTER_REPLACEMENT -> replaceMaster(record.getMasterReplacement());
       case LARGE_PLANNING -> largePlannings.add(record.getLargePlanning());
+      case STORAGE -> updateStorage(record.getStorage());
       case LEADER -> {
         leader = record.getLeader();
+        addEpoch(leader);
         listUnfinishedJobs().forEach(job -> updateJob(job, record));
       }
       case WORKER_DRAIN ->
@@ -166,6 +189,26 @@ public final class ReplicatedState implements LogApplication {
       default -> findJob(record.getJobId()).ifPresent(job -> updateJob(job, record));
     }
     notifyAll();
+  }
+
+  private void updateStorage(StorageIdentity next) {
+    if (storage.getStorageId().isEmpty() || storage.getStorageId().equals(next.getStorageId())) {
+      storage = next;
+    }
+  }
+
+  private void addEpoch(LeaderDescriptor descriptor) {
+    if (descriptor.getEpochId().isEmpty()) {
+      return;
+    }
+    if (epochs.size() == MAX_EPOCH_COUNT) {
+      epochs.removeFirst();
+    }
+    epochs.add(
+        EpochProgress.newBuilder()
+            .setEpoch(descriptor.getEpoch())
+            .setEpochId(descriptor.getEpochId())
+            .build());
   }
 
   private void replaceMaster(MasterReplacement replacement) {
@@ -224,7 +267,12 @@ public final class ReplicatedState implements LogApplication {
   }
 
   private void applySweep(Sweep sweep, long timeMillis) {
-    sweep.getDeletedGarbageIdsList().forEach(garbage::remove);
+    for (long garbageId : sweep.getDeletedGarbageIdsList()) {
+      Garbage entry = garbage.remove(garbageId);
+      if (entry != null && entry.hasStoredUris()) {
+        addGarbage(Garbage.newBuilder().addFileUris(entry.getStoredUris().getUri()));
+      }
+    }
     for (String jobId : sweep.getSweptJobIdsList()) {
       findJob(jobId).ifPresent(job -> putJob(job.toBuilder().setIsSwept(true).build()));
     }
@@ -250,7 +298,8 @@ public final class ReplicatedState implements LogApplication {
   }
 
   private void addGarbage(Garbage.Builder entry) {
-    if (entry.getFileUrisCount() + entry.getDirectoryUrisCount() + entry.getBlobJobIdsCount() > 0) {
+    if (entry.getFileUrisCount() + entry.getDirectoryUrisCount() + entry.getBlobJobIdsCount() > 0
+        || entry.hasStoredUris()) {
       garbage.put(++lastSequenceNumber, entry.setGarbageId(lastSequenceNumber).build());
     }
   }
@@ -275,6 +324,8 @@ public final class ReplicatedState implements LogApplication {
           .setLastSequenceNumber(lastSequenceNumber)
           .addAllExpiredRequests(expiredRequests.getRequests())
           .setLeader(leader)
+          .setStorage(storage)
+          .addAllEpochs(epochs)
           .addAllLargePlannings(largePlannings)
           .putAllAddedMasterAddresses(addedMasterAddresses)
           .addAllWorkerDrains(workerDrains.values());
@@ -300,6 +351,9 @@ public final class ReplicatedState implements LogApplication {
     snapshot.getWorkerDrainsList().forEach(drain -> workerDrains.put(drain.getWorkerId(), drain));
     lastSequenceNumber = snapshot.getLastSequenceNumber();
     leader = snapshot.getLeader();
+    storage = snapshot.getStorage();
+    epochs.clear();
+    epochs.addAll(snapshot.getEpochsList());
     largePlannings.clear();
     largePlannings.addAll(snapshot.getLargePlanningsList());
     expiredRequests.restoreRequests(snapshot.getExpiredRequestsList());

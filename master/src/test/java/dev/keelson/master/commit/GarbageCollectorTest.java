@@ -3,9 +3,11 @@ package dev.keelson.master.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.master.raft.LeadershipLostException;
+import dev.keelson.master.stream.StreamAction;
 import dev.keelson.protocol.control.OperatorSnapshot;
 import dev.keelson.protocol.control.SinkWrites;
 import dev.keelson.protocol.control.StateFile;
@@ -15,13 +17,18 @@ import dev.keelson.protocol.log.Garbage;
 import dev.keelson.protocol.log.JobEnd;
 import dev.keelson.protocol.log.JobOutcome;
 import dev.keelson.protocol.log.JobRecord;
+import dev.keelson.protocol.log.LeaderDescriptor;
 import dev.keelson.protocol.log.LogRecord;
+import dev.keelson.protocol.log.Submission;
 import dev.keelson.storage.ObjectMetadata;
+import dev.keelson.storage.ObjectUris;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Executor;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,6 +42,7 @@ class GarbageCollectorTest {
   private CommitFixture fixture;
   private GarbageCollector collector;
   private long nowMillis;
+  private LongPredicate deletionGate = _ -> true;
 
   @BeforeEach
   void createFixture(@TempDir Path directory) {
@@ -281,12 +289,143 @@ class GarbageCollectorTest {
         .containsExactly(1L, 2L);
   }
 
+  @Test
+  void retainsStateThatTheLogNamesBelowAnotherRootAndDeletesNothingThere(@TempDir Path otherRoot) {
+    String jobId = fixture.context.jobIds().reserveId(Instant.EPOCH);
+    fixture.submitJob(jobId, true, "a");
+    String liveUri = writeFile(jobId, "state/1/1/live");
+    writeFile(jobId, "state/1/1/undecided");
+    writeFile(jobId, "state/2/1/superseded");
+    String otherDirectory = ObjectUris.toUri(otherRoot) + "/jobs/" + jobId;
+    String otherUri = otherDirectory + "/state/2/1/superseded";
+    fixture.connectorContext.objectStore().writeObject(otherUri, new byte[1]);
+    decideCheckpoint(jobId, otherDirectory + "/state/1/1/live", List.of(otherUri));
+
+    sweep(3);
+    assertThat(listFiles("jobs")).containsExactly(liveUri);
+    assertThat(ObjectUris.toPath(otherUri)).exists();
+
+    fixture.endJob(jobId, JobOutcome.STOPPED);
+    fixture.runCoordinator();
+    sweep(4);
+    assertThat(fixture.getJob(jobId).getIsSwept()).isTrue();
+    assertThat(listFiles("jobs")).containsExactly(liveUri);
+  }
+
+  @Test
+  void keepsLongListsOfGarbageOutOfTheLog() {
+    fixture.submitJob("stream", true, "a");
+    String liveUri = writeFile("stream", "state/1/1/live");
+    writeFile("stream", "state/1/1/undecided");
+    String prefix = writeFile("stream", "state/2/1/" + "x".repeat(200));
+    List<String> supersededUris = new ArrayList<>(List.of(prefix));
+    IntStream.range(0, 10_000).forEach(index -> supersededUris.add(prefix + index));
+
+    decideCheckpoint("stream", liveUri, supersededUris);
+
+    assertThat(fixture.context.state().createSnapshot().size()).isLessThan(10_000);
+    sweep(4);
+    assertThat(listFiles("jobs")).containsExactly(liveUri);
+    assertThat(listFiles("log"))
+        .containsExactly(fixture.getJob("stream").getLastCommit().getContent().getUri());
+  }
+
+  @Test
+  void keepsTheFileListsOfTablesThatAResumedJobReads() {
+    Submission.Builder submission =
+        CommitFixture.createSubmission("stream", true, "a").setHasRetainedTables(true);
+    submission.getPlanBuilder();
+    fixture
+        .context
+        .log()
+        .appendRecord(LogRecord.newBuilder().setJobId("stream").setSubmission(submission));
+    List<String> expectedUris =
+        List.of(writeFile("stream", "file-groups/list/0"), writeFile("stream", "snapshots/copy/0"));
+    writeFile("stream", "staged-rows/0");
+    fixture.endJob("stream", JobOutcome.STOPPED);
+
+    sweep(4);
+
+    assertThat(listFiles("jobs")).isEqualTo(expectedUris);
+  }
+
+  @Test
+  void olderLogDeletesNothingUntilTheOperatorAcceptsIt() {
+    startWitnessedEpoch();
+    fixture.submitJob("stream", true, "a");
+    ByteString olderLog = fixture.context.state().createSnapshot();
+    String laterJobId = new JobIds("cluster").reserveId(Instant.EPOCH);
+    List<String> laterUris =
+        List.of(writeFile(laterJobId, "state/1/1/a"), writeFile("stream", "state/1/1/a"));
+    runStreamJob(laterJobId, laterUris.getFirst());
+    decideCheckpoint("stream", laterUris.getLast(), List.of());
+    sweep(1);
+
+    fixture.context.state().restoreSnapshot(olderLog);
+    for (int epochIndex = 0; epochIndex < 2; epochIndex++) {
+      startWitnessedEpoch();
+      // The older log passes the newer one's count of decisions.
+      runBatchJobs("a" + epochIndex, "b" + epochIndex, "c" + epochIndex);
+      fixture.endJob("stream", JobOutcome.FAILED);
+      sweep(4);
+      assertThat(listFiles("jobs")).isEqualTo(laterUris);
+    }
+
+    listFiles("clusters/cluster/log-positions")
+        .forEach(fixture.connectorContext.objectStore()::deleteObject);
+    sweep(4);
+    assertThat(listFiles("jobs")).isEmpty();
+  }
+
+  @Test
+  void currentLogKeepsDeletingAfterFailovers() {
+    for (int epochIndex = 0; epochIndex < 3; epochIndex++) {
+      startWitnessedEpoch();
+      runBatchJobs("job-" + epochIndex);
+      writeFile("job-" + epochIndex, "lineage");
+
+      sweep(1);
+
+      assertThat(listFiles("jobs")).isEmpty();
+      assertThat(listFiles("clusters/cluster/log-positions")).hasSize(1);
+    }
+  }
+
+  private void startWitnessedEpoch() {
+    fixture.failOver();
+    fixture
+        .context
+        .log()
+        .appendRecord(
+            LogRecord.newBuilder()
+                .setLeader(
+                    LeaderDescriptor.newBuilder()
+                        .setEpoch(fixture.context.epoch())
+                        .setEpochId(UUID.randomUUID().toString())));
+    deletionGate = new LogWitness(fixture.context)::allowsDeletions;
+    collector = createCollector(Runnable::run, nowMillis);
+  }
+
+  /** Decides the first checkpoint of an execution in epoch 2. */
+  private void decideCheckpoint(String jobId, String stateUri, List<String> supersededUris) {
+    List<String> endedDirectories =
+        List.of(fixture.connectorContext.getJobDirectory(jobId) + "/state/1");
+    fixture.decideCheckpoint(
+        jobId,
+        createCheckpoint(stateUri),
+        CheckpointGarbage.createGarbage(
+            fixture.context,
+            new StreamAction.DecideCheckpoint(
+                jobId, createCheckpoint(stateUri).build(), supersededUris, endedDirectories)));
+  }
+
   private GarbageCollector createCollector(Executor jobExecutor, long timeMillis) {
     return new GarbageCollector(
         fixture.context,
         Runnable::run,
         jobExecutor,
         fixture::deleteStagedData,
+        deletionGate,
         MAX_HISTORY_JOB_COUNT,
         timeMillis);
   }

@@ -24,13 +24,13 @@ class StoredFormatTest {
     assertThatThrownBy(
             () ->
                 state.applyRecord(
-                    LogRecord.newBuilder().setFormatVersion(4).build().toByteString()))
-        .hasMessage("the log has format version 4; this build reads versions 2 to 3");
+                    LogRecord.newBuilder().setFormatVersion(5).build().toByteString()))
+        .hasMessage("the log has format version 5; this build reads versions 2 to 4");
     assertThatThrownBy(
             () ->
                 state.restoreSnapshot(
-                    StateSnapshot.newBuilder().setFormatVersion(4).build().toByteString()))
-        .hasMessage("the log has format version 4; this build reads versions 2 to 3");
+                    StateSnapshot.newBuilder().setFormatVersion(5).build().toByteString()))
+        .hasMessage("the log has format version 5; this build reads versions 2 to 4");
   }
 
   @Test

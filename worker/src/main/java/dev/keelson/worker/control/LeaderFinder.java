@@ -3,6 +3,7 @@ package dev.keelson.worker.control;
 import com.google.protobuf.Parser;
 import dev.keelson.protocol.control.Heartbeat;
 import dev.keelson.protocol.control.MasterMessage;
+import dev.keelson.protocol.control.StorageIdentity;
 import dev.keelson.protocol.control.WorkerMessage;
 import dev.keelson.protocol.transport.Connection;
 import dev.keelson.protocol.transport.ConnectionKind;
@@ -44,7 +45,7 @@ final class LeaderFinder implements AutoCloseable {
   /** Receives each heartbeat reply, on the heartbeat thread. */
   @FunctionalInterface
   interface Listener {
-    void handleLeader(NodeAddress address, long epoch);
+    void handleLeader(NodeAddress address, long epoch, StorageIdentity storage);
   }
 
   private final EventLoop loop = new EventLoop("worker-heartbeat");
@@ -201,7 +202,7 @@ final class LeaderFinder implements AutoCloseable {
       links.forEach(link -> link.isLeader = link.equals(this));
       highestEpoch = message.getEpoch();
       lastReplyTick = tickCount;
-      listener.handleLeader(address, highestEpoch);
+      listener.handleLeader(address, highestEpoch, message.getRedirect().getStorage());
     }
 
     @Override

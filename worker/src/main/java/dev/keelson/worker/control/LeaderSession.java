@@ -52,6 +52,7 @@ public final class LeaderSession implements AutoCloseable {
       ClusterCredentials credentials,
       List<NodeAddress> masters,
       WorkerStateFile stateFile,
+      StorageCheck storageCheck,
       EventLoop loop) {
     this.loop = loop;
     this.stateFile = stateFile;
@@ -66,7 +67,18 @@ public final class LeaderSession implements AutoCloseable {
             transport,
             masters,
             heartbeat,
-            (address, epoch) -> loop.execute(() -> handleLeader(address, epoch)));
+            (address, epoch, storage) -> {
+              var _ =
+                  storageCheck
+                      .checkLeaderStorage(storage)
+                      .thenAcceptAsync(
+                          mayRegister -> {
+                            if (mayRegister) {
+                              handleLeader(address, epoch);
+                            }
+                          },
+                          loop);
+            });
   }
 
   /** Starts to look for the leader. Called once, before the event loop uses this session. */
