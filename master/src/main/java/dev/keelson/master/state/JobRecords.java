@@ -56,7 +56,7 @@ public final class JobRecords {
    */
   public static boolean isResumable(JobRecord job) {
     return isStream(job)
-        && job.hasLastCommit()
+        && (job.hasLastCommit() || job.getSubmission().hasPlan())
         && !job.getIsResolved()
         && job.getSuccessorJobId().isEmpty();
   }

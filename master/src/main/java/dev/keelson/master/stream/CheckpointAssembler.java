@@ -77,6 +77,12 @@ public final class CheckpointAssembler {
             .setExecution(execution.getId())
             .setOwnerId(previous.getOwnerId().isEmpty() ? job.jobId() : previous.getOwnerId())
             .setParallelism(execution.getPlacement().getSlotsCount())
+            .setUsesFirstReleaseFunctions(previous.getUsesFirstReleaseFunctions())
+            .addAllTableChecksums(
+                snapshots.stream()
+                    .flatMap(snapshot -> snapshot.getTableChecksumsList().stream())
+                    .distinct()
+                    .toList())
             .addAllSources(mergeSources(previous, snapshots))
             .addAllOperators(mergeOperators(snapshots))
             .addAllSinks(mergeSinks(previous, snapshots))

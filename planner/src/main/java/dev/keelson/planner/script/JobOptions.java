@@ -32,6 +32,7 @@ public final class JobOptions {
   public static final String DEAD_LETTER_TABLE = "stream.dead-letter-table";
   public static final String MAX_CLOCK_SKEW = "stream.watermark.max-clock-skew";
   public static final String WATERMARK_RESET = "stream.watermark.reset-to";
+  public static final String LAST_FINAL_TIME = "stream.resume.last-final-time";
   public static final String REJECTED_ROWS = "stream.rejected-rows";
   private static final String SCAN_MAX_TASK_ROWS = "batch.scan.max-task-rows";
   private static final String SKEW_MIN_ROWS = "batch.skew.min-rows";
@@ -42,6 +43,11 @@ public final class JobOptions {
       new Rule(
           Durations.SYNTAX + ", above 0",
           value -> Durations.parseDuration(value).filter(time -> !time.isZero()).isPresent());
+
+  private static final Rule TIMESTAMP =
+      new Rule(
+          "a timestamp such as 2024-01-31 12:00:00",
+          value -> parseTimestampMicros(value).isPresent());
 
   private static final Map<String, Rule> RULES =
       Map.ofEntries(
@@ -58,18 +64,15 @@ public final class JobOptions {
           Map.entry(CHECKPOINT_INTERVAL, POSITIVE_DURATION),
           Map.entry(PARALLELISM, requireInteger(1, KeyGroupRange.KEY_GROUP_COUNT)),
           Map.entry(STATE_RETENTION, POSITIVE_DURATION),
-          Map.entry(RELOAD_TABLES, requireChoice("true", "false")),
+          Map.entry(RELOAD_TABLES, requireChoice("true", "false", "unchanged")),
           Map.entry(IDLE_TIMEOUT, POSITIVE_DURATION),
           Map.entry(
               MAX_CLOCK_SKEW,
               new Rule(
                   Durations.SYNTAX + ", optionally with a minus sign",
                   value -> parseSignedDuration(value).isPresent())),
-          Map.entry(
-              WATERMARK_RESET,
-              new Rule(
-                  "a timestamp such as 2024-01-31 12:00:00",
-                  value -> parseTimestampMicros(value).isPresent())),
+          Map.entry(WATERMARK_RESET, TIMESTAMP),
+          Map.entry(LAST_FINAL_TIME, TIMESTAMP),
           Map.entry(REJECTED_ROWS, requireChoice("fail", "skip")),
           Map.entry(
               SNAPSHOT_TABLES,

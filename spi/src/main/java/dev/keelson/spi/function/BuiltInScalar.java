@@ -1,5 +1,7 @@
 package dev.keelson.spi.function;
 
+import java.util.UUID;
+import java.util.zip.CRC32;
 import static dev.keelson.spi.function.FunctionDeclaration.declareCall;
 import static dev.keelson.spi.function.FunctionDeclaration.declareInternal;
 import static dev.keelson.spi.function.FunctionDeclaration.declareStandard;
@@ -355,6 +357,12 @@ public enum BuiltInScalar implements BuiltInFunction {
   TO_JSON(declareCall(ResultType.VARCHAR, ANY).setAliases("json_string")),
 
   // Earlier definitions, which stored plans contain
+  /** In f316c2a, a floating-point tie was rounded away from zero if a digit count was given. */
+  ROUND_V0(declareInternal()),
+  /** In f316c2a, a name did not have its token's letter case, and SSSS was no token. */
+  TO_CHAR_V0(declareInternal()),
+  /** TO_TIMESTAMP or TO_DATE. In f316c2a, YY was a year from 2000 to 2099. */
+  TO_TIMESTAMP_V0(declareInternal().setProperties(PARTIAL)),
   /** The full name. */
   DAYNAME_V1(declareInternal().setPlanName("dayname")),
   /** The full name. */

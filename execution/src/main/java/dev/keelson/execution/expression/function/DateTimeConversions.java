@@ -30,6 +30,8 @@ final class DateTimeConversions {
     return switch (call.function()) {
       case DATE_FORMAT -> bindFormatter(call, DateTimeFormats::compileJavaPattern);
       case TO_CHAR -> bindFormatter(call, DateTimeFormats::compileEither);
+      case TO_CHAR_V0 -> bindFormatter(call, DateTimeFormats::compileAsFirstRelease);
+      case TO_TIMESTAMP_V0 -> bindParser(call);
       case DAYNAME -> bindFixedFormatter(call, "EEE");
       case MONTHNAME -> bindFixedFormatter(call, "MMM");
       case DAYNAME_V1 -> bindFixedFormatter(call, "EEEE");
@@ -104,7 +106,12 @@ final class DateTimeConversions {
           : CastFunctions.bindCast(call.getType(0), call.resultType());
     }
     ArgumentCache<DateTimeFormatter> formatters =
-        new ArgumentCache<>(call, 1, DateTimeFormats::compileEither);
+        new ArgumentCache<>(
+            call,
+            1,
+            call.function() == BuiltInScalar.TO_TIMESTAMP_V0
+                ? DateTimeFormats::compileAsFirstRelease
+                : DateTimeFormats::compileEither);
     TypeKind kind = call.resultType().kind();
     return call.bindLongs(
         "ss",

@@ -74,7 +74,7 @@ final class DateTimeFormats {
   }
 
   /** Compiles a PostgreSQL template. Letters that are no token must be in double quotes. */
-  static DateTimeFormatter compileTemplate(String template) {
+  private static DateTimeFormatter compileTemplate(String template, boolean isFirstRelease) {
     DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
     boolean isQuoted = false;
     int position = 0;
@@ -83,7 +83,13 @@ final class DateTimeFormats {
       if (!isQuoted && Character.isLetter(character)) {
         List<String> token = findToken(template, position);
         int end = position + token.getFirst().length();
-        appendToken(builder, token, template.substring(position, end));
+        if (!isFirstRelease) {
+          appendToken(builder, token, template.substring(position, end));
+        } else if (token.getLast().isEmpty()) {
+          builder.appendPattern("ss").appendPattern("ss");
+        } else {
+          builder.appendPattern(token.getLast());
+        }
         position = end;
       } else {
         isQuoted ^= character == '"';
@@ -129,9 +135,18 @@ final class DateTimeFormats {
    * template.
    */
   static DateTimeFormatter compileEither(String pattern) {
-    return pattern.contains("yy") && JAVA_MONTH.matcher(pattern).find()
-        ? compileJavaPattern(pattern)
-        : compileTemplate(pattern);
+    return isJavaPattern(pattern) ? compileJavaPattern(pattern) : compileTemplate(pattern, false);
+  }
+
+  /**
+   * As {@link #compileEither}, with the tokens of f316c2a, on which stored stream state depends.
+   */
+  static DateTimeFormatter compileAsFirstRelease(String pattern) {
+    return isJavaPattern(pattern) ? compileJavaPattern(pattern) : compileTemplate(pattern, true);
+  }
+
+  private static boolean isJavaPattern(String pattern) {
+    return pattern.contains("yy") && JAVA_MONTH.matcher(pattern).find();
   }
 
   /**

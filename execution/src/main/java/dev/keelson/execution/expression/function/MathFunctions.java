@@ -27,6 +27,7 @@ final class MathFunctions {
       case FLOOR -> bindRounding(call, RoundingMode.FLOOR);
       case CEIL -> bindRounding(call, RoundingMode.CEILING);
       case ROUND -> bindRounding(call, RoundingMode.HALF_UP);
+      case ROUND_V0 -> bindRounding(call, RoundingMode.HALF_UP);
       case BROUND -> RoundingFunctions.bindRounding(call, RoundingMode.HALF_EVEN);
       case DIV -> bindIntegers(call, MathFunctions::divideIntegers);
       case LOG1P -> bindUnary(call, StrictMath::log1p);

@@ -1,5 +1,6 @@
 package dev.keelson.execution.expression.function;
 
+import dev.keelson.spi.function.BuiltInScalar;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.LongColumn;
@@ -27,7 +28,8 @@ final class RoundingFunctions {
     Kernel kernel =
         call.getArgumentCount() == 1
             ? (SpeculativeKernel) (arguments, _) -> roundFloats((LongColumn) arguments[0], mode)
-            : RowKernels.mapLongPairs((bits, digitCount) -> roundFloat(bits, digitCount, mode));
+            : RowKernels.mapLongPairs(
+                (bits, digitCount) -> roundFloat(call, bits, digitCount, mode));
     DataType kernelType = call.getArgumentCount() == 1 ? source : DataType.DOUBLE;
     return RowKernels.chainKernels(kernel, CastFunctions.bindCast(kernelType, target));
   }
@@ -54,12 +56,15 @@ final class RoundingFunctions {
     return new LongColumn(values.length, values, column.getNulls());
   }
 
-  private static long roundFloat(long bits, long digitCount, RoundingMode mode) {
+  private static long roundFloat(
+      CallSignature call, long bits, long digitCount, RoundingMode mode) {
     double value = Double.longBitsToDouble(bits);
     if (!Double.isFinite(value)) {
       return bits;
     }
-    if (digitCount == 0 && mode == RoundingMode.HALF_UP) {
+    if (digitCount == 0
+        && mode == RoundingMode.HALF_UP
+        && call.function() != BuiltInScalar.ROUND_V0) {
       // The same as ROUND without a digit count.
       return LongColumn.encodeDouble(Math.rint(value));
     }
