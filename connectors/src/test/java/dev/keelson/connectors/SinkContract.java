@@ -13,6 +13,7 @@ import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.SinkCommitter;
+import dev.keelson.spi.publish.WriteTracker;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -146,6 +147,26 @@ public abstract class SinkContract {
         ErrorCode.SINK_CONFLICT,
         () -> committer.verifyCommit(stageAppend("job", 1)),
         "continues from commit 0");
+  }
+
+  @Test
+  final void refusesSinkThatIsAheadOfTheLog() {
+    SinkCommitter committer = createCommitter(Mode.APPEND, TOKEN);
+    committer.publishCommit(stageAppend("job", 1, 1));
+    committer.publishCommit(stageAppend("job", 2, 2));
+
+    assertFailure(
+        ErrorCode.SINK_CONFLICT,
+        () ->
+            committer.publishCommit(
+                new SinkCommit(
+                    "job",
+                    1,
+                    true,
+                    stageAppend("job", 1, 3).pendingWrites(),
+                    1,
+                    WriteTracker.NONE)),
+        "the master log ends at commit 1");
   }
 
   @Test

@@ -103,7 +103,11 @@ public final class TestTables {
   }
 
   public TableSink createSink(TableDefinition table, SinkDefinition.Mode mode) {
-    return registry.createSink(SinkDefinition.newBuilder().setTable(table).setMode(mode).build());
+    return createSink(SinkDefinition.newBuilder().setTable(table).setMode(mode).build());
+  }
+
+  public TableSink createSink(SinkDefinition sink) {
+    return registry.createSink(sink);
   }
 
   /** Plans with one source and reads with another, as the leader and a worker do. */

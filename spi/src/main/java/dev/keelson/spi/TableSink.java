@@ -65,6 +65,11 @@ public interface TableSink {
     return List.of();
   }
 
+  /** Returns whether a job that writes this table may also write one whose path is below it. */
+  default boolean allowsNestedTables() {
+    return true;
+  }
+
   default PublicationOrder getPublicationOrder() {
     return PublicationOrder.NORMAL;
   }

@@ -107,11 +107,12 @@ public final class JobCommand {
             job,
             output ->
                 output.printf(
-                    "Job %s reads no more input, and is COMMITTING for at most 30 s while it publishes its decided checkpoints.%n",
+                    "Job %s reads no more input, and is COMMITTING while it publishes its decided checkpoints.%n",
                     jobId));
       } else {
         throw CommandException.createFailure(
-            "Job %s cannot be cancelled: its commit is decided".formatted(jobId));
+            "Job %s cannot be cancelled: its commit is decided. It ends as CANCELLED only if the commit stalls before any table changes"
+                .formatted(jobId));
       }
     }
   }

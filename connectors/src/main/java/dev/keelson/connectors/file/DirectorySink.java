@@ -9,6 +9,7 @@ import dev.keelson.spi.TableSink;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommitter;
 import dev.keelson.spi.write.SinkWriter;
+import dev.keelson.storage.ObjectUris;
 
 /**
  * Writes a new directory of plain files, which appears by one rename. A rename cannot add to or
@@ -18,6 +19,21 @@ record DirectorySink(OutputDirectory target) implements TableSink {
   @Override
   public String getTableIdentity() {
     return target.uri();
+  }
+
+  @Override
+  public String resolveCanonicalIdentity() {
+    return ObjectUris.resolveCanonicalUri(target.uri());
+  }
+
+  @Override
+  public boolean allowsNestedTables() {
+    return false;
+  }
+
+  @Override
+  public PublicationOrder getPublicationOrder() {
+    return PublicationOrder.FIRST;
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.jdbc.metadata.PostgresDatabase;
 import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
 import dev.keelson.connectors.jdbc.metadata.PostgresTypes;
+import dev.keelson.connectors.jdbc.metadata.TableName;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
@@ -17,10 +18,12 @@ import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
 import java.util.List;
+import java.util.Optional;
 
 /** PostgreSQL tables. */
 public final class JdbcConnector implements Connector {
-  private record Options(PostgresDatabase database, String tableName) {}
+  private record Options(
+      PostgresDatabase database, String tableName, Optional<Long> lastAppliedCommit) {}
 
   @Override
   public String getName() {
@@ -59,12 +62,27 @@ public final class JdbcConnector implements Connector {
             keyIndexes,
             hasNullableKey,
             sink.getMode(),
-            sink.getReadSet()));
+            sink.getReadSet(),
+            sink.getOmittedColumnsList(),
+            options.lastAppliedCommit));
+  }
+
+  @Override
+  public List<String> resolveOverlapIdentities(TableDefinition table, ConnectorContext context) {
+    Options options = parseOptions(table, context);
+    return options.database.runQuery(
+        "identify " + options.database.describeTable(options.tableName),
+        session ->
+            TableName.resolveName(session, options.tableName).listOverlapIdentities(session));
   }
 
   private static Options parseOptions(TableDefinition table, ConnectorContext context) {
     TableOptions options = new TableOptions(table, context);
-    Options parsed = new Options(new PostgresDatabase(options), options.getString("table-name"));
+    Options parsed =
+        new Options(
+            new PostgresDatabase(options),
+            options.getString("table-name"),
+            options.findLong(PostgresSinkDefinition.LAST_APPLIED_COMMIT));
     options.getChoice("driver", "org.postgresql.Driver");
     options.rejectUnknownOptions();
     if (table.getPartitionColumnsCount() > 0) {

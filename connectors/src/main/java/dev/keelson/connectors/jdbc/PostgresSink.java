@@ -1,6 +1,8 @@
 package dev.keelson.connectors.jdbc;
 
+import dev.keelson.connectors.jdbc.metadata.PostgresDatabase;
 import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
+import dev.keelson.connectors.jdbc.metadata.SqlSession;
 import dev.keelson.connectors.jdbc.metadata.TableName;
 import dev.keelson.connectors.jdbc.publish.PostgresCommitter;
 import dev.keelson.connectors.write.RowStagingWriter;
@@ -11,6 +13,8 @@ import dev.keelson.spi.TableSource;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommitter;
 import dev.keelson.spi.write.SinkWriter;
+import java.sql.SQLException;
+import java.util.List;
 import java.util.Optional;
 
 /** Writes a PostgreSQL table. Tasks stage rows, and one transaction applies each commit. */
@@ -22,13 +26,41 @@ record PostgresSink(PostgresSinkDefinition definition) implements TableSink {
 
   @Override
   public String resolveCanonicalIdentity() {
-    return definition
-        .database()
-        .runQuery(
-            "write " + getTableIdentity(),
+    return runQuery(session -> resolveName(session).readCanonicalIdentity(session));
+  }
+
+  @Override
+  public List<String> resolveOverlapIdentities() {
+    return runQuery(session -> resolveName(session).listOverlapIdentities(session));
+  }
+
+  @Override
+  public List<String> resolveReferencedIdentities() {
+    return runQuery(session -> resolveName(session).listReferencedIdentities(session));
+  }
+
+  @Override
+  public Optional<String> resolveTransactionGroup() {
+    // The start time distinguishes a server from its physical copies, which have the same identity.
+    return Optional.of(
+        runQuery(
             session ->
-                TableName.resolveName(session, definition.tableName())
-                    .readCanonicalIdentity(session));
+                session.queryText(
+                    "SELECT format('PostgreSQL role %I in database %s, started at %s', current_user, CAST(? AS text), extract(epoch FROM pg_postmaster_start_time()))",
+                    TableName.readDatabaseIdentity(session))));
+  }
+
+  @Override
+  public PublicationOrder getPublicationOrder() {
+    return PublicationOrder.EARLY;
+  }
+
+  private TableName resolveName(SqlSession session) throws SQLException {
+    return TableName.resolveName(session, definition.tableName());
+  }
+
+  private <T> T runQuery(PostgresDatabase.Query<T> query) {
+    return definition.database().runQuery("write " + getTableIdentity(), query);
   }
 
   @Override
@@ -47,13 +79,15 @@ record PostgresSink(PostgresSinkDefinition definition) implements TableSink {
     if (definition.mode() == Mode.APPEND || !(source instanceof PostgresSource input)) {
       return Optional.empty();
     }
-    return definition
-        .database()
-        .runQuery(
-            "write " + getTableIdentity(),
+    return runQuery(
             session -> {
-              TableName name = TableName.resolveName(session, definition.tableName());
-              return input.trackTable(name, name.readCanonicalIdentity(session));
+              TableName name = resolveName(session);
+              return session.tableExists(name.getQualifiedName())
+                  ? input.trackTable(
+                      name,
+                      name.listOverlapIdentities(session),
+                      TableName.readDatabaseIdentity(session))
+                  : Optional.<String>empty();
             })
         .map(uri -> ReadSet.Scan.newBuilder().setFingerprintUri(uri).build());
   }

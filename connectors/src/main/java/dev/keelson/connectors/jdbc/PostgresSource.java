@@ -21,6 +21,7 @@ import dev.keelson.protocol.plan.TableCopy;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.Split;
+import dev.keelson.spi.TableIdentities;
 import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.read.SplitReader;
@@ -64,6 +65,8 @@ final class PostgresSource implements TableSource.Copied {
   private final String copyName = UUID.randomUUID().toString();
   private final Set<String> identities = new HashSet<>();
   private final Set<String> trackedTableNames = new TreeSet<>();
+  // The identity of the database, if the view calls a function that may read any of its tables.
+  private Optional<String> functionDatabase = Optional.empty();
   private @Nullable SourceTable catalog;
 
   PostgresSource(
@@ -96,7 +99,10 @@ final class PostgresSource implements TableSource.Copied {
         runQuery(
             session -> {
               SourceTable table = SourceTable.readCatalog(session, database, tableName);
-              identities.addAll(table.name().listRelatedIdentities(session));
+              identities.addAll(table.name().listOverlapIdentities(session));
+              if (table.name().callsFunction(session)) {
+                functionDatabase = Optional.of(TableName.readDatabaseIdentity(session));
+              }
               return table.estimateSize(session, selectedColumns);
             });
     identities.forEach(context.pins()::pinTable);
@@ -118,8 +124,10 @@ final class PostgresSource implements TableSource.Copied {
    * If this source's scans read {@code table}, makes the copy record its fingerprint, and returns
    * the URI of that.
    */
-  Optional<String> trackTable(TableName table, String canonicalIdentity) {
-    if (!identities.contains(canonicalIdentity)) {
+  Optional<String> trackTable(
+      TableName table, List<String> tableIdentities, String databaseIdentity) {
+    if (!TableIdentities.haveOverlap(identities, tableIdentities)
+        && !functionDatabase.equals(Optional.of(databaseIdentity))) {
       return Optional.empty();
     }
     trackedTableNames.add(table.getQualifiedName());

@@ -46,7 +46,10 @@ public record CommitMarker(long sequenceNumber, long digest) {
                   commit.maxDecidedSequenceNumber(),
                   commit.sequenceNumber() - 1));
     }
-    if (sequenceNumber == commit.sequenceNumber() && !equals(ofCommit(commit))) {
+    // A batch job that runs again after the loss of log records stages its commit anew.
+    if (commit.isStream()
+        && sequenceNumber == commit.sequenceNumber()
+        && !equals(ofCommit(commit))) {
       throw new KeelsonException(
           ErrorCode.SINK_CONFLICT,
           "%s holds a different commit %d of job %s, from another job that resumed it"

@@ -16,10 +16,12 @@ import dev.keelson.connectors.TestTables;
 import dev.keelson.connectors.file.publish.DirectoryFence;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.SinkCommitter;
+import dev.keelson.spi.publish.WriteTracker;
 import dev.keelson.spi.read.StreamReader;
 import dev.keelson.storage.ObjectUris;
 import java.io.IOException;
@@ -36,6 +38,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class DirectoryTest {
@@ -115,6 +118,73 @@ class DirectoryTest {
     assertThat(assembled).doesNotExist();
     assertThatThrownBy(staleFence::checkToken)
         .hasMessageContaining("has seen epoch %d, attempt %d", epoch, attempt);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "_SUCCESS"})
+  void doesNotPublishAgainAfterAConsumerHasMovedTheOutput(String movedName) throws IOException {
+    TableDefinition table = defineFiles(COLUMNS, path, "csv");
+    SinkCommit commit =
+        new SinkCommit(
+            "job",
+            1,
+            false,
+            tables.stageRows(table, Mode.APPEND, "job", List.of(createRow(1L, 2L))));
+    tables.createSink(table, Mode.APPEND).createCommitter(TestTables.TOKEN).publishCommit(commit);
+    Files.move(path.resolve(movedName), directory.resolve("consumed"));
+
+    tables
+        .createSink(table, Mode.APPEND)
+        .createCommitter(new FencingToken("cluster", 2))
+        .publishCommit(commit);
+
+    assertThat(path.resolve(movedName)).doesNotExist();
+  }
+
+  @Test
+  void successorPreventsTheRenameOfAPublisherThatHasCheckedItsToken() {
+    TableDefinition table = defineFiles(COLUMNS, path, "csv");
+    SinkCommitter successor =
+        tables.createSink(table, Mode.APPEND).createCommitter(new FencingToken("cluster", 2));
+    WriteTracker tracker =
+        new WriteTracker() {
+          @Override
+          public void reportAbsent() {}
+
+          @Override
+          public void beginWrite() {
+            successor.fenceTable();
+          }
+        };
+
+    assertFailure(
+        ErrorCode.SERVICE_UNAVAILABLE,
+        () ->
+            tables
+                .createSink(table, Mode.APPEND)
+                .createCommitter(TestTables.TOKEN)
+                .publishCommit(new SinkCommit("job", 1, false, List.of(), 1, tracker)),
+        "Cannot publish");
+
+    assertThat(path).doesNotExist();
+    successor.publishCommit(new SinkCommit("job", 1, false, List.of()));
+    assertThat(path.resolve("_SUCCESS")).exists();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesASymbolicLinkBeforeTheDecision(boolean hasTarget) throws IOException {
+    Path volume = directory.toRealPath().resolve("volume");
+    Files.createSymbolicLink(path, hasTarget ? Files.createDirectory(volume) : volume);
+    TableSink sink = tables.createSink(defineFiles(COLUMNS, path, "csv"), Mode.APPEND);
+
+    assertFailure(
+        ErrorCode.SINK_CONFLICT,
+        () ->
+            sink.createCommitter(TestTables.TOKEN)
+                .verifyCommit(new SinkCommit("job", 1, false, List.of())),
+        "is a symbolic link",
+        volume.toString());
   }
 
   @Test

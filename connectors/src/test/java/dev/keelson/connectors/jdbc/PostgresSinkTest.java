@@ -120,16 +120,21 @@ class PostgresSinkTest extends SinkContract {
   }
 
   @Test
-  void deletesMarkerOfEndedBatchJobAndFencesEarlierLeader() throws SQLException {
+  void keepsMarkerOfEndedBatchJobAndFencesEarlierLeader() throws SQLException {
     SinkCommit commit = new SinkCommit("job", 1, false, stageAppend("job", 1, 1).pendingWrites());
     SinkCommitter staleCommitter = createCommitter(Mode.APPEND, TOKEN);
     staleCommitter.publishCommit(commit);
 
     createCommitter(Mode.APPEND, NEXT_TOKEN).deleteStagedData("job", commit.pendingWrites());
 
-    assertThat(
-            execute("SELECT kind FROM keelson_commits_v1 WHERE table_id = CAST('%s' AS regclass)"))
-        .containsExactly(List.of("epoch"));
+    // A leader with an older log runs the job again, and stages other files.
+    createCommitter(Mode.APPEND, NEXT_TOKEN)
+        .publishCommit(new SinkCommit("job", 1, false, stageAppend("job", 1, 2).pendingWrites()));
+    assertThat(readCommittedRows()).hasSize(1);
+    execute("UPDATE keelson_commits_v1 SET counter = counter - 31 * 86400 WHERE kind = 'time %s'");
+    createCommitter(Mode.APPEND, NEXT_TOKEN).deleteStagedData("later", List.of());
+    assertThat(execute("SELECT kind FROM keelson_commits_v1 WHERE kind ~ '%s'"))
+        .containsExactly(List.of("epoch " + tableName));
     assertFailure(ErrorCode.STALE_EPOCH, () -> staleCommitter.publishCommit(commit), "epoch 2");
   }
 

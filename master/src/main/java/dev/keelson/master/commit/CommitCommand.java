@@ -13,6 +13,9 @@ public sealed interface CommitCommand {
   /** Tells the worker to close the publisher, if it has a control connection. */
   record ClosePublisher(PublisherAssignment publisher) implements CommitCommand {}
 
+  /** Tells the publisher to send no further write, and to respond at once. */
+  record WithdrawRequest(PublisherAssignment publisher) implements CommitCommand {}
+
   /** Appends to the log; {@link CommitCoordinator#updateJob} gets the effect. */
   record AppendRecord(LogRecord record) implements CommitCommand {}
 

@@ -15,6 +15,7 @@ import dev.keelson.protocol.control.PublishRequest;
 import dev.keelson.protocol.control.PublishResponse;
 import dev.keelson.protocol.control.WorkerState;
 import dev.keelson.protocol.log.Commit;
+import dev.keelson.protocol.log.JobEnd;
 import dev.keelson.protocol.log.JobOutcome;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LogRecord;
@@ -26,7 +27,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -39,14 +39,17 @@ import java.util.stream.Collectors;
  * calls {@link #advanceTime} after each group of them and periodically, and performs the commands
  * that it returns.
  *
- * <p>Invariant: the operations on a table run one at a time, in the order of the queue, and a batch
- * job keeps its position from its successful verification until its publication is in the log. No
- * commit of this cluster can therefore invalidate a verification.
+ * <p>Invariant: the operations on overlapping tables run one at a time, and a batch commit holds
+ * each table from its last verification until the log shows that table as published. No commit of
+ * this cluster can therefore invalidate a verification.
+ *
+ * <p>Invariant: the coordinator finishes a job without its decided commit only if no write is in
+ * doubt and, for a batch job, no table has changed. Any other commit is retried without a limit.
  */
 public final class CommitCoordinator {
   /**
-   * How long a stream job that has ended or is stopping retries its publications. A running attempt
-   * gets twice as long, because its commit could otherwise appear after the job has finished.
+   * How long a job that is asked to end retries its publications. A running attempt gets twice as
+   * long, and is then withdrawn.
    */
   public static final long FINAL_PUBLICATION_TIMEOUT_MILLIS = 15_000;
 
@@ -55,20 +58,43 @@ public final class CommitCoordinator {
   private final List<QueuedOperation> queue = new ArrayList<>();
   // A job keeps its publisher, and with it the connections to its sinks, between operations.
   private final Map<String, PublisherAssignment> idlePublishersByJobId = new LinkedHashMap<>();
-  private final Map<String, Long> endMillisByStreamJobId = new HashMap<>();
+  private final Map<String, Long> endRequestMillisByJobId = new HashMap<>();
 
-  /** Creates a coordinator that continues the pending commits of {@code jobs} in log order. */
+  /**
+   * Creates a coordinator that continues the pending commits of {@code jobs}. Batch commits hold
+   * their tables, so they precede even the stream commits that were decided earlier.
+   */
   public CommitCoordinator(List<JobRecord> jobs, long nowMillis) {
     jobs.stream()
         .flatMap(
             job ->
                 job.getPendingCommitsList().stream()
-                    .map(
-                        commit ->
-                            new Publication(job.getJobId(), job.getSubmission(), commit, true)))
+                    .map(commit -> createPublication(job, commit, true)))
         .sorted(Comparator.comparingLong(publication -> publication.commit().getOrder()))
         .forEach(this::addOperation);
+    for (JobRecord job : jobs) {
+      listCommitOperations(job.getJobId()).stream()
+          .findFirst()
+          .flatMap(QueuedOperation::findPublication)
+          .ifPresent(PublicationState::recordLostAttempt);
+    }
     jobs.forEach(job -> updateJob(job, nowMillis));
+  }
+
+  private static Publication createPublication(JobRecord job, Commit commit, boolean isInherited) {
+    // The commits that a job has taken over from its predecessor have the same order.
+    Commit lastSentCommit =
+        job.getPendingCommitsList().stream()
+            .filter(other -> isInherited || other.getOrder() == commit.getOrder())
+            .toList()
+            .getLast();
+    return new Publication(
+        job.getJobId(),
+        job.getSubmission(),
+        commit,
+        isInherited,
+        lastSentCommit,
+        job.getPublicationProgress());
   }
 
   /** Queues a call, or the verification of a live batch job whose tasks have finished. */
@@ -88,19 +114,23 @@ public final class CommitCoordinator {
       if (queued.operation instanceof Publication publication
           && pendingIds.contains(publication.commit().getCheckpointId())) {
         queuedIds.add(publication.commit().getCheckpointId());
+        queued.findPublication().orElseThrow().setLoggedProgress(job.getPublicationProgress());
       } else if (queued.operation instanceof Publication || JobRecords.isFinished(job)) {
         removeOperation(queued);
       }
     }
     job.getPendingCommitsList().stream()
         .filter(commit -> !queuedIds.contains(commit.getCheckpointId()))
-        .forEach(
-            commit -> addPublication(new Publication(jobId, job.getSubmission(), commit, false)));
+        .forEach(commit -> addPublication(createPublication(job, commit, false)));
     if (JobRecords.isFinished(job)) {
-      endMillisByStreamJobId.remove(jobId);
+      endRequestMillisByJobId.remove(jobId);
       Optional.ofNullable(idlePublishersByJobId.remove(jobId)).ifPresent(pool::closePublisher);
-    } else if (JobRecords.isStream(job) && (!JobRecords.isLive(job) || job.getIsStopRequested())) {
-      endMillisByStreamJobId.putIfAbsent(jobId, nowMillis);
+    } else if (job.hasEndRequestTimeMillis()) {
+      // Each new leader adds an event, whose time shows how long ago the request was made.
+      long elapsedMillis =
+          Math.max(
+              0, job.getEventsList().getLast().getTimeMillis() - job.getEndRequestTimeMillis());
+      endRequestMillisByJobId.merge(jobId, nowMillis - elapsedMillis, Math::min);
     }
   }
 
@@ -140,8 +170,8 @@ public final class CommitCoordinator {
   }
 
   /** Handles the first message of a control connection. The worker has closed its publishers. */
-  public void handleRegistration(String workerId) {
-    pool.registerWorker(workerId);
+  public void handleRegistration(String workerId, long incarnation) {
+    pool.registerWorker(workerId, incarnation);
   }
 
   public void handleDisconnection(String workerId) {
@@ -150,7 +180,7 @@ public final class CommitCoordinator {
 
   public void handleWorkerState(String workerId, WorkerState state) {
     if (state == WorkerState.LOST) {
-      pool.removeWorker(workerId);
+      pool.recordExit(workerId);
     } else {
       pool.setWorkerAlive(workerId, state == WorkerState.ALIVE);
     }
@@ -177,7 +207,7 @@ public final class CommitCoordinator {
   /** Ignores the response of a publisher that has been replaced. */
   public void handleResponse(PublishResponse response, long nowMillis) {
     for (QueuedOperation queued : List.copyOf(queue)) {
-      if (queued.getState() instanceof Running(PublisherAssignment publisher, _)
+      if (queued.getState() instanceof Running(PublisherAssignment publisher, _, _, _)
           && publisher.publisherId() == response.getPublisherId()) {
         if (response.hasFailure()) {
           handleFailure(queued, publisher, response, nowMillis);
@@ -193,7 +223,6 @@ public final class CommitCoordinator {
       PublisherAssignment publisher,
       PublishResponse response,
       long nowMillis) {
-    queued.markEnded();
     String jobId = queued.operation.jobId();
     LogRecord.Builder record = LogRecord.newBuilder().setJobId(jobId);
     response
@@ -213,6 +242,13 @@ public final class CommitCoordinator {
         idlePublishersByJobId.put(jobId, publisher);
         appendRecord(record.setCommitDecision(verification.decision()));
       }
+      case Publication _ when !queued.isWrite() -> {
+        idlePublishersByJobId.put(jobId, publisher);
+        queued.scheduleRetry(nowMillis);
+        queued.findPublication().orElseThrow().resumeWrites();
+        logProgress(queued);
+        return;
+      }
       case Publication publication -> {
         idlePublishersByJobId.put(jobId, publisher);
         long checkpointId = publication.commit().getCheckpointId();
@@ -223,6 +259,7 @@ public final class CommitCoordinator {
                 .setRejectedRowCount(response.getRejectedRowCount()));
       }
     }
+    queued.markEnded();
   }
 
   private void handleFailure(
@@ -230,34 +267,56 @@ public final class CommitCoordinator {
       PublisherAssignment publisher,
       PublishResponse response,
       long nowMillis) {
+    Optional<PublicationState> publication = queued.findPublication();
+    publication.ifPresent(known -> known.recordOutcomes(response.getOutcomesMap()));
     if (FailureCodec.getErrorCode(response.getFailure()) == ErrorCode.STALE_EPOCH
         && pool.isOutdated(publisher)) {
       // A later publisher of another job has written the same table.
       pool.closePublisher(publisher);
       queued.scheduleRetry(nowMillis);
+      logProgress(queued);
       return;
     }
     pool.avoidWorker(publisher, nowMillis);
-    if (queued.operation instanceof Publication) {
+    if (publication.isPresent()) {
       pool.abandonPublisher(publisher);
     } else {
       pool.closePublisher(publisher);
     }
-    if (!queued.failures.recordFailure(queued.operation, response, nowMillis)) {
+    if (!queued.failures.recordFailure(queued.operation, response, nowMillis)
+        && publication.map(PublicationState::canAbandon).orElse(true)) {
       failOperation(queued, response);
       return;
     }
     queued.scheduleRetry(nowMillis + queued.failures.getRetryDelayMillis());
-    if (queued.operation instanceof Verification) {
-      // The retry verifies every table again. Keeping the position would let the outage of one
-      // sink block other jobs' commits to the remaining ones.
-      queue.remove(queued);
-      queue.add(queued);
+    if (!queued.failures.isFirstFailure()) {
+      publication.ifPresent(known -> known.handleStall(queued.failures.getStallMillis(nowMillis)));
+    }
+    logProgress(queued);
+    if (!queued.isWrite()) {
+      // The retry checks every table again. Holding them would let the outage of one sink block
+      // other jobs' commits to the remaining ones.
+      queued.releaseTables();
+      if (publication.isPresent() && !queued.operation.submission().getIsStream()) {
+        commands.add(new CommitCommand.UnblockReads(queued.operation.jobId()));
+      }
     }
     String cause = queued.setFailureCause(response);
     if (queued.failures.isFirstFailure() && !queued.isCall()) {
       appendRecord(DecisionLog.createWarning(queued.operation.jobId(), cause));
     }
+  }
+
+  private void logProgress(QueuedOperation queued) {
+    queued
+        .findPublication()
+        .filter(publication -> !publication.isProgressLogged())
+        .ifPresent(
+            publication ->
+                appendRecord(
+                    LogRecord.newBuilder()
+                        .setJobId(queued.operation.jobId())
+                        .setPublicationProgress(publication.getProgress())));
   }
 
   private void failOperation(QueuedOperation queued, PublishResponse response) {
@@ -278,49 +337,73 @@ public final class CommitCoordinator {
   public List<CommitCommand> advanceTime(long nowMillis, Predicate<String> tryBlockReads) {
     pool.expirePublishers(nowMillis);
     replaceIdlePublishers();
-    Map<String, String> firstJobIdsByTable = new HashMap<>();
+    queue.sort(Comparator.comparing(queued -> !queued.holdsTables()));
+    TableReservations reservations = new TableReservations();
+    Set<String> visitedJobIds = new HashSet<>();
     for (QueuedOperation queued : queue) {
-      if (queued.getState() instanceof Running running
-          && pool.needsReplacement(running.publisher())) {
-        replacePublisher(queued, running.publisher(), nowMillis);
-      } else if (queued.getState() instanceof Running running
-          && queued.operation instanceof Call call
-          && nowMillis >= call.deadlineMillis()
-          && !pool.isAlive(running.publisher())) {
-        // No worker is alive, so the retry ends the call instead of waiting until this one is lost.
-        pool.abandonPublisher(running.publisher());
-        queued.scheduleRetry(nowMillis);
+      checkPublisher(queued, nowMillis);
+      // A job's commits are published one at a time.
+      if (queued.isCall() || visitedJobIds.add(queued.operation.jobId())) {
+        enforceEndRequest(queued, nowMillis);
+        scheduleOperation(queued, reservations, nowMillis, tryBlockReads);
       }
-      List<String> tables =
-          queued.isCall()
-              ? List.of()
-              : JobRecords.listTableIdentities(queued.operation.submission());
-      Optional<String> earlierJobId =
-          tables.stream().map(firstJobIdsByTable::get).filter(Objects::nonNull).findFirst();
-      tables.forEach(table -> firstJobIdsByTable.putIfAbsent(table, queued.operation.jobId()));
-      // A pending UnblockReads would undo the blocking of reads for the job's next publication.
-      if (earlierJobId.filter(queued.operation.jobId()::equals).isPresent()
-          || commands.contains(new CommitCommand.UnblockReads(queued.operation.jobId()))) {
-        continue;
-      }
-      if (queued.getState() instanceof Waiting waiting && nowMillis >= waiting.retryMillis()) {
-        if (earlierJobId.isPresent()) {
-          queued.markBlocked(
-              "Job %s has an earlier commit to the same table".formatted(earlierJobId.get()));
-        } else if (queued.operation instanceof Publication
-            && !tryBlockReads.test(queued.operation.jobId())) {
-          queued.markBlocked("Another job is pinning one of the tables as its input");
-        } else {
-          startOperation(queued, nowMillis);
-        }
-      }
-      enforceFinalPublicationTimeout(queued, nowMillis);
     }
     queue.removeIf(queued -> queued.isCall() && queued.getState() instanceof Ended);
 
     List<CommitCommand> result = List.copyOf(commands);
     commands.clear();
     return result;
+  }
+
+  private void scheduleOperation(
+      QueuedOperation queued,
+      TableReservations reservations,
+      long nowMillis,
+      Predicate<String> tryBlockReads) {
+    String jobId = queued.operation.jobId();
+    boolean isNext = queued.isDue(nowMillis);
+    // A pending UnblockReads would undo the blocking of reads for the job's next publication.
+    if (isNext && !commands.contains(new CommitCommand.UnblockReads(jobId))) {
+      Optional<QueuedOperation> blocker = reservations.findBlocker(queued);
+      if (blocker.isPresent()) {
+        queued.markBlocked(
+            "Job %s has an earlier commit to the same table"
+                .formatted(blocker.get().operation.jobId()));
+        // A wait without a bound must not spread to the writers of this operation's other tables.
+        isNext = !blocker.get().isStalled();
+      } else if (queued.isWrite() && !tryBlockReads.test(jobId)) {
+        queued.markBlocked("Another job is pinning one of the tables as its input");
+      } else {
+        startOperation(queued, nowMillis);
+      }
+    }
+    if (isNext || queued.holdsTables()) {
+      reservations.reserveTables(queued);
+    }
+  }
+
+  private void checkPublisher(QueuedOperation queued, long nowMillis) {
+    if (queued.getState() instanceof Running running) {
+      if (pool.needsReplacement(running.publisher())) {
+        replacePublisher(queued, running, nowMillis);
+      } else if (queued.operation instanceof Call call
+          && nowMillis >= call.deadlineMillis()
+          && !pool.isAlive(running.publisher())) {
+        // No worker is alive, so the retry ends the call instead of waiting until this one is lost.
+        pool.abandonPublisher(running.publisher());
+        queued.scheduleRetry(nowMillis);
+      }
+    }
+    if (queued.getState() instanceof Waiting
+        && !queued.isWrite()
+        && queued.failures.isCrashingWorkers()) {
+      Failure failure =
+          FailureCodec.createFailure(
+              ErrorCode.WORKER_CRASHED,
+              "%d workers have exited while accessing the job's tables; see their logs"
+                  .formatted(queued.failures.countCrashes()));
+      failOperation(queued, PublishResponse.newBuilder().setFailure(failure).build());
+    }
   }
 
   /** An idle publisher may be compacting a table, so its successor must fence it too. */
@@ -331,9 +414,12 @@ public final class CommitCoordinator {
     replaced.forEach(pool::abandonPublisher);
   }
 
-  private void replacePublisher(
-      QueuedOperation queued, PublisherAssignment publisher, long nowMillis) {
-    boolean isRepeated = !pool.isLost(publisher) || queued.failures.recordLostPublisher();
+  private void replacePublisher(QueuedOperation queued, Running running, long nowMillis) {
+    PublisherAssignment publisher = running.publisher();
+    if (pool.isLost(publisher)) {
+      queued.recordDisconnection(running, nowMillis);
+    }
+    queued.findPublication().ifPresent(PublicationState::recordLostAttempt);
     pool.abandonPublisher(publisher);
     if (!queued.isCall()) {
       appendRecord(
@@ -342,16 +428,7 @@ public final class CommitCoordinator {
               "Worker %s became unavailable during a commit, so its publisher is replaced"
                   .formatted(publisher.workerId())));
     }
-    if (isRepeated) {
-      queued.scheduleRetry(nowMillis);
-    } else {
-      Failure failure =
-          FailureCodec.createFailure(
-              ErrorCode.WORKER_CRASHED,
-              "Every worker that started the commit has disconnected, most recently "
-                  + publisher.workerId());
-      failOperation(queued, PublishResponse.newBuilder().setFailure(failure).build());
-    }
+    queued.scheduleRetry(nowMillis);
   }
 
   private void startOperation(QueuedOperation queued, long nowMillis) {
@@ -363,8 +440,8 @@ public final class CommitCoordinator {
                 .or(() -> pool.takeRetainedPublisher(operation.jobId()))
                 .or(() -> pool.startPublisher(operation.submission().getIsStream(), nowMillis));
     if (publisher.isPresent()) {
-      queued.markRunning(publisher.get(), nowMillis);
-      commands.add(new CommitCommand.StartOperation(publisher.get(), operation));
+      queued.markRunning(publisher.get(), pool.getProcess(publisher.get()), nowMillis);
+      commands.add(new CommitCommand.StartOperation(publisher.get(), queued.describeAttempt()));
     } else if (operation instanceof Call call && nowMillis >= call.deadlineMillis()) {
       queued.markEnded();
       commands.add(new CommitCommand.CompleteCall(call.callId(), Optional.empty()));
@@ -373,28 +450,36 @@ public final class CommitCoordinator {
     }
   }
 
-  private void enforceFinalPublicationTimeout(QueuedOperation queued, long nowMillis) {
+  private void enforceEndRequest(QueuedOperation queued, long nowMillis) {
     String jobId = queued.operation.jobId();
-    Long endMillis = endMillisByStreamJobId.get(jobId);
-    long timeoutMillis =
-        FINAL_PUBLICATION_TIMEOUT_MILLIS * (queued.getState() instanceof Running ? 2 : 1);
-    if (endMillis == null || queued.isCall() || nowMillis - endMillis < timeoutMillis) {
+    Long requestMillis = endRequestMillisByJobId.get(jobId);
+    // A publication without a wait cause has just started, after a slow last checkpoint.
+    Optional<String> cause = queued.findWaitCause(nowMillis);
+    PublicationState publication = queued.findPublication().orElse(null);
+    if (requestMillis == null || cause.isEmpty() || publication == null) {
       return;
     }
-    // A publication without a wait cause has just started, after a slow last checkpoint.
-    queued
-        .findWaitCause(nowMillis)
-        .ifPresent(
-            cause -> {
-              listCommitOperations(jobId).forEach(this::endOperation);
-              appendRecord(
-                  CommitRecords.createStreamEnd(
-                      jobId,
-                      JobOutcome.STOPPED,
-                      FailureCodec.createFailure(
-                          ErrorCode.SERVICE_UNAVAILABLE,
-                          "The job ended while its commit was waiting (%s)".formatted(cause))));
-            });
+    boolean isStream = queued.operation.submission().getIsStream();
+    boolean isWriting = queued.isWrite() && queued.getState() instanceof Running;
+    long timeoutMillis = FINAL_PUBLICATION_TIMEOUT_MILLIS * (isWriting ? 2 : 1);
+    if (nowMillis - requestMillis < timeoutMillis && (isStream || !publication.isSuspended())) {
+      return;
+    }
+    if (!publication.canAbandon()) {
+      // The tasks end, and the job is COMMITTING until the sink shows the outcome of its write.
+      if (isStream && queued.markJobStopped()) {
+        appendRecord(
+            LogRecord.newBuilder()
+                .setJobId(jobId)
+                .setJobEnd(JobEnd.newBuilder().setOutcome(JobOutcome.STOPPED)));
+      }
+    } else if (!isWriting) {
+      listCommitOperations(jobId).forEach(this::endOperation);
+      appendRecord(CommitRecords.createRequestedEnd(queued.operation, cause.get()));
+    } else if (queued.getState() instanceof Running running && !running.isWithdrawn()) {
+      queued.markWithdrawn(running);
+      commands.add(new CommitCommand.WithdrawRequest(running.publisher()));
+    }
   }
 
   private void appendRecord(LogRecord.Builder record) {

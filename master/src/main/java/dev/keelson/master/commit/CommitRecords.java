@@ -5,8 +5,10 @@ import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.control.PublishResponse;
 import dev.keelson.protocol.log.JobEnd;
 import dev.keelson.protocol.log.JobOutcome;
+import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.plan.Failure;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Creates the log records that end a {@link SinkOperation}, with their messages for the user. */
@@ -28,22 +30,51 @@ public final class CommitRecords {
       return createStreamEnd(
           operation.jobId(), JobOutcome.FAILED, failure.toBuilder().setMessage(cause).build());
     }
-    if (OperationFailures.isRejection(failure) && response.getCompletedSinkIndexesCount() == 0) {
-      return record.setJobEnd(
-          end.setAbandonsPublication(true)
-              .setFailure(
-                  failure.toBuilder()
-                      .setMessage(cause + ". No table has changed, so the job can run again")));
-    }
-    List<String> tables = operation.submission().getTableIdentitiesList();
+    return createBatchEnd(
+        operation.jobId(), JobOutcome.FAILED, failure.toBuilder().setMessage(cause).build());
+  }
+
+  /** Returns the record that finishes a job that was asked to end while its commit was waiting. */
+  static LogRecord.Builder createRequestedEnd(SinkOperation operation, String waitCause) {
+    Failure failure =
+        FailureCodec.createFailure(
+            ErrorCode.SERVICE_UNAVAILABLE,
+            "The job ended while its commit was waiting (%s)".formatted(waitCause));
+    return operation.submission().getIsStream()
+        ? createStreamEnd(operation.jobId(), JobOutcome.STOPPED, failure)
+        : createBatchEnd(operation.jobId(), JobOutcome.CANCELLED, failure);
+  }
+
+  private static LogRecord.Builder createBatchEnd(
+      String jobId, JobOutcome outcome, Failure failure) {
+    String message = failure.getMessage() + ". No table has changed, so the job can run again";
+    return LogRecord.newBuilder()
+        .setJobId(jobId)
+        .setJobEnd(
+            JobEnd.newBuilder()
+                .setOutcome(outcome)
+                .setAbandonsPublication(true)
+                .setFailure(failure.toBuilder().setMessage(message)));
+  }
+
+  /** Returns the record with which an operator gives up the decided commit of a batch job. */
+  public static LogRecord.Builder createResolution(JobRecord job, List<String> waitCauses) {
+    List<String> otherTables = new ArrayList<>(job.getSubmission().getTableIdentitiesList());
+    List<String> changedTables =
+        job.getPublicationProgress().getPublishedSinkIndexesList().stream()
+            .map(otherTables::get)
+            .toList();
+    otherTables.removeAll(changedTables);
     String effect =
-        OperationFailures.isRejection(failure)
-            ? "Only %s of the job's tables have changed"
-                .formatted(
-                    response.getCompletedSinkIndexesList().stream().map(tables::get).toList())
-            : "Only some of %s may have changed".formatted(tables);
-    return record.setResolution(
-        failure.toBuilder().clearStackTrace().setMessage(cause + ". " + effect));
+        changedTables.isEmpty()
+            ? "only some of %s may have changed".formatted(otherTables)
+            : "%s have changed, and %s may not have".formatted(changedTables, otherTables);
+    String message =
+        "The operator gave up the job's decided commit, so %s. %s"
+            .formatted(effect, String.join("; ", waitCauses));
+    return LogRecord.newBuilder()
+        .setJobId(job.getJobId())
+        .setResolution(FailureCodec.createFailure(ErrorCode.SINK_CONFLICT, message.strip()));
   }
 
   /**

@@ -3,67 +3,87 @@ package dev.keelson.master.commit;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.control.PublishResponse;
-import dev.keelson.protocol.plan.Failure;
+import dev.keelson.spi.publish.SinkCommitter;
+import java.util.HashSet;
+import java.util.Set;
 
 /** The failures of one {@link SinkOperation}, which determine when and whether it is repeated. */
 final class OperationFailures {
-  /** How long a decided commit is retried after an error that an operator could still repair. */
+  /** How long a stream's commit is retried after an error of a worker, such as a lack of memory. */
   static final long REPAIR_TIMEOUT_MILLIS = 300_000;
 
+  /** From this count on, the operation itself probably ends the workers' processes. */
+  static final int MAX_CRASH_COUNT = 10;
+
+  static final long INITIAL_CRASH_DELAY_MILLIS = 60_000;
+  private static final long MAX_CRASH_DELAY_MILLIS = 3_600_000;
   private static final long INITIAL_DELAY_MILLIS = 20;
   private static final long MAX_DELAY_MILLIS = 1000;
   private static final int MAX_ERROR_COUNT = 3;
   private static final int MAX_CALL_FAILURE_COUNT = 2;
 
-  /** Beyond this count, the operation itself probably ends the workers' processes. */
-  private static final int MAX_LOST_PUBLISHER_COUNT = 10;
-
   private int failureCount;
+  private long firstFailureMillis;
   // The failures that are not outages.
   private int errorCount;
   private long firstErrorMillis;
-  private int lostPublisherCount;
+  // The worker processes that have disconnected during the operation since its last response.
+  private final Set<PublisherPool.WorkerProcess> disconnectedProcesses = new HashSet<>();
 
-  /** Returns whether the table itself has refused the commit, so that no worker could apply it. */
-  static boolean isRejection(Failure failure) {
-    return switch (FailureCodec.getErrorCode(failure)) {
-      case ROW_REJECTED, SINK_CONFLICT, SCHEMA_MISMATCH -> true;
-      default -> false;
-    };
-  }
-
-  /** Records the failure in {@code response}, and returns whether to repeat the operation. */
+  /** Records the failure in {@code response}, and returns whether a retry is worthwhile. */
   boolean recordFailure(SinkOperation operation, PublishResponse response, long nowMillis) {
     ErrorCode code = FailureCodec.getErrorCode(response.getFailure());
     // A sink reports a stale epoch to a deposed leader, which must not fail the job for it.
     boolean isOutage =
         code.getCategory() == ErrorCode.Category.EXTERNAL || code == ErrorCode.STALE_EPOCH;
-    failureCount++;
-    lostPublisherCount = 0;
-    if (!isOutage && errorCount++ == 0) {
+    if (failureCount++ == 0) {
+      firstFailureMillis = nowMillis;
+    }
+    disconnectedProcesses.clear();
+    if (isOutage) {
+      return !(operation instanceof SinkOperation.Call) || failureCount < MAX_CALL_FAILURE_COUNT;
+    }
+    if (errorCount++ == 0) {
       firstErrorMillis = nowMillis;
     }
-    boolean isRejection = isRejection(response.getFailure());
     // A permission, a mount or an environment variable may be missing on one worker only.
-    boolean isPermanent = isRejection || (!isOutage && errorCount >= MAX_ERROR_COUNT);
+    boolean isPermanent = SinkCommitter.isRejection(code) || errorCount >= MAX_ERROR_COUNT;
     return switch (operation) {
       case SinkOperation.Call _ -> !isPermanent && failureCount < MAX_CALL_FAILURE_COUNT;
       case SinkOperation.Verification _ -> !isPermanent;
       case SinkOperation.Publication _ -> {
-        // A stream job can be resumed, but a batch job that ends now leaves some tables changed.
-        boolean endsAtOnce =
+        boolean awaitsRepair =
             operation.submission().getIsStream()
-                ? code.getCategory() == ErrorCode.Category.DATA
-                    || code.getCategory() == ErrorCode.Category.REQUEST
-                : isRejection && response.getCompletedSinkIndexesCount() == 0;
-        yield !isPermanent || (!endsAtOnce && nowMillis - firstErrorMillis < REPAIR_TIMEOUT_MILLIS);
+                && code.getCategory() != ErrorCode.Category.DATA
+                && code.getCategory() != ErrorCode.Category.REQUEST;
+        yield !isPermanent
+            || (awaitsRepair && nowMillis - firstErrorMillis < REPAIR_TIMEOUT_MILLIS);
       }
     };
   }
 
-  /** Records that a worker disconnected during the operation, and returns whether to repeat it. */
-  boolean recordLostPublisher() {
-    return ++lostPublisherCount < MAX_LOST_PUBLISHER_COUNT;
+  void recordDisconnection(PublisherPool.WorkerProcess process) {
+    disconnectedProcesses.add(process);
+  }
+
+  /** A process that only reconnects does not count. */
+  boolean isCrashingWorkers() {
+    return countCrashes() >= MAX_CRASH_COUNT;
+  }
+
+  long countCrashes() {
+    return disconnectedProcesses.stream().filter(PublisherPool.WorkerProcess::hasExited).count();
+  }
+
+  /** Returns the delay that follows the latest crash, if {@link #isCrashingWorkers}. */
+  long getCrashDelayMillis() {
+    return Math.min(
+        MAX_CRASH_DELAY_MILLIS,
+        INITIAL_CRASH_DELAY_MILLIS << Math.min(countCrashes() - MAX_CRASH_COUNT, 10));
+  }
+
+  long getStallMillis(long nowMillis) {
+    return nowMillis - firstFailureMillis;
   }
 
   boolean isFirstFailure() {

@@ -26,14 +26,42 @@ public final class PublishRequests {
       case SinkOperation.Call call -> call.request();
       case SinkOperation.Verification verification ->
           createCommitRequest(
-              context,
-              operation,
-              verification.decision().getCommit(),
-              PublishRequest.Operation.VERIFY);
-      case SinkOperation.Publication publication ->
-          createCommitRequest(
-              context, operation, publication.commit(), PublishRequest.Operation.PUBLISH);
+                  context,
+                  operation,
+                  verification.decision().getCommit(),
+                  PublishRequest.Operation.VERIFY)
+              .build();
+      case SinkOperation.Publication publication -> createPublicationRequest(context, publication);
     };
+  }
+
+  private static PublishRequest createPublicationRequest(
+      LeaderContext context, SinkOperation.Publication publication) {
+    PublishRequest.Operation kind = PublishRequest.Operation.PUBLISH;
+    if (publication.progress().getIsSuspended()) {
+      // A suspended batch commit has let other jobs change its tables.
+      kind =
+          publication.submission().getIsStream()
+              ? PublishRequest.Operation.FENCE
+              : PublishRequest.Operation.VERIFY;
+    }
+    PublishRequest.Builder request =
+        createCommitRequest(context, publication, publication.commit(), kind)
+            .addAllPublishedSinkIndexes(publication.progress().getPublishedSinkIndexesList())
+            .setSkipsFailedSinks(publication.progress().getSkipsFailedSinks());
+    if (!publication.lastSentCommit().equals(publication.commit())) {
+      CommitContent.readCommit(
+              context.blobs(),
+              publication.jobId(),
+              publication.submission(),
+              publication.lastSentCommit())
+          .sinks()
+          .forEach(
+              writes ->
+                  request.putMaxDecidedSequenceNumbers(
+                      writes.getSinkIndex(), writes.getSequenceNumber()));
+    }
+    return request.build();
   }
 
   /** Returns the verification of an empty commit that follows {@code resumedCheckpoint}. */
@@ -45,6 +73,7 @@ public final class PublishRequests {
     PublishRequest.Builder request =
         createBuilder(context, submission)
             .setOperation(PublishRequest.Operation.VERIFY)
+            .setIsSubmission(true)
             .setJobId(jobId)
             .setOwnerId(
                 resumedCheckpoint.getOwnerId().isEmpty() ? jobId : resumedCheckpoint.getOwnerId())
@@ -68,12 +97,17 @@ public final class PublishRequests {
     for (Commit commit : JobRecords.listRetainedCommits(job)) {
       // The manifests of a published commit are garbage, and its table refers to its files.
       boolean isPublished = isPublished(context.state(), job, commit.getCheckpointId());
-      CommitContent.readCommit(context.blobs(), job.getJobId(), job.getSubmission(), commit)
-          .sinks()
-          .forEach(
-              writes ->
-                  request.addWrites(
-                      isPublished ? writes.toBuilder().clearManifests().build() : writes));
+      CommitContent content =
+          CommitContent.readCommit(context.blobs(), job.getJobId(), job.getSubmission(), commit);
+      request.setOwnerId(content.ownerId());
+      for (SinkWrites writes : content.sinks()) {
+        request.addWrites(isPublished ? writes.toBuilder().clearManifests().build() : writes);
+        if (!request.containsPublishedSequenceNumbers(writes.getSinkIndex())) {
+          boolean mayLackCommit = writes.getHasCommit() && (!isPublished || job.getIsResolved());
+          request.putPublishedSequenceNumbers(
+              writes.getSinkIndex(), writes.getSequenceNumber() - (mayLackCommit ? 1 : 0));
+        }
+      }
     }
     return request.build();
   }
@@ -91,7 +125,7 @@ public final class PublishRequests {
             .isPresent();
   }
 
-  private static PublishRequest createCommitRequest(
+  private static PublishRequest.Builder createCommitRequest(
       LeaderContext context,
       SinkOperation operation,
       Commit commit,
@@ -99,21 +133,19 @@ public final class PublishRequests {
     CommitContent content =
         CommitContent.readCommit(
             context.blobs(), operation.jobId(), operation.submission(), commit);
-    // An outside writer can invalidate a table that the job has read. Such tables come first, so
-    // that their rejection leaves the other tables unchanged.
     List<SinkWrites> sinks =
         content.sinks().stream()
             .sorted(
                 Comparator.comparing(
-                    writes -> !operation.submission().getSinks(writes.getSinkIndex()).hasReadSet()))
+                    SinkWrites::getSinkIndex,
+                    SinkProfiles.getPublicationOrder(operation.submission())))
             .toList();
     return createBuilder(context, operation.submission())
         .setOperation(kind)
         .setJobId(content.stagingJobId())
         .setOwnerId(content.ownerId())
         .setCheckpointId(commit.getCheckpointId())
-        .addAllWrites(moveLargeWritesToStorage(context, operation.jobId(), sinks))
-        .build();
+        .addAllWrites(moveLargeWritesToStorage(context, operation.jobId(), sinks));
   }
 
   /** A commit in log format 2 can hold more rows than fit in a frame. */
@@ -144,11 +176,18 @@ public final class PublishRequests {
     for (int sinkIndex = 0; sinkIndex < submission.getSinksCount(); sinkIndex++) {
       request.addSinks(context.blobs().readSink(submission, sinkIndex));
     }
+    submission
+        .getSinkProfilesList()
+        .forEach(profile -> request.addTransactionGroups(profile.getTransactionGroup()));
+    List<String> identities = JobRecords.listTableIdentities(submission);
     // A connector may pin a table under several names, which start with its identity.
+    // A job without profiles has not logged the canonical form of its paths, so it gets all pins.
     request.putAllOldestPinMillis(
         Maps.filterKeys(
             context.pinnedTables().getOldestPinMillisByTable(),
-            name -> submission.getTableIdentitiesList().stream().anyMatch(name::startsWith)));
+            name ->
+                submission.getSinkProfilesCount() == 0
+                    || identities.stream().anyMatch(name::startsWith)));
     return request;
   }
 }

@@ -1,10 +1,12 @@
 package dev.keelson.master.commit;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -26,6 +28,20 @@ final class PublisherPool {
   private static final long RETENTION_MILLIS = 2000;
   private static final int MAX_RETAINED_COUNT = 8;
 
+  /** One process of a worker, which may register several times. */
+  static final class WorkerProcess {
+    private final long incarnation;
+    private boolean hasExited;
+
+    private WorkerProcess(long incarnation) {
+      this.incarnation = incarnation;
+    }
+
+    boolean hasExited() {
+      return hasExited;
+    }
+  }
+
   /** One registration of a worker. Its publishers end with it. */
   private static final class RegisteredWorker {
     final String workerId;
@@ -44,6 +60,7 @@ final class PublisherPool {
   private final Consumer<CommitCommand> commands;
   private final Map<String, RetainedPublisher> retainedByJobId = new LinkedHashMap<>();
   private final Map<String, RegisteredWorker> workers = new LinkedHashMap<>();
+  private final Map<String, WorkerProcess> processesByWorkerId = new HashMap<>();
   private Set<String> streamWorkerIds = Set.of();
   private long publisherCount;
   private long attempt;
@@ -52,8 +69,24 @@ final class PublisherPool {
     this.commands = commands;
   }
 
-  void registerWorker(String workerId) {
+  void registerWorker(String workerId, long incarnation) {
+    WorkerProcess previous = processesByWorkerId.get(workerId);
+    if (previous == null || previous.incarnation != incarnation) {
+      recordExit(workerId);
+      processesByWorkerId.put(workerId, new WorkerProcess(incarnation));
+    }
     workers.put(workerId, new RegisteredWorker(workerId));
+  }
+
+  void recordExit(String workerId) {
+    removeWorker(workerId);
+    Optional.ofNullable(processesByWorkerId.remove(workerId))
+        .ifPresent(process -> process.hasExited = true);
+  }
+
+  /** Returns the process of a publisher that is not lost. */
+  WorkerProcess getProcess(PublisherAssignment publisher) {
+    return Objects.requireNonNull(processesByWorkerId.get(publisher.workerId()));
   }
 
   void removeWorker(String workerId) {

@@ -2,7 +2,11 @@ package dev.keelson.master.commit;
 
 import com.google.common.base.Preconditions;
 import dev.keelson.protocol.control.PublishResponse;
+import dev.keelson.protocol.log.Submission;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * A {@link SinkOperation} in the coordinator's queue.
@@ -21,7 +25,12 @@ final class QueuedOperation {
   /** {@code blockCause} is what the operation waits for after {@code retryMillis}, if anything. */
   record Waiting(long retryMillis, Optional<String> blockCause) implements OperationState {}
 
-  record Running(PublisherAssignment publisher, long startMillis) implements OperationState {}
+  record Running(
+      PublisherAssignment publisher,
+      PublisherPool.WorkerProcess process,
+      long startMillis,
+      boolean isWithdrawn)
+      implements OperationState {}
 
   /** The operation keeps its position in the queue until its result is in the log. */
   record Ended() implements OperationState {}
@@ -31,8 +40,85 @@ final class QueuedOperation {
   private OperationState state = new Waiting(Long.MIN_VALUE, Optional.empty());
   private Optional<String> failureCause = Optional.empty();
 
+  private final Optional<PublicationState> publication;
+  private final List<Set<String>> identitiesBySinkIndex;
+  private boolean holdsTables;
+  private boolean isJobStopped;
+  private long disconnectionMillis;
+
   QueuedOperation(SinkOperation operation) {
     this.operation = operation;
+    publication =
+        operation instanceof SinkOperation.Publication decided
+            ? Optional.of(new PublicationState(decided))
+            : Optional.empty();
+    identitiesBySinkIndex =
+        IntStream.range(
+                0,
+                operation instanceof SinkOperation.Call
+                    ? 0
+                    : operation.submission().getSinksCount())
+            .mapToObj(index -> SinkProfiles.listIdentities(operation.submission(), index))
+            .toList();
+    // A batch commit is decided only while its verification holds the tables.
+    holdsTables =
+        !operation.submission().getIsStream()
+            && publication.filter(known -> !known.isSuspended()).isPresent();
+  }
+
+  /** Is present if the operation publishes a commit. */
+  Optional<PublicationState> findPublication() {
+    return publication;
+  }
+
+  /** Returns the operation with the progress that its next attempt starts from. */
+  SinkOperation describeAttempt() {
+    return operation instanceof SinkOperation.Publication decided
+        ? decided.withProgress(publication.orElseThrow().getProgress())
+        : operation;
+  }
+
+  /** Returns whether an attempt of this operation can change a table. */
+  boolean isWrite() {
+    return publication.filter(known -> !known.isSuspended()).isPresent();
+  }
+
+  /** Returns whether no other operation may use the tables before this one. */
+  boolean holdsTables() {
+    // A new leader would not know about a suspension that the log lacks.
+    return holdsTables || publication.filter(known -> !known.isProgressLogged()).isPresent();
+  }
+
+  /** Returns the identities of the tables that the operation still needs. */
+  List<String> listIdentities() {
+    return IntStream.range(0, identitiesBySinkIndex.size())
+        .filter(index -> publication.filter(known -> known.isPublished(index)).isEmpty())
+        .mapToObj(identitiesBySinkIndex::get)
+        .flatMap(Set::stream)
+        .toList();
+  }
+
+  /** Returns whether the operation has failed, so that it may take any time. */
+  boolean isStalled() {
+    return failureCause.isPresent() || failures.isCrashingWorkers();
+  }
+
+  /** Returns whether the operation waits for nothing but its tables and a publisher. */
+  boolean isDue(long nowMillis) {
+    return state instanceof Waiting waiting
+        && nowMillis >= waiting.retryMillis()
+        && publication.map(PublicationState::isProgressLogged).orElse(true)
+        && !isDelayedByCrashes(nowMillis);
+  }
+
+  void recordDisconnection(Running running, long nowMillis) {
+    failures.recordDisconnection(running.process());
+    disconnectionMillis = nowMillis;
+  }
+
+  private boolean isDelayedByCrashes(long nowMillis) {
+    return failures.isCrashingWorkers()
+        && nowMillis - disconnectionMillis < failures.getCrashDelayMillis();
   }
 
   OperationState getState() {
@@ -53,14 +139,35 @@ final class QueuedOperation {
     state = new Waiting(Long.MIN_VALUE, Optional.of(cause));
   }
 
-  void markRunning(PublisherAssignment publisher, long nowMillis) {
+  void markRunning(
+      PublisherAssignment publisher, PublisherPool.WorkerProcess process, long nowMillis) {
     Preconditions.checkState(state instanceof Waiting, "state is %s", state);
-    state = new Running(publisher, nowMillis);
+    state = new Running(publisher, process, nowMillis, false);
+    holdsTables = true;
+  }
+
+  void markWithdrawn(Running running) {
+    state = new Running(running.publisher(), running.process(), running.startMillis(), true);
+  }
+
+  /**
+   * Lets other operations use the tables until the next attempt, which must not rely on a
+   * verification.
+   */
+  void releaseTables() {
+    holdsTables = false;
   }
 
   void scheduleRetry(long retryMillis) {
     Preconditions.checkState(state instanceof Running, "state is %s", state);
     state = new Waiting(retryMillis, Optional.empty());
+  }
+
+  /** Returns true only for the first call. */
+  boolean markJobStopped() {
+    boolean isFirstCall = !isJobStopped;
+    isJobStopped = true;
+    return isFirstCall;
   }
 
   void markEnded() {
@@ -78,13 +185,20 @@ final class QueuedOperation {
 
   /** Names the step at which {@code response} ended, as in "Publishing to table t". */
   String describeStep(PublishResponse response) {
-    return getVerb()
-        + " table "
-        + operation.submission().getSinks(response.getSinkIndex()).getTable().getName();
+    Submission submission = operation.submission();
+    List<String> names =
+        SinkProfiles.listGroupIndexes(submission, response.getSinkIndex()).stream()
+            .map(index -> submission.getSinks(index).getTable().getName())
+            .toList();
+    return getVerb() + (names.size() == 1 ? " table " : " tables ") + String.join(", ", names);
   }
 
   Optional<String> findWaitCause(long nowMillis) {
     return switch (state) {
+      case Waiting _ when isDelayedByCrashes(nowMillis) ->
+          Optional.of(
+              "The commit is suspended for %d s, because %d workers have exited while publishing it; see their logs"
+                  .formatted(failures.getCrashDelayMillis() / 1000, failures.countCrashes()));
       case Waiting waiting -> waiting.blockCause().or(() -> failureCause);
       case Running running
           when failureCause.isEmpty()

@@ -7,7 +7,9 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.Submission;
+import dev.keelson.spi.TableIdentities;
 import dev.keelson.spi.TablePins;
+import dev.keelson.storage.ObjectUris;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -57,10 +59,7 @@ public final class ReadIsolation {
     static SinkNames ofSubmission(Submission submission) {
       List<List<String>> namesBySink = new ArrayList<>();
       for (int index = 0; index < submission.getSinksCount(); index++) {
-        List<String> names = new ArrayList<>(List.of(submission.getTableIdentities(index)));
-        if (index < submission.getCanonicalTableIdentitiesCount()) {
-          names.add(submission.getCanonicalTableIdentities(index));
-        }
+        List<String> names = new ArrayList<>(SinkProfiles.listIdentities(submission, index));
         names.addAll(
             Maps.filterKeys(
                     submission.getSinks(index).getTable().getOptionsMap(),
@@ -72,17 +71,7 @@ public final class ReadIsolation {
     }
 
     long countReadSinks(Set<String> uris) {
-      return namesBySink.stream()
-          .filter(names -> uris.stream().anyMatch(uri -> isInTable(uri, names)))
-          .count();
-    }
-
-    private static boolean isInTable(String uri, List<String> names) {
-      return names.stream()
-          .anyMatch(
-              name ->
-                  uri.startsWith(name)
-                      && (uri.length() == name.length() || uri.charAt(name.length()) == '/'));
+      return namesBySink.stream().filter(names -> TableIdentities.haveOverlap(names, uris)).count();
     }
   }
 
@@ -125,10 +114,18 @@ public final class ReadIsolation {
     }
 
     /**
-     * Blocks while {@code uri}, an object or a table identity, belongs to a partly published
-     * commit.
+     * Blocks while {@code uri}, an object or a table identity, overlaps a table of a partly
+     * published commit.
      */
     public void beginRead(String uri) {
+      String canonicalUri = ObjectUris.resolveCanonicalUri(uri);
+      addRead(canonicalUri);
+      if (!canonicalUri.equals(uri)) {
+        addRead(uri);
+      }
+    }
+
+    private void addRead(String uri) {
       synchronized (ReadIsolation.this) {
         awaitedUri = Optional.of(uri);
         long deadlineNanos = nanoClock.getAsLong() + readTimeout.toNanos();

@@ -3,6 +3,7 @@ package dev.keelson.master.commit;
 import dev.keelson.protocol.control.PublishRequest;
 import dev.keelson.protocol.log.Commit;
 import dev.keelson.protocol.log.CommitDecision;
+import dev.keelson.protocol.log.PublicationProgress;
 import dev.keelson.protocol.log.Submission;
 
 /** Work on a job's sinks that a publisher does for the leader. */
@@ -19,9 +20,22 @@ public sealed interface SinkOperation {
    * Publishes a decided commit.
    *
    * @param isInherited whether an earlier leader may have published it to some of the sinks
+   * @param lastSentCommit the last of the job's commits that a sink can hold: {@code commit},
+   *     unless an earlier leader or job has decided a later one too
+   * @param progress as of the start of the attempt. A suspended commit's sinks are only probed.
    */
-  record Publication(String jobId, Submission submission, Commit commit, boolean isInherited)
-      implements SinkOperation {}
+  record Publication(
+      String jobId,
+      Submission submission,
+      Commit commit,
+      boolean isInherited,
+      Commit lastSentCommit,
+      PublicationProgress progress)
+      implements SinkOperation {
+    Publication withProgress(PublicationProgress newProgress) {
+      return new Publication(jobId, submission, commit, isInherited, lastSentCommit, newProgress);
+    }
+  }
 
   /**
    * A request that changes no rows and whose result goes back to a waiting caller.

@@ -36,9 +36,11 @@ import dev.keelson.spi.WriteManifests;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
@@ -64,6 +66,8 @@ final class CommitManager {
   private final StreamJobManager streamJobs;
   private final Map<Long, CompletableFuture<Optional<PublishResponse>>> resultsByCallId =
       new HashMap<>();
+  // The publishers whose request is still being read from storage.
+  private final Set<PublisherAssignment> unsentPublishers = new HashSet<>();
   private long callCount;
 
   CommitManager(
@@ -197,11 +201,17 @@ final class CommitManager {
     for (CommitCommand command :
         commits.advanceTime(streamLoop.getNowMillis(), this::tryBlockReads)) {
       switch (command) {
-        case CommitCommand.StartOperation(PublisherAssignment publisher, SinkOperation operation) ->
-            executor.executeConcurrently(
-                operation.jobId(), () -> startOperation(publisher, operation));
+        case CommitCommand.StartOperation(
+                PublisherAssignment publisher,
+                SinkOperation operation) -> {
+          unsentPublishers.add(publisher);
+          executor.executeConcurrently(
+              operation.jobId(), () -> startOperation(publisher, operation));
+        }
         case CommitCommand.ClosePublisher(PublisherAssignment publisher) ->
             sendCommand(publisher, PublishCommand.newBuilder().setIsClosed(true));
+        case CommitCommand.WithdrawRequest(PublisherAssignment publisher) ->
+            withdrawRequest(publisher);
         case CommitCommand.AppendRecord(LogRecord record) -> appendRecord(record.toBuilder());
         case CommitCommand.ReportPublication(String jobId, long checkpointId) ->
             streamJobs.handlePublication(jobId, checkpointId);
@@ -223,18 +233,37 @@ final class CommitManager {
       PublishRequest request = PublishRequests.createRequest(context, operation);
       streamLoop.execute(
           () -> {
-            if (commits.isAwaitingResponse(publisher)) {
+            if (unsentPublishers.remove(publisher) && commits.isAwaitingResponse(publisher)) {
               sendCommand(publisher, PublishCommand.newBuilder().setRequest(request));
             }
           });
     } catch (RuntimeException | OutOfMemoryError e) {
-      PublishResponse response =
-          PublishResponse.newBuilder()
-              .setPublisherId(publisher.publisherId())
-              .setFailure(FailureCodec.encodeFailure(e))
-              .build();
-      streamLoop.execute(() -> commits.handleResponse(response, streamLoop.getNowMillis()));
+      reportUnsentRequest(publisher, FailureCodec.encodeFailure(e));
     }
+  }
+
+  private void withdrawRequest(PublisherAssignment publisher) {
+    if (unsentPublishers.remove(publisher)) {
+      reportUnsentRequest(
+          publisher,
+          FailureCodec.createFailure(
+              ErrorCode.SERVICE_UNAVAILABLE, "Storage has not returned the commit's content"));
+    } else {
+      sendCommand(publisher, PublishCommand.newBuilder().setIsWithdrawn(true));
+    }
+  }
+
+  private void reportUnsentRequest(PublisherAssignment publisher, Failure failure) {
+    PublishResponse response =
+        PublishResponse.newBuilder()
+            .setPublisherId(publisher.publisherId())
+            .setFailure(failure)
+            .build();
+    streamLoop.execute(
+        () -> {
+          unsentPublishers.remove(publisher);
+          commits.handleResponse(response, streamLoop.getNowMillis());
+        });
   }
 
   private void sendCommand(PublisherAssignment publisher, PublishCommand.Builder command) {

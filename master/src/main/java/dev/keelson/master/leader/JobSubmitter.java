@@ -1,11 +1,10 @@
 package dev.keelson.master.leader;
 
 import dev.keelson.api.client.SubmitJobRequest;
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.KeelsonException;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.PinnedTables;
 import dev.keelson.master.commit.ReadIsolation;
+import dev.keelson.master.commit.SinkProfiles;
 import dev.keelson.master.leader.RequestRefusedException.Reason;
 import dev.keelson.master.planning.PlanSizes;
 import dev.keelson.master.planning.PlanningSupervisor;
@@ -23,10 +22,8 @@ import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanStep;
-import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.TablePins;
-import dev.keelson.spi.TableSink;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -207,7 +204,7 @@ public final class JobSubmitter {
       StreamAdmission.addRejectedRowPolicy(plan, submission);
     }
     context.blobs().writeSinks(plan.getSinksList(), submission);
-    plan.getSinksList().forEach(sink -> addTableIdentities(sink, submission));
+    SinkProfiles.addProfiles(plan.getSinksList(), context.sinkFactory(), submission);
     if (request.resumeJobId() != null) {
       ResumedStream resumed =
           streamAdmission.addResumedCommit(jobId, request, plan, checkpoint, submission);
@@ -248,20 +245,6 @@ public final class JobSubmitter {
                   .setJobEvent(JobEvent.newBuilder().setLevel("WARN").setMessage(warning)));
     }
     loop.execute(() -> jobs.startJob(jobId, plan, steps, checkpoint));
-  }
-
-  private void addTableIdentities(SinkDefinition definition, Submission.Builder submission) {
-    TableSink sink = context.sinkFactory().apply(definition);
-    String canonicalIdentity = sink.resolveCanonicalIdentity();
-    if (submission.getCanonicalTableIdentitiesList().contains(canonicalIdentity)) {
-      throw new KeelsonException(
-          ErrorCode.INVALID_SQL,
-          "The script writes %s under two names; expected one definition of the table"
-              .formatted(sink.getTableIdentity()));
-    }
-    submission
-        .addTableIdentities(sink.getTableIdentity())
-        .addCanonicalTableIdentities(canonicalIdentity);
   }
 
   private JobPlan planJob(

@@ -46,7 +46,7 @@ public final class OperatorCommands {
     this.statusReporter = statusReporter;
   }
 
-  /** Has no effect if the log already has an outcome for the job, such as its commit. */
+  /** Cancels a decided batch commit only if it stalls before any of its tables has changed. */
   public JobStatus cancelJob(String jobId) throws InterruptedException {
     JobRecord job = statusReporter.getJob(jobId);
     if (JobRecords.isLive(job)) {
@@ -58,6 +58,8 @@ public final class OperatorCommands {
               JobEnd.newBuilder()
                   .setOutcome(JobOutcome.CANCELLED)
                   .setSummaryJson(summary.encode()));
+    } else if (!JobRecords.isFinished(job)) {
+      context.log().appendRecord(LogRecord.newBuilder().setJobId(jobId).setIsCancelRequested(true));
     }
     return statusReporter.awaitJobStatus(jobId, Duration.ZERO);
   }
@@ -90,18 +92,9 @@ public final class OperatorCommands {
           .appendRecord(CommitRecords.createStreamEnd(jobId, JobOutcome.CANCELLED, failure));
       return statusReporter.awaitJobStatus(jobId, Duration.ZERO);
     }
-    String message =
-        "The operator gave up the job's decided commit, so only some of %s may have changed. %s"
-            .formatted(
-                job.getSubmission().getTableIdentitiesList(),
-                String.join("; ", context.waitCauses().listCauses(jobId)));
     context
         .log()
-        .appendRecord(
-            LogRecord.newBuilder()
-                .setJobId(jobId)
-                .setResolution(
-                    FailureCodec.createFailure(ErrorCode.SINK_CONFLICT, message.strip())));
+        .appendRecord(CommitRecords.createResolution(job, context.waitCauses().listCauses(jobId)));
     return statusReporter.awaitJobStatus(jobId, Duration.ZERO);
   }
 

@@ -148,7 +148,8 @@ public final class WorkerManager {
     }
     scheduler.registerWorker(member, registration);
     coordinator.handleRegistration(worker, registration.getStreamStateList(), loop.getNowMillis());
-    streamLoop.execute(() -> commits.handleRegistration(worker.getWorkerId()));
+    streamLoop.execute(
+        () -> commits.handleRegistration(worker.getWorkerId(), worker.getIncarnation()));
     updateDraining(member);
   }
 

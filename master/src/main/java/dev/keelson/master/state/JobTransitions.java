@@ -46,6 +46,12 @@ final class JobTransitions {
             .addAllPlanSteps(submission.getPlanStepsList())
             .setSubmitTimeMillis(record.getTimeMillis());
     addEvent(job, record, "INFO", "Submitted with request id " + submission.getRequestId());
+    // Earlier releases, whose jobs have no profiles, started to write without a further record.
+    if (job.getPendingCommitsCount() > 0 && submission.getSinkProfilesCount() > 0) {
+      job.getPublicationProgressBuilder()
+          .setCheckpointId(job.getPendingCommits(0).getCheckpointId())
+          .setIsSuspended(true);
+    }
     if (submission.hasResumedCommit()) {
       job.setLastCommit(submission.getResumedCommit());
       addEvent(
@@ -75,11 +81,22 @@ final class JobTransitions {
                 .toList();
         next.clearPendingCommits()
             .addAllPendingCommits(pendingCommits)
+            .clearPublicationProgress()
             .setRejectedRowCount(job.getRejectedRowCount() + record.getRejectedRowCount());
       }
       case IS_STOP_REQUESTED -> {
         next.setIsStopRequested(true);
+        recordEndRequest(next, record);
         addEvent(next, record, "INFO", "Stopping after one more checkpoint");
+      }
+      case PUBLICATION_PROGRESS -> next.setPublicationProgress(record.getPublicationProgress());
+      case IS_CANCEL_REQUESTED -> {
+        recordEndRequest(next, record);
+        addEvent(
+            next,
+            record,
+            "INFO",
+            "The commit is decided, so the cancellation applies only if it stalls before any table changes");
       }
       case JOB_END -> endJob(next, record);
       case RESOLUTION -> {
@@ -117,6 +134,12 @@ final class JobTransitions {
               && record.getCommitDecision().getCommit().getCheckpointId()
                   == job.getLastCommit().getCheckpointId() + 1;
       case IS_STOP_REQUESTED -> JobRecords.isLive(job) && !job.getIsStopRequested();
+      case PUBLICATION_PROGRESS ->
+          job.getPendingCommitsCount() > 0
+              && job.getPendingCommits(0).getCheckpointId()
+                  == record.getPublicationProgress().getCheckpointId();
+      case IS_CANCEL_REQUESTED ->
+          !JobRecords.isLive(job) && !JobRecords.isFinished(job) && !job.hasEndRequestTimeMillis();
       case PUBLISHED_CHECKPOINT_ID, JOB_EVENT, LEADER -> !JobRecords.isFinished(job);
       case JOB_END ->
           record.getJobEnd().getAbandonsPublication()
@@ -147,8 +170,9 @@ final class JobTransitions {
       setOutcome(job, end.getOutcome(), end.getSummaryJson());
     }
     if (end.getAbandonsPublication()) {
-      abandonPublication(job);
+      abandonPublication(job, end.getOutcome());
     }
+    recordEndRequest(job, record);
     if (end.hasFailure()) {
       Failure failure = end.getFailure();
       if (!job.hasFailure()) {
@@ -169,11 +193,17 @@ final class JobTransitions {
     }
   }
 
-  private static void abandonPublication(JobRecord.Builder job) {
+  private static void recordEndRequest(JobRecord.Builder job, LogRecord record) {
+    if (!job.hasEndRequestTimeMillis()) {
+      job.setEndRequestTimeMillis(record.getTimeMillis());
+    }
+  }
+
+  private static void abandonPublication(JobRecord.Builder job, JobOutcome batchOutcome) {
     if (job.getSubmission().getIsStream()) {
       job.addAllUnpublishedCommits(job.getPendingCommitsList());
     } else {
-      job.setOutcome(JobOutcome.FAILED).clearLastCommit();
+      job.setOutcome(batchOutcome).clearLastCommit();
     }
     job.clearPendingCommits();
   }

@@ -14,6 +14,7 @@ import dev.keelson.protocol.control.PublishRequest;
 import dev.keelson.protocol.control.PublishResponse;
 import dev.keelson.protocol.control.SinkWrites;
 import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.control.WriteOutcome;
 import dev.keelson.protocol.log.BatchCommit;
 import dev.keelson.protocol.log.Blob;
 import dev.keelson.protocol.log.Commit;
@@ -31,6 +32,7 @@ import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -57,6 +59,10 @@ final class CommitFixture {
         throw new KeelsonException(ErrorCode.STALE_EPOCH, "stale epoch");
       }
       epoch = leaderEpoch;
+    }
+
+    synchronized boolean lacksCommit(String ownerId, SinkWrites commit) {
+      return sequenceNumbers.getOrDefault(ownerId, 0L) < commit.getSequenceNumber();
     }
 
     synchronized void publish(long leaderEpoch, String ownerId, SinkWrites commit) {
@@ -86,6 +92,8 @@ final class CommitFixture {
   /** The publisher of each operation that was started, in order. */
   final List<PublisherAssignment> publishers = new ArrayList<>();
 
+  final List<PublisherAssignment> withdrawnPublishers = new ArrayList<>();
+
   /** The workers that do not execute their requests. */
   final Set<String> pausedWorkerIds = new HashSet<>();
 
@@ -111,7 +119,7 @@ final class CommitFixture {
               runStep("append", () -> state.applyRecord(record));
               return CompletableFuture.completedFuture(null);
             },
-            InstantSource.system());
+            () -> Instant.ofEpochMilli(System.currentTimeMillis() + nowMillis));
     BlobStore blobs =
         new BlobStore(
             connectorContext.objectStore(),
@@ -130,7 +138,8 @@ final class CommitFixture {
             new JobIds("cluster"));
     readIsolation = new ReadIsolation(Duration.ofMillis(50));
     coordinator = new CommitCoordinator(state.listUnfinishedJobs(), nowMillis);
-    List.of("worker-1", "worker-2").forEach(coordinator::handleRegistration);
+    List.of("worker-1", "worker-2")
+        .forEach(workerId -> coordinator.handleRegistration(workerId, 0));
   }
 
   private void runStep(String name, Runnable step) {
@@ -194,6 +203,7 @@ final class CommitFixture {
           .addSinksBuilder()
           .setSinkIndex(index)
           .setSequenceNumber(1)
+          .setHasCommit(true)
           .addPendingWrites(ByteString.copyFromUtf8(jobId));
     }
     CommitDecision decision =
@@ -280,6 +290,8 @@ final class CommitFixture {
       }
       case CommitCommand.AppendRecord(LogRecord record) ->
           context.log().appendRecord(record.toBuilder());
+      case CommitCommand.WithdrawRequest(PublisherAssignment publisher) ->
+          withdrawnPublishers.add(publisher);
       case CommitCommand.UnblockReads(String jobId) -> readIsolation.endPublication(jobId);
       default -> {}
     }
@@ -287,23 +299,46 @@ final class CommitFixture {
 
   private PublishResponse.Builder executeRequest(PublishRequest request) {
     PublishResponse.Builder response = PublishResponse.newBuilder();
-    try {
-      for (SinkWrites writes : request.getWritesList()) {
-        response.setSinkIndex(writes.getSinkIndex());
-        String name = request.getSinks(writes.getSinkIndex()).getTable().getName();
-        if (request.getOperation() == PublishRequest.Operation.VERIFY) {
-          stepHook.accept("verify " + name);
-        } else {
-          runStep("fence " + name, () -> getTable(name).fence(context.epoch()));
-          runStep(
-              "publish " + name,
-              () -> getTable(name).publish(context.epoch(), request.getOwnerId(), writes));
-        }
-        response.addCompletedSinkIndexes(writes.getSinkIndex());
+    boolean skipsFailedSinks = request.getSkipsFailedSinks();
+    for (SinkWrites writes : request.getWritesList()) {
+      if (request.getPublishedSinkIndexesList().contains(writes.getSinkIndex())) {
+        continue;
       }
-    } catch (KeelsonException e) {
-      response.setFailure(FailureCodec.encodeFailure(e));
+      try {
+        executeStep(request, writes, response);
+        skipsFailedSinks = request.getOperation() == PublishRequest.Operation.PUBLISH;
+      } catch (KeelsonException e) {
+        if (!response.hasFailure()) {
+          response.setSinkIndex(writes.getSinkIndex()).setFailure(FailureCodec.encodeFailure(e));
+        }
+        if (!skipsFailedSinks) {
+          break;
+        }
+      }
     }
     return response;
+  }
+
+  private void executeStep(
+      PublishRequest request, SinkWrites writes, PublishResponse.Builder response) {
+    int sinkIndex = writes.getSinkIndex();
+    String name = request.getSinks(sinkIndex).getTable().getName();
+    if (request.getOperation() == PublishRequest.Operation.VERIFY) {
+      stepHook.accept("verify " + name);
+      return;
+    }
+    runStep("fence " + name, () -> getTable(name).fence(context.epoch()));
+    if (request.getOperation() == PublishRequest.Operation.PUBLISH) {
+      if (getTable(name).lacksCommit(request.getOwnerId(), writes)) {
+        response.putOutcomes(sinkIndex, WriteOutcome.WRITE_ABSENT);
+      }
+      runStep(
+          "publish " + name,
+          () -> {
+            response.putOutcomes(sinkIndex, WriteOutcome.WRITE_UNKNOWN);
+            getTable(name).publish(context.epoch(), request.getOwnerId(), writes);
+          });
+      response.putOutcomes(sinkIndex, WriteOutcome.WRITE_PUBLISHED);
+    }
   }
 }

@@ -165,7 +165,7 @@ class CommitProtocolTest {
   @Test
   void refusalAfterTheDecisionHoldsBackReadersAndLaterWritersUntilTheJobIsResolved() {
     fixture.submitJob("first", false, "a", "b");
-    fixture.submitJob("second", false, "a");
+    fixture.submitJob("second", false, "a", "b");
     fixture.submitJob("unrelated", false, "c");
     refuseStep("before publish b");
 
@@ -191,6 +191,7 @@ class CommitProtocolTest {
             LogRecord.newBuilder()
                 .setJobId("first")
                 .setResolution(FailureCodec.createFailure(ErrorCode.SINK_CONFLICT, "given up")));
+    fixture.stepHook = _ -> {};
     fixture.runCoordinator();
 
     assertState("first", JobState.FAILED);
@@ -241,7 +242,7 @@ class CommitProtocolTest {
   }
 
   @Test
-  void inheritedCommitsToOneTableArePublishedInLogOrder() {
+  void inheritedCommitsToOneTableKeepTheOrderOfTheQueue() {
     fixture.submitJob("batch", false, "a");
     fixture.submitJob("job", true, "a");
     decideCheckpoint();
@@ -253,11 +254,11 @@ class CommitProtocolTest {
 
     refuseStep("before publish a");
     fixture.runCoordinator();
-    assertThat(getWaitCause("batch")).contains("earlier commit");
+    assertThat(getWaitCause("job")).contains("earlier commit");
     fixture.stepHook = _ -> {};
     fixture.advanceTime(1000);
 
-    assertThat(fixture.getTable("a").writes).containsExactly("1", "batch");
+    assertThat(fixture.getTable("a").writes).containsExactly("batch", "1");
   }
 
   @ParameterizedTest
@@ -272,7 +273,7 @@ class CommitProtocolTest {
     switch (fault) {
       case "suspect" -> fixture.coordinator.handleWorkerState("worker-1", WorkerState.SUSPECT);
       case "disconnected" -> fixture.coordinator.handleDisconnection("worker-1");
-      case "restarted" -> fixture.coordinator.handleRegistration("worker-1");
+      case "restarted" -> fixture.coordinator.handleRegistration("worker-1", 1);
       default -> fixture.coordinator.setWorkerDraining("worker-1", true);
     }
     fixture.runCoordinator();
@@ -347,27 +348,14 @@ class CommitProtocolTest {
   }
 
   @Test
-  void partlyPublishedBatchJobFailsAfterTheRepairTimeout() {
-    fixture.submitJob("job", false, "a", "b");
-    failStep("before publish b", ErrorCode.SINK_CONFLICT);
-    fixture.commitBatchJob("job");
-
-    fixture.advanceTime(OperationFailures.REPAIR_TIMEOUT_MILLIS - 1000);
-    assertState("job", JobState.COMMITTING);
-    fixture.advanceTime(3000);
-
-    assertState("job", JobState.FAILED);
-    assertThat(getErrorMessage()).contains("Publishing to table b", "Only [a]");
-  }
-
-  @Test
-  void commitThatEndsEveryWorkerFailsItsJob() {
+  void verificationThatEndsEveryWorkerFailsItsJob() {
     fixture.submitJob("job", false, "a", "b");
     fixture.pausedWorkerIds.addAll(List.of("worker-1", "worker-2"));
     fixture.commitBatchJob("job");
 
     for (int crashCount = 0; crashCount < 10; crashCount++) {
-      fixture.coordinator.handleRegistration(fixture.publishers.getLast().workerId());
+      fixture.coordinator.handleRegistration(
+          fixture.publishers.getLast().workerId(), crashCount + 1);
       fixture.runCoordinator();
     }
 

@@ -9,6 +9,7 @@ import dev.keelson.protocol.control.PublishRequest;
 import dev.keelson.protocol.control.PublishResponse;
 import dev.keelson.protocol.control.SinkWrites;
 import dev.keelson.protocol.control.WorkerMessage;
+import dev.keelson.protocol.control.WriteOutcome;
 import dev.keelson.spi.publish.FencingToken;
 import java.util.HashSet;
 import java.util.Set;
@@ -42,7 +43,7 @@ final class SimulatedPublishers {
           publisher,
           command.getRequest(),
           PublishResponse.newBuilder().setPublisherId(publisher.publisherId()));
-    } else {
+    } else if (command.getIsClosed()) {
       busyPublishers.remove(publisher);
     }
   }
@@ -57,8 +58,7 @@ final class SimulatedPublishers {
           if (!busyPublishers.contains(publisher)) {
             return;
           }
-          if (response.hasFailure()
-              || response.getCompletedSinkIndexesCount() == request.getWritesCount()) {
+          if (response.hasFailure() || response.getOutcomesCount() == request.getWritesCount()) {
             busyPublishers.remove(publisher);
             worker.sendMessage(WorkerMessage.newBuilder().setPublishResponse(response));
           } else {
@@ -69,15 +69,22 @@ final class SimulatedPublishers {
 
   private void writeTable(
       FencingToken token, PublishRequest request, PublishResponse.Builder response) {
-    SinkWrites writes = request.getWrites(response.getCompletedSinkIndexesCount());
+    SinkWrites writes = request.getWrites(response.getOutcomesCount());
+    response.putOutcomes(writes.getSinkIndex(), WriteOutcome.WRITE_NOT_SENT);
+    if (request.getPublishedSinkIndexesList().contains(writes.getSinkIndex())) {
+      return;
+    }
     SimulatedTable table =
         worker.cluster.getTable(request.getSinks(writes.getSinkIndex()).getTable().getName());
     try {
-      if (request.getOperation() == PublishRequest.Operation.PUBLISH) {
+      if (request.getOperation() == PublishRequest.Operation.PUBLISH
+          || request.getOperation() == PublishRequest.Operation.FENCE) {
         table.fenceTable(token, worker.cluster.events.getNowMillis());
-        table.applyCommit(request.getOwnerId(), writes);
       }
-      response.addCompletedSinkIndexes(writes.getSinkIndex());
+      if (request.getOperation() == PublishRequest.Operation.PUBLISH) {
+        table.applyCommit(request.getOwnerId(), writes);
+        response.putOutcomes(writes.getSinkIndex(), WriteOutcome.WRITE_PUBLISHED);
+      }
     } catch (KeelsonException e) {
       response
           .setSinkIndex(writes.getSinkIndex())

@@ -63,7 +63,7 @@ public final class JobCompiler {
   private final JobSettings.Builder settings = JobSettings.newBuilder();
   private final JobOutputs outputs;
   private final UserJars jars;
-  private final StaleReadCheck staleReads = new StaleReadCheck(scanSources);
+  private final StaleReadCheck staleReads;
   private final ScriptOptions options = new ScriptOptions();
 
   private final StreamFindings streamFindings = new StreamFindings();
@@ -79,6 +79,7 @@ public final class JobCompiler {
 
     this.connectors = new ConnectorRegistry(context.withPlannedJob(request.jobId()));
     this.outputs = new JobOutputs(connectors);
+    this.staleReads = new StaleReadCheck(connectors, scanSources);
   }
 
   public JobPlan compileJob() {

@@ -1,14 +1,17 @@
 package dev.keelson.planner.job;
 
 import dev.keelson.columnar.ErrorCode;
+import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.script.Token;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.TableIdentities;
 import dev.keelson.spi.TableSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,20 +21,23 @@ import java.util.Set;
  * script commit together at its end, so that statement would silently get the old rows.
  */
 final class StaleReadCheck {
-  /** The options that identify the stored table, which several declarations may name. */
+  /** The options that address the stored table, which several declarations may name. */
   private static final List<String> LOCATION_KEYS =
       List.of("path", "url", "table-name", "properties.bootstrap.servers", "topic");
 
   private final Map<LogicalNode, TableSource> scanSources;
-  private final Map<List<String>, Token> writersByLocation = new HashMap<>();
+  private final ConnectorRegistry connectors;
+  private final Map<TableDefinition, Token> writersByTable = new LinkedHashMap<>();
+  private final Map<TableDefinition, List<String>> identitiesByTable = new HashMap<>();
   private final Set<LogicalNode> createdTables = new HashSet<>();
 
-  StaleReadCheck(Map<LogicalNode, TableSource> scanSources) {
+  StaleReadCheck(ConnectorRegistry connectors, Map<LogicalNode, TableSource> scanSources) {
+    this.connectors = connectors;
     this.scanSources = scanSources;
   }
 
   void addWrite(Token statement, TableDefinition table) {
-    writersByLocation.putIfAbsent(getLocation(table), statement);
+    writersByTable.putIfAbsent(table, statement);
   }
 
   /** The rows of CREATE TABLE AS are fixed at that statement, whatever is written after it. */
@@ -55,7 +61,12 @@ final class StaleReadCheck {
   }
 
   private void checkScan(Token statement, TableDefinition table) {
-    Token writer = writersByLocation.get(getLocation(table));
+    Token writer =
+        writersByTable.entrySet().stream()
+            .filter(entry -> haveOverlap(table, entry.getKey()))
+            .map(Map.Entry::getValue)
+            .findFirst()
+            .orElse(null);
     if (writer != null) {
       throw statement.createError(
           ErrorCode.UNSUPPORTED,
@@ -63,6 +74,19 @@ final class StaleReadCheck {
                   + "For the new rows, define them as a view and read that; for the old rows, move this statement before the write")
               .formatted(table.getName(), writer.line()));
     }
+  }
+
+  /** Asks a server only about tables with different addresses of the same kind. */
+  private boolean haveOverlap(TableDefinition table, TableDefinition otherTable) {
+    return getLocation(table).equals(getLocation(otherTable))
+        || (LOCATION_KEYS.stream()
+                .anyMatch(key -> table.containsOptions(key) && otherTable.containsOptions(key))
+            && TableIdentities.haveOverlap(
+                resolveIdentities(table), resolveIdentities(otherTable)));
+  }
+
+  private List<String> resolveIdentities(TableDefinition table) {
+    return identitiesByTable.computeIfAbsent(table, connectors::resolveOverlapIdentities);
   }
 
   private static List<String> getLocation(TableDefinition table) {

@@ -88,6 +88,16 @@ public interface SinkCommitter extends AutoCloseable {
    */
   void deleteStagedData(String jobId, Iterable<ByteString> decidedWrites);
 
+  /**
+   * Deletes staged data, but nothing that a table which lacks {@code publishedCommits} may need.
+   *
+   * @param publishedCommits the last commits that are known to be published, without their writes
+   */
+  default void deleteStagedData(
+      String jobId, Iterable<ByteString> decidedWrites, List<SinkCommit> publishedCommits) {
+    deleteStagedData(jobId, decidedWrites);
+  }
+
   @Override
   void close();
 }

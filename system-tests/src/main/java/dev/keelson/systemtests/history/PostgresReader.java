@@ -48,7 +48,7 @@ final class PostgresReader extends SinkReader {
   private void readToken(Connection openConnection) throws SQLException {
     try (PreparedStatement statement =
         openConnection.prepareStatement(
-            "SELECT max(counter), max(digest) FROM keelson_commits_v1 WHERE table_id = CAST(? AS regclass) AND kind = 'epoch' AND owner_id = ?")) {
+            "SELECT max(counter), max(digest) FROM keelson_commits_v1 WHERE kind = 'epoch ' || (SELECT relname FROM pg_class WHERE oid = CAST(? AS regclass)) AND owner_id = ?")) {
       statement.setString(1, table.location());
       statement.setString(2, clusterId);
       try (ResultSet result = statement.executeQuery()) {

@@ -17,6 +17,7 @@ import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.publish.RejectedRow;
 import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.SinkCommitter;
+import dev.keelson.spi.publish.WriteTracker;
 import dev.keelson.spi.write.SinkWriter;
 import dev.keelson.storage.ObjectStore;
 import java.time.Duration;
@@ -50,7 +51,10 @@ final class DeadLetterPublisher {
     this.rejectedRowStore = rejectedRowStore;
   }
 
-  void publishRows(PublishRequest request, Map<Integer, List<RejectedRow>> rowsBySinkIndex) {
+  void publishRows(
+      PublishRequest request,
+      Map<Integer, List<RejectedRow>> rowsBySinkIndex,
+      WriteTracker tracker) {
     SinkCommitter committer = committers.getFencedCommitter(request, request.getSinksCount() - 1);
     DeadLetterCommit stored =
         findLastCommit(request.getJobId()).orElse(DeadLetterCommit.getDefaultInstance());
@@ -59,7 +63,12 @@ final class DeadLetterPublisher {
     }
     SinkCommit commit =
         new SinkCommit(
-            stored.getOwnerId(), stored.getSequenceNumber(), false, stored.getPendingWritesList());
+            stored.getOwnerId(),
+            stored.getSequenceNumber(),
+            false,
+            stored.getPendingWritesList(),
+            stored.getSequenceNumber(),
+            tracker);
     if (request.getSkipsRejectedRows()) {
       committer.publishAcceptedRows(
           commit,

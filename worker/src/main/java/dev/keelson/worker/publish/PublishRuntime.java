@@ -36,6 +36,9 @@ public final class PublishRuntime implements AutoCloseable {
       threadsByPublisherId
           .computeIfAbsent(command.getPublisherId(), id -> new PublisherThread(id, token))
           .startRequest(command.getRequest());
+    } else if (command.getIsWithdrawn()) {
+      Optional.ofNullable(threadsByPublisherId.get(command.getPublisherId()))
+          .ifPresent(PublisherThread::withdrawRequest);
     } else {
       Optional.ofNullable(threadsByPublisherId.remove(command.getPublisherId()))
           .ifPresent(PublisherThread::stopThread);
@@ -57,6 +60,7 @@ public final class PublishRuntime implements AutoCloseable {
     private final long publisherId;
     private final Publisher publisher;
     private final ExecutorService thread;
+    private Optional<RequestProgress> unansweredRequest = Optional.empty();
 
     PublisherThread(long publisherId, FencingToken token) {
       this.publisherId = publisherId;
@@ -73,22 +77,32 @@ public final class PublishRuntime implements AutoCloseable {
     }
 
     void startRequest(PublishRequest request) {
+      RequestProgress progress = new RequestProgress();
+      unansweredRequest = Optional.of(progress);
       thread.execute(
           () -> {
-            PublishResponse response =
-                publisher.executeRequest(request).setPublisherId(publisherId).build();
-            services.eventLoop().execute(() -> sendResponse(response));
+            publisher.executeRequest(request, progress);
+            services.eventLoop().execute(this::sendResponse);
           });
     }
 
-    private void sendResponse(PublishResponse response) {
-      if (!thread.isShutdown()) {
-        responses.accept(response);
-      }
+    /** The response is a failure, so the leader closes this publisher next. */
+    void withdrawRequest() {
+      unansweredRequest.ifPresent(RequestProgress::cancelRequest);
+      sendResponse();
+    }
+
+    private void sendResponse() {
+      unansweredRequest.ifPresent(
+          progress ->
+              responses.accept(
+                  progress.getResponse().toBuilder().setPublisherId(publisherId).build()));
+      unansweredRequest = Optional.empty();
     }
 
     void stopThread() {
-      publisher.cancelRequest();
+      unansweredRequest.ifPresent(RequestProgress::cancelRequest);
+      unansweredRequest = Optional.empty();
       thread.execute(publisher::close);
       thread.shutdown();
     }

@@ -7,22 +7,24 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.formats.io.ParallelRequests;
-import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.control.PublishRequest;
-import dev.keelson.protocol.control.PublishResponse;
 import dev.keelson.protocol.control.SinkWrites;
+import dev.keelson.protocol.control.WriteOutcome;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.publish.FencingToken;
+import dev.keelson.spi.publish.GroupMember;
 import dev.keelson.spi.publish.RejectedRow;
 import dev.keelson.spi.publish.SinkCommit;
-import dev.keelson.spi.publish.SinkCommitter;
+import dev.keelson.spi.publish.WriteTracker;
 import dev.keelson.storage.ObjectStore;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.FutureTask;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +40,6 @@ final class Publisher implements AutoCloseable {
   private final JobCommitters committers;
   private final RejectedRowStore rejectedRowStore;
   private final DeadLetterPublisher deadLetters;
-  private volatile boolean isCancelled;
 
   Publisher(ConnectorContext context, FencingToken token) {
     store = context.objectStore();
@@ -47,87 +48,136 @@ final class Publisher implements AutoCloseable {
     deadLetters = new DeadLetterPublisher(context, committers, rejectedRowStore);
   }
 
-  /** Returns the response. After a failure, the leader sends this publisher no further request. */
-  PublishResponse.Builder executeRequest(PublishRequest request) {
-    PublishResponse.Builder response = PublishResponse.newBuilder();
+  /** After a failure, the leader sends this publisher no further request. */
+  void executeRequest(PublishRequest request, RequestProgress progress) {
     pins.setPins(request.getOldestPinMillisMap());
+    tryStep(
+        request,
+        progress,
+        () -> {
+          switch (request.getOperation()) {
+            case VERIFY -> verifyCommits(request, progress);
+            case PUBLISH -> publishCommits(request, progress);
+            case FENCE -> fenceTables(request, progress);
+            case DELETE_STAGED_DATA -> deleteStagedData(request, progress);
+            case UNRECOGNIZED ->
+                throw new IllegalArgumentException(
+                    "The operation %d is unknown".formatted(request.getOperationValue()));
+          }
+        });
+  }
+
+  /** Returns whether {@code step} has succeeded, and otherwise records its failure. */
+  private static boolean tryStep(PublishRequest request, RequestProgress progress, Runnable step) {
     try {
-      switch (request.getOperation()) {
-        case VERIFY -> verifyCommits(request, response);
-        case PUBLISH -> publishCommits(request, response);
-        case DELETE_STAGED_DATA -> deleteStagedData(request, response);
-        case UNRECOGNIZED ->
-            throw new IllegalArgumentException(
-                "The operation %d is unknown".formatted(request.getOperationValue()));
-      }
+      step.run();
+      return true;
     } catch (RuntimeException | Error e) {
       if (!(e instanceof KeelsonException)) {
         logger.error(
             "Operation {} of job {} failed", request.getOperation(), request.getJobId(), e);
       }
-      response.setFailure(FailureCodec.encodeFailure(e));
-    }
-    return response;
-  }
-
-  /** Ends the request at its next sink or pending write. Any thread may call it. */
-  void cancelRequest() {
-    isCancelled = true;
-  }
-
-  private void checkCancellation() {
-    if (isCancelled) {
-      throw new KeelsonException(ErrorCode.CANCELLED, "The publisher is closed");
+      progress.recordFailure(e);
+      return false;
     }
   }
 
-  private Iterable<ByteString> readWrites(SinkWrites writes) {
+  private Iterable<ByteString> readWrites(SinkWrites writes, RequestProgress progress) {
     return Iterables.transform(
         new PendingWrites(store, writes),
         write -> {
-          checkCancellation();
+          progress.checkCancellation();
           return write;
         });
   }
 
-  private void forEachSink(
-      PublishRequest request, PublishResponse.Builder response, Consumer<SinkWrites> operation) {
-    for (SinkWrites writes : request.getWritesList()) {
-      checkCancellation();
-      response.setSinkIndex(writes.getSinkIndex());
-      operation.accept(writes);
-      response.addCompletedSinkIndexes(writes.getSinkIndex());
+  /** Divides {@code sinks} into transaction groups, in the order of their first members. */
+  private static List<List<SinkWrites>> listGroups(PublishRequest request, List<SinkWrites> sinks) {
+    Map<String, List<SinkWrites>> groups = new LinkedHashMap<>();
+    for (SinkWrites writes : sinks) {
+      String name = findGroupName(request, writes).orElse("sink " + writes.getSinkIndex());
+      groups.computeIfAbsent(name, _ -> new ArrayList<>()).add(writes);
+    }
+    // Within a transaction, the tables are written in the order of the script.
+    groups.values().forEach(group -> group.sort(Comparator.comparing(SinkWrites::getSinkIndex)));
+    return List.copyOf(groups.values());
+  }
+
+  private static Optional<String> findGroupName(PublishRequest request, SinkWrites writes) {
+    return request.getTransactionGroupsList().stream()
+        .skip(writes.getSinkIndex())
+        .findFirst()
+        .filter(name -> !name.isEmpty());
+  }
+
+  private static List<SinkWrites> listUnpublishedSinks(PublishRequest request) {
+    return request.getWritesList().stream()
+        .filter(
+            writes ->
+                writes.getHasCommit()
+                    && !request.getPublishedSinkIndexesList().contains(writes.getSinkIndex()))
+        .toList();
+  }
+
+  /**
+   * Verifications change nothing, so they overlap, except for transactions, which could wait for
+   * each other's locks.
+   */
+  private void verifyCommits(PublishRequest request, RequestProgress progress) {
+    List<SinkWrites> independentSinks = new ArrayList<>();
+    for (List<SinkWrites> group : listGroups(request, request.getWritesList())) {
+      if (findGroupName(request, group.getFirst()).isPresent()) {
+        createVerification(request, group, progress).run();
+      } else {
+        independentSinks.addAll(group);
+      }
+    }
+    for (List<SinkWrites> sinks :
+        Lists.partition(independentSinks, CONCURRENT_VERIFICATION_COUNT)) {
+      List<FutureTask<SinkWrites>> verifications =
+          sinks.stream()
+              .map(
+                  writes ->
+                      new FutureTask<>(
+                          createVerification(request, List.of(writes), progress), writes))
+              .toList();
+      ParallelRequests.runInParallel(verifications, FutureTask::run);
+      for (int index = 0; index < sinks.size(); index++) {
+        progress.setCurrentSink(sinks.get(index).getSinkIndex());
+        var _ = ParallelRequests.getResult(verifications.get(index));
+      }
     }
   }
 
-  /** Verifications change nothing, so they overlap. The first sink that fails is reported. */
-  private void verifyCommits(PublishRequest request, PublishResponse.Builder response) {
-    for (List<SinkWrites> group :
-        Lists.partition(request.getWritesList(), CONCURRENT_VERIFICATION_COUNT)) {
-      List<FutureTask<SinkWrites>> verifications = new ArrayList<>();
-      for (SinkWrites writes : group) {
-        checkCancellation();
-        response.setSinkIndex(writes.getSinkIndex());
-        SinkCommitter committer = committers.getCommitter(request, writes.getSinkIndex());
-        verifications.add(new FutureTask<>(() -> verifyCommit(request, writes, committer), writes));
-      }
-      ParallelRequests.runInParallel(verifications, FutureTask::run);
-      for (int index = 0; index < group.size(); index++) {
-        response.setSinkIndex(group.get(index).getSinkIndex());
-        response.addCompletedSinkIndexes(
-            ParallelRequests.getResult(verifications.get(index)).getSinkIndex());
-      }
+  /** Returns a verification that another thread may run. */
+  private Runnable createVerification(
+      PublishRequest request, List<SinkWrites> group, RequestProgress progress) {
+    List<GroupMember> members = new ArrayList<>();
+    for (SinkWrites writes : group) {
+      progress.setCurrentSink(writes.getSinkIndex());
+      members.add(
+          new GroupMember(
+              committers.getCommitter(request, writes.getSinkIndex()),
+              createCommit(request, writes, progress, WriteTracker.NONE),
+              Optional.empty()));
     }
+    if (request.getIsSubmission()) {
+      return () ->
+          members.forEach(member -> verifySubmission(member, request.getUnpublishedCommitCount()));
+    }
+    return () -> members.getFirst().committer().verifyGroup(members);
   }
 
   /** With unpublished commits, a sink may continue from any of them. */
-  private void verifyCommit(PublishRequest request, SinkWrites writes, SinkCommitter committer) {
-    long minSequenceNumber =
-        Math.max(1, writes.getSequenceNumber() - request.getUnpublishedCommitCount());
-    for (long sequenceNumber = writes.getSequenceNumber(); ; sequenceNumber--) {
+  private static void verifySubmission(GroupMember member, int unpublishedCommitCount) {
+    SinkCommit commit = member.commit();
+    long minSequenceNumber = Math.max(1, commit.sequenceNumber() - unpublishedCommitCount);
+    for (long sequenceNumber = commit.sequenceNumber(); ; sequenceNumber--) {
       try {
-        committer.verifyCommit(
-            createCommit(request, writes.toBuilder().setSequenceNumber(sequenceNumber).build()));
+        member
+            .committer()
+            .verifySubmission(
+                new SinkCommit(commit.ownerId(), sequenceNumber, commit.isStream(), List.of()));
         return;
       } catch (KeelsonException e) {
         if (e.getErrorCode() != ErrorCode.SINK_CONFLICT || sequenceNumber <= minSequenceNumber) {
@@ -137,86 +187,155 @@ final class Publisher implements AutoCloseable {
     }
   }
 
-  private void publishCommits(PublishRequest request, PublishResponse.Builder response) {
-    Map<Integer, List<RejectedRow>> deadLettersBySinkIndex = new TreeMap<>();
-    forEachSink(
-        request,
-        response,
-        writes -> {
-          List<RejectedRow> rows = publishCommit(request, writes);
-          if (rows.isEmpty()) {
-            return;
-          }
-          String destination = "the dead-letter table";
-          if (usesDeadLetterTable(request, writes)) {
-            deadLettersBySinkIndex.put(writes.getSinkIndex(), rows);
-          } else {
-            destination =
-                rejectedRowStore.writeSkippedRows(request, "sink-" + writes.getSinkIndex(), rows);
-          }
-          response.setRejectedRowCount(response.getRejectedRowCount() + rows.size());
-          response.addWarnings(
-              "Table %s rejected %d rows of checkpoint %d; they are in %s"
-                  .formatted(
-                      request.getSinks(writes.getSinkIndex()).getTable().getName(),
-                      rows.size(),
-                      request.getCheckpointId(),
-                      destination));
-        });
-    if (!deadLettersBySinkIndex.isEmpty()) {
-      response.setSinkIndex(request.getSinksCount() - 1);
-      deadLetters.publishRows(request, deadLettersBySinkIndex);
+  private void fenceTables(PublishRequest request, RequestProgress progress) {
+    for (SinkWrites writes : listUnpublishedSinks(request)) {
+      progress.setCurrentSink(writes.getSinkIndex());
+      var _ = committers.getFencedCommitter(request, writes.getSinkIndex());
     }
   }
 
-  /** Returns the rows that the sink has rejected. */
-  private List<RejectedRow> publishCommit(PublishRequest request, SinkWrites writes) {
-    SinkCommit commit = createCommit(request, writes);
-    if (!writes.getHasCommit()) {
-      committers.getCommitter(request, writes.getSinkIndex()).renewMarker(commit);
-      return List.of();
+  private void publishCommits(PublishRequest request, RequestProgress progress) {
+    List<SinkWrites> idleSinks =
+        request.getWritesList().stream().filter(writes -> !writes.getHasCommit()).toList();
+    idleSinks.forEach(
+        writes -> progress.setOutcome(writes.getSinkIndex(), WriteOutcome.WRITE_UNNECESSARY));
+    boolean skipsFailedSinks = request.getSkipsFailedSinks();
+    boolean isComplete = true;
+    for (List<SinkWrites> group : listGroups(request, listUnpublishedSinks(request))) {
+      if (tryStep(request, progress, () -> publishGroup(request, group, progress))) {
+        skipsFailedSinks = true;
+      } else if (skipsFailedSinks) {
+        isComplete = false;
+      } else {
+        return;
+      }
     }
-    SinkCommitter committer = committers.getFencedCommitter(request, writes.getSinkIndex());
-    if (usesDeadLetterTable(request, writes) || request.getSkipsRejectedRows()) {
-      return rejectedRowStore.collectRejectedRows(
-          request,
-          writes.getSinkIndex(),
-          handler -> committer.publishAcceptedRows(commit, handler));
+    if (isComplete) {
+      publishRejectedRows(request, progress);
+      for (SinkWrites writes : idleSinks) {
+        progress.setCurrentSink(writes.getSinkIndex());
+        committers
+            .getCommitter(request, writes.getSinkIndex())
+            .renewMarker(createCommit(request, writes, progress, WriteTracker.NONE));
+      }
     }
-    committer.publishCommit(commit);
-    return List.of();
+  }
+
+  private void publishGroup(
+      PublishRequest request, List<SinkWrites> group, RequestProgress progress) {
+    List<Integer> sinkIndexes = group.stream().map(SinkWrites::getSinkIndex).toList();
+    WriteTracker tracker = progress.createTracker(sinkIndexes);
+    List<GroupMember> members = new ArrayList<>();
+    for (SinkWrites writes : group) {
+      progress.setCurrentSink(writes.getSinkIndex());
+      members.add(
+          new GroupMember(
+              committers.getFencedCommitter(request, writes.getSinkIndex()),
+              createCommit(request, writes, progress, tracker),
+              omitsRejectedRows(request, writes)
+                  ? Optional.of(rejectedRowStore.createHandler(request, writes.getSinkIndex()))
+                  : Optional.empty()));
+    }
+    progress.trackPublication(
+        sinkIndexes, () -> members.getFirst().committer().publishGroup(members));
+  }
+
+  /** Stores the rows that the sinks have rejected, in this attempt or an earlier one. */
+  private void publishRejectedRows(PublishRequest request, RequestProgress progress) {
+    Map<Integer, List<RejectedRow>> deadLettersBySinkIndex = new TreeMap<>();
+    for (SinkWrites writes : request.getWritesList()) {
+      int sinkIndex = writes.getSinkIndex();
+      progress.setCurrentSink(sinkIndex);
+      List<RejectedRow> rows =
+          writes.getHasCommit() && omitsRejectedRows(request, writes)
+              ? rejectedRowStore.readRejectedRows(request, sinkIndex)
+              : List.of();
+      if (rows.isEmpty()) {
+        continue;
+      }
+      String destination = "the dead-letter table";
+      if (usesDeadLetterTable(request, writes)) {
+        deadLettersBySinkIndex.put(sinkIndex, rows);
+      } else {
+        destination = rejectedRowStore.writeSkippedRows(request, "sink-" + sinkIndex, rows);
+      }
+      progress.addRejectedRows(
+          rows.size(),
+          "Table %s rejected %d rows of checkpoint %d; they are in %s"
+              .formatted(
+                  request.getSinks(sinkIndex).getTable().getName(),
+                  rows.size(),
+                  request.getCheckpointId(),
+                  destination));
+    }
+    List<Integer> outcomeIndexes = List.of(request.getSinksCount());
+    if (deadLettersBySinkIndex.isEmpty()
+        || request.getPublishedSinkIndexesList().containsAll(outcomeIndexes)) {
+      progress.setOutcome(request.getSinksCount(), WriteOutcome.WRITE_UNNECESSARY);
+    } else {
+      progress.setCurrentSink(request.getSinksCount() - 1);
+      progress.trackPublication(
+          outcomeIndexes,
+          () ->
+              deadLetters.publishRows(
+                  request, deadLettersBySinkIndex, progress.createTracker(outcomeIndexes)));
+    }
+  }
+
+  private static boolean omitsRejectedRows(PublishRequest request, SinkWrites writes) {
+    return usesDeadLetterTable(request, writes) || request.getSkipsRejectedRows();
   }
 
   private static boolean usesDeadLetterTable(PublishRequest request, SinkWrites writes) {
     return request.getHasDeadLetterSink() && writes.getSinkIndex() < request.getSinksCount() - 1;
   }
 
-  private void deleteStagedData(PublishRequest request, PublishResponse.Builder response) {
+  private void deleteStagedData(PublishRequest request, RequestProgress progress) {
     for (int sinkIndex = 0; sinkIndex < request.getSinksCount(); sinkIndex++) {
-      response.setSinkIndex(sinkIndex);
+      progress.setCurrentSink(sinkIndex);
       List<Iterable<ByteString>> decidedWrites = new ArrayList<>();
       for (SinkWrites writes : request.getWritesList()) {
         if (writes.getSinkIndex() == sinkIndex) {
-          decidedWrites.add(readWrites(writes));
+          decidedWrites.add(readWrites(writes, progress));
         }
+      }
+      List<SinkCommit> publishedCommits = new ArrayList<>();
+      long sequenceNumber = request.getPublishedSequenceNumbersOrDefault(sinkIndex, 0);
+      if (sequenceNumber > 0) {
+        publishedCommits.add(
+            new SinkCommit(request.getOwnerId(), sequenceNumber, request.getIsStream(), List.of()));
       }
       if (request.getHasDeadLetterSink() && sinkIndex == request.getSinksCount() - 1) {
         deadLetters
             .findLastCommit(request.getJobId())
-            .ifPresent(commit -> decidedWrites.add(commit.getPendingWritesList()));
+            .ifPresent(
+                commit -> {
+                  decidedWrites.add(commit.getPendingWritesList());
+                  // The commit is stored before it is published, so only its predecessor is
+                  // certain.
+                  if (commit.getSequenceNumber() > 1) {
+                    publishedCommits.add(
+                        new SinkCommit(
+                            commit.getOwnerId(), commit.getSequenceNumber() - 1, false, List.of()));
+                  }
+                });
       }
       committers
           .getCommitter(request, sinkIndex)
-          .deleteStagedData(request.getJobId(), Iterables.concat(decidedWrites));
+          .deleteStagedData(request.getJobId(), Iterables.concat(decidedWrites), publishedCommits);
     }
   }
 
-  private SinkCommit createCommit(PublishRequest request, SinkWrites writes) {
+  private SinkCommit createCommit(
+      PublishRequest request, SinkWrites writes, RequestProgress progress, WriteTracker tracker) {
     return new SinkCommit(
         request.getOwnerId(),
         writes.getSequenceNumber(),
         request.getIsStream(),
-        readWrites(writes));
+        readWrites(writes, progress),
+        request.getMaxDecidedSequenceNumbersOrDefault(
+            writes.getSinkIndex(), writes.getSequenceNumber()),
+        tracker);
   }
 
   @Override

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -41,32 +40,40 @@ final class RejectedRowStore {
     listName = "%020d-%020d".formatted(token.epoch(), token.attempt());
   }
 
-  /** Runs {@code publication}, and returns the omitted rows, whichever publisher applied it. */
-  List<RejectedRow> collectRejectedRows(
-      PublishRequest request, int sinkIndex, Consumer<RejectedRowHandler> publication) {
+  /** Returns the handler for this publisher's attempt to publish the request's commit to a sink. */
+  RejectedRowHandler createHandler(PublishRequest request, int sinkIndex) {
     // The log records a publication before the next one starts, so nothing repeats the previous
     // one.
     Optional.ofNullable(lastDirectoriesBySinkIndex.remove(sinkIndex))
         .ifPresent(uri -> store.deleteDirectory(uri, Set.of()));
-    String directoryUri =
-        "%s/rejected-rows/%d-%d"
-            .formatted(
-                context.getJobDirectory(request.getJobId()), request.getCheckpointId(), sinkIndex);
+    String directoryUri = getDirectoryUri(request, sinkIndex);
     if (!publishedSinks.get(sinkIndex)) {
       publishedSinks.set(sinkIndex);
       lastDirectoriesBySinkIndex.put(sinkIndex, directoryUri);
     }
-    publication.accept(
-        rows -> {
-          // An empty list is needed only to supersede that of an earlier publisher.
-          if (!rows.isEmpty() || lastDirectoriesBySinkIndex.containsKey(sinkIndex)) {
-            lastDirectoriesBySinkIndex.put(sinkIndex, directoryUri);
-            writeList(directoryUri, rows);
-          }
-        });
-    return lastDirectoriesBySinkIndex.containsKey(sinkIndex)
-        ? readLastList(directoryUri)
-        : List.of();
+    return rows -> {
+      // An empty list is needed only to supersede that of an earlier publisher.
+      if (!rows.isEmpty() || lastDirectoriesBySinkIndex.containsKey(sinkIndex)) {
+        lastDirectoriesBySinkIndex.put(sinkIndex, directoryUri);
+        writeList(directoryUri, rows);
+      }
+    };
+  }
+
+  /** Returns the rows that a published commit omits, whichever publisher applied it. */
+  List<RejectedRow> readRejectedRows(PublishRequest request, int sinkIndex) {
+    if (request.getPublishedSinkIndexesList().contains(sinkIndex)) {
+      lastDirectoriesBySinkIndex.put(sinkIndex, getDirectoryUri(request, sinkIndex));
+    }
+    return Optional.ofNullable(lastDirectoriesBySinkIndex.get(sinkIndex))
+        .map(this::readLastList)
+        .orElse(List.of());
+  }
+
+  private String getDirectoryUri(PublishRequest request, int sinkIndex) {
+    return "%s/rejected-rows/%d-%d"
+        .formatted(
+            context.getJobDirectory(request.getJobId()), request.getCheckpointId(), sinkIndex);
   }
 
   /** Writes {@code rows} as JSON lines to a file that is never deleted, and returns its URI. */

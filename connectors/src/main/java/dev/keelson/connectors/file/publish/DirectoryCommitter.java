@@ -26,11 +26,18 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 
-/** Links the decided files into a new directory and renames it to the output path. */
+/**
+ * Links the decided files into a new directory and renames it to the output path.
+ *
+ * <p>A job has at most one commit directory, which appears by a rename with the complete output and
+ * a marker in it. A commit directory without the output therefore proves that the output was
+ * published, whatever a consumer has done with it since.
+ */
 public final class DirectoryCommitter implements SinkCommitter {
   /** Holds the id of the job that wrote the directory. */
   private static final String MARKER_NAME = "_SUCCESS";
 
+  private static final String OUTPUT_NAME = "output";
   private static final int LINKS_PER_SYNC = 10_000;
 
   private final OutputDirectory target;
@@ -55,6 +62,26 @@ public final class DirectoryCommitter implements SinkCommitter {
 
   @Override
   public void verifyCommit(SinkCommit commit) {
+    verifySubmission(commit);
+    String probeUri = target.getStagingUri(commit.ownerId()) + "/probe-" + UUID.randomUUID();
+    store.writeObject(probeUri + "/file", new byte[0]);
+    Path probe = ObjectUris.toPath(probeUri);
+    try {
+      Files.createLink(probe.resolve("hard-link"), probe.resolve("file"));
+      Files.createSymbolicLink(probe.resolve("symbolic-link"), probe.resolve("file"));
+    } catch (IOException e) {
+      throw new KeelsonException(
+          ErrorCode.ACCESS_DENIED,
+          "Cannot create links beside %s: %s; use 'connector' = 'delta' on a file system without links"
+              .formatted(target.uri(), e),
+          e);
+    } finally {
+      store.deleteDirectory(probeUri, Set.of());
+    }
+  }
+
+  @Override
+  public void verifySubmission(SinkCommit commit) {
     if (commit.isStream()) {
       throw new KeelsonException(
           ErrorCode.UNSUPPORTED,
@@ -73,15 +100,33 @@ public final class DirectoryCommitter implements SinkCommitter {
     if (isPublished(commit.ownerId())) {
       return;
     }
-    checkOutputIsAbsent();
-    StagedFiles.verifyFiles(store, StagedFiles.parseFiles(commit.pendingWrites()), true);
     Path output = ObjectUris.toPath(target.uri());
+    Path commitDirectory = ObjectUris.toPath(getCommitUri(commit.ownerId()));
     try {
       fence.fenceEarlierTokens();
-      Path assembled = assembleDirectory(commit);
+      if (isPublished(commit.ownerId())) {
+        return;
+      }
+      commit.writeTracker().reportAbsent();
+      checkOutputIsAbsent();
+      if (!hasMarker(getCommitUri(commit.ownerId()), commit.ownerId())) {
+        StagedFiles.verifyFiles(store, StagedFiles.parseFiles(commit.pendingWrites()), true);
+        LocalFiles.createDirectories(requireNonNull(commitDirectory.getParent()));
+        Path assembled = assembleDirectory(commit);
+        fence.checkToken();
+        Files.move(assembled, commitDirectory, StandardCopyOption.ATOMIC_MOVE);
+        LocalFiles.syncDirectory(commitDirectory.getParent());
+      }
+      // The source of the rename is a path through the fence, which a successor can invalidate.
+      Path link =
+          Files.createSymbolicLink(
+              fence.getOwnDirectory().resolve("link-" + UUID.randomUUID()), commitDirectory);
       fence.checkToken();
-      Files.move(assembled, output, StandardCopyOption.ATOMIC_MOVE);
+      commit.writeTracker().beginWrite();
+      Files.move(link.resolve(OUTPUT_NAME), output, StandardCopyOption.ATOMIC_MOVE);
       LocalFiles.syncDirectory(requireNonNull(output.getParent()));
+      LocalFiles.syncDirectory(commitDirectory);
+      Files.deleteIfExists(link);
     } catch (IOException e) {
       // The next call finds out whether this commit, or another one, is in place.
       throw new KeelsonException(
@@ -92,7 +137,7 @@ public final class DirectoryCommitter implements SinkCommitter {
   @Override
   public void deleteStagedData(String jobId, Iterable<ByteString> decidedWrites) {
     boolean isPublished = isPublished(jobId);
-    if (isPublished) {
+    if (hasMarker(target.uri(), jobId)) {
       // The output directory itself now makes every rename fail.
       store.deleteDirectory(target.getEpochsUri(), Set.of());
     }
@@ -104,9 +149,41 @@ public final class DirectoryCommitter implements SinkCommitter {
   @Override
   public void close() {}
 
+  private String getCommitUri(String jobId) {
+    return target.getStagingUri(jobId) + "/commit";
+  }
+
   private boolean isPublished(String jobId) {
+    return hasMarker(target.uri(), jobId)
+        || (hasMarker(getCommitUri(jobId), jobId)
+            && !hasMarker(getCommitUri(jobId) + "/" + OUTPUT_NAME, jobId));
+  }
+
+  private boolean hasMarker(String directoryUri, String jobId) {
     return Arrays.equals(
-        store.readObject(target.uri() + "/" + MARKER_NAME).orElse(null), jobId.getBytes(UTF_8));
+        store.readObject(directoryUri + "/" + MARKER_NAME).orElse(null), jobId.getBytes(UTF_8));
+  }
+
+  /** A rename can replace an empty directory, but not a symbolic link to one or a mount point. */
+  private void checkOutputIsReplaceable(Path output) {
+    try {
+      if (Files.isSymbolicLink(output)) {
+        throw new KeelsonException(
+            ErrorCode.SINK_CONFLICT,
+            "%s is a symbolic link, which a directory cannot replace; delete the link, or set 'path' to %s"
+                .formatted(target.uri(), ObjectUris.resolveCanonicalUri(target.uri())));
+      }
+      if (Files.exists(output)
+          && !Files.getFileStore(output)
+              .equals(Files.getFileStore(requireNonNull(output.getParent())))) {
+        throw new KeelsonException(
+            ErrorCode.SINK_CONFLICT,
+            "%s is a mount point, which a directory cannot replace; set 'path' to a directory below it"
+                .formatted(target.uri()));
+      }
+    } catch (IOException e) {
+      throw LocalFiles.translateFailure("inspect", target.uri(), e);
+    }
   }
 
   private void checkOutputIsAbsent() {
@@ -118,11 +195,15 @@ public final class DirectoryCommitter implements SinkCommitter {
           "%s already exists, and a plain directory cannot be changed atomically; delete it, or use 'connector' = 'delta'"
               .formatted(target.uri()));
     }
+    checkOutputIsReplaceable(output.toPath());
   }
 
+  /** Returns a new directory with the content of the commit directory. */
   private Path assembleDirectory(SinkCommit commit) throws IOException {
-    String directoryUri =
-        ObjectUris.toUri(fence.getOwnDirectory().resolve("output-" + UUID.randomUUID()));
+    Path assembled = fence.getOwnDirectory().resolve("commit-" + UUID.randomUUID());
+    store.writeObject(
+        ObjectUris.toUri(assembled.resolve(MARKER_NAME)), commit.ownerId().getBytes(UTF_8));
+    String directoryUri = ObjectUris.toUri(assembled.resolve(OUTPUT_NAME));
     int prefixLength = target.getAttemptsUri(commit.ownerId()).length();
     store.writeObject(directoryUri + "/" + MARKER_NAME, commit.ownerId().getBytes(UTF_8));
     for (List<StagedFile> files :
@@ -145,6 +226,6 @@ public final class DirectoryCommitter implements SinkCommitter {
       new DataFileWriter(store, target.format(), target.layout().columns(), emptyFileUri, List.of())
           .completeFile();
     }
-    return ObjectUris.toPath(directoryUri);
+    return assembled;
   }
 }

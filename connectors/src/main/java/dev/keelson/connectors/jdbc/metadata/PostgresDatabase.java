@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.postgresql.Driver;
 import org.postgresql.PGProperty;
 import org.postgresql.util.PSQLException;
@@ -18,6 +19,13 @@ public final class PostgresDatabase {
   /** The SQLSTATE classes of types, constraints, check options, triggers and size limits. */
   private static final Set<String> ROW_ERROR_CLASSES =
       Set.of("21", "22", "23", "44", "09", "27", "2F", "38", "39", "P0", "54");
+
+  /** Matches the SQLSTATEs of lost connections, deadlocks, locks and missing resources. */
+  private static final Pattern TRANSIENT_STATE = Pattern.compile("(08|40|53|57|58)...|55P03|55006");
+
+  /** Matches the SQLSTATE classes that the server itself uses for errors. */
+  private static final Pattern SERVER_STATE =
+      Pattern.compile("(0[389ABFLPZ]|2[0-8BDF]|3[489BDF]|4[024]|5[34578]|72|F0|HV|P0|XX)...");
 
   private final String url;
   private final Properties properties = new Properties();
@@ -48,6 +56,10 @@ public final class PostgresDatabase {
     PGProperty.TCP_KEEP_ALIVE.set(properties, true);
     // Behind a pooler, each transaction may get another session, which lacks named statements.
     PGProperty.PREPARE_THRESHOLD.set(properties, 0);
+  }
+
+  public boolean hasSameUrl(PostgresDatabase other) {
+    return url.equals(other.url);
   }
 
   public Connection openConnection() throws SQLException {
@@ -83,7 +95,19 @@ public final class PostgresDatabase {
     String state = Objects.requireNonNullElse(failure.getSQLState(), "08000");
     // A row security policy reports the same state as a missing privilege.
     return ROW_ERROR_CLASSES.contains(state.substring(0, 2))
-        || isRaisedBy(failure, "ExecWithCheckOptions");
+        || isRaisedBy(failure, "ExecWithCheckOptions")
+        || isRaisedByUserCode(failure, state);
+  }
+
+  /**
+   * A trigger may choose any SQLSTATE, and only one that names a transient condition is retried.
+   */
+  private static boolean isRaisedByUserCode(SQLException failure, String state) {
+    return isRaisedBy(failure, "exec_stmt_raise")
+        ? !TRANSIENT_STATE.matcher(state).matches()
+        : failure instanceof PSQLException error
+            && error.getServerErrorMessage() != null
+            && !SERVER_STATE.matcher(state).matches();
   }
 
   /** Unlike the message, the name of the server's routine does not depend on its locale. */
@@ -116,7 +140,8 @@ public final class PostgresDatabase {
                 case "42P01" -> ErrorCode.PATH_NOT_FOUND;
                 default -> ErrorCode.SCHEMA_MISMATCH;
               };
-          case String stateClass when ROW_ERROR_CLASSES.contains(stateClass) ->
+          case String stateClass
+              when ROW_ERROR_CLASSES.contains(stateClass) || isRaisedByUserCode(failure, state) ->
               ErrorCode.SINK_CONFLICT;
           default ->
               state.equals("08004") ? ErrorCode.ACCESS_DENIED : ErrorCode.SERVICE_UNAVAILABLE;

@@ -6,6 +6,7 @@ import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.spi.ConnectorContext;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** What a script declares about a PostgreSQL table that it writes. */
 public record PostgresSinkDefinition(
@@ -18,7 +19,12 @@ public record PostgresSinkDefinition(
     List<Integer> keyIndexes,
     boolean hasNullableKey,
     SinkDefinition.Mode mode,
-    ReadSet readSet) {
+    ReadSet readSet,
+    List<Integer> omittedIndexes,
+    Optional<Long> lastAppliedCommit) {
+  /** The option with which the user states which commit of a stream job a restored table holds. */
+  public static final String LAST_APPLIED_COMMIT = "sink.last-applied-commit";
+
   public String getTableIdentity() {
     return database.describeTable(tableName);
   }

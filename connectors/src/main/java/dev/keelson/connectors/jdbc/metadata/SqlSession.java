@@ -72,10 +72,10 @@ public record SqlSession(Connection connection) {
   /**
    * Runs a statement whose time grows with the table, so that the socket timeout cannot bound it.
    */
-  public List<List<String>> executeUnbounded(String sql) throws SQLException {
+  public List<List<String>> executeUnbounded(String sql, Object... parameters) throws SQLException {
     int timeoutMillis = connection.getNetworkTimeout();
     extendSocketTimeout();
-    List<List<String>> rows = execute(sql);
+    List<List<String>> rows = execute(sql, parameters);
     // After a failure, the caller closes the connection.
     connection.setNetworkTimeout(Runnable::run, timeoutMillis);
     return rows;

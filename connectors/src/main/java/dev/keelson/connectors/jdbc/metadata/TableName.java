@@ -1,7 +1,10 @@
 package dev.keelson.connectors.jdbc.metadata;
 
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The name of a table or view, which need not exist, with its schema. Neither part is quoted. */
 public record TableName(String schema, String table) {
@@ -39,6 +42,15 @@ public record TableName(String schema, String table) {
         ) children (child))
       """;
 
+  /** Selects {@code (view_id, table_id)} for each relation that a view reads directly. */
+  public static final String VIEW_TABLES =
+      """
+      SELECT ev_class AS view_id, refobjid AS table_id
+      FROM pg_rewrite r JOIN pg_class v ON v.oid = ev_class JOIN pg_depend ON objid = r.oid
+      WHERE ev_type = '1' AND relkind = 'v' AND refobjid <> ev_class
+        AND classid = CAST('pg_rewrite' AS regclass) AND refclassid = CAST('pg_class' AS regclass)
+      """;
+
   public String getQualifiedName() {
     return SqlSession.quoteIdentifier(schema) + "." + SqlSession.quoteIdentifier(table);
   }
@@ -51,23 +63,73 @@ public record TableName(String schema, String table) {
     return formatIdentity(readDatabaseIdentity(session));
   }
 
-  /** Returns the canonical identities of the tables through which this one's rows can change. */
-  public List<String> listRelatedIdentities(SqlSession session) throws SQLException {
+  /**
+   * Returns the identities for {@code TableIdentities.haveOverlap}: those of this relation and of
+   * the tables under it, if it is a view, and each of those again as a part of each of its
+   * ancestors.
+   */
+  public List<String> listOverlapIdentities(SqlSession session) throws SQLException {
     String database = readDatabaseIdentity(session);
+    Set<String> identities = new LinkedHashSet<>(List.of(formatIdentity(database)));
+    for (List<String> row :
+        session.execute(
+            """
+            WITH RECURSIVE bases (oid) AS (
+              SELECT CAST(to_regclass(?) AS oid)
+              UNION SELECT table_id FROM bases JOIN (%s) views ON view_id = bases.oid),
+            ancestors (base, oid) AS (
+              SELECT oid, oid FROM bases
+              UNION SELECT base, inhparent FROM ancestors JOIN pg_inherits ON inhrelid = ancestors.oid)
+            SELECT bn.nspname, b.relname, an.nspname, a.relname FROM ancestors
+              JOIN pg_class b ON b.oid = base JOIN pg_namespace bn ON bn.oid = b.relnamespace
+              JOIN pg_class a ON a.oid = ancestors.oid JOIN pg_namespace an ON an.oid = a.relnamespace
+            """
+                .formatted(VIEW_TABLES),
+            getQualifiedName())) {
+      String base = new TableName(row.get(0), row.get(1)).formatIdentity(database);
+      String ancestor = new TableName(row.get(2), row.get(3)).formatIdentity(database);
+      identities.add(base.equals(ancestor) ? base : ancestor + "/" + base);
+    }
+    return List.copyOf(identities);
+  }
+
+  /** Returns the overlap identities of the tables that this one's foreign keys reference. */
+  public List<String> listReferencedIdentities(SqlSession session) throws SQLException {
+    List<String> identities = new ArrayList<>();
+    for (TableName table :
+        listTables(
+            session, "SELECT confrelid FROM pg_constraint WHERE conrelid = to_regclass(?)")) {
+      identities.addAll(table.listOverlapIdentities(session));
+    }
+    return identities;
+  }
+
+  /** Returns whether this is a view that calls a user's function, which may read any table. */
+  public boolean callsFunction(SqlSession session) throws SQLException {
+    return session.queryBoolean(
+        WITH_RELATED_TABLES
+            + """
+        SELECT EXISTS (
+          SELECT FROM pg_rewrite r JOIN pg_depend ON objid = r.oid JOIN pg_proc p ON p.oid = refobjid
+          WHERE ev_class = ANY (ARRAY (TABLE related)) AND ev_type = '1' AND provolatile <> 'i'
+            AND classid = CAST('pg_rewrite' AS regclass) AND refclassid = CAST('pg_proc' AS regclass))
+        """,
+        getQualifiedName());
+  }
+
+  /** Returns the relations whose OIDs {@code query} selects. Its parameter is this table's name. */
+  public List<TableName> listTables(SqlSession session, String query) throws SQLException {
     return session
         .execute(
-            WITH_RELATED_TABLES
-                + """
-                SELECT nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-                WHERE c.oid = ANY (ARRAY (SELECT oid FROM related UNION SELECT pg_partition_ancestors(oid) FROM related))
-                """,
+            "SELECT nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = ANY (ARRAY (%s)) ORDER BY 1, 2"
+                .formatted(query),
             getQualifiedName())
         .stream()
-        .map(row -> new TableName(row.getFirst(), row.getLast()).formatIdentity(database))
+        .map(row -> new TableName(row.getFirst(), row.getLast()))
         .toList();
   }
 
-  private static String readDatabaseIdentity(SqlSession session) throws SQLException {
+  public static String readDatabaseIdentity(SqlSession session) throws SQLException {
     // Where the function is revoked, equally named databases count as one, which is conservative.
     String systemIdentifier =
         session.queryBoolean(

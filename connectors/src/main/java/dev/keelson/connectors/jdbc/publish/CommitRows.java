@@ -1,93 +1,68 @@
 package dev.keelson.connectors.jdbc.publish;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
-import dev.keelson.columnar.ByteWriter;
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.ResultFile;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
-import dev.keelson.connectors.jdbc.metadata.SqlSession;
-import dev.keelson.connectors.publish.RejectedRows;
 import dev.keelson.connectors.write.RowStagingWriter;
-import dev.keelson.formats.json.JsonEncoder;
+import dev.keelson.spi.publish.GroupMember;
+import dev.keelson.spi.publish.RejectedRowHandler;
 import java.io.ByteArrayInputStream;
 import java.sql.SQLException;
-import java.sql.Savepoint;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
-/** Applies the staged rows of one commit, and holds one staged file in memory at a time. */
-record CommitRows(
-    SqlSession session,
-    PostgresSinkDefinition sink,
-    RowStatements statements,
-    Iterable<ByteString> pendingWrites) {
+/** The staged rows of one commit, of which one staged file is in memory at a time. */
+final class CommitRows {
   /** A value becomes a Java string, and then an element of the driver's encoded array. */
   private static final int TEXT_EXPANSION_FACTOR = 4;
 
   private static final int VALUE_OVERHEAD_BYTES = 64;
 
+  private final PostgresSinkDefinition sink;
+  private final RowStatements statements;
+  private final Iterable<ByteString> pendingWrites;
+  private final Optional<RejectedRowHandler> rejectedRowHandler;
+  private Optional<RowBatch> sampleRows = Optional.empty();
+
   @FunctionalInterface
-  private interface BatchAction {
+  interface BatchAction {
     void applyBatch(RowBatch batch) throws SQLException;
   }
 
-  @FunctionalInterface
-  private interface SqlAction {
-    void execute() throws SQLException;
+  CommitRows(PostgresSinkDefinition sink, RowStatements statements, GroupMember member) {
+    this.sink = sink;
+    this.statements = statements;
+    pendingWrites = member.commit().pendingWrites();
+    rejectedRowHandler = member.rejectedRowHandler();
   }
 
-  void applyAllRows() throws SQLException {
-    readBatches(statements::applyBatch);
-    statements.checkDeferredConstraints();
+  PostgresSinkDefinition getSink() {
+    return sink;
   }
 
-  /** Applies the rows that the table accepts, and adds the others to {@code rejectedRows}. */
-  void applyAcceptedRows(RejectedRows rejectedRows) throws SQLException {
-    if (tryInSavepoint(this::applyAllRows).isPresent()) {
-      statements.checkDeferredConstraints();
-      readBatches(batch -> bisectBatch(batch, rejectedRows));
+  Optional<RejectedRowHandler> findRejectedRowHandler() {
+    return rejectedRowHandler;
+  }
+
+  /** After {@code ROW_REJECTED}, the caller must roll the batch back. */
+  void applyBatch(RowBatch batch) throws SQLException {
+    statements.applyBatch(batch);
+    int rowCount = Math.min(batch.getRowCount(), RowSample.MAX_KEY_COUNT);
+    if (rowCount > sampleRows.map(RowBatch::getRowCount).orElse(0)) {
+      sampleRows = Optional.of(batch.gather(IntStream.range(0, rowCount).toArray(), 0, rowCount));
     }
   }
 
-  /** PostgreSQL's errors do not identify a row, so a rejected batch is halved until it has one. */
-  private void bisectBatch(RowBatch batch, RejectedRows rejectedRows) throws SQLException {
-    Optional<String> reason = tryInSavepoint(() -> statements.applyBatch(batch));
-    if (reason.isEmpty()) {
-      return;
-    }
-    int rowCount = batch.getRowCount();
-    if (rowCount > 1) {
-      bisectBatch(batch.slice(0, rowCount / 2), rejectedRows);
-      bisectBatch(batch.slice(rowCount / 2, rowCount - rowCount / 2), rejectedRows);
-    } else {
-      ByteWriter json = new ByteWriter(0);
-      new JsonEncoder(sink.columns()).encodeRow(batch, 0, json);
-      rejectedRows.addRow(new String(json.toByteArray(), UTF_8), reason.get());
-    }
+  /** Returns nothing if no row has been applied. */
+  Optional<RowSample> takeSample() throws SQLException {
+    return sampleRows.isEmpty()
+        ? Optional.empty()
+        : Optional.of(statements.takeSample(sampleRows.get()));
   }
 
-  /** Runs {@code action}. If the table rejects a row, rolls it back and returns the reason. */
-  private Optional<String> tryInSavepoint(SqlAction action) throws SQLException {
-    Savepoint savepoint = session.connection().setSavepoint();
-    Optional<String> reason = Optional.empty();
-    try {
-      action.execute();
-    } catch (KeelsonException e) {
-      if (e.getErrorCode() != ErrorCode.ROW_REJECTED) {
-        throw e;
-      }
-      session.connection().rollback(savepoint);
-      reason = Optional.of(String.valueOf(e.getMessage()));
-    }
-    session.connection().releaseSavepoint(savepoint);
-    return reason;
-  }
-
-  private void readBatches(BatchAction action) throws SQLException {
+  void readBatches(BatchAction action) throws SQLException {
     try (MemoryReservation memory = sink.context().createMemoryReservation()) {
       for (ByteString write : pendingWrites) {
         byte[] content = RowStagingWriter.readContent(sink.context().objectStore(), write);

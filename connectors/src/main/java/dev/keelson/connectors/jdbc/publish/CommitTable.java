@@ -1,138 +1,244 @@
 package dev.keelson.connectors.jdbc.publish;
 
 import dev.keelson.connectors.jdbc.metadata.SqlSession;
+import dev.keelson.connectors.jdbc.metadata.TableName;
 import dev.keelson.connectors.publish.CommitMarker;
 import dev.keelson.connectors.publish.FencingChecks;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommit;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The epochs and commit markers of a sink, within one transaction. They are rows of one table in
- * the sink's schema, keyed by {@code regclass}: a dump keeps them, and a recreated table has none.
+ * the sink's schema.
+ *
+ * <p>The column {@code kind} has a {@link Kind}, a space and the sink's name, and {@code table_id}
+ * is 0, so that any dump of the rows can be restored. Earlier releases stored the sink in {@code
+ * table_id} instead. The table keeps its definition, because a role that writes it need not own it.
  */
 final class CommitTable {
   private static final String NAME = "keelson_commits_v1";
+
+  /** A master log that is restored within this time does not repeat a batch commit. */
+  private static final Duration BATCH_MARKER_RETENTION = Duration.ofDays(30);
 
   private final SqlSession session;
   private final TargetTable target;
   private final String qualifiedName;
 
+  /** Determines the meaning of an {@link Entry}. */
+  enum Kind {
+    /** The owner is a cluster, the counter its epoch and the digest its attempt. */
+    EPOCH,
+    /** The {@code CommitMarker} of a batch job. */
+    BATCH,
+    /** The counter is the time of the owner's batch commit, in seconds since 1970. */
+    TIME,
+    /** The {@code CommitMarker} of the stream job that owns the sink. */
+    STREAM,
+    /**
+     * At the stream's last commit, the counter was the sink's OID and the digest {@link
+     * #readOrigin}.
+     */
+    ORIGIN,
+    /** The owner and the digest are a {@link RowSample}. */
+    SAMPLE
+  }
+
   /**
-   * The marker of one job.
+   * One row.
    *
-   * @param hadRows whether the table had rows after that commit
+   * @param hadRows whether the sink had rows after the commit
+   * @param transactionId the transaction that wrote the row
    */
-  record Entry(String ownerId, CommitMarker marker, boolean hadRows) {}
-
-  /** Creates the table if needed. {@code target} exists, and this transaction has locked it. */
-  CommitTable(SqlSession session, TargetTable target) throws SQLException {
-    this.session = session;
-    this.target = target;
-    qualifiedName = getQualifiedName(target);
-    if (!session.tableExists(qualifiedName)) {
-      // IF NOT EXISTS alone fails when the sinks of two tables race.
-      session.execute("SELECT pg_advisory_xact_lock(hashtext(?))", qualifiedName);
-      session.execute(
-          """
-          CREATE TABLE IF NOT EXISTS %s (
-            table_id regclass, kind text, owner_id text, counter bigint NOT NULL, digest bigint NOT NULL,
-            had_rows boolean NOT NULL, PRIMARY KEY (table_id, kind, owner_id))
-          """
-              .formatted(qualifiedName));
+  record Entry(String ownerId, long counter, long digest, boolean hadRows, String transactionId) {
+    CommitMarker toMarker() {
+      return new CommitMarker(counter, digest);
     }
   }
 
-  static String getQualifiedName(TargetTable target) {
-    return target.getSchemaName() + "." + NAME;
+  CommitTable(TargetTable target) {
+    this.session = target.session();
+    this.target = target;
+    qualifiedName = new TableName(target.name().schema(), NAME).getQualifiedName();
   }
 
-  /** Throws if the table has seen a higher token, and otherwise makes it reject lower ones. */
-  void advanceToken(FencingToken token, String tableIdentity) throws SQLException {
-    CommitMarker stored =
-        readEntries("epoch", token.clusterId()).stream()
-            .map(Entry::marker)
-            .findFirst()
-            .orElse(CommitMarker.NONE);
-    FencingChecks.checkToken(token, stored.sequenceNumber(), stored.digest(), tableIdentity);
-    if (token.isAfter(stored.sequenceNumber(), stored.digest())) {
-      writeToken(token);
+  /** Returns whether the table was missing. The caller then commits, because others wait for it. */
+  boolean createIfAbsent() throws SQLException {
+    if (session.tableExists(qualifiedName)) {
+      return false;
+    }
+    // IF NOT EXISTS alone fails when the sinks of two tables race.
+    session.execute("SELECT pg_advisory_xact_lock(hashtext(?))", qualifiedName);
+    session.execute(
+        """
+        CREATE TABLE IF NOT EXISTS %s (
+          table_id regclass, kind text, owner_id text, counter bigint NOT NULL, digest bigint NOT NULL,
+          had_rows boolean NOT NULL, PRIMARY KEY (table_id, kind, owner_id))
+        """
+            .formatted(qualifiedName));
+    return true;
+  }
+
+  /** Gives the sink's rows of an earlier release their current keys. They supersede any others. */
+  void migrateEntries() throws SQLException {
+    for (List<String> row :
+        session.execute(
+            "DELETE FROM %s WHERE table_id = to_regclass(?) RETURNING kind, owner_id, counter, digest, had_rows"
+                .formatted(qualifiedName),
+            target.getQualifiedName())) {
+      Kind kind = Kind.valueOf(row.get(0).toUpperCase(Locale.ROOT));
+      if (kind == Kind.STREAM) {
+        releaseStreamOwner();
+        writeOrigin();
+      }
+      writeEntry(
+          kind,
+          row.get(1),
+          Long.parseLong(row.get(2)),
+          Long.parseLong(row.get(3)),
+          row.get(4).startsWith("t"));
     }
   }
 
   /**
-   * A row of the kind "epoch" has the epoch in {@code counter} and the attempt in {@code digest}.
+   * Throws if the table has seen a higher token, and returns whether it has yet to record this one.
    */
+  boolean checkToken(FencingToken token, String tableIdentity) throws SQLException {
+    Optional<Entry> stored = findEntry(Kind.EPOCH, token.clusterId());
+    long epoch = stored.map(Entry::counter).orElse(0L);
+    long attempt = stored.map(Entry::digest).orElse(0L);
+    FencingChecks.checkToken(token, epoch, attempt, tableIdentity);
+    return token.isAfter(epoch, attempt);
+  }
+
   void writeToken(FencingToken token) throws SQLException {
+    writeEntry(Kind.EPOCH, token.clusterId(), token.epoch(), token.attempt(), false);
+  }
+
+  void writeBatchMarker(SinkCommit commit) throws SQLException {
     writeEntry(
-        "epoch",
-        new Entry(token.clusterId(), new CommitMarker(token.epoch(), token.attempt()), false));
+        Kind.BATCH,
+        commit.ownerId(),
+        commit.sequenceNumber(),
+        CommitMarker.ofCommit(commit).digest(),
+        false);
+    writeEntry(Kind.TIME, commit.ownerId(), readServerSeconds(), 0, false);
   }
 
-  /** Returns the entry of a batch commit's job, or of whichever stream job owns the table. */
-  Optional<Entry> findEntry(SinkCommit commit) throws SQLException {
-    return readEntries(getKind(commit), commit.isStream() ? "" : commit.ownerId()).stream()
-        .findFirst();
-  }
-
-  void writeMarker(SinkCommit commit) throws SQLException {
-    writeEntry(
-        getKind(commit),
-        new Entry(commit.ownerId(), CommitMarker.ofCommit(commit), target.hasRows()));
-  }
-
-  void deleteBatchMarker(String jobId) throws SQLException {
+  /** Deletes old batch markers, and the rows that earlier releases have left for dropped tables. */
+  void deleteExpiredEntries() throws SQLException {
     session.execute(
-        "DELETE FROM %s WHERE table_id = CAST(? AS regclass) AND kind = 'batch' AND owner_id = ?"
+        """
+        WITH expired AS (
+          DELETE FROM %1$s WHERE table_id = 0 AND kind LIKE 'time %%' AND counter < ? RETURNING substr(kind, 5) AS suffix, owner_id)
+        DELETE FROM %1$s markers USING expired WHERE table_id = 0 AND kind = 'batch' || suffix AND markers.owner_id = expired.owner_id
+        """
             .formatted(qualifiedName),
-        target.getQualifiedName(),
-        jobId);
+        readServerSeconds() - BATCH_MARKER_RETENTION.toSeconds());
+    session.execute(
+        "DELETE FROM %s WHERE table_id > 0 AND NOT EXISTS (SELECT FROM pg_class WHERE oid = table_id)"
+            .formatted(qualifiedName));
+  }
+
+  private long readServerSeconds() throws SQLException {
+    return Long.parseLong(
+        session.queryText("SELECT CAST(extract(epoch FROM clock_timestamp()) AS bigint)"));
+  }
+
+  /** Returns a number that changes when this table is restored from a dump. */
+  long readOrigin() throws SQLException {
+    return ((long) TableName.readDatabaseIdentity(session).hashCode() << Integer.SIZE)
+        + new TargetTable(session, new TableName(target.name().schema(), NAME)).readOid();
+  }
+
+  void writeOrigin() throws SQLException {
+    writeEntry(Kind.ORIGIN, "", target.readOid(), readOrigin(), false);
   }
 
   void releaseStreamOwner() throws SQLException {
-    session.execute(
-        "DELETE FROM %s WHERE table_id = CAST(? AS regclass) AND kind = 'stream'"
-            .formatted(qualifiedName),
-        target.getQualifiedName());
+    deleteEntries(Kind.STREAM, Kind.ORIGIN, Kind.SAMPLE);
   }
 
-  private static String getKind(SinkCommit commit) {
-    return commit.isStream() ? "stream" : "batch";
+  void deleteEntries(Kind... kinds) throws SQLException {
+    session.execute(
+        "DELETE FROM %s WHERE table_id = 0 AND kind = ANY (CAST(? AS text[]))"
+            .formatted(qualifiedName),
+        (Object) Arrays.stream(kinds).map(this::formatKind).toArray(String[]::new));
+  }
+
+  /**
+   * Returns the names of the tables of the sink's schema that have a stream marker, as far as this
+   * role may see them.
+   */
+  Set<String> listStreamTableNames() throws SQLException {
+    boolean isAccessible =
+        session.queryBoolean(
+            """
+        SELECT EXISTS (SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+          WHERE nspname = ? AND relname = ? AND has_schema_privilege(n.oid, 'USAGE') AND has_table_privilege(c.oid, 'DELETE'))
+        """,
+            target.name().schema(),
+            NAME);
+    if (!isAccessible) {
+      return Set.of();
+    }
+    return session
+        .execute(
+            "SELECT coalesce(CAST(relname AS text), substr(kind, 8)) FROM %s LEFT JOIN pg_class c ON c.oid = table_id WHERE kind LIKE 'stream%%'"
+                .formatted(qualifiedName))
+        .stream()
+        .map(List::getFirst)
+        .collect(Collectors.toSet());
+  }
+
+  private String formatKind(Kind kind) {
+    return kind.name().toLowerCase(Locale.ROOT) + " " + target.name().table();
   }
 
   /** An empty {@code ownerId} matches every owner. */
-  private List<Entry> readEntries(String kind, String ownerId) throws SQLException {
+  Optional<Entry> findEntry(Kind kind, String ownerId) throws SQLException {
     return session
         .execute(
-            "SELECT owner_id, counter, digest, had_rows FROM %s WHERE table_id = CAST(? AS regclass) AND kind = ? AND ? IN (owner_id, '')"
+            "SELECT owner_id, counter, digest, had_rows, xmin FROM %s WHERE table_id = 0 AND kind = ? AND ? IN (owner_id, '')"
                 .formatted(qualifiedName),
-            target.getQualifiedName(),
-            kind,
+            formatKind(kind),
             ownerId)
         .stream()
         .map(
             row ->
                 new Entry(
                     row.get(0),
-                    new CommitMarker(Long.parseLong(row.get(1)), Long.parseLong(row.get(2))),
-                    row.get(3).startsWith("t")))
-        .toList();
+                    Long.parseLong(row.get(1)),
+                    Long.parseLong(row.get(2)),
+                    row.get(3).startsWith("t"),
+                    row.get(4)))
+        .findFirst();
   }
 
-  private void writeEntry(String kind, Entry entry) throws SQLException {
-    session.execute(
-        """
-        INSERT INTO %s VALUES (CAST(? AS regclass), ?, ?, ?, ?, ?) ON CONFLICT (table_id, kind, owner_id)
-        DO UPDATE SET counter = EXCLUDED.counter, digest = EXCLUDED.digest, had_rows = EXCLUDED.had_rows
-        """
-            .formatted(qualifiedName),
-        target.getQualifiedName(),
-        kind,
-        entry.ownerId,
-        entry.marker.sequenceNumber(),
-        entry.marker.digest(),
-        entry.hadRows);
+  /**
+   * Avoids ON CONFLICT, because a table that was restored from an earlier release's dump may lack
+   * its key.
+   */
+  void writeEntry(Kind kind, String ownerId, long counter, long digest, boolean hadRows)
+      throws SQLException {
+    Object[] parameters = {counter, digest, hadRows, formatKind(kind), ownerId};
+    if (session.executeUpdate(
+            "UPDATE %s SET counter = ?, digest = ?, had_rows = ? WHERE table_id = 0 AND kind = ? AND owner_id = ?"
+                .formatted(qualifiedName),
+            parameters)
+        == 0) {
+      session.execute(
+          "INSERT INTO %s (counter, digest, had_rows, table_id, kind, owner_id) VALUES (?, ?, ?, 0, ?, ?)"
+              .formatted(qualifiedName),
+          parameters);
+    }
   }
 }

@@ -1,136 +1,179 @@
 package dev.keelson.connectors.jdbc.publish;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.jdbc.metadata.ConnectionPool;
 import dev.keelson.connectors.jdbc.metadata.PostgresDatabase;
 import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
 import dev.keelson.connectors.jdbc.metadata.SqlSession;
-import dev.keelson.connectors.jdbc.read.TableFingerprint;
-import dev.keelson.connectors.publish.CommitMarker;
-import dev.keelson.connectors.publish.FencingChecks;
-import dev.keelson.connectors.publish.RejectedRows;
-import dev.keelson.protocol.plan.ReadSet;
-import dev.keelson.protocol.plan.SinkDefinition.Mode;
+import dev.keelson.connectors.jdbc.metadata.TableName;
 import dev.keelson.spi.publish.FencingToken;
+import dev.keelson.spi.publish.GroupMember;
 import dev.keelson.spi.publish.RejectedRowHandler;
 import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.SinkCommitter;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.UUID;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLWarning;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Applies each commit in one transaction that holds an advisory lock on the table's name while it
- * checks the fencing token and the commit marker and writes the rows.
+ * Applies the commits of a transaction group in one transaction, which holds an advisory lock on
+ * each table's name while it checks the fencing token and the commit marker and writes the rows.
  */
 public final class PostgresCommitter implements SinkCommitter {
   private static final Logger LOGGER = LoggerFactory.getLogger(PostgresCommitter.class);
 
-  /** The first half of the advisory lock keys: "keel" in ASCII. */
-  private static final int LOCK_CLASS = 0x6B65656C;
+  /** How often a stream's upsert is rolled back for another transaction that waits for its rows. */
+  private static final int MAX_YIELD_COUNT = 2;
 
   private final PostgresSinkDefinition sink;
   private final FencingToken token;
-  private final String sessionNamePrefix;
   private ConnectionPool.@Nullable Lease lease;
 
   @FunctionalInterface
   private interface TransactionBody {
     /** Returns whether to commit. */
-    boolean execute(SqlSession session, TargetTable target) throws SQLException;
-  }
-
-  @FunctionalInterface
-  private interface RowAction {
-    void applyRows(CommitRows rows) throws SQLException;
+    boolean execute(SqlSession session, List<TargetTable> targets) throws SQLException;
   }
 
   public PostgresCommitter(PostgresSinkDefinition sink, FencingToken token) {
     this.sink = sink;
     this.token = token;
-    // PostgreSQL truncates an application name to 63 bytes.
-    sessionNamePrefix =
-        "keelson %s ".formatted(UUID.nameUUIDFromBytes(token.clusterId().getBytes(UTF_8)));
   }
 
   @Override
   public void fenceTable() {
     runTransaction(
-        (session, target) -> {
-          if (target.exists()) {
-            new CommitTable(session, target).advanceToken(token, sink.getTableIdentity());
-          }
+        List.of(sink),
+        (session, targets) -> {
+          new TableLocks(session, token).lockTables(targets, true);
+          advanceToken(sink, targets.getFirst());
           return true;
         });
   }
 
-  /** Applies the commit and rolls it back, which also checks the table's constraints. */
+  /**
+   * Leaves the rows in place, because without the new ones their deletion may violate a constraint.
+   */
+  @Override
+  public void verifySubmission(SinkCommit commit) {
+    runTransaction(
+        List.of(sink),
+        (session, targets) -> {
+          try {
+            session.execute("SET LOCAL lock_timeout = '3s'");
+            new TableLocks(session, token).lockTables(targets, false);
+            for (TableCommit table :
+                listPendingTables(createGroup(commit, Optional.empty()), targets, true)) {
+              table.checkTable(true);
+              table.writeMarker();
+            }
+          } catch (SQLException e) {
+            // Another transaction uses the table for long. The job's first commit makes the same
+            // checks.
+            if (!"55P03".equals(e.getSQLState())) {
+              throw e;
+            }
+          }
+          return false;
+        });
+  }
+
   @Override
   public void verifyCommit(SinkCommit commit) {
+    verifyGroup(createGroup(commit, Optional.empty()));
+  }
+
+  /** Applies the commits and rolls them back, which also checks the tables' constraints. */
+  @Override
+  public void verifyGroup(List<GroupMember> members) {
     runTransaction(
-        (session, target) -> {
-          applyCommit(session, target, commit, true, CommitRows::applyAllRows);
+        Lists.transform(members, PostgresCommitter::getSink),
+        (session, targets) -> {
+          new TableLocks(session, token).lockTables(targets, true);
+          applyCommits(session, listPendingTables(members, targets, true), true);
           return false;
         });
   }
 
   @Override
   public void publishCommit(SinkCommit commit) {
-    publishRows(commit, CommitRows::applyAllRows);
+    publishGroup(createGroup(commit, Optional.empty()));
   }
 
   @Override
   public void publishAcceptedRows(SinkCommit commit, RejectedRowHandler handler) {
-    publishRows(
-        commit,
-        rows -> {
-          try (RejectedRows rejectedRows =
-              new RejectedRows(sink.context().createMemoryReservation())) {
-            rows.applyAcceptedRows(rejectedRows);
-            handler.recordRejectedRows(rejectedRows.getRows());
-          }
-        });
+    publishGroup(createGroup(commit, Optional.of(handler)));
   }
 
-  private void publishRows(SinkCommit commit, RowAction action) {
-    runTransaction(
-        (session, target) -> {
-          applyCommit(session, target, commit, false, action);
+  @Override
+  public void publishGroup(List<GroupMember> members) {
+    int yieldCount = 0;
+    while (!tryPublishGroup(members, yieldCount < MAX_YIELD_COUNT)) {
+      yieldCount++;
+    }
+  }
+
+  private boolean tryPublishGroup(List<GroupMember> members, boolean mayYield) {
+    return runTransaction(
+        Lists.transform(members, PostgresCommitter::getSink),
+        (session, targets) -> {
+          new TableLocks(session, token).lockTables(targets, true);
+          List<TableCommit> tables = listPendingTables(members, targets, false);
+          if (tables.size() == members.size()) {
+            // The transaction of any earlier COMMIT has ended, because this one holds the locks.
+            members.forEach(member -> member.commit().writeTracker().reportAbsent());
+          } else {
+            // The marker is visible on a restarted primary even if no synchronous standby has it.
+            // COMMIT
+            // waits for the standby, and so for all earlier commits, only if this transaction
+            // writes.
+            new CommitTable(targets.getFirst()).writeToken(token);
+          }
+          applyCommits(session, tables, false);
+          // A DELETE of all rows that has begun meanwhile would spare the new keys, and go
+          // unnoticed.
+          if (mayYield
+              && tables.stream().anyMatch(TableCommit::isStreamUpsert)
+              && isBlockingAnotherTransaction(session)) {
+            return false;
+          }
+          members.forEach(member -> member.commit().writeTracker().beginWrite());
           return true;
         });
   }
 
+  private static boolean isBlockingAnotherTransaction(SqlSession session) throws SQLException {
+    return session.queryBoolean(
+        "SELECT EXISTS (SELECT FROM pg_locks WHERE locktype = 'transactionid' GROUP BY CAST(transactionid AS text) HAVING bool_or(pid = pg_backend_pid()) AND NOT bool_and(granted))");
+  }
+
   /**
-   * The rows are in the job's directory, which the leader deletes. This deletes the marker of a
-   * batch job: no leader publishes an ended job, except an earlier one, which the epoch rejects.
+   * The rows are in the job's directory, which the leader deletes. This fences the job's
+   * publishers, and deletes expired markers.
    */
   @Override
   public void deleteStagedData(String jobId, Iterable<ByteString> decidedWrites) {
     try {
       runTransaction(
-          (session, target) -> {
-            if (target.exists() && session.tableExists(CommitTable.getQualifiedName(target))) {
-              CommitTable commits = new CommitTable(session, target);
-              commits.advanceToken(token, sink.getTableIdentity());
-              commits.deleteBatchMarker(jobId);
-            }
+          List.of(sink),
+          (session, targets) -> {
+            new TableLocks(session, token).lockTables(targets, false);
+            advanceToken(sink, targets.getFirst());
+            new CommitTable(targets.getFirst()).deleteExpiredEntries();
             return true;
           });
     } catch (KeelsonException e) {
       // The database may be gone for good, and the leader sweeps a job several times.
-      LOGGER.warn("Cannot delete the commit marker of job {}: {}", jobId, e.getMessage());
+      LOGGER.warn("Cannot delete expired commit markers after job {}: {}", jobId, e.getMessage());
     }
   }
 
@@ -142,71 +185,59 @@ public final class PostgresCommitter implements SinkCommitter {
     }
   }
 
-  private void applyCommit(
-      SqlSession session,
-      TargetTable target,
-      SinkCommit commit,
-      boolean isVerification,
-      RowAction action)
+  private List<GroupMember> createGroup(SinkCommit commit, Optional<RejectedRowHandler> handler) {
+    return List.of(new GroupMember(this, commit, handler));
+  }
+
+  private static PostgresSinkDefinition getSink(GroupMember member) {
+    return ((PostgresCommitter) member.committer()).sink;
+  }
+
+  /** Throws if the table has seen a higher token, and otherwise makes it reject lower ones. */
+  private void advanceToken(PostgresSinkDefinition definition, TargetTable target)
       throws SQLException {
-    boolean existed = target.exists();
-    if (!existed) {
-      target.createTable();
-    }
-    CommitTable commits = new CommitTable(session, target);
-    commits.advanceToken(token, sink.getTableIdentity());
-    CommitMarker marker = readMarker(commits, target, commit);
-    if (isVerification
-        ? !marker.checkPending(commit, sink.getTableIdentity())
-        : marker.isApplied(commit, sink.getTableIdentity())) {
-      // The marker is visible on a restarted primary even if no synchronous standby has it. COMMIT
-      // waits for the standby, and so for all earlier commits, only if this transaction writes.
+    CommitTable commits = new CommitTable(target);
+    commits.migrateEntries();
+    if (commits.checkToken(token, definition.getTableIdentity())) {
       commits.writeToken(token);
-      return;
     }
-    // Only the first commit of a stream job creates or replaces the table.
-    Mode mode = commit.sequenceNumber() <= 1 ? sink.mode() : Mode.APPEND;
-    if (mode == Mode.CREATE && existed) {
-      throw new KeelsonException(
-          ErrorCode.SINK_CONFLICT,
-          sink.getTableIdentity() + " already exists; use CREATE OR REPLACE TABLE or INSERT INTO");
-    }
-    for (String uri :
-        Set.copyOf(
-            Lists.transform(sink.readSet().getScansList(), ReadSet.Scan::getFingerprintUri))) {
-      new TableFingerprint(sink.context().objectStore(), uri)
-          .checkRows(session, target.getQualifiedName(), sink.getTableIdentity());
-    }
-    RowStatements statements = new RowStatements(session, sink, target.getQualifiedName());
-    statements.checkTable(commit.isStream());
-    // Only the state after the whole commit has to satisfy a deferrable constraint.
-    session.execute("SET CONSTRAINTS ALL DEFERRED");
-    if (mode == Mode.REPLACE || mode == Mode.OVERWRITE) {
-      new SideEffectChecks(session, sink, target.getQualifiedName()).deleteAllRows();
-      commits.releaseStreamOwner();
-    }
-    action.applyRows(new CommitRows(session, sink, statements, commit.pendingWrites()));
-    commits.writeMarker(commit);
   }
 
-  /** Treats a table that somebody has emptied as no longer holding a stream job's results. */
-  private CommitMarker readMarker(CommitTable commits, TargetTable target, SinkCommit commit)
+  private List<TableCommit> listPendingTables(
+      List<GroupMember> members, List<TargetTable> targets, boolean isVerification)
       throws SQLException {
-    CommitTable.Entry entry = commits.findEntry(commit).orElse(null);
-    if (entry == null) {
-      return CommitMarker.NONE;
+    List<TableCommit> tables = new ArrayList<>();
+    for (int index = 0; index < members.size(); index++) {
+      PostgresSinkDefinition definition = getSink(members.get(index));
+      advanceToken(definition, targets.get(index));
+      TableCommit table = new TableCommit(definition, targets.get(index), members.get(index));
+      if (table.isPending(isVerification)) {
+        tables.add(table);
+      }
     }
-    // A consumer may delete appended rows, but totals that lack their earlier keys are wrong.
-    boolean dependsOnRows = sink.mode() == Mode.UPSERT || !entry.ownerId().equals(commit.ownerId());
-    if (commit.isStream() && dependsOnRows && entry.hadRows() && !target.hasRows()) {
-      commits.releaseStreamOwner();
-      return CommitMarker.NONE;
-    }
-    FencingChecks.checkStreamOwner(commit, List.of(entry.ownerId()), sink.getTableIdentity());
-    return entry.marker();
+    return tables;
   }
 
-  private void runTransaction(TransactionBody body) {
+  private static void applyCommits(
+      SqlSession session, List<TableCommit> tables, boolean isVerification) throws SQLException {
+    for (TableCommit table : tables) {
+      table.checkReadSet();
+      table.checkTable(isVerification);
+    }
+    // Only the state after the whole transaction has to satisfy a deferrable constraint.
+    session.execute("SET CONSTRAINTS ALL DEFERRED");
+    // A script writes a referenced table first, so its rows are deleted last.
+    for (TableCommit table : tables.reversed()) {
+      table.deleteReplacedRows();
+    }
+    new TransactionRows(session, tables.stream().map(TableCommit::getRows).toList()).applyRows();
+    for (TableCommit table : tables) {
+      table.writeMarker();
+    }
+  }
+
+  /** Returns whether the transaction was committed. */
+  private boolean runTransaction(List<PostgresSinkDefinition> sinks, TransactionBody body) {
     boolean hasEnded = false;
     try {
       if (lease == null) {
@@ -214,22 +245,49 @@ public final class PostgresCommitter implements SinkCommitter {
       }
       SqlSession session = new SqlSession(lease.getConnection());
       configureTransaction(session);
-      TargetTable target = new TargetTable(session, sink);
-      lockTable(session, target.getQualifiedName().hashCode());
-      if (body.execute(session, target)) {
+      boolean isCommitted = body.execute(session, resolveTargets(session, sinks));
+      if (isCommitted) {
         commitTransaction(session.connection());
       } else {
         session.connection().rollback();
       }
       hasEnded = true;
+      return isCommitted;
     } catch (SQLException e) {
-      throw PostgresDatabase.translateFailure("write " + sink.getTableIdentity(), e);
+      throw PostgresDatabase.translateFailure(
+          "write "
+              + String.join(
+                  " and ", Lists.transform(sinks, PostgresSinkDefinition::getTableIdentity)),
+          e);
     } finally {
       if (!hasEnded && lease != null) {
         lease.close();
         lease = null;
       }
     }
+  }
+
+  /** Also creates the tables of their markers, in transactions of their own. */
+  private List<TargetTable> resolveTargets(SqlSession session, List<PostgresSinkDefinition> sinks)
+      throws SQLException {
+    List<TargetTable> targets = new ArrayList<>();
+    for (PostgresSinkDefinition member : sinks) {
+      PostgresDatabase.Query<TableName> query =
+          anySession -> TableName.resolveName(anySession, member.tableName());
+      // Another URL may select another search path.
+      TargetTable target =
+          new TargetTable(
+              session,
+              member.database().hasSameUrl(sink.database())
+                  ? query.execute(session)
+                  : member.database().runQuery("write " + member.getTableIdentity(), query));
+      if (new CommitTable(target).createIfAbsent()) {
+        session.connection().commit();
+        configureTransaction(session);
+      }
+      targets.add(target);
+    }
+    return targets;
   }
 
   /**
@@ -258,30 +316,6 @@ public final class PostgresCommitter implements SinkCommitter {
           CASE WHEN current_setting('transaction_timeout', true) <> '0' THEN set_config('transaction_timeout', '0', true) END,
           CASE WHEN current_setting('synchronous_commit') IN ('off', 'local') THEN set_config('synchronous_commit', 'on', true) END
         """,
-        sessionNamePrefix + token.epoch() + "." + token.attempt());
-  }
-
-  /**
-   * Ends the sessions with lower tokens that hold or await the lock, and then waits for it. The
-   * idle timeout alone would delay a failover, and does not cover a publisher that is paused in the
-   * middle of a statement.
-   */
-  private void lockTable(SqlSession session, int lockKey) throws SQLException {
-    if (session.queryBoolean("SELECT pg_try_advisory_xact_lock(?, ?)", LOCK_CLASS, lockKey)) {
-      return;
-    }
-    session.execute(
-        """
-        SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity JOIN pg_locks USING (pid)
-        WHERE usename = current_user AND datname = current_database()
-          AND locktype = 'advisory' AND classid = CAST(? AS oid) AND objid = CAST(? AS oid)
-          AND CAST(string_to_array(substring(application_name FROM ?), '.') AS bigint[]) < ARRAY[?, ?]
-        """,
-        LOCK_CLASS,
-        lockKey,
-        "^" + sessionNamePrefix + "([0-9.]+)$",
-        token.epoch(),
-        token.attempt());
-    session.execute("SELECT pg_advisory_xact_lock(?, ?)", LOCK_CLASS, lockKey);
+        new TableLocks(session, token).getSessionName());
   }
 }

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Inserts, upserts and deletes batches of rows. Rows travel as one text array per column. */
 final class RowStatements {
@@ -41,7 +42,11 @@ final class RowStatements {
     this.qualifiedName = qualifiedName;
     columns = TargetColumn.resolveColumns(session, sink, qualifiedName);
     keys = sink.keyIndexes().stream().map(columns::get).toList();
-    updatedColumns = columns.stream().filter(column -> !keys.contains(column)).toList();
+    updatedColumns =
+        columns.stream()
+            .filter(
+                column -> !keys.contains(column) && !sink.omittedIndexes().contains(column.index()))
+            .toList();
     isUpsert = sink.mode() == Mode.UPSERT;
   }
 
@@ -80,14 +85,46 @@ final class RowStatements {
     }
   }
 
-  /** Checks deferred constraints now and after each later statement, instead of at COMMIT. */
-  void checkDeferredConstraints() throws SQLException {
-    try {
-      session.executeUnbounded("SET CONSTRAINTS ALL IMMEDIATE");
-    } catch (SQLException e) {
-      throwIfRowError(e);
-      throw e;
+  /** Returns a sample of the table's rows that have the keys of {@code batch}. */
+  RowSample takeSample(RowBatch batch) throws SQLException {
+    RowBatch rows = batch.slice(0, Math.min(batch.getRowCount(), RowSample.MAX_KEY_COUNT));
+    String keyHashes =
+        session.queryText(
+            "SELECT array_agg(%s) FROM (%s) keys".formatted(createHash(keys), createSelect(keys)),
+            formatValues(keys, rows));
+    long checksum = 0;
+    for (KeyFilter filter : createKeyFilters(rows)) {
+      checksum += computeChecksum(filter);
     }
+    return new RowSample(keyHashes, checksum);
+  }
+
+  /** Scans the table, and returns whether the sample's keys still have the same rows. */
+  boolean matchesSample(RowSample sample) throws SQLException {
+    return sample.checksum()
+        == computeChecksum(
+            new KeyFilter(
+                createHash(keys) + " = ANY (CAST(? AS integer[]))", List.of(sample.keyHashes())));
+  }
+
+  private long computeChecksum(KeyFilter filter) throws SQLException {
+    return Long.parseLong(
+        session
+            .executeUnbounded(
+                "SELECT coalesce(sum(%s), 0) FROM %s WHERE %s"
+                    .formatted(
+                        createHash(Stream.concat(keys.stream(), updatedColumns.stream()).toList()),
+                        qualifiedName,
+                        filter.condition),
+                filter.parameters.toArray())
+            .getFirst()
+            .getFirst());
+  }
+
+  private static String createHash(List<TargetColumn> columns) {
+    return columns.stream()
+        .map(column -> "CAST(%s AS %s)".formatted(column.name(), column.storedType()))
+        .collect(Collectors.joining(", ", "hashtext(CAST(ROW(", ") AS text) COLLATE \"C\")"));
   }
 
   private void insertRows(RowBatch rows) throws SQLException {
@@ -249,8 +286,12 @@ final class RowStatements {
   }
 
   private KeelsonException createRejection(String reason) {
+    return createRejection(sink.getTableIdentity(), reason);
+  }
+
+  static KeelsonException createRejection(String tableIdentity, String reason) {
     return new KeelsonException(
-        ErrorCode.ROW_REJECTED, "%s rejects a row: %s".formatted(sink.getTableIdentity(), reason));
+        ErrorCode.ROW_REJECTED, "%s rejects a row: %s".formatted(tableIdentity, reason));
   }
 
   private static Object[] formatValues(List<TargetColumn> columns, RowBatch rows) {

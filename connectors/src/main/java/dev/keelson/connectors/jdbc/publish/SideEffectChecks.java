@@ -81,15 +81,21 @@ record SideEffectChecks(SqlSession session, PostgresSinkDefinition sink, String 
         (Object) listNames(keys));
   }
 
+  /** Throws if the catalog shows that deleting all rows would remove other rows, or not all. */
+  void checkReplacement() throws SQLException {
+    checkDeletes();
+    refuseIfFound(
+        "cannot be replaced, because the row security of %s may hide rows; connect as its owner",
+        "SELECT CAST(oid AS regclass) FROM related WHERE row_security_active(oid)");
+    // This checks the privilege and the replica identity.
+    session.execute("EXPLAIN DELETE FROM " + qualifiedName);
+  }
+
   /**
    * Deletes all rows, and throws unless that removed exactly the table's rows. Unlike TRUNCATE,
    * DELETE leaves the old rows visible to readers until the commit.
    */
   void deleteAllRows() throws SQLException {
-    checkDeletes();
-    refuseIfFound(
-        "cannot be replaced, because the row security of %s may hide rows; connect as its owner",
-        "SELECT CAST(oid AS regclass) FROM related WHERE row_security_active(oid)");
     // The catalog does not tell what a trigger does, but the transaction's statistics do.
     List<List<String>> countsBefore = listOtherTableChangeCounts();
     session.executeUnbounded("DELETE FROM " + qualifiedName);

@@ -145,18 +145,26 @@ record TargetColumn(
     }
     return session
         .execute(
-            """
-            SELECT left(value, 100) FROM unnest(CAST(? AS text[])) value
-            WHERE CAST(CAST(CAST(value AS %1$s) AS %2$s) AS %1$s) <> CAST(value AS %1$s) %3$s LIMIT 1
-            """
-                .formatted(
-                    field.type().kind() == TypeKind.VARCHAR ? "text" : valueType,
-                    storedType,
-                    // The cast of a host address to text appends a netmask that its output lacks.
-                    storedType.equals("inet") ? "AND abbrev(CAST(value AS inet)) <> value" : ""),
+            "SELECT left(value, 100) FROM unnest(CAST(? AS text[])) value WHERE %s LIMIT 1"
+                .formatted(createChangeCondition()),
             (Object) formatValues(rows))
         .stream()
         .map(List::getFirst)
         .findFirst();
+  }
+
+  private String createChangeCondition() {
+    if (storedType.equals("inet")) {
+      // The cast of a host address to text appends a netmask that its output lacks.
+      return "abbrev(CAST(value AS inet)) <> value";
+    }
+    String condition =
+        "CAST(CAST(CAST(value AS %1$s) AS %2$s) AS %1$s) <> CAST(value AS %1$s)"
+            .formatted(field.type().kind() == TypeKind.VARCHAR ? "text" : valueType, storedType);
+    // JSONB keeps the trailing zeros of a fraction, but ignores them in comparisons.
+    return storedType.equals("jsonb")
+        ? condition
+            + " OR regexp_replace(value, $$\"(\\\\.|[^\"\\\\])*\"$$, '', 'g') ~ '[.][0-9]*0(?![0-9])'"
+        : condition;
   }
 }

@@ -9,38 +9,101 @@ import java.util.List;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 
-/** The sink's table, within one transaction. */
-final class TargetTable {
-  private final SqlSession session;
-  private final PostgresSinkDefinition sink;
-  private final String schemaName;
-  private final String qualifiedName;
-
-  TargetTable(SqlSession session, PostgresSinkDefinition sink) throws SQLException {
-    this.session = session;
-    this.sink = sink;
-    TableName name = TableName.resolveName(session, sink.tableName());
-    schemaName = SqlSession.quoteIdentifier(name.schema());
-    qualifiedName = name.getQualifiedName();
-  }
-
-  String getSchemaName() {
-    return schemaName;
-  }
+/** A table or view that a transaction writes, or that shares rows with one. */
+record TargetTable(SqlSession session, TableName name) {
+  /**
+   * Defines {@code edges (whole, part)}, from a table to its partitions and from a view to its only
+   * table, and {@code parts}: the relation that the parameter names, and those below it. Lower OIDs
+   * than 16384 belong to system views.
+   */
+  private static final String WITH_PARTS =
+      """
+      WITH RECURSIVE edges (whole, part) AS (
+        SELECT inhparent, inhrelid FROM pg_inherits
+        UNION ALL
+        SELECT view_id, min(table_id) FROM (%s) views WHERE view_id >= 16384 GROUP BY view_id HAVING min(table_id) = max(table_id)),
+      parts (oid) AS (
+        SELECT CAST(to_regclass(?) AS oid) UNION SELECT part FROM parts JOIN edges ON whole = parts.oid)
+      """
+          .formatted(TableName.VIEW_TABLES);
 
   String getQualifiedName() {
-    return qualifiedName;
+    return name.getQualifiedName();
   }
 
   boolean exists() throws SQLException {
-    return session.tableExists(qualifiedName);
+    return session.tableExists(getQualifiedName());
+  }
+
+  long readOid() throws SQLException {
+    return Long.parseLong(
+        session.queryText("SELECT CAST(CAST(? AS regclass) AS oid)", getQualifiedName()));
+  }
+
+  /** Keeps the table from being renamed, dropped or truncated until the transaction ends. */
+  void lockDefinition() throws SQLException {
+    session.execute("SELECT FROM %s LIMIT 0".formatted(getQualifiedName()));
+  }
+
+  boolean isPartitioned() throws SQLException {
+    return testCatalog("relkind = 'p'");
+  }
+
+  /** Returns the other relations through which a job can write this one's rows. */
+  List<TargetTable> listOverlappingTables() throws SQLException {
+    if (!testCatalog(
+        "relkind <> 'r' OR relispartition OR EXISTS (SELECT FROM pg_depend WHERE refclassid = c.tableoid AND refobjid = c.oid AND classid = CAST('pg_rewrite' AS regclass))")) {
+      return List.of();
+    }
+    return name
+        .listTables(
+            session,
+            WITH_PARTS
+                + ", wholes (oid) AS (TABLE parts UNION SELECT whole FROM wholes JOIN edges ON part = wholes.oid) TABLE wholes")
+        .stream()
+        .filter(other -> !other.equals(name))
+        .map(other -> new TargetTable(session, other))
+        .toList();
+  }
+
+  /** Returns the partitioned tables that this one is a part of. */
+  List<TableName> listAncestors() throws SQLException {
+    return name.listTables(
+        session, "SELECT CAST(relid AS oid) FROM pg_partition_ancestors(to_regclass(?)) OFFSET 1");
   }
 
   boolean hasRows() throws SQLException {
-    return session.hasRows(qualifiedName);
+    return session.hasRows(getQualifiedName());
   }
 
-  void createTable() throws SQLException {
+  /** Returns whether the table has a row that no running transaction deletes, and keeps it so. */
+  boolean lockAnyRow() throws SQLException {
+    return testCatalog(
+            "has_any_column_privilege(oid, 'UPDATE') AND pg_relation_is_updatable(oid, false) > 0")
+        ? session.hasRows(getQualifiedName() + " FOR KEY SHARE")
+        : hasRows();
+  }
+
+  /** Returns whether all rows are known to be later than the transaction {@code transactionId}. */
+  boolean isRewrittenAfter(String transactionId) throws SQLException {
+    return testCatalog("relkind IN ('r', 'p') AND has_table_privilege(oid, 'SELECT')")
+        && session
+            .executeUnbounded(
+                "SELECT FROM %s WHERE age(xmin) >= age(CAST(? AS xid)) LIMIT 1"
+                    .formatted(getQualifiedName()),
+                transactionId)
+            .isEmpty();
+  }
+
+  private boolean testCatalog(String condition) throws SQLException {
+    return session.queryBoolean(
+        "SELECT EXISTS (SELECT FROM pg_class c WHERE oid = to_regclass(?) AND (%s))"
+            .formatted(condition),
+        getQualifiedName());
+  }
+
+  void createTable(PostgresSinkDefinition sink) throws SQLException {
+    String qualifiedName = getQualifiedName();
     List<String> names =
         sink.columns().stream().map(column -> SqlSession.quoteIdentifier(column.name())).toList();
     StringJoiner elements = new StringJoiner(", ");

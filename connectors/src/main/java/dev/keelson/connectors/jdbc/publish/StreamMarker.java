@@ -1,0 +1,151 @@
+package dev.keelson.connectors.jdbc.publish;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
+import dev.keelson.connectors.jdbc.publish.CommitTable.Entry;
+import dev.keelson.connectors.jdbc.publish.CommitTable.Kind;
+import dev.keelson.connectors.publish.CommitMarker;
+import dev.keelson.connectors.publish.FencingChecks;
+import dev.keelson.protocol.plan.SinkDefinition;
+import dev.keelson.spi.publish.SinkCommit;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The marker of the stream job that owns a table, within one transaction. It is stored apart from
+ * the rows, so it counts only as long as the table has not been replaced, emptied or reloaded.
+ */
+record StreamMarker(TargetTable target, CommitTable commits) {
+  StreamMarker(TargetTable target) {
+    this(target, new CommitTable(target));
+  }
+
+  /**
+   * Returns the last commit of {@code commit}'s owner that the table holds, and refuses other
+   * owners.
+   */
+  CommitMarker readMarker(PostgresSinkDefinition sink, SinkCommit commit, RowStatements statements)
+      throws SQLException {
+    Optional<Entry> entry = findEntry();
+    if (entry.isPresent() && !entry.get().ownerId().equals(commit.ownerId())) {
+      checkOwner(commit, sink.getTableIdentity());
+      entry = Optional.empty();
+    }
+    // A consumer may delete appended rows, but totals that lack their earlier keys are wrong.
+    if (entry.isPresent()
+        && sink.mode() == SinkDefinition.Mode.UPSERT
+        && !hasCommittedRows(entry.get(), statements)) {
+      entry = Optional.empty();
+    }
+    if (entry.isEmpty()) {
+      for (StreamMarker other : listOverlappingMarkers()) {
+        other.checkOwner(
+            commit,
+            "%s shares rows with %s, which"
+                .formatted(sink.getTableIdentity(), other.target.getQualifiedName()));
+      }
+    }
+    CommitMarker marker = entry.map(Entry::toMarker).orElse(CommitMarker.NONE);
+    long expectedNumber = commit.sequenceNumber() - 1;
+    if (marker.sequenceNumber() >= expectedNumber) {
+      return marker;
+    }
+    if (sink.lastAppliedCommit().equals(Optional.of(expectedNumber))) {
+      return new CommitMarker(expectedNumber, 0);
+    }
+    throw new KeelsonException(
+        ErrorCode.SINK_CONFLICT,
+        "%s holds commit %d of job %s; expected commit %d. It was emptied, replaced, or restored to an earlier state. Start a new job on an empty table, or, to continue with the rows that it has now, resume with the table option '%s' = '%d'"
+            .formatted(
+                sink.getTableIdentity(),
+                marker.sequenceNumber(),
+                commit.ownerId(),
+                expectedNumber,
+                PostgresSinkDefinition.LAST_APPLIED_COMMIT,
+                expectedNumber));
+  }
+
+  /**
+   * Returns the marker unless another table has taken the name of the one that it was written for.
+   */
+  private Optional<Entry> findEntry() throws SQLException {
+    Optional<Entry> origin = commits.findEntry(Kind.ORIGIN, "");
+    // A table that was restored together with its marker has another OID too.
+    boolean isReplaced =
+        origin.isPresent()
+            && origin.get().counter() != target.readOid()
+            && origin.get().digest() == commits.readOrigin();
+    return isReplaced ? Optional.empty() : commits.findEntry(Kind.STREAM, "");
+  }
+
+  private void checkOwner(SinkCommit commit, String tableDescription) throws SQLException {
+    Optional<Entry> entry = findEntry();
+    if (entry.isPresent() && (!entry.get().hadRows() || target.hasRows())) {
+      FencingChecks.checkStreamOwner(commit, List.of(entry.get().ownerId()), tableDescription);
+    }
+  }
+
+  private boolean hasCommittedRows(Entry entry, RowStatements statements) throws SQLException {
+    if (!target.lockAnyRow()) {
+      return !entry.hadRows();
+    }
+    if (!target.isRewrittenAfter(entry.transactionId())) {
+      return true;
+    }
+    Optional<Entry> sample = commits.findEntry(Kind.SAMPLE, "");
+    return sample.isEmpty()
+        || statements.matchesSample(new RowSample(sample.get().ownerId(), sample.get().digest()));
+  }
+
+  void writeMarker(SinkCommit commit, Optional<RowSample> sample) throws SQLException {
+    // The subtransaction gives the marker a later transaction id than any of the commit's rows.
+    target.session().connection().setSavepoint();
+    if (commit.sequenceNumber() <= 1 || sample.isPresent()) {
+      commits.releaseStreamOwner();
+    } else {
+      commits.deleteEntries(Kind.STREAM);
+    }
+    commits.writeOrigin();
+    commits.writeEntry(
+        Kind.STREAM,
+        commit.ownerId(),
+        commit.sequenceNumber(),
+        CommitMarker.ofCommit(commit).digest(),
+        target.hasRows());
+    if (sample.isPresent()) {
+      commits.writeEntry(Kind.SAMPLE, sample.get().keyHashes(), 0, sample.get().checksum(), false);
+    }
+  }
+
+  /** Stops the stream jobs that write any of the table's rows, at their next commit. */
+  void releaseOwners() throws SQLException {
+    commits.releaseStreamOwner();
+    for (StreamMarker other : listOverlappingMarkers()) {
+      other.commits.releaseStreamOwner();
+    }
+  }
+
+  private List<StreamMarker> listOverlappingMarkers() throws SQLException {
+    List<StreamMarker> markers = new ArrayList<>();
+    Map<String, Set<String>> namesBySchema = new HashMap<>();
+    for (TargetTable table : target.listOverlappingTables()) {
+      StreamMarker marker = new StreamMarker(table);
+      Set<String> names = namesBySchema.get(table.name().schema());
+      if (names == null) {
+        names = marker.commits.listStreamTableNames();
+        namesBySchema.put(table.name().schema(), names);
+      }
+      if (names.contains(table.name().table())) {
+        marker.commits.migrateEntries();
+        markers.add(marker);
+      }
+    }
+    return markers;
+  }
+}

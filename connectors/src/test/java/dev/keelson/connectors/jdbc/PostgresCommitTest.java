@@ -1,0 +1,491 @@
+package dev.keelson.connectors.jdbc;
+
+import static dev.keelson.connectors.TestTables.TOKEN;
+import static dev.keelson.connectors.TestTables.assertFailure;
+import static dev.keelson.connectors.TestTables.createRow;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.FixedReservation;
+import dev.keelson.connectors.TestTables;
+import dev.keelson.connectors.jdbc.metadata.PostgresDatabase;
+import dev.keelson.connectors.jdbc.metadata.SqlSession;
+import dev.keelson.protocol.plan.ReadSet;
+import dev.keelson.protocol.plan.SinkDefinition;
+import dev.keelson.protocol.plan.SinkDefinition.Mode;
+import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.TableSink;
+import dev.keelson.spi.TableSource;
+import dev.keelson.spi.publish.FencingToken;
+import dev.keelson.spi.publish.GroupMember;
+import dev.keelson.spi.publish.RejectedRow;
+import dev.keelson.spi.publish.SinkCommit;
+import dev.keelson.spi.publish.SinkCommitter;
+import dev.keelson.spi.read.TableCopier;
+import dev.keelson.testservices.PostgresServer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Commits to tables that constraints, views, partitions or backups relate to other tables. */
+@Timeout(60)
+class PostgresCommitTest {
+  private static final List<Field> COLUMNS =
+      List.of(new Field("id", DataType.BIGINT), new Field("name", DataType.VARCHAR));
+  private static final String CREATE_TARGET =
+      "CREATE TABLE target (id bigint PRIMARY KEY, name text)";
+  private static final String CREATE_PARTITIONS =
+      CREATE_TARGET
+          + """
+       PARTITION BY RANGE (id);
+      CREATE TABLE low PARTITION OF target FOR VALUES FROM (0) TO (10);
+      CREATE TABLE high PARTITION OF target FOR VALUES FROM (10) TO (20);
+      CREATE VIEW alias AS TABLE target
+      """;
+  private static PostgresServer server;
+  private final List<SinkCommitter> committers = new ArrayList<>();
+  private TestTables tables;
+
+  @BeforeAll
+  static void startServer() throws IOException {
+    server = PostgresServer.start();
+  }
+
+  @AfterAll
+  static void stopServer() throws IOException {
+    server.close();
+  }
+
+  @BeforeEach
+  void resetDatabase(@TempDir Path directory) throws SQLException {
+    tables = new TestTables(directory);
+    execute("DROP SCHEMA public CASCADE; CREATE SCHEMA public");
+  }
+
+  @AfterEach
+  void closeCommitters() {
+    committers.forEach(SinkCommitter::close);
+  }
+
+  @Test
+  void verifiesAndPublishesAGroupInOneTransaction() throws SQLException {
+    execute(
+        CREATE_TARGET
+            + "; CREATE TABLE child (id bigint REFERENCES target DEFERRABLE, name text); INSERT INTO target VALUES (1)");
+    List<GroupMember> invalidGroup =
+        List.of(stageBatch("target", Mode.REPLACE, 2), stageBatch("child", Mode.APPEND, 1));
+    List<GroupMember> validGroup =
+        List.of(stageBatch("child", Mode.APPEND, 2), stageBatch("target", Mode.REPLACE, 2));
+    SinkCommitter committer = invalidGroup.getFirst().committer();
+
+    assertFailure(ErrorCode.ROW_REJECTED, () -> committer.verifyGroup(invalidGroup), "foreign key");
+    assertFailure(
+        ErrorCode.ROW_REJECTED, () -> committer.publishGroup(invalidGroup), "foreign key");
+    assertThat(execute("SELECT id FROM target")).containsExactly("1");
+    validGroup.getFirst().committer().publishGroup(validGroup);
+    validGroup.getFirst().committer().publishGroup(validGroup);
+
+    assertThat(execute("SELECT id FROM child")).containsExactly("2");
+    assertThat(createSink("child").resolveTransactionGroup())
+        .isPresent()
+        .isEqualTo(createSink("target").resolveTransactionGroup());
+    assertThat(createSink("child").resolveReferencedIdentities())
+        .containsExactly(createSink("target").resolveCanonicalIdentity());
+    // The submission of a replacement has no rows yet.
+    GroupMember replacement = stageBatch("target", Mode.REPLACE);
+    replacement.committer().verifySubmission(replacement.commit());
+  }
+
+  @Test
+  void runningVerificationBlocksNeitherAnotherTableNorASubmission() throws Exception {
+    execute(CREATE_TARGET);
+    GroupMember slowMember = stageBatch("target", Mode.APPEND, 1);
+    GroupMember otherMember = stageBatch("other", Mode.APPEND, 1);
+
+    runWhileBlocked(
+            "INSERT INTO target VALUES (1)",
+            () -> slowMember.committer().verifyCommit(slowMember.commit()),
+            blocker -> {
+              publish(otherMember);
+              try (SinkCommitter committer =
+                  createSink("target")
+                      .createCommitter(new FencingToken(TOKEN.clusterId(), TOKEN.epoch(), 5))) {
+                committer.verifySubmission(new SinkCommit("later", 1, false, List.of()));
+              }
+              blocker.connection().rollback();
+              return true;
+            })
+        .join();
+
+    assertThat(execute("SELECT id FROM other")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "target, public.TARGET, true",
+    "target, low, true",
+    "low, target, true",
+    "target, alias, true",
+    "alias, low, true",
+    "function_view, low, true",
+    "low, high, false"
+  })
+  void tracksAScanOfAnOverlappingTable(String sourceName, String sinkName, boolean isTracked)
+      throws SQLException {
+    execute(
+        CREATE_PARTITIONS
+            + "; CREATE FUNCTION read_target() RETURNS SETOF target LANGUAGE sql AS 'TABLE target'; CREATE VIEW function_view AS SELECT * FROM read_target()");
+    TableSource.Bounded source = (TableSource.Bounded) tables.createSource(defineTable(sourceName));
+    source.listSplits(new int[] {0}, List.of());
+
+    assertThat(tables.createSink(defineTable(sinkName), Mode.REPLACE).trackScan(source).isPresent())
+        .isEqualTo(isTracked);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"target, low", "low, target", "target, alias", "alias, low"})
+  void streamOwnsItsRowsUnderEveryName(String streamTableName, String otherName)
+      throws SQLException {
+    execute(CREATE_PARTITIONS);
+    publish(stageUpserts(defineTable(streamTableName), 1, 1));
+    SinkCommitter other = stageBatch(otherName, Mode.APPEND).committer();
+
+    assertFailure(
+        ErrorCode.SINK_CONFLICT,
+        () -> other.verifySubmission(new SinkCommit("second", 1, true, List.of())),
+        "stream job job");
+    publish(stageBatch(otherName, Mode.REPLACE, 9));
+    assertSecondCommitIsRefused(streamTableName);
+  }
+
+  @Test
+  void refusesToOverwriteAllPartitions() throws SQLException {
+    execute(CREATE_PARTITIONS);
+    GroupMember member = stageBatch("target", Mode.OVERWRITE, 1);
+
+    assertFailure(
+        ErrorCode.SINK_CONFLICT,
+        () -> member.committer().verifySubmission(member.commit()),
+        "is partitioned");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM target",
+        "ALTER TABLE target RENAME TO original; "
+            + CREATE_TARGET
+            + "; INSERT INTO target VALUES (7)"
+      })
+  void detectsAnOutsideChangeThatIsUncommittedWhenTheCommitStarts(String change) throws Exception {
+    execute(CREATE_TARGET);
+    publish(stageUpserts(defineTable("target"), 1, 1, 2));
+
+    runWhileBlocked(change, () -> assertSecondCommitIsRefused("target"), _ -> true).join();
+  }
+
+  @Test
+  void detectsADeletionThatStartsDuringTheCommit() throws Exception {
+    execute(CREATE_TARGET);
+    publish(stageUpserts(defineTable("target"), 1, 1));
+    GroupMember member = stageUpserts(defineTable("target"), 2, 2);
+    FutureTask<List<String>> deletion = new FutureTask<>(() -> execute("DELETE FROM target"));
+
+    assertFailure(
+        ErrorCode.SINK_CONFLICT,
+        () ->
+            member
+                .committer()
+                .publishAcceptedRows(
+                    member.commit(), _ -> waitUntilBlocked(CompletableFuture.runAsync(deletion))),
+        "emptied");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "TRUNCATE target; INSERT INTO target TABLE old_rows|false",
+        "DELETE FROM target; INSERT INTO target TABLE old_rows|false",
+        "DROP TABLE target; " + CREATE_TARGET + "; INSERT INTO target TABLE old_rows|false",
+        "TRUNCATE target; INSERT INTO target TABLE current_rows|true",
+        "VACUUM FULL target|true",
+        "DELETE FROM target WHERE id = 2|true",
+        // This is the effect of restoring a dump that lacks the table of a batch job.
+        "DROP TABLE report, target; "
+            + CREATE_TARGET
+            + "; INSERT INTO target TABLE current_rows; DROP TABLE keelson_commits_v1;"
+            + "CREATE TABLE keelson_commits_v1 AS SELECT regclassin(CAST(name AS cstring)) table_id, kind, owner_id, counter, digest, had_rows FROM markers|true"
+      })
+  void continuesOnReloadedRowsOnlyIfTheyAreCurrentOrConfirmed(String change, boolean isAccepted)
+      throws SQLException {
+    execute(CREATE_TARGET);
+    publish(stageBatch("report", Mode.APPEND, 1));
+    publish(stageUpserts(defineTable("target"), 1, 1));
+    execute("CREATE TABLE old_rows AS TABLE target");
+    publish(stageUpserts(defineTable("target"), 2, 1, 2));
+    execute(
+        "CREATE TABLE current_rows AS TABLE target; CREATE TABLE markers AS SELECT CAST(table_id AS text) AS name, * FROM keelson_commits_v1");
+
+    execute(change);
+
+    TableDefinition.Builder table = defineTable("target").toBuilder();
+    if (!isAccepted) {
+      assertFailure(
+          ErrorCode.SINK_CONFLICT,
+          () -> publish(stageUpserts(table.build(), 3, 3)),
+          "'sink.last-applied-commit' = '2'");
+      table.putOptions("sink.last-applied-commit", "2");
+    }
+    publish(stageUpserts(table.build(), 3, 3));
+    publish(stageUpserts(table.build(), 4, 3));
+    assertThat(execute("SELECT name FROM target WHERE id = 3")).containsExactly("commit 4");
+  }
+
+  @Test
+  void leavesNoOidOfADroppedTableForADump() throws SQLException {
+    GroupMember member = stageUpserts(defineTable("target"), 1, 1);
+    publish(member);
+    execute(
+        "INSERT INTO keelson_commits_v1 VALUES ('target', 'epoch', 'earlier release', 1, 0, false); DROP TABLE target");
+
+    member.committer().deleteStagedData("job", List.of());
+
+    assertThat(execute("SELECT DISTINCT table_id FROM keelson_commits_v1")).containsExactly("-");
+  }
+
+  @Test
+  void streamContinuesAfterAJobHasFilteredItsTable() throws SQLException {
+    GroupMember member = stageBatch("target", Mode.APPEND, 1, 2);
+    member
+        .committer()
+        .publishCommit(new SinkCommit("job", 1, true, member.commit().pendingWrites()));
+    TableSource.Copied source = (TableSource.Copied) tables.createSource(defineTable("target"));
+    source.listSplits(new int[] {0}, List.of());
+    ReadSet.Scan scan =
+        tables.createSink(defineTable("target"), Mode.OVERWRITE).trackScan(source).orElseThrow();
+    try (TableCopier copier = source.createCopier(source.describeCopy())) {
+      copier.openSnapshot();
+      copier.copyRows(new FixedReservation());
+    }
+    SinkDefinition rewrite =
+        SinkDefinition.newBuilder()
+            .setTable(defineTable("target"))
+            .setMode(Mode.OVERWRITE)
+            .setReadSet(ReadSet.newBuilder().addScans(scan))
+            .build();
+
+    try (SinkCommitter committer = tables.createSink(rewrite).createCommitter(TOKEN)) {
+      committer.publishCommit(stageBatch("target", Mode.OVERWRITE, 2).commit());
+    }
+    member
+        .committer()
+        .publishCommit(
+            new SinkCommit(
+                "job", 2, true, stageBatch("target", Mode.APPEND, 3).commit().pendingWrites()));
+
+    assertThat(execute("SELECT id FROM target")).containsExactlyInAnyOrder("2", "3");
+  }
+
+  @Test
+  void upsertKeepsOmittedColumns() throws SQLException {
+    execute(CREATE_TARGET + "; INSERT INTO target VALUES (1, 'kept')");
+    SinkDefinition sink =
+        SinkDefinition.newBuilder()
+            .setTable(defineTable("target").toBuilder().addPrimaryKey("id"))
+            .setMode(Mode.UPSERT)
+            .addOmittedColumns(1)
+            .build();
+
+    try (SinkCommitter committer = tables.createSink(sink).createCommitter(TOKEN)) {
+      committer.publishCommit(
+          new SinkCommit(
+              "job",
+              1,
+              false,
+              tables.stageRows(
+                  sink.getTable(), Mode.UPSERT, "job", List.of(createRow(1L, null, false)))));
+    }
+
+    assertThat(execute("SELECT name FROM target")).containsExactly("kept");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "45000, ROW_REJECTED",
+    "U0001, ROW_REJECTED",
+    "42501, ROW_REJECTED",
+    "40001, SERVICE_UNAVAILABLE"
+  })
+  void classifiesTheSqlStateOfATrigger(String state, ErrorCode expectedCode) throws SQLException {
+    execute(
+        CREATE_TARGET
+            + """
+        ; CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RAISE 'refused' USING ERRCODE = '%s'; END$$;
+        CREATE TRIGGER refuse BEFORE INSERT ON target FOR EACH ROW EXECUTE FUNCTION refuse()
+        """
+                .formatted(state));
+
+    assertFailure(expectedCode, () -> publish(stageBatch("target", Mode.APPEND, 1)), "refused");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"bac!, bacd", "bca!, bcad", "bace, bacd", "bcae, bcad"})
+  void rejectsNoRowThatReliesOnADeferredConstraint(String names, String expectedNames)
+      throws SQLException {
+    execute(
+        "CREATE TABLE target (id bigint PRIMARY KEY, name text UNIQUE DEFERRABLE CHECK (name <> '!')); INSERT INTO target SELECT id, chr(97 + id) FROM generate_series(0, 4) id");
+
+    List<RejectedRow> rejectedRows =
+        publishAcceptedRows(
+            "id",
+            IntStream.range(0, 4)
+                .mapToObj(
+                    index -> createRow((long) index, names.substring(index, index + 1), false))
+                .toList());
+
+    assertThat(rejectedRows).hasSize(1);
+    assertThat(execute("SELECT string_agg(name, '' ORDER BY id) FROM target"))
+        .containsExactly(expectedNames + "e");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "inet|10.0.0.1|10.0.0.1/32",
+        "jsonb|1.05|1.050",
+        "jsonb|[\"\\\"1.0\", 1]|[\"\\\"1.0\", 1.0]"
+      })
+  void acceptsOneSpellingOfAKey(String type, String acceptedKey, String rejectedKey)
+      throws SQLException {
+    execute("CREATE TABLE target (id bigint, name %s PRIMARY KEY)".formatted(type));
+
+    assertThat(
+            publishAcceptedRows(
+                "name",
+                List.of(createRow(1L, acceptedKey, false), createRow(2L, rejectedKey, false))))
+        .hasSize(1);
+    assertThat(execute("SELECT id FROM target")).containsExactly("1");
+  }
+
+  private List<RejectedRow> publishAcceptedRows(String keyName, List<List<Object>> changes) {
+    GroupMember member =
+        stageRows(
+            defineTable("target").toBuilder().addPrimaryKey(keyName).build(),
+            Mode.UPSERT,
+            1,
+            changes);
+    List<RejectedRow> rejectedRows = new ArrayList<>();
+    member.committer().publishAcceptedRows(member.commit(), rejectedRows::addAll);
+    return rejectedRows;
+  }
+
+  private void assertSecondCommitIsRefused(String tableName) {
+    assertFailure(
+        ErrorCode.SINK_CONFLICT,
+        () -> publish(stageUpserts(defineTable(tableName), 2, 1)),
+        "holds commit 0");
+  }
+
+  /**
+   * Starts {@code task}, runs {@code action} once it waits for {@code sql}, and then commits that.
+   */
+  private static CompletableFuture<Void> runWhileBlocked(
+      String sql, Runnable task, PostgresDatabase.Query<Boolean> action) throws SQLException {
+    try (Connection connection = server.openConnection()) {
+      connection.setAutoCommit(false);
+      new SqlSession(connection).execute(sql);
+      CompletableFuture<Void> result = CompletableFuture.runAsync(task);
+      waitUntilBlocked(result);
+      action.execute(new SqlSession(connection));
+      connection.commit();
+      return result;
+    }
+  }
+
+  private static void waitUntilBlocked(CompletableFuture<Void> task) {
+    try {
+      while (!task.isDone() && execute("SELECT pid FROM pg_locks WHERE NOT granted").isEmpty()) {
+        Thread.onSpinWait();
+      }
+    } catch (SQLException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static void publish(GroupMember member) {
+    member.committer().publishCommit(member.commit());
+  }
+
+  private GroupMember stageBatch(String tableName, Mode mode, long... ids) {
+    return stageRows(
+        defineTable(tableName),
+        mode,
+        1,
+        Arrays.stream(ids).mapToObj(id -> createRow(id, "row")).toList());
+  }
+
+  private GroupMember stageUpserts(TableDefinition table, long sequenceNumber, long... ids) {
+    return stageRows(
+        table.toBuilder().addPrimaryKey("id").build(),
+        Mode.UPSERT,
+        sequenceNumber,
+        Arrays.stream(ids)
+            .mapToObj(id -> createRow(id, "commit " + sequenceNumber, false))
+            .toList());
+  }
+
+  /** Stages upserts for one stream job, and other rows for a new batch job. */
+  private GroupMember stageRows(
+      TableDefinition table, Mode mode, long sequenceNumber, List<List<Object>> rows) {
+    boolean isStream = mode == Mode.UPSERT;
+    String ownerId = isStream ? "job" : "batch" + committers.size();
+    committers.add(tables.createSink(table, mode).createCommitter(TOKEN));
+    return new GroupMember(
+        committers.getLast(),
+        new SinkCommit(
+            ownerId, sequenceNumber, isStream, tables.stageRows(table, mode, ownerId, rows)),
+        Optional.empty());
+  }
+
+  private TableSink createSink(String tableName) {
+    return tables.createSink(defineTable(tableName), Mode.APPEND);
+  }
+
+  private static TableDefinition defineTable(String tableName) {
+    return TestTables.defineTable(COLUMNS, "connector", "jdbc", "url", server.getJdbcUrl())
+        .toBuilder()
+        .putOptions("table-name", tableName)
+        .putOptions("username", PostgresServer.USERNAME)
+        .putOptions("password", "${env:PASSWORD}")
+        .build();
+  }
+
+  /** Returns the first column of the result. */
+  private static List<String> execute(String sql) throws SQLException {
+    try (Connection connection = server.openConnection()) {
+      return new SqlSession(connection).execute(sql).stream().map(List::getFirst).toList();
+    }
+  }
+}

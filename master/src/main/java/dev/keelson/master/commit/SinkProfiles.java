@@ -1,0 +1,137 @@
+package dev.keelson.master.commit;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.protocol.log.SinkProfile;
+import dev.keelson.protocol.log.Submission;
+import dev.keelson.protocol.plan.SinkDefinition;
+import dev.keelson.spi.TableIdentities;
+import dev.keelson.spi.TableSink;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * Resolves and reads what a {@link Submission} stores about the identity and order of its sinks.
+ */
+public final class SinkProfiles {
+  private SinkProfiles() {}
+
+  /**
+   * Adds the identities and profiles, and refuses sinks that one job cannot write together. Blocks.
+   */
+  public static void addProfiles(
+      List<SinkDefinition> definitions,
+      Function<SinkDefinition, TableSink> sinkFactory,
+      Submission.Builder submission) {
+    List<TableSink> sinks = definitions.stream().map(sinkFactory).toList();
+    for (TableSink sink : sinks) {
+      String canonicalIdentity = sink.resolveCanonicalIdentity();
+      if (submission.getCanonicalTableIdentitiesList().contains(canonicalIdentity)) {
+        throw new KeelsonException(
+            ErrorCode.INVALID_SQL,
+            "The script writes %s under two names; expected one definition of the table"
+                .formatted(sink.getTableIdentity()));
+      }
+      submission
+          .addTableIdentities(sink.getTableIdentity())
+          .addCanonicalTableIdentities(canonicalIdentity)
+          .addSinkProfilesBuilder()
+          .addAllOverlapIdentities(sink.resolveOverlapIdentities())
+          .setTransactionGroup(sink.resolveTransactionGroup().orElse(""))
+          .setPublicationRank(sink.getPublicationOrder().getRank());
+    }
+    if (sinks.size() > 1) {
+      for (int sinkIndex = 0; sinkIndex < sinks.size(); sinkIndex++) {
+        checkIndependence(definitions, sinks, submission.getSinkProfilesList(), sinkIndex);
+      }
+    }
+  }
+
+  /** Throws if another sink's commit could undo this one's, or invalidate its verification. */
+  private static void checkIndependence(
+      List<SinkDefinition> definitions,
+      List<TableSink> sinks,
+      List<SinkProfile> profiles,
+      int sinkIndex) {
+    TableSink sink = sinks.get(sinkIndex);
+    SinkProfile profile = profiles.get(sinkIndex);
+    List<String> referencedIdentities = sink.resolveReferencedIdentities();
+    for (int otherIndex = 0; otherIndex < sinks.size(); otherIndex++) {
+      if (otherIndex == sinkIndex) {
+        continue;
+      }
+      TableSink other = sinks.get(otherIndex);
+      List<String> otherIdentities = profiles.get(otherIndex).getOverlapIdentitiesList();
+      SinkDefinition.Mode otherMode = definitions.get(otherIndex).getMode();
+      boolean isOtherReplaced =
+          otherMode == SinkDefinition.Mode.REPLACE || otherMode == SinkDefinition.Mode.OVERWRITE;
+      boolean sharesTransaction =
+          profile.getTransactionGroup().equals(profiles.get(otherIndex).getTransactionGroup());
+      boolean hasConflict =
+          profile.getTransactionGroup().isEmpty()
+              ? !other.allowsNestedTables()
+                  && TableIdentities.isPartOf(
+                      profile.getOverlapIdentities(0), otherIdentities.getFirst())
+              : (isOtherReplaced || !sharesTransaction)
+                  && TableIdentities.haveOverlap(
+                      profile.getOverlapIdentitiesList(), otherIdentities);
+      if (hasConflict) {
+        throw new KeelsonException(
+            ErrorCode.INVALID_SQL,
+            "The script writes %s and %s, which overlap; write only one of them"
+                .formatted(sink.getTableIdentity(), other.getTableIdentity()));
+      }
+      if (isOtherReplaced
+          && !sharesTransaction
+          && TableIdentities.haveOverlap(referencedIdentities, otherIdentities)) {
+        throw new KeelsonException(
+            ErrorCode.INVALID_SQL,
+            "%s references %s, which the script replaces in another transaction; give both tables the same 'username'"
+                .formatted(sink.getTableIdentity(), other.getTableIdentity()));
+      }
+    }
+  }
+
+  /** Returns all names of a sink, for {@link TableIdentities#haveOverlap}. */
+  static Set<String> listIdentities(Submission submission, int sinkIndex) {
+    Set<String> identities = new LinkedHashSet<>();
+    identities.add(submission.getTableIdentities(sinkIndex));
+    if (sinkIndex < submission.getCanonicalTableIdentitiesCount()) {
+      identities.add(submission.getCanonicalTableIdentities(sinkIndex));
+    }
+    identities.addAll(getProfile(submission, sinkIndex).getOverlapIdentitiesList());
+    return identities;
+  }
+
+  /**
+   * Returns the order of publication, for sink indexes. A table that the job has read comes first,
+   * because no repair makes it accept the commit after an outside change. The order depends only on
+   * the submission, so every leader and every release uses the same one.
+   */
+  static Comparator<Integer> getPublicationOrder(Submission submission) {
+    return Comparator.<Integer, Boolean>comparing(
+            sinkIndex -> !submission.getSinks(sinkIndex).hasReadSet())
+        .thenComparingInt(sinkIndex -> getProfile(submission, sinkIndex).getPublicationRank());
+  }
+
+  /** Returns {@code sinkIndex} and the indexes of the sinks that share its transaction. */
+  static List<Integer> listGroupIndexes(Submission submission, int sinkIndex) {
+    String group = getProfile(submission, sinkIndex).getTransactionGroup();
+    return group.isEmpty()
+        ? List.of(sinkIndex)
+        : IntStream.range(0, submission.getSinksCount())
+            .filter(index -> getProfile(submission, index).getTransactionGroup().equals(group))
+            .boxed()
+            .toList();
+  }
+
+  private static SinkProfile getProfile(Submission submission, int sinkIndex) {
+    return sinkIndex < submission.getSinkProfilesCount()
+        ? submission.getSinkProfiles(sinkIndex)
+        : SinkProfile.getDefaultInstance();
+  }
+}

@@ -1,0 +1,93 @@
+package dev.keelson.worker.publish;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.protocol.FailureCodec;
+import dev.keelson.protocol.control.PublishResponse;
+import dev.keelson.protocol.control.WriteOutcome;
+import dev.keelson.spi.publish.SinkCommitter;
+import dev.keelson.spi.publish.WriteTracker;
+import java.util.List;
+
+/** The response to one request as far as it is known, and the gate for its writes. Thread-safe. */
+final class RequestProgress {
+  private final PublishResponse.Builder response = PublishResponse.newBuilder();
+  private int currentSinkIndex;
+  private volatile boolean isCancelled;
+
+  synchronized void setCurrentSink(int sinkIndex) {
+    checkCancellation();
+    currentSinkIndex = sinkIndex;
+  }
+
+  synchronized void setOutcome(int sinkIndex, WriteOutcome outcome) {
+    response.putOutcomes(sinkIndex, outcome);
+  }
+
+  /** Runs the {@code publication} of a commit to fenced tables, and records its outcome. */
+  void trackPublication(List<Integer> sinkIndexes, Runnable publication) {
+    try {
+      publication.run();
+    } catch (KeelsonException e) {
+      if (SinkCommitter.isRejection(e.getErrorCode())) {
+        sinkIndexes.forEach(this::recordRefusal);
+      }
+      throw e;
+    }
+    setOutcomes(sinkIndexes, WriteOutcome.WRITE_PUBLISHED);
+  }
+
+  private synchronized void recordRefusal(int sinkIndex) {
+    if (!response.containsOutcomes(sinkIndex)) {
+      setOutcome(sinkIndex, WriteOutcome.WRITE_REFUSED);
+    }
+  }
+
+  /** Returns the tracker of sinks that one atomic write changes. */
+  WriteTracker createTracker(List<Integer> sinkIndexes) {
+    return new WriteTracker() {
+      @Override
+      public void reportAbsent() {
+        setOutcomes(sinkIndexes, WriteOutcome.WRITE_ABSENT);
+      }
+
+      @Override
+      public void beginWrite() {
+        setOutcomes(sinkIndexes, WriteOutcome.WRITE_UNKNOWN);
+      }
+    };
+  }
+
+  private synchronized void setOutcomes(List<Integer> sinkIndexes, WriteOutcome outcome) {
+    checkCancellation();
+    sinkIndexes.forEach(sinkIndex -> setOutcome(sinkIndex, outcome));
+  }
+
+  synchronized void addRejectedRows(int rowCount, String warning) {
+    response.setRejectedRowCount(response.getRejectedRowCount() + rowCount).addWarnings(warning);
+  }
+
+  /** Attributes {@code error} to the current sink. The first failure is the one reported. */
+  synchronized void recordFailure(Throwable error) {
+    if (!response.hasFailure()) {
+      response.setSinkIndex(currentSinkIndex).setFailure(FailureCodec.encodeFailure(error));
+    }
+  }
+
+  /** Prevents all further writes, and ends the request at its next sink or pending write. */
+  synchronized void cancelRequest() {
+    isCancelled = true;
+    recordFailure(
+        new KeelsonException(ErrorCode.SERVICE_UNAVAILABLE, "The table has not answered in time"));
+  }
+
+  void checkCancellation() {
+    if (isCancelled) {
+      throw new KeelsonException(ErrorCode.CANCELLED, "The publisher is closed");
+    }
+  }
+
+  synchronized PublishResponse getResponse() {
+    return response.build();
+  }
+}

@@ -1,0 +1,92 @@
+package dev.keelson.worker.publish;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.Field;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.control.PublishRequest;
+import dev.keelson.protocol.control.WriteOutcome;
+import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.publish.FencingToken;
+import dev.keelson.spi.publish.WriteTracker;
+import dev.keelson.storage.ObjectStores;
+import dev.keelson.storage.ObjectUris;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Publishes one commit to three output directories, whose names are their sink indexes. */
+class PublisherTest {
+  @TempDir Path directory;
+  private final RequestProgress progress = new RequestProgress();
+
+  @Test
+  void changesNoTableAfterTheFirstHasRefused() throws IOException {
+    Files.createFile(directory.resolve("0"));
+
+    assertThat(executeRequest(PublishRequest.newBuilder()))
+        .isEqualTo(Map.of(0, WriteOutcome.WRITE_ABSENT));
+    assertThat(directory.resolve("1")).doesNotExist();
+  }
+
+  @Test
+  void continuesPastAFailureOnceATableHasChanged() throws IOException {
+    Files.createFile(directory.resolve("1"));
+
+    assertThat(executeRequest(PublishRequest.newBuilder()))
+        .isEqualTo(
+            Map.of(
+                0,
+                WriteOutcome.WRITE_PUBLISHED,
+                1,
+                WriteOutcome.WRITE_ABSENT,
+                2,
+                WriteOutcome.WRITE_PUBLISHED));
+    assertThat(progress.getResponse().getSinkIndex()).isEqualTo(1);
+  }
+
+  @Test
+  void skipsPublishedSinks() {
+    assertThat(executeRequest(PublishRequest.newBuilder().addPublishedSinkIndexes(0)))
+        .doesNotContainKey(0);
+    assertThat(directory.resolve("0")).doesNotExist();
+    assertThat(directory.resolve("2")).exists();
+  }
+
+  @Test
+  void withdrawnRequestBeginsNoWrite() {
+    WriteTracker tracker = progress.createTracker(List.of(0));
+
+    progress.cancelRequest();
+
+    assertThatThrownBy(tracker::beginWrite).hasMessageContaining("closed");
+    assertThat(progress.getResponse().getOutcomesMap()).isEmpty();
+  }
+
+  private Map<Integer, WriteOutcome> executeRequest(PublishRequest.Builder request) {
+    request.setOperation(PublishRequest.Operation.PUBLISH).setJobId("job").setOwnerId("job");
+    for (int sinkIndex = 0; sinkIndex < 3; sinkIndex++) {
+      request.addWritesBuilder().setSinkIndex(sinkIndex).setSequenceNumber(1).setHasCommit(true);
+      request
+          .addSinksBuilder()
+          .getTableBuilder()
+          .addAllColumns(TypeCodec.encodeFields(List.of(new Field("id", DataType.BIGINT))))
+          .putAllOptions(
+              Map.of(
+                  "connector", "filesystem", "format", "csv", "path", directory + "/" + sinkIndex));
+    }
+    ConnectorContext context =
+        new ConnectorContext(
+            new ObjectStores(Map.of()), ObjectUris.toUri(directory.resolve("storage")), Map.of());
+    try (Publisher publisher = new Publisher(context, new FencingToken("cluster", 1))) {
+      publisher.executeRequest(request.build(), progress);
+    }
+    return progress.getResponse().getOutcomesMap();
+  }
+}
