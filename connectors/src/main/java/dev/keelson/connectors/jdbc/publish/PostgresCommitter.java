@@ -230,7 +230,7 @@ public final class PostgresCommitter implements SinkCommitter {
     for (TableCommit table : tables.reversed()) {
       table.deleteReplacedRows();
     }
-    new TransactionRows(session, tables.stream().map(TableCommit::getRows).toList()).applyRows();
+    TransactionRows.applyRows(session, tables.stream().map(TableCommit::getRows).toList());
     for (TableCommit table : tables) {
       table.writeMarker();
     }
